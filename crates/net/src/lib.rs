@@ -1,0 +1,1 @@
+//! Credentials, TLS connections and calls.

@@ -1,0 +1,96 @@
+//! What clients, and datanodes that copy from each other, ask of a datanode. Block bytes travel as the call's body.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ticket::{ReadTicket, Receipt, Signed, WriteTicket};
+use crate::{NodeName, wire};
+
+/// The most bytes of a block in one `Put`. A larger block goes in parts, at multiples of this.
+pub const PART_BYTES: u32 = 1 << 20;
+/// The most bytes that the ranges of one `Get` may add up to.
+pub const GET_BYTES_MAX: u32 = 4 << 20;
+
+pub struct Datanode;
+
+impl wire::Protocol for Datanode {
+    type Request = Request;
+    type Response = Result<Response, Refusal>;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Answered by `Stored` if the block is now whole and on disk, or already was, and else by `PartTaken`.
+    /// Parts may come in any order.
+    Put(Put),
+    /// Answered by `Ranges`, with the bytes of those that succeeded end to end as the body.
+    Get(Vec<BlockRange>),
+    /// Asks for a receipt of the present incarnation for a block stored earlier. Answered by `Stored`.
+    SignAgain(Signed<WriteTicket>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Put {
+    pub ticket: Signed<WriteTicket>,
+    pub block_bytes: u32,
+    pub block_sum: u32,
+    pub offset: u32,
+    /// Of this part's chunks.
+    pub chunk_sums: Vec<u32>,
+}
+
+/// Whole chunks of a block; see [`crate::checksum::whole_chunks`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BlockRange {
+    pub permit: ReadPermit,
+    pub offset: u32,
+    pub bytes: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ReadPermit {
+    Reader(Signed<ReadTicket>),
+    /// Whoever may write a block may read it back, to store a lost copy again before commit.
+    Writer(Signed<WriteTicket>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Response {
+    PartTaken,
+    Stored(Signed<Receipt>),
+    /// For each range, the sums of its chunks as the writer made them.
+    Ranges(Vec<Result<Vec<u32>, Refusal>>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the ticket is forged, or is for another bearer or datanode")]
+    BadTicket,
+    /// Ask the coordinator for a new one.
+    #[error("the ticket has expired, or is from a superseded coordinator")]
+    OldTicket,
+    #[error("the ticket's transaction has ended")]
+    Revoked,
+    #[error("the datanode has not heard from a coordinator yet")]
+    NotReady,
+    #[error("the datanode is full")]
+    Full,
+    #[error("the datanode has no copy of the block")]
+    NoCopy,
+    #[error("the datanode's copy is corrupt")]
+    Corrupt,
+    #[error("{0}")]
+    Invalid(String),
+}
+
+/// A datanode as the coordinator knows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatanodeInfo {
+    pub name: NodeName,
+    pub addr: String,
+    pub host: String,
+    pub rack: String,
+    pub live: bool,
+    pub draining: bool,
+    pub used_bytes: u64,
+    pub free_bytes: u64,
+}

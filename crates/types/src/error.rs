@@ -1,0 +1,65 @@
+//! The error that users see. Its kind says what the caller can do next; its message says it to a person.
+
+use serde::{Deserialize, Serialize};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    pub kind: ErrorKind,
+    pub message: String,
+}
+
+macro_rules! error_kinds {
+    ($($(#[$doc:meta])* $kind:ident = $name:ident,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+        #[serde(rename_all = "snake_case")]
+        pub enum ErrorKind {
+            $($(#[$doc])* $kind,)*
+        }
+
+        impl ErrorKind {
+            /// The name that `pactfs batch` reports.
+            pub fn name(self) -> &'static str {
+                match self {
+                    $(Self::$kind => stringify!($name),)*
+                }
+            }
+        }
+
+        impl Error {
+            $(pub fn $name(message: impl Into<String>) -> Self {
+                Self { kind: ErrorKind::$kind, message: message.into() }
+            })*
+        }
+    };
+}
+
+error_kinds! {
+    NotFound = not_found,
+    Exists = exists,
+    NotADirectory = not_a_directory,
+    IsADirectory = is_a_directory,
+    NotEmpty = not_empty,
+    Invalid = invalid,
+    Denied = denied,
+    /// No copy of some block could be read intact.
+    Corrupt = corrupt,
+    /// Something that the transaction read has changed. Run it again.
+    Conflict = conflict,
+    /// The transaction was aborted, or its client was silent for too long.
+    Expired = expired,
+    NoSpace = no_space,
+    /// Too few nodes answered in time.
+    Unavailable = unavailable,
+    /// The transaction may have committed. Look up its outcome before running it again.
+    Unknown = unknown,
+}
+
+impl ErrorKind {
+    /// Whether the transaction that met this error is over. After any other it can go on.
+    pub fn ends_transaction(self) -> bool {
+        matches!(self, Self::Conflict | Self::Expired | Self::NoSpace | Self::Unavailable | Self::Unknown)
+    }
+}

@@ -1,0 +1,76 @@
+//! Who is at the other end of a connection, as its certificate says.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    User,
+    Admin,
+    Namenode,
+    Arbiter,
+    Datanode,
+    Scheduler,
+    Worker,
+}
+
+impl Role {
+    pub const ALL: [Self; 7] =
+        [Self::User, Self::Admin, Self::Namenode, Self::Arbiter, Self::Datanode, Self::Scheduler, Self::Worker];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::User => "user",
+            Self::Admin => "admin",
+            Self::Namenode => "namenode",
+            Self::Arbiter => "arbiter",
+            Self::Datanode => "datanode",
+            Self::Scheduler => "scheduler",
+            Self::Worker => "worker",
+        }
+    }
+
+    /// Whether this role may open a session with another user's rights, as a worker does for each job's submitter.
+    pub fn may_act_for_users(self) -> bool {
+        matches!(self, Self::Admin | Self::Scheduler | Self::Worker)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Identity {
+    pub role: Role,
+    pub name: String,
+    pub groups: Vec<String>,
+}
+
+impl Identity {
+    pub fn new(role: Role, name: &str) -> Self {
+        Self { role, name: name.to_owned(), groups: Vec::new() }
+    }
+
+    /// The rights that this identity has over files, if it has any.
+    pub fn user(&self) -> Option<User> {
+        let superuser = match self.role {
+            Role::User => false,
+            Role::Admin | Role::Scheduler | Role::Worker => true,
+            Role::Namenode | Role::Arbiter | Role::Datanode => return None,
+        };
+        Some(User { name: self.name.clone(), groups: self.groups.clone(), superuser })
+    }
+}
+
+/// The rights with which a transaction runs.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct User {
+    pub name: String,
+    pub groups: Vec<String>,
+    /// Passes every check of owner, group and mode.
+    pub superuser: bool,
+}
+
+impl User {
+    /// The group that this user's new files get.
+    pub fn primary_group(&self) -> &str {
+        self.groups.first().unwrap_or(&self.name)
+    }
+}

@@ -1,0 +1,19 @@
+//! The words that every part of pactfs shares: ids, paths, errors, tickets and messages. Nothing here does I/O.
+
+pub mod batch;
+pub mod checksum;
+pub mod config;
+pub mod coordinator;
+pub mod datanode;
+mod error;
+mod identity;
+mod ids;
+pub mod op;
+mod path;
+pub mod ticket;
+pub mod wire;
+
+pub use error::{Error, ErrorKind, Result};
+pub use identity::{Identity, Role, User};
+pub use ids::{BlockId, CopyId, FilesystemId, Incarnation, InodeId, NodeName, Position, Reign, SessionId, TxnId};
+pub use path::{FsPath, NAME_BYTES_MAX, PATH_BYTES_MAX, check_name};

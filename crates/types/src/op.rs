@@ -1,0 +1,262 @@
+//! The operations of a transaction, and their answers.
+//!
+//! Operations name files by path and bytes by the blocks that hold them; the bytes themselves go to datanodes.
+//! The same operations on the same snapshot always have the same effect, which is what lets a client resume a
+//! transaction at a new coordinator.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::ticket::{ReadTicket, Signed};
+use crate::{BlockId, FsPath, InodeId, NodeName, Position, Result};
+
+/// No file reaches past this offset.
+pub const FILE_BYTES_MAX: u64 = i64::MAX as u64;
+pub const NOTE_BYTES_MAX: usize = 256 << 10;
+/// The most entries or extents in one answer.
+pub const PAGE_MAX: u32 = 4096;
+
+/// Operations that take effect together or not at all. What a failed step read still counts as read.
+pub type Step = Vec<Op>;
+/// One answer for each operation of a step, or the first error.
+pub type StepResult = Result<Vec<Answer>>;
+
+/// Symbolic links are followed, except in the last part of a path that is made, removed, renamed or cloned.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Op {
+    /// Reads a file's size, but not a folder's listing.
+    Stat {
+        path: FsPath,
+        follow: bool,
+    },
+    /// One page of a folder, in bytewise order of name.
+    List {
+        path: FsPath,
+        after: Option<String>,
+        limit: u32,
+        detail: Detail,
+    },
+    /// Reads a byte range, or as much of its start as fits in one answer, by saying where the bytes are.
+    Locate {
+        path: FsPath,
+        offset: u64,
+        length: u64,
+    },
+    ReadNote {
+        path: FsPath,
+    },
+    ListSnapshots,
+
+    /// With `parents`, as `mkdir -p`.
+    Mkdir {
+        path: FsPath,
+        parents: bool,
+        mode: Option<u16>,
+    },
+    Create {
+        path: FsPath,
+        if_exists: IfExists,
+        mode: Option<u16>,
+    },
+    /// Lays `pieces` end to end in an existing file. It reads neither the file's size nor its bytes.
+    Write {
+        path: FsPath,
+        at: WriteAt,
+        pieces: Vec<Piece>,
+    },
+    Truncate {
+        path: FsPath,
+        size: u64,
+    },
+    /// As rename(2); without `replace`, fails if `to` exists.
+    Rename {
+        from: FsPath,
+        to: FsPath,
+        replace: bool,
+    },
+    /// Copies a file, or with `recursive` a tree, by sharing its blocks. Replaces a file, never a folder.
+    Clone {
+        from: FsPath,
+        to: FsPath,
+        recursive: bool,
+    },
+    Remove {
+        path: FsPath,
+        what: Removal,
+    },
+    Link {
+        target: FsPath,
+        path: FsPath,
+    },
+    Symlink {
+        target: String,
+        path: FsPath,
+    },
+    SetAttributes {
+        path: FsPath,
+        change: AttributeChange,
+    },
+    /// Replaces the note of an existing file or folder: a small value kept with the metadata, at no cost in blocks.
+    WriteNote {
+        path: FsPath,
+        note: Bytes,
+    },
+    /// Pins, under a name, the snapshot that this transaction reads.
+    CreateSnapshot {
+        name: String,
+    },
+    DeleteSnapshot {
+        name: String,
+    },
+}
+
+impl Op {
+    pub fn only_reads(&self) -> bool {
+        matches!(
+            self,
+            Self::Stat { .. } | Self::List { .. } | Self::Locate { .. } | Self::ReadNote { .. } | Self::ListSnapshots
+        )
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Detail {
+    Names,
+    Stats,
+    StatsAndNotes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IfExists {
+    Refuse,
+    Keep,
+    Truncate,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WriteAt {
+    Offset(u64),
+    /// Wherever the file ends when the transaction commits.
+    End,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Removal {
+    /// As unlink(2).
+    File,
+    /// As rmdir(2).
+    EmptyFolder,
+    FileOrEmptyFolder,
+    /// Anything, at a cost that does not depend on its size.
+    Tree,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttributeChange {
+    pub mode: Option<u16>,
+    pub owner: Option<String>,
+    pub group: Option<String>,
+    pub mtime_ns: Option<i64>,
+    /// The copies wanted of a file's blocks. What is made in a folder inherits the folder's.
+    pub copies: Option<u8>,
+}
+
+/// A range of one of the transaction's own blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    pub block_index: u32,
+    pub offset: u32,
+    pub bytes: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    Done,
+    Stat(Stat),
+    Listing(Listing),
+    Located(Located),
+    /// Empty if there is none.
+    Note(Bytes),
+    Snapshots(Vec<NamedSnapshot>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    File,
+    Dir,
+    Symlink,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stat {
+    pub inode: InodeId,
+    pub kind: Kind,
+    /// Zero for a folder.
+    pub size: u64,
+    pub mode: u16,
+    pub owner: String,
+    pub group: String,
+    pub copies: u8,
+    /// What a symbolic link points at.
+    pub target: Option<String>,
+    /// Advisory, as is `links`: outside serializability.
+    pub mtime_ns: i64,
+    pub links: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    pub entries: Vec<Entry>,
+    /// Whether names may follow the last one here.
+    pub more: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub name: String,
+    pub kind: Kind,
+    pub inode: InodeId,
+    pub stat: Option<Stat>,
+    pub note: Option<Bytes>,
+}
+
+/// Where the bytes from the offset asked for up to `end` are. What no extent covers reads as zeros.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Located {
+    pub end: u64,
+    /// Whether the file ended before the range did.
+    pub end_of_file: bool,
+    /// In order, and cut to the range.
+    pub extents: Vec<Extent>,
+    pub blocks: Vec<LocatedBlock>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub file_offset: u64,
+    pub bytes: u32,
+    /// An index into [`Located::blocks`].
+    pub block: u32,
+    pub block_offset: u32,
+}
+
+/// A block of the reading transaction itself has no `bytes` and no `datanodes` here: its client knows them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LocatedBlock {
+    pub id: BlockId,
+    pub bytes: u32,
+    /// Those thought to be alive come first.
+    pub datanodes: SmallVec<[NodeName; 3]>,
+    /// The namespace leaves this empty, and the coordinator fills it in before it answers.
+    pub ticket: Option<Signed<ReadTicket>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamedSnapshot {
+    pub name: String,
+    pub position: Position,
+    pub owner: String,
+    pub created_ms: u64,
+}

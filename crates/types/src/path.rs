@@ -1,0 +1,131 @@
+//! Paths in the filesystem.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result};
+
+pub const NAME_BYTES_MAX: usize = 255;
+pub const PATH_BYTES_MAX: usize = 4096;
+
+/// An absolute UTF-8 path with no empty, `.` or `..` part. Decoding checks this too, so a peer cannot send another.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct FsPath(String);
+
+/// Checks one part of a path.
+pub fn check_name(name: &str) -> Result<()> {
+    if name.len() > NAME_BYTES_MAX {
+        Err(Error::invalid(format!("a name has {} bytes; the most is {NAME_BYTES_MAX}", name.len())))
+    } else if matches!(name, "" | "." | "..") || name.contains(['/', '\0']) {
+        Err(Error::invalid(format!("{name:?} cannot be a name in a path; spell the path out from /")))
+    } else {
+        Ok(())
+    }
+}
+
+impl FsPath {
+    pub fn root() -> Self {
+        Self("/".to_owned())
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    pub fn is_root(&self) -> bool {
+        self.0.len() == 1
+    }
+
+    pub fn names(&self) -> impl DoubleEndedIterator<Item = &str> + Clone {
+        self.0.split('/').filter(|name| !name.is_empty())
+    }
+
+    /// The last part; the root has none.
+    pub fn name(&self) -> Option<&str> {
+        self.names().next_back()
+    }
+
+    pub fn parent(&self) -> Option<Self> {
+        let slash = self.0.rfind('/').filter(|_| !self.is_root())?;
+        Some(Self(self.0[..slash.max(1)].to_owned()))
+    }
+
+    /// Adds one or more parts.
+    pub fn join(&self, relative: &str) -> Result<Self> {
+        format!("{}/{relative}", self.0).parse()
+    }
+
+    /// What follows `ancestor` in this path, without a leading slash, if this is that path or lies below it.
+    pub fn below(&self, ancestor: &Self) -> Option<&str> {
+        let rest = self.0.strip_prefix(&ancestor.0)?;
+        if ancestor.is_root() || rest.is_empty() { Some(rest) } else { rest.strip_prefix('/') }
+    }
+}
+
+impl FromStr for FsPath {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let mut path = String::with_capacity(text.len().min(PATH_BYTES_MAX));
+        for name in text.split('/').filter(|name| !matches!(*name, "" | ".")) {
+            check_name(name)?;
+            path.extend(["/", name]);
+            if path.len() > PATH_BYTES_MAX {
+                return Err(Error::invalid(format!("a path has {} bytes; the most is {PATH_BYTES_MAX}", text.len())));
+            }
+        }
+        if !text.starts_with('/') {
+            return Err(Error::invalid(format!("{text:?} is not an absolute path; start it with /")));
+        }
+        Ok(if path.is_empty() { Self::root() } else { Self(path) })
+    }
+}
+
+impl TryFrom<String> for FsPath {
+    type Error = Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        text.parse()
+    }
+}
+
+impl fmt::Display for FsPath {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}
+
+impl fmt::Debug for FsPath {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn path(text: &str) -> FsPath {
+        text.parse().unwrap()
+    }
+
+    #[test]
+    fn paths_are_normalised() {
+        assert_eq!(path("//a/./b/").as_str(), "/a/b");
+        assert_eq!(path("/a").parent(), Some(FsPath::root()));
+        assert_eq!(FsPath::root().parent(), None);
+        assert_eq!(path("/a/b/c").below(&path("/a")), Some("b/c"));
+        assert_eq!(path("/ab").below(&path("/a")), None);
+    }
+
+    #[test]
+    fn bad_paths_are_refused_even_on_the_wire() {
+        for bad in ["", "a", "/a/../b", "/a\0", &format!("/{}", "x".repeat(256)), &"/x".repeat(2049)] {
+            assert!(bad.parse::<FsPath>().is_err(), "{bad:?}");
+            assert!(crate::wire::decode::<FsPath>(&crate::wire::encode(&bad)).is_err(), "{bad:?}");
+        }
+    }
+}
