@@ -6,7 +6,7 @@ use crate::config::Layout;
 use crate::datanode::DatanodeInfo;
 use crate::op::{Step, StepResult};
 use crate::ticket::{Claim, Receipt, Signed, WriteTicket};
-use crate::{Error, NodeName, Position, Reign, SessionId, TxnId, User, wire};
+use crate::{Error, NodeName, Position, Reign, SessionId, TxnId, User, keeper, wire};
 
 /// A session ends, and its transactions with it, when the coordinator has heard no renewal for this long.
 pub const LEASE_MS: u64 = 20_000;
@@ -74,6 +74,11 @@ pub enum Request {
     CompareReplicas,
     /// Any namenode takes this. For administrators.
     DeclareLost { namenode: Option<NodeName> },
+
+    /// From a datanode. Answered by `Orders`.
+    Report(Box<keeper::Report>),
+    /// Answered by `Keeper`.
+    Keeper(keeper::Request),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -94,6 +99,8 @@ pub enum Response {
     Outcome(Outcome),
     Transactions(Vec<OpenTransaction>),
     ReplicasAgree(bool),
+    Orders(Box<keeper::Orders>),
+    Keeper(keeper::Response),
 }
 
 /// Keeps a session alive, and tells a new coordinator which snapshots to keep. Sent every few seconds, and at once

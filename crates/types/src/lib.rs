@@ -8,6 +8,7 @@ pub mod datanode;
 mod error;
 mod identity;
 mod ids;
+pub mod keeper;
 pub mod op;
 mod path;
 pub mod ticket;
