@@ -1,0 +1,139 @@
+//! What users are told about jobs. The field names are those of `--json`.
+
+use std::fmt;
+
+use pactfs_types::{FsPath, NodeName};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum JobState {
+    Queued,
+    Running,
+    Published,
+    Failed,
+    Cancelled,
+}
+
+impl JobState {
+    /// A final state is reported only once it is durable, and never changes.
+    pub fn is_final(self) -> bool {
+        !matches!(self, Self::Queued | Self::Running)
+    }
+}
+
+/// In the order in which they run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    Setup,
+    Map,
+    Reduce,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobStatus {
+    pub name: String,
+    pub user: String,
+    pub state: JobState,
+    pub output: FsPath,
+    /// Of all stages.
+    pub tasks: u64,
+    pub tasks_done: u64,
+    /// Those that have started, whatever became of them.
+    pub attempts: u64,
+    pub attempts_running: u64,
+    pub stages: Vec<StageStatus>,
+    pub counters: Counters,
+    /// Milliseconds since 1970, and advisory, as are all times here.
+    pub submitted_ms: u64,
+    pub ended_ms: Option<u64>,
+    /// Why a failed job failed: the task, its input and the end of its stderr. Only its owner is told.
+    pub error: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StageStatus {
+    pub stage: Stage,
+    pub tasks: u64,
+    pub tasks_done: u64,
+}
+
+/// Bytes count committed attempts only.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Given to maps, after unpacking.
+    pub input_bytes: u64,
+    pub shuffle_bytes: u64,
+    pub output_bytes: u64,
+    /// Spent by the commands of all attempts.
+    pub cpu_ms: u64,
+    /// Attempts at maps that ran on a machine with a copy of their input.
+    pub local_attempts: u64,
+    /// Attempts started beside a slow one.
+    pub duplicate_attempts: u64,
+    /// Attempts that count towards `max_attempts`.
+    pub failed_attempts: u64,
+    /// Attempts undone by a conflict, an expiry or a lost node.
+    pub interrupted_attempts: u64,
+}
+
+/// One line of a job's timeline.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttemptReport {
+    pub stage: Stage,
+    pub task: u32,
+    pub attempt: u32,
+    pub worker: NodeName,
+    pub duplicate: bool,
+    pub local: bool,
+    pub started_ms: u64,
+    pub duration_ms: u64,
+    pub cpu_ms: u64,
+    pub outcome: AttemptOutcome,
+    /// Why it did not commit, or nothing.
+    pub reason: String,
+    /// The end of what its commands wrote there.
+    pub stderr: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AttemptOutcome {
+    Running,
+    Committed,
+    /// By its own fault, which counts towards `max_attempts`.
+    Failed,
+    /// By a conflict, an expiry or a lost node.
+    Interrupted,
+    /// Another attempt won, or the job ended.
+    Superseded,
+}
+
+/// The active scheduler's view of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SchedulerStatus {
+    pub scheduler: NodeName,
+    pub workers: Vec<WorkerStatus>,
+    /// Those that have not ended.
+    pub jobs: Vec<JobStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerStatus {
+    pub name: NodeName,
+    pub slots: u32,
+    pub busy_slots: u32,
+}
+
+macro_rules! display_in_lower_case {
+    ($($name:ty),*) => {$(
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.pad(&format!("{self:?}").to_lowercase())
+            }
+        }
+    )*};
+}
+
+display_in_lower_case!(JobState, Stage, AttemptOutcome);
