@@ -1,1 +1,17 @@
-//! Credentials, TLS connections and calls.
+//! Credentials, TLS connections, and calls over them.
+//!
+//! [`TlsNetwork`] is the only part that touches sockets. Calls run over any [`pactfs_host::Network`], the
+//! simulator's included.
+
+mod channel;
+mod credentials;
+mod framing;
+mod link;
+mod server;
+mod tls;
+
+pub use channel::{CallError, Channel};
+pub use credentials::{Authority, BadCredentials, Credentials};
+pub use link::{CoordinatorLink, LinkError};
+pub use server::{Call, Hangup, Reply, serve};
+pub use tls::TlsNetwork;

@@ -23,9 +23,7 @@ impl wire::Protocol for Coordinator {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Refusal {
     /// Nothing can be concluded about the request: a deposed coordinator may have begun it. Send it to the next.
-    NotCoordinator {
-        try_instead: Option<NodeName>,
-    },
+    NotCoordinator,
     /// The coordinator cannot do this just now, for the reason given. Ask again shortly.
     Busy(String),
     Failed(Error),

@@ -1,0 +1,226 @@
+//! The calling end: any number of concurrent calls to one server, over one connection.
+
+use std::marker::PhantomData;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::Shared;
+use pactfs_host::{Connection, FRAME_BYTES_MAX, Frame, FrameSender, Host, Network, Task};
+use pactfs_types::Role;
+use pactfs_types::wire::{self, Protocol};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+/// A connection is closed after between one and two of these without a call, so nobody stays connected to everybody.
+const IDLE_TIME: Duration = Duration::from_secs(30);
+const DIAL_TIME_MAX: Duration = Duration::from_secs(5);
+/// A connection that has been silent for this long when a call times out is replaced. After a partition TCP itself
+/// may wait minutes before it tries again.
+const SILENCE_MAX: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    /// The request was not sent. After any other error it may have been carried out.
+    #[error("cannot connect: {0}")]
+    Unreachable(String),
+    #[error("the connection closed")]
+    Closed,
+    #[error("no answer in time")]
+    TimedOut,
+    #[error("the request was too large, or the answer malformed")]
+    Malformed,
+}
+
+/// Connects at the first call, and again whenever the connection has closed.
+pub struct Channel<P> {
+    dialer: Arc<Dialer>,
+    protocol: PhantomData<fn(P)>,
+}
+
+impl<P> Clone for Channel<P> {
+    fn clone(&self) -> Self {
+        Self { dialer: self.dialer.clone(), protocol: PhantomData }
+    }
+}
+
+struct Dialer {
+    host: Host,
+    network: Arc<dyn Network>,
+    addr: String,
+    role: Role,
+    current: Mutex<Option<(Arc<Line>, Task)>>,
+}
+
+type Dialed = Result<Arc<dyn FrameSender>, String>;
+
+/// One connection, from dialing to closing.
+struct Line {
+    dialed: Shared<oneshot::Receiver<Dialed>>,
+    calls: Mutex<Calls>,
+}
+
+#[derive(Default)]
+struct Calls {
+    waiting: FxHashMap<u64, oneshot::Sender<Frame>>,
+    made: u64,
+    answered: u64,
+    /// When the first call that has met only silence since was made, and `answered` at that time.
+    silent_since: Option<(pactfs_host::Instant, u64)>,
+    closed: bool,
+}
+
+impl<P: Protocol> Channel<P> {
+    /// A channel to the server at `addr`, which must prove that it has `role`.
+    pub fn new(host: &Host, network: &Arc<dyn Network>, addr: impl Into<String>, role: Role) -> Self {
+        let (host, network) = (host.clone(), network.clone());
+        let dialer = Dialer { host, network, addr: addr.into(), role, current: Mutex::new(None) };
+        Self { dialer: Arc::new(dialer), protocol: PhantomData }
+    }
+
+    pub fn addr(&self) -> &str {
+        &self.dialer.addr
+    }
+
+    pub async fn call(&self, request: &P::Request, timeout: Duration) -> Result<P::Response, CallError> {
+        self.call_with_body(request, Bytes::new(), timeout).await.map(|(response, _)| response)
+    }
+
+    pub async fn call_with_body(
+        &self,
+        request: &P::Request,
+        body: Bytes,
+        timeout: Duration,
+    ) -> Result<(P::Response, Bytes), CallError> {
+        let answer = self.dialer.call(wire::encode(request), body, timeout).await?;
+        Ok((wire::decode(&answer.head).map_err(|_| CallError::Malformed)?, answer.body))
+    }
+}
+
+impl Dialer {
+    async fn call(&self, head: Bytes, body: Bytes, timeout: Duration) -> Result<Frame, CallError> {
+        if head.len() + body.len() > FRAME_BYTES_MAX {
+            return Err(CallError::Malformed);
+        }
+        let (pending, answer) = self.enrol();
+        let exchange = async {
+            let dialed = match pending.line.dialed.peek() {
+                Some(dialed) => dialed.clone(),
+                None => pending.line.dialed.clone().await,
+            };
+            let sender = dialed.map_err(|_| CallError::Closed)?.map_err(CallError::Unreachable)?;
+            while !sender.has_room() {
+                sender.room().await;
+            }
+            sender.send(Frame { call: pending.call, head, body });
+            answer.await.map_err(|_| CallError::Closed)
+        };
+        self.host.timeout(timeout, exchange).await.unwrap_or_else(|_| {
+            self.hang_up_if_silent(&pending.line);
+            Err(CallError::TimedOut)
+        })
+    }
+
+    /// Gives a call its number on a connection that is open or being dialed.
+    fn enrol(&self) -> (PendingCall, oneshot::Receiver<Frame>) {
+        let mut current = self.current.lock();
+        loop {
+            let line = current.get_or_insert_with(|| self.dial()).0.clone();
+            let mut calls = line.calls.lock();
+            if calls.closed {
+                *current = None;
+                continue;
+            }
+            calls.made += 1;
+            if calls.silent_since.is_none_or(|(_, answered)| answered != calls.answered) {
+                calls.silent_since = Some((self.host.now(), calls.answered));
+            }
+            let (call, (deliver, answer)) = (calls.made, oneshot::channel());
+            calls.waiting.insert(call, deliver);
+            drop(calls);
+            return (PendingCall { line, call }, answer);
+        }
+    }
+
+    fn hang_up_if_silent(&self, line: &Arc<Line>) {
+        let calls = line.calls.lock();
+        let silent = calls.silent_since.filter(|&(_, answered)| answered == calls.answered);
+        drop(calls);
+        if silent.is_some_and(|(since, _)| self.host.now() - since >= SILENCE_MAX) {
+            line.close();
+            self.current.lock().take_if(|(current, _)| Arc::ptr_eq(current, line));
+        }
+    }
+
+    fn dial(&self) -> (Arc<Line>, Task) {
+        let (report, dialed) = oneshot::channel();
+        let line = Arc::new(Line { dialed: dialed.shared(), calls: Mutex::default() });
+        let (host, connecting, role) = (self.host.clone(), self.network.connect(&self.addr), self.role);
+        let served = line.clone();
+        let task = self.host.spawn(async move {
+            let failure = match host.timeout(DIAL_TIME_MAX, connecting).await {
+                Ok(Ok(connection)) if connection.peer.role == role => {
+                    _ = report.send(Ok(connection.sender.clone()));
+                    served.deliver_answers(&host, connection).await;
+                    return served.close();
+                }
+                Ok(Ok(connection)) => format!("a {} answered, not a {}", connection.peer.role.name(), role.name()),
+                Ok(Err(error)) => error.to_string(),
+                Err(_) => "no answer in time".to_owned(),
+            };
+            _ = report.send(Err(failure));
+            served.close();
+        });
+        (line, task)
+    }
+}
+
+impl Line {
+    async fn deliver_answers(&self, host: &Host, mut connection: Connection) {
+        let (mut idle_check, mut made_before) = (host.sleep(IDLE_TIME), 0);
+        loop {
+            tokio::select! {
+                biased;
+                frame = connection.receiver.receive() => {
+                    let Some(frame) = frame else { return };
+                    let mut calls = self.calls.lock();
+                    calls.answered += 1;
+                    let caller = calls.waiting.remove(&frame.call);
+                    drop(calls);
+                    if let Some(caller) = caller {
+                        _ = caller.send(frame);
+                    }
+                }
+                () = &mut idle_check => {
+                    let mut calls = self.calls.lock();
+                    if calls.made == made_before && calls.waiting.is_empty() {
+                        // Under the same lock as the check, or a new call could slip in and fail for no reason.
+                        calls.closed = true;
+                        return;
+                    }
+                    (idle_check, made_before) = (host.sleep(IDLE_TIME), calls.made);
+                }
+            }
+        }
+    }
+
+    fn close(&self) {
+        let mut calls = self.calls.lock();
+        calls.closed = true;
+        calls.waiting.clear();
+    }
+}
+
+/// Forgets its call when dropped, however the caller stopped waiting.
+struct PendingCall {
+    line: Arc<Line>,
+    call: u64,
+}
+
+impl Drop for PendingCall {
+    fn drop(&mut self) {
+        self.line.calls.lock().waiting.remove(&self.call);
+    }
+}

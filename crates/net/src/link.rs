@@ -1,0 +1,194 @@
+//! Reaching the coordinator, whichever namenode that is.
+//!
+//! A paused coordinator closes no connection, and a timeout short enough to catch it would also fire under load.
+//! So a caller that is kept waiting never gives up on it by the clock. It asks every namenode to speak up on
+//! becoming coordinator of a later reign, and moves when one does.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::future::join_all;
+use pactfs_host::{Host, Instant, Network, Task};
+use pactfs_types::config::Roster;
+use pactfs_types::coordinator::{Coordinator, Refusal, Request, Response};
+use pactfs_types::{Error, NodeName, Reign, Role};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::{CallError, Channel};
+
+/// How long a call waits before it starts to look for a successor.
+const PATIENCE: Duration = Duration::from_millis(200);
+/// When an unanswered request is first sent again. It doubles each time, so slow requests get through too.
+const RESEND_AFTER: Duration = Duration::from_secs(3);
+const AWAIT_REIGN_TIME: Duration = Duration::from_secs(1);
+const RETRY_PAUSE_MIN: Duration = Duration::from_millis(10);
+const RETRY_PAUSE_MAX: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum LinkError {
+    /// The coordinator's own answer.
+    #[error(transparent)]
+    Failed(Error),
+    /// The deadline passed. The request may have been carried out.
+    #[error("{0}")]
+    GaveUp(String),
+}
+
+#[derive(Clone)]
+pub struct CoordinatorLink(Arc<Link>);
+
+struct Link {
+    host: Host,
+    namenodes: Vec<(NodeName, Channel<Coordinator>)>,
+    known: Mutex<Known>,
+    moved: Notify,
+    /// Runs for as long as someone waits for a later reign.
+    search: Mutex<Weak<Task>>,
+}
+
+#[derive(Clone, Default)]
+struct Known {
+    reign: Reign,
+    /// An index into `namenodes`.
+    coordinator: Option<usize>,
+    /// Why the search has not found one.
+    trouble: Option<String>,
+}
+
+impl CoordinatorLink {
+    pub fn new(host: &Host, network: &Arc<dyn Network>, roster: &Roster) -> Self {
+        let channels =
+            roster.namenodes.iter().map(|nn| (nn.name, Channel::new(host, network, &nn.addr, Role::Namenode)));
+        Self(Arc::new(Link {
+            host: host.clone(),
+            namenodes: channels.collect(),
+            known: Mutex::default(),
+            moved: Notify::new(),
+            search: Mutex::default(),
+        }))
+    }
+
+    /// The latest reign heard of.
+    pub fn reign(&self) -> Reign {
+        self.0.known.lock().reign
+    }
+
+    /// Sends `request` until a coordinator answers it. The answer is from the reign returned, or from a later one.
+    pub async fn call(&self, request: &Request, deadline: Instant) -> Result<(Reign, Response), LinkError> {
+        let host = &self.0.host;
+        let (mut resend_after, mut pause, mut trouble) = (RESEND_AFTER, RETRY_PAUSE_MIN, None);
+        let mut _searching = None;
+        while host.now() < deadline {
+            let (reign, coordinator) = {
+                let known = self.0.known.lock();
+                (known.reign, known.coordinator)
+            };
+            let Some((name, channel)) = coordinator.map(|index| &self.0.namenodes[index]) else {
+                _ = host.timeout(deadline - host.now(), self.next_reign(reign)).await;
+                continue;
+            };
+            let superseded = async {
+                host.sleep(PATIENCE).await;
+                self.next_reign(reign).await
+            };
+            let answer = tokio::select! {
+                biased;
+                answer = channel.call(request, resend_after.min(deadline - host.now())) => answer,
+                _ = superseded => continue,
+            };
+            let why = match answer {
+                Ok(Ok(response)) => return Ok((reign, response)),
+                Ok(Err(Refusal::Failed(error))) => return Err(LinkError::Failed(error)),
+                Ok(Err(Refusal::Busy(why))) => why,
+                Ok(Err(Refusal::NotCoordinator)) => {
+                    format!("{name} is no longer the coordinator, and nobody else is yet")
+                }
+                Err(error) => {
+                    resend_after *= if error == CallError::TimedOut { 2 } else { 1 };
+                    format!("coordinator {name}: {error}")
+                }
+            };
+            trouble = Some(why);
+            _searching = Some(self.search());
+            _ = host.timeout(pause.min(deadline - host.now()), self.next_reign(reign)).await;
+            pause = (pause * 2).min(RETRY_PAUSE_MAX);
+        }
+        let trouble = trouble.or_else(|| self.0.known.lock().trouble.clone());
+        let trouble = trouble.unwrap_or_else(|| "no namenode is the coordinator".to_owned());
+        Err(LinkError::GaveUp(format!("{trouble}; `pactfs status` says what is missing")))
+    }
+
+    /// Sends `request` once to every namenode, coordinator or not.
+    pub async fn call_each(
+        &self,
+        request: &Request,
+        timeout: Duration,
+    ) -> Vec<(NodeName, Result<Response, LinkError>)> {
+        join_all(self.0.namenodes.iter().map(|(name, channel)| async move {
+            let answer = match channel.call(request, timeout).await {
+                Ok(Ok(response)) => Ok(response),
+                Ok(Err(Refusal::Failed(error))) => Err(LinkError::Failed(error)),
+                Ok(Err(Refusal::Busy(why))) => Err(LinkError::GaveUp(why)),
+                Ok(Err(Refusal::NotCoordinator)) => Err(LinkError::GaveUp(format!("{name} is not the coordinator"))),
+                Err(error) => Err(LinkError::GaveUp(format!("namenode {name}: {error}"))),
+            };
+            (*name, answer)
+        }))
+        .await
+    }
+
+    /// Waits until calls go to a reign later than `after`, and returns that reign.
+    pub async fn next_reign(&self, after: Reign) -> Reign {
+        let mut _searching = None;
+        loop {
+            let moved = self.0.moved.notified();
+            let reign = self.reign();
+            if reign > after {
+                return reign;
+            }
+            _searching = Some(self.search());
+            moved.await;
+        }
+    }
+
+    fn search(&self) -> Arc<Task> {
+        let mut search = self.0.search.lock();
+        search.upgrade().unwrap_or_else(|| {
+            let link = self.0.clone();
+            let task = Arc::new(self.0.host.spawn(async move {
+                join_all((0..link.namenodes.len()).map(|index| link.watch(index))).await;
+            }));
+            *search = Arc::downgrade(&task);
+            task
+        })
+    }
+}
+
+impl Link {
+    /// Keeps asking one namenode whether it has become the coordinator.
+    async fn watch(&self, index: usize) {
+        let (name, channel) = &self.namenodes[index];
+        let mut pause = RETRY_PAUSE_MIN;
+        loop {
+            let after = self.known.lock().reign;
+            let request = Request::AwaitReign { after, wait_ms: AWAIT_REIGN_TIME.as_millis() as u32 };
+            match channel.call(&request, AWAIT_REIGN_TIME * 2).await {
+                Ok(Ok(Response::Reigning(reign))) => {
+                    let mut known = self.known.lock();
+                    if reign > known.reign {
+                        *known = Known { reign, coordinator: Some(index), trouble: None };
+                        self.moved.notify_waiters();
+                    }
+                }
+                Ok(_) => pause = RETRY_PAUSE_MIN,
+                Err(error) => {
+                    let trouble = format!("no coordinator was found (namenode {name} at {}: {error})", channel.addr());
+                    self.known.lock().trouble = Some(trouble);
+                    self.host.sleep(pause).await;
+                    pause = (pause * 2).min(RETRY_PAUSE_MAX);
+                }
+            }
+        }
+    }
+}

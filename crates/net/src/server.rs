@@ -1,0 +1,129 @@
+//! The answering end. It stops reading from a connection that has too much outstanding, so memory stays bounded.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::Shared;
+use futures::stream::{FuturesUnordered, StreamExt};
+use pactfs_host::{Connection, FRAME_BYTES_MAX, Frame, Host, Listener, Task};
+use pactfs_types::Identity;
+use pactfs_types::wire::{self, Protocol};
+use tokio::sync::Semaphore;
+
+/// The bytes of requests that one connection may have unanswered.
+const OUTSTANDING_BYTES_MAX: usize = FRAME_BYTES_MAX;
+/// The least that a request counts for, which bounds their number too.
+const REQUEST_BYTES_MIN: usize = 4 << 10;
+
+pub struct Call<P: Protocol> {
+    pub peer: Arc<Identity>,
+    pub request: P::Request,
+    pub body: Bytes,
+    pub connection: Hangup,
+}
+
+pub struct Reply<P: Protocol> {
+    response: P::Response,
+    body: Bytes,
+}
+
+impl<P: Protocol> Reply<P> {
+    pub fn new(response: P::Response) -> Self {
+        Self::with_body(response, Bytes::new())
+    }
+
+    pub fn with_body(response: P::Response, body: Bytes) -> Self {
+        Self { response, body }
+    }
+
+    fn into_frame(self, call: u64) -> Frame {
+        Frame { call, head: wire::encode(&self.response), body: self.body }
+    }
+}
+
+/// Tells when a caller's connection has closed, which is how a killed process is noticed at once.
+#[derive(Clone)]
+pub struct Hangup(Shared<oneshot::Receiver<()>>);
+
+impl Hangup {
+    pub async fn closed(&self) {
+        _ = self.0.clone().await;
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.0.clone().now_or_never().is_some()
+    }
+
+    pub fn is_same_connection(&self, other: &Self) -> bool {
+        self.0.ptr_eq(&other.0)
+    }
+}
+
+/// Answers calls until the returned task is dropped. A call that has begun runs to its end, even if its caller has gone.
+///
+/// A handler starts on its connection's task and gets one of its own only when it first waits, so it must hand long
+/// work to [`Host::blocking`].
+pub fn serve<P, H, F>(host: &Host, mut listener: Box<dyn Listener>, handler: H) -> Task
+where
+    P: Protocol,
+    H: Fn(Call<P>) -> F + Send + Sync + 'static,
+    F: Future<Output = Reply<P>> + Send + 'static,
+{
+    let (host, handler) = (host.clone(), Arc::new(handler));
+    host.clone().spawn(async move {
+        let mut connections = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some(()) = connections.next() => {}
+                connection = listener.accept() => {
+                    let (open, closed) = oneshot::channel();
+                    let hangup = Hangup(closed.shared());
+                    let task = host.spawn(answer_calls(host.clone(), connection, handler.clone(), hangup.clone(), open));
+                    connections.push(async move {
+                        hangup.closed().await;
+                        drop(task);
+                    });
+                }
+            }
+        }
+    })
+}
+
+async fn answer_calls<P, H, F>(
+    host: Host,
+    connection: Connection,
+    handler: Arc<H>,
+    hangup: Hangup,
+    _open: oneshot::Sender<()>,
+) where
+    P: Protocol,
+    H: Fn(Call<P>) -> F,
+    F: Future<Output = Reply<P>> + Send + 'static,
+{
+    let Connection { peer, sender, mut receiver } = connection;
+    let outstanding = Arc::new(Semaphore::new(OUTSTANDING_BYTES_MAX));
+    while let Some(Frame { call, head, body }) = receiver.receive().await {
+        let Ok(request) = wire::decode(&head) else {
+            tracing::warn!(peer = peer.name, "closing a connection that sent a malformed request");
+            return;
+        };
+        let weight = (head.len() + body.len()).clamp(REQUEST_BYTES_MIN, OUTSTANDING_BYTES_MAX);
+        let permit = outstanding.clone().acquire_many_owned(weight as u32).await.expect("never closed");
+        let mut answer = Box::pin(handler(Call { peer: peer.clone(), request, body, connection: hangup.clone() }));
+        if let Some(reply) = answer.as_mut().now_or_never() {
+            sender.send(reply.into_frame(call));
+        } else {
+            let sender = sender.clone();
+            host.detach(async move {
+                sender.send(answer.await.into_frame(call));
+                drop(permit);
+            });
+        }
+        while !sender.has_room() {
+            sender.room().await;
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! The real network: TCP, with TLS 1.3 in which both ends show a certificate.
+
+use std::io;
+use std::net::ToSocketAddrs;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_host::{BoxFuture, Connection, Listener, Network};
+use pactfs_types::Identity;
+use rustix::net::sockopt;
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio::io::BufReader;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::credentials::{BadCredentials, Credentials, NODE_HOST_NAME, identity_in};
+use crate::framing;
+
+/// The version of everything on the wire. Peers of different versions fail in the handshake.
+const WIRE_VERSION: &[u8] = b"pactfs/1";
+const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
+const HANDSHAKES_MAX: usize = 2048;
+const LISTEN_BACKLOG: u32 = 4096;
+/// rustls reads a few KiB at a time, which would be one system call each.
+const SOCKET_READ_BYTES: usize = 128 << 10;
+/// How much rustls encrypts before it must write.
+const SOCKET_WRITE_BYTES: usize = 256 << 10;
+
+pub struct TlsNetwork {
+    identity: Identity,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+    runtime: Handle,
+}
+
+impl TlsNetwork {
+    /// A network whose sockets are served by the caller's tokio runtime.
+    pub fn new(credentials: &Credentials) -> Result<Self, BadCredentials> {
+        Self::on_tokio(credentials, Handle::current())
+    }
+
+    pub fn on_tokio(credentials: &Credentials, runtime: Handle) -> Result<Self, BadCredentials> {
+        let (client, server) = configs(credentials).map_err(BadCredentials::from)?;
+        Ok(Self {
+            identity: credentials.identity()?,
+            connector: Arc::new(client).into(),
+            acceptor: Arc::new(server).into(),
+            runtime,
+        })
+    }
+}
+
+fn configs(credentials: &Credentials) -> Result<(ClientConfig, ServerConfig), Box<dyn std::error::Error>> {
+    let cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
+    let provider = Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() });
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(credentials.authority.as_bytes())?)?;
+    let roots = Arc::new(roots);
+    let chain = vec![CertificateDer::from_pem_slice(credentials.certificate.as_bytes())?];
+    let key = PrivateKeyDer::from_pem_slice(credentials.key.as_bytes())?;
+
+    let mut client = ClientConfig::builder_with_provider(provider.clone())
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots.clone())
+        .with_client_auth_cert(chain.clone(), key.clone_key())?;
+    client.alpn_protocols = vec![WIRE_VERSION.to_vec()];
+    client.resumption = rustls::client::Resumption::disabled();
+
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+    let mut server = ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_client_cert_verifier(verifier)
+        .with_single_cert(chain, key)?;
+    server.alpn_protocols = vec![WIRE_VERSION.to_vec()];
+    server.send_tls13_tickets = 0;
+    Ok((client, server))
+}
+
+impl Network for TlsNetwork {
+    fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Connection>> {
+        let (connector, addr) = (self.connector.clone(), addr.to_owned());
+        let dialing = self.runtime.spawn(async move {
+            let dial = async {
+                let socket = prepare(TcpStream::connect(addr).await?)?;
+                let name = ServerName::try_from(NODE_HOST_NAME).expect("a valid name");
+                let tls = connector.connect_with(name, socket, |tls| tls.set_buffer_limit(Some(SOCKET_WRITE_BYTES)));
+                established(tls.await?.into())
+            };
+            timeout(HANDSHAKE_TIME_MAX, dial).await?
+        });
+        Box::pin(async move { dialing.await? })
+    }
+
+    fn listen(&self, addr: &str) -> io::Result<Box<dyn Listener>> {
+        let _entered = self.runtime.enter();
+        let bind = || {
+            let addr = addr.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+            let socket = if addr.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(addr)?;
+            socket.listen(LISTEN_BACKLOG)
+        };
+        let socket =
+            bind().map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {addr}: {error}")))?;
+        let addr = socket.local_addr()?.to_string();
+        let (proved, peers) = mpsc::channel(64);
+        self.runtime.spawn(accept_all(socket, self.acceptor.clone(), proved));
+        Ok(Box::new(TlsListener { addr, peers }))
+    }
+}
+
+struct TlsListener {
+    addr: String,
+    peers: mpsc::Receiver<Connection>,
+}
+
+impl Listener for TlsListener {
+    fn addr(&self) -> String {
+        self.addr.clone()
+    }
+
+    fn accept(&mut self) -> BoxFuture<'_, Connection> {
+        Box::pin(async {
+            match self.peers.recv().await {
+                Some(connection) => connection,
+                // The runtime is shutting down.
+                None => std::future::pending().await,
+            }
+        })
+    }
+}
+
+/// Shakes hands with many peers at once, so that a silent one holds up nobody.
+async fn accept_all(listener: TcpListener, acceptor: TlsAcceptor, proved: mpsc::Sender<Connection>) {
+    let handshakes = Arc::new(Semaphore::new(HANDSHAKES_MAX));
+    loop {
+        let permit = handshakes.clone().acquire_owned().await.expect("never closed");
+        let accepted = tokio::select! {
+            biased;
+            () = proved.closed() => return,
+            accepted = listener.accept() => accepted,
+        };
+        let (socket, from) = match accepted {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(Duration::from_millis(50)).await;
+                continue;
+            }
+        };
+        let (acceptor, proved) = (acceptor.clone(), proved.clone());
+        tokio::spawn(async move {
+            let handshake = async {
+                let tls = acceptor.accept_with(prepare(socket)?, |tls| tls.set_buffer_limit(Some(SOCKET_WRITE_BYTES)));
+                established(tls.await?.into())
+            };
+            match timeout(HANDSHAKE_TIME_MAX, handshake).await.unwrap_or_else(|late| Err(late.into())) {
+                Ok(connection) => _ = proved.send(connection).await,
+                Err(error) => tracing::debug!(%from, %error, "handshake failed"),
+            }
+            drop(permit);
+        });
+    }
+}
+
+fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+    socket.set_nodelay(true)?;
+    // Only to free, in the end, the sockets of machines that vanished. Nothing waits for this.
+    sockopt::set_socket_keepalive(&socket, true)?;
+    sockopt::set_tcp_keepidle(&socket, Duration::from_secs(60))?;
+    Ok(BufReader::with_capacity(SOCKET_READ_BYTES, socket))
+}
+
+fn established(stream: TlsStream<BufReader<TcpStream>>) -> io::Result<Connection> {
+    let (_, tls) = stream.get_ref();
+    let certificate = tls.peer_certificates().and_then(<[_]>::first);
+    let certificate = certificate.filter(|_| tls.alpn_protocol() == Some(WIRE_VERSION));
+    let certificate = certificate.ok_or_else(|| io::Error::other("the peer does not speak this version of pactfs"))?;
+    let peer = identity_in(certificate).map_err(io::Error::other)?;
+    Ok(framing::connection(stream, peer))
+}
