@@ -33,6 +33,9 @@ pub enum LinkError {
     /// The deadline passed. The request may have been carried out.
     #[error("{0}")]
     GaveUp(String),
+    /// The deadline passed, and no namenode can have received the request.
+    #[error("{0}")]
+    NotSent(String),
 }
 
 #[derive(Clone)]
@@ -78,7 +81,7 @@ impl CoordinatorLink {
     pub async fn call(&self, request: &Request, deadline: Instant) -> Result<(Reign, Response), LinkError> {
         let host = &self.0.host;
         let (mut resend_after, mut pause, mut trouble) = (RESEND_AFTER, RETRY_PAUSE_MIN, None);
-        let mut _searching = None;
+        let (mut _searching, mut possibly_sent) = (None, false);
         while host.now() < deadline {
             let (reign, coordinator) = {
                 let known = self.0.known.lock();
@@ -95,8 +98,12 @@ impl CoordinatorLink {
             let answer = tokio::select! {
                 biased;
                 answer = channel.call(request, resend_after.min(deadline - host.now())) => answer,
-                _ = superseded => continue,
+                _ = superseded => {
+                    possibly_sent = true;
+                    continue;
+                }
             };
+            possibly_sent |= !matches!(answer, Err(CallError::Unreachable(_)));
             let why = match answer {
                 Ok(Ok(response)) => return Ok((reign, response)),
                 Ok(Err(Refusal::Failed(error))) => return Err(LinkError::Failed(error)),
@@ -116,7 +123,8 @@ impl CoordinatorLink {
         }
         let trouble = trouble.or_else(|| self.0.known.lock().trouble.clone());
         let trouble = trouble.unwrap_or_else(|| "no namenode is the coordinator".to_owned());
-        Err(LinkError::GaveUp(format!("{trouble}; `pactfs status` says what is missing")))
+        let why = format!("{trouble}; `pactfs status` says what is missing");
+        Err(if possibly_sent { LinkError::GaveUp(why) } else { LinkError::NotSent(why) })
     }
 
     /// Sends `request` once to every namenode, coordinator or not.
