@@ -1,0 +1,28 @@
+//! From maps' lines to reduces' sorted input, in bounded memory.
+//!
+//! A line's *key* is the text before its first tab, or all of it. A *run* is newline-ended lines, ordered by hash
+//! partition and then bytewise by key. Sorting and merging are stable, so the result does not depend on the budget.
+
+mod key;
+mod merge;
+mod partition;
+mod scratch;
+mod sorter;
+
+use std::path::PathBuf;
+
+pub use merge::merge;
+pub use partition::{Partition, Partitioning, RunIndex};
+pub use sorter::Sorter;
+
+/// What one sort or merge may use.
+#[derive(Clone, Debug)]
+pub struct Budget {
+    /// Taken only as needed. Lines longer than this still work, and exceed it.
+    pub memory_bytes: usize,
+    /// For what does not fit. The files here have no names, so even a crash leaves none behind.
+    pub scratch: PathBuf,
+}
+
+/// Output is handed on in pieces of this size: what a pipe holds.
+const WRITE_BYTES: usize = 64 << 10;
