@@ -1,0 +1,91 @@
+//! The handle of a transaction that this process owns.
+
+use std::ops::Deref;
+use std::path::Path;
+use std::sync::Arc;
+
+use pactfs_types::coordinator::Outcome;
+use pactfs_types::op::Step;
+use pactfs_types::{Result, TxnId};
+
+use crate::backend::{Backend, Edit};
+use crate::driver::Driver;
+use crate::{Files, Sharing};
+
+/// A transaction: one snapshot, and changes that nobody else sees before it commits.
+///
+/// It dereferences to [`Files`]. Clones share it, and many tasks may use it at once; their calls then share
+/// requests. It aborts when the last clone, and everything made from one, is dropped.
+#[derive(Clone)]
+pub struct Transaction {
+    driver: Arc<Driver>,
+    files: Files,
+}
+
+/// Held by all that a user can reach, and by none of our background tasks.
+pub(crate) struct Owner(pub Arc<Driver>);
+
+impl Drop for Owner {
+    fn drop(&mut self) {
+        self.0.abandon();
+    }
+}
+
+impl Transaction {
+    pub(crate) fn new(driver: Arc<Driver>) -> Self {
+        Self { files: Files(Backend::Owned(Arc::new(Owner(driver.clone())))), driver }
+    }
+
+    pub(crate) fn driver(&self) -> &Arc<Driver> {
+        &self.driver
+    }
+
+    pub fn id(&self) -> TxnId {
+        self.driver.id
+    }
+
+    /// Ends the transaction, whatever the result. Once begun, a commit goes on even if this future is dropped, and
+    /// calling again gives the same result.
+    pub async fn commit(&self) -> Result<()> {
+        self.commit_with(Step::new()).await
+    }
+
+    /// Runs `last` and commits in one request, or aborts with the error of the operation that failed.
+    ///
+    /// If this is the transaction's first request, the coordinator itself runs it again after a conflict.
+    /// [`Change::commit`](crate::Change::commit) does the same for operations that bring bytes.
+    pub async fn commit_with(&self, last: Step) -> Result<()> {
+        self.driver.commit(Edit::from(last)).await
+    }
+
+    /// Gives `Committed` if a commit came first, and `Aborted` once that is final.
+    pub async fn abort(&self) -> Result<Outcome> {
+        self.driver.abort().await
+    }
+
+    /// Resolves when the transaction is over: with `Ok` if it committed, or else with the reason. A transaction that
+    /// someone else aborted, or whose session expired, is noticed within seconds.
+    pub async fn ended(&self) -> Result<()> {
+        self.driver.ended().await
+    }
+
+    /// Lets other processes [join](Files::join) this transaction through a new Unix socket, until the result is
+    /// dropped. Whoever can open the socket has the transaction's rights, so put it in a private folder. Children
+    /// find it through [`TRANSACTION_VARIABLE`](crate::TRANSACTION_VARIABLE). It needs a tokio runtime.
+    pub fn share(&self, socket: impl AsRef<Path>) -> Result<Sharing> {
+        Sharing::start(self.clone(), socket.as_ref())
+    }
+
+    /// This transaction as a [`Files`], which can neither commit nor abort it.
+    pub fn files(&self) -> Files {
+        self.files.clone()
+    }
+}
+
+impl Deref for Transaction {
+    type Target = Files;
+
+    fn deref(&self) -> &Files {
+        &self.files
+    }
+}
