@@ -41,8 +41,8 @@ mod client;
 mod config;
 mod files;
 mod reader;
-mod transaction;
 mod stubs;
+mod transaction;
 use stubs::{cluster, driver, join, read, session};
 
 pub use change::{Change, Staged, Stager};
