@@ -32,6 +32,18 @@ pub trait File: Send + Sync + 'static {
     fn punch_hole(&self, offset: u64, bytes: u64) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
 
+    /// Reads `bytes` onto the end of `out`, which a failure leaves as it was.
+    fn read_onto(&self, offset: u64, bytes: usize, out: &mut Vec<u8>) -> io::Result<()> {
+        let start = out.len();
+        out.resize(start + bytes, 0);
+        self.read_at(offset, &mut out[start..]).inspect_err(|_| out.truncate(start))
+    }
+
+    /// As `read_onto`, but fails rather than wait for the disk. A task may call this one directly.
+    fn read_cached_onto(&self, _offset: u64, _bytes: usize, _out: &mut Vec<u8>) -> io::Result<()> {
+        Err(io::ErrorKind::WouldBlock.into())
+    }
+
     fn read_all(&self) -> io::Result<Vec<u8>> {
         let mut content = vec![0; self.size()? as usize];
         self.read_at(0, &mut content)?;

@@ -2,6 +2,7 @@
 
 use std::fs::{self, OpenOptions, TryLockError};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -110,6 +111,36 @@ impl File for fs::File {
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
     }
+
+    fn read_onto(&self, offset: u64, bytes: usize, out: &mut Vec<u8>) -> io::Result<()> {
+        read_without_zeroing(self, offset, bytes, out, 0)
+    }
+
+    fn read_cached_onto(&self, offset: u64, bytes: usize, out: &mut Vec<u8>) -> io::Result<()> {
+        read_without_zeroing(self, offset, bytes, out, libc::RWF_NOWAIT)
+    }
+}
+
+fn read_without_zeroing(file: &fs::File, offset: u64, bytes: usize, out: &mut Vec<u8>, flags: i32) -> io::Result<()> {
+    out.reserve(bytes);
+    let mut filled = 0;
+    while filled < bytes {
+        let rest = &mut out.spare_capacity_mut()[filled..bytes];
+        let target = libc::iovec { iov_base: rest.as_mut_ptr().cast(), iov_len: rest.len() };
+        // SAFETY: `target` describes memory that `out` owns and nothing else borrows.
+        let read = unsafe { libc::preadv2(file.as_raw_fd(), &target, 1, (offset + filled as u64) as i64, flags) };
+        match read {
+            1.. => filled += read as usize,
+            0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+            _ => match io::Error::last_os_error() {
+                error if error.kind() == io::ErrorKind::Interrupted => {}
+                error => return Err(error),
+            },
+        }
+    }
+    // SAFETY: the kernel has written all `bytes` of them.
+    unsafe { out.set_len(out.len() + bytes) };
+    Ok(())
 }
 
 #[cfg(test)]

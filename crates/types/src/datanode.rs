@@ -20,9 +20,10 @@ impl wire::Protocol for Datanode {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
     /// Answered by `Stored` if the block is now whole and on disk, or already was, and else by `PartTaken`.
-    /// Parts may come in any order.
+    /// Parts may come in any order. A datanode that restarts, or hears of no part for some seconds, forgets those it has.
     Put(Put),
-    /// Answered by `Ranges`, with the bytes of those that succeeded end to end as the body.
+    /// Answered by `Ranges`, with the bytes of those that succeeded end to end as the body. The datanode checks
+    /// the sums too, so rot is refused as `Corrupt` and reported to the coordinator without the reader's help.
     Get(Vec<BlockRange>),
     /// Asks for a receipt of the present incarnation for a block stored earlier. Answered by `Stored`.
     SignAgain(Signed<WriteTicket>),
@@ -72,6 +73,8 @@ pub enum Refusal {
     Revoked,
     #[error("the datanode has not heard from a coordinator yet")]
     NotReady,
+    #[error("the datanode cannot do this just now; try another, or ask again shortly")]
+    Busy,
     #[error("the datanode is full")]
     Full,
     #[error("the datanode has no copy of the block")]
