@@ -1,0 +1,4 @@
+//! Compares splitting, sorting and merging with naive versions.
+
+mod shuffle;
+mod splits;
