@@ -31,6 +31,8 @@ pub struct Tunables {
     pub reserved_bytes: u64,
     /// A segment takes no more copies than this, nor more than its table has slots.
     pub segment_copies_max: u32,
+    /// Writes are refused as `Busy` while this much is queued for one lane of the disk.
+    pub queue_bytes_max: u64,
     /// The parts of a block are thrown away when no more have come for this long.
     pub upload_idle_max: Duration,
     /// How long to wait for another datanode to answer one read.
@@ -46,6 +48,7 @@ impl Default for Tunables {
         Self {
             reserved_bytes: 256 << 20,
             segment_copies_max: 1024,
+            queue_bytes_max: 512 << 20,
             upload_idle_max: Duration::from_secs(12),
             fetch_timeout: Duration::from_secs(5),
             // A pass over 18 TB takes four weeks.

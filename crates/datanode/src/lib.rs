@@ -1,16 +1,43 @@
 //! A datanode: it stores copies of blocks, serves them to ticket holders, and carries out the coordinator's orders.
+//!
+//! ```text
+//!  clients ─► service ─► gate (tickets)        coordinator ◄─► reporter ─► ledger (news)
+//!                │                                                │
+//!                └────────► store ◄──── scrub, fetch ◄────────────┘
+//! ```
+//!
+//! It decides nothing about the life of a block: it never deletes a copy unbidden, and knows nothing of files.
 
+mod allegiance;
 mod config;
+mod fetch;
+mod gate;
+mod ledger;
+mod reporter;
+mod scrub;
+mod service;
+pub mod store;
 
 use std::io;
 use std::sync::Arc;
 
-use pactfs_host::{Disk, Host, Listener, Network};
+use pactfs_host::{Disk, Host, Listener, Network, Task};
+use pactfs_net::{CoordinatorLink, serve};
+use pactfs_types::Incarnation;
+use pactfs_types::keeper::Location;
 
-pub use config::{Config, Tunables};
+pub use crate::config::{Config, Tunables};
+use crate::fetch::Fetcher;
+use crate::gate::Gate;
+use crate::reporter::Reporter;
+use crate::service::Service;
+use crate::store::{BlockStore, Segments};
 
 /// A running datanode. It stops when dropped.
-pub struct Datanode {}
+pub struct Datanode {
+    store: Arc<BlockStore>,
+    _tasks: Vec<Task>,
+}
 
 impl Datanode {
     /// Recovers what `disk` holds, which blocks the caller, then serves on `listener` and reports to the coordinator.
@@ -21,7 +48,47 @@ impl Datanode {
         disk: Arc<dyn Disk>,
         config: Config,
     ) -> io::Result<Self> {
-        let _ = (host, network, listener, disk, config);
-        todo!()
+        let Config { name, tunables, .. } = config;
+        let layout = Box::new(Segments::new(disk.clone(), tunables.segment_copies_max, 2));
+        let store = BlockStore::open(host.clone(), disk.clone(), layout, config.capacity_bytes, tunables.clone())?;
+        let filesystem = allegiance::recover(&*disk, store.last_block().is_some())?;
+        let incarnation = Incarnation(host.random());
+        let gate = Arc::new(Gate::new(name, config.ticket_key));
+        tracing::info!(%name, %incarnation, used_bytes = store.usage().used_bytes, "datanode started");
+
+        let service = Arc::new(Service {
+            host: host.clone(),
+            name,
+            incarnation,
+            receipt_key: config.receipt_key,
+            gate: gate.clone(),
+            store: store.clone(),
+        });
+        let reporter = Reporter {
+            host: host.clone(),
+            disk,
+            link: CoordinatorLink::new(&host, &network, &config.roster),
+            gate,
+            store: store.clone(),
+            fetcher: Arc::new(Fetcher::new(host.clone(), network, store.clone(), tunables.fetch_timeout)),
+            location: Location { addr: config.addr, host: config.host, rack: config.rack },
+            incarnation,
+            filesystem,
+        };
+        let mut tasks = vec![
+            serve(&host, listener, move |call| service.clone().answer(call)),
+            host.spawn(reporter.run()),
+            host.spawn(store.clone().tidy()),
+        ];
+        if tunables.scrub_bytes_per_s > 0 {
+            let scrub = scrub::scrub(host.clone(), store.clone(), tunables.scrub_bytes_per_s, tunables.scrub_pause);
+            tasks.push(host.spawn(scrub));
+        }
+        Ok(Self { store, _tasks: tasks })
+    }
+
+    /// What the datanode holds, for tests and the simulator to inspect.
+    pub fn store(&self) -> &Arc<BlockStore> {
+        &self.store
     }
 }

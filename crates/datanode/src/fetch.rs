@@ -1,0 +1,131 @@
+//! Making a copy out of other datanodes' copies, for repair and for compaction.
+//!
+//! Each piece is tried at each of its holders in turn, so two copies that are rotten in different places can still
+//! yield a good one. Only a few pieces are in memory at a time, whatever the block's size.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use futures::{StreamExt, stream};
+use pactfs_host::{Host, Network};
+use pactfs_net::Channel;
+use pactfs_types::config::BLOCK_BYTES_MAX;
+use pactfs_types::datanode::{BlockRange, Datanode, PART_BYTES, ReadPermit, Request, Response};
+use pactfs_types::keeper::{Fetch, Source};
+use pactfs_types::{Role, checksum};
+use parking_lot::Mutex;
+
+use crate::store::{BlockStore, Part, Whole};
+
+const PIECES_IN_FLIGHT: usize = 4;
+const CHANNELS_MAX: usize = 64;
+
+pub struct Fetcher {
+    host: Host,
+    network: Arc<dyn Network>,
+    store: Arc<BlockStore>,
+    timeout: Duration,
+    channels: Mutex<BTreeMap<String, Channel<Datanode>>>,
+}
+
+/// At most a part's worth of one source.
+struct Piece {
+    source: usize,
+    range: Range<u32>,
+}
+
+impl Fetcher {
+    pub fn new(host: Host, network: Arc<dyn Network>, store: Arc<BlockStore>, timeout: Duration) -> Self {
+        Self { host, network, store, timeout, channels: Mutex::default() }
+    }
+
+    /// Returns once the copy is durable, or says why it was given up.
+    pub async fn fetch(&self, fetch: &Fetch) -> Result<(), String> {
+        if let Some(held) = self.store.held(fetch.block) {
+            return held.vouch().map(drop).map_err(|refusal| refusal.to_string());
+        }
+        let (whole, pieces) = plan(fetch).ok_or("the order's ranges lie outside their sources, or make no block")?;
+        let read = |piece: Piece| self.read_anywhere(&fetch.sources[piece.source], piece.range);
+        let mut pieces = stream::iter(pieces).map(read).buffered(PIECES_IN_FLIGHT);
+        let (mut offset, mut gathered) = (0, BytesMut::new());
+        while let Some(piece) = pieces.next().await {
+            let (piece, part_bytes) = (piece?, whole.part_bytes(offset) as usize);
+            let data = if piece.len() == part_bytes {
+                piece
+            } else {
+                gathered.extend_from_slice(&piece);
+                if gathered.len() < part_bytes {
+                    continue;
+                }
+                gathered.split().freeze()
+            };
+            let stored = async { self.store.put(Part::new(whole, offset, data)?).await };
+            if stored.await.map_err(|refusal| refusal.to_string())?.is_some() {
+                return Ok(());
+            }
+            offset += PART_BYTES;
+        }
+        Err("the sources were so slow that the first parts were thrown away".to_owned())
+    }
+
+    async fn read_anywhere(&self, source: &Source, range: Range<u32>) -> Result<Bytes, String> {
+        let mut why = "no datanode holds it".to_owned();
+        for addr in &source.addrs {
+            match self.read(addr, source, range.clone()).await {
+                Ok(bytes) => return Ok(bytes),
+                Err(failure) => why = format!("at {addr}: {failure}"),
+            }
+        }
+        Err(format!("cannot read block {}: {why}", source.ticket.claim.block))
+    }
+
+    async fn read(&self, addr: &str, source: &Source, range: Range<u32>) -> Result<Bytes, String> {
+        let chunks = checksum::whole_chunks(range.clone(), source.block_bytes);
+        let permit = ReadPermit::Reader(source.ticket.clone());
+        let request = Request::Get(vec![BlockRange { permit, offset: chunks.start, bytes: chunks.end - chunks.start }]);
+        let answer = self.channel(addr).call_with_body(&request, Bytes::new(), self.timeout).await;
+        let (response, body) = answer.map_err(|error| error.to_string())?;
+        let sums = match response {
+            Ok(Response::Ranges(mut results)) if results.len() == 1 => results.remove(0),
+            Ok(_) => return Err("the answer was not the range asked for".to_owned()),
+            Err(refusal) => Err(refusal),
+        };
+        let sums = sums.map_err(|refusal| refusal.to_string())?;
+        if body.len() != chunks.len() || !checksum::matches(source.ticket.claim.block, chunks.start, &body, &sums) {
+            return Err("the bytes do not match their sums".to_owned());
+        }
+        Ok(body.slice((range.start - chunks.start) as usize..(range.end - chunks.start) as usize))
+    }
+
+    fn channel(&self, addr: &str) -> Channel<Datanode> {
+        let mut channels = self.channels.lock();
+        if channels.len() >= CHANNELS_MAX && !channels.contains_key(addr) {
+            channels.clear();
+        }
+        let dial = || Channel::new(&self.host, &self.network, addr, Role::Datanode);
+        channels.entry(addr.to_owned()).or_insert_with(dial).clone()
+    }
+}
+
+/// Cuts the ranges into pieces, none of which straddles two parts of the new block.
+fn plan(fetch: &Fetch) -> Option<(Whole, Vec<Piece>)> {
+    let (mut pieces, mut bytes) = (Vec::new(), 0);
+    for range in &fetch.ranges {
+        let source = range.source as usize;
+        let (mut start, end) = (range.offset, range.offset.checked_add(range.bytes)?);
+        let block_bytes = fetch.sources.get(source)?.block_bytes;
+        if end > block_bytes || block_bytes > BLOCK_BYTES_MAX || range.bytes > BLOCK_BYTES_MAX - bytes {
+            return None;
+        }
+        while start < end {
+            let length = (end - start).min(PART_BYTES - bytes % PART_BYTES);
+            pieces.push(Piece { source, range: start..start + length });
+            start += length;
+            bytes += length;
+        }
+    }
+    (bytes > 0).then_some((Whole { block: fetch.block, bytes, checksum: fetch.checksum }, pieces))
+}

@@ -1,0 +1,198 @@
+//! The loop that reports to the coordinator and starts what it orders. It is the datanode's heartbeat, so it leaves
+//! all that may wait for a disk or a peer to other tasks.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_host::{Disk, Host, Task};
+use pactfs_net::{CoordinatorLink, LinkError};
+use pactfs_types::coordinator::{Request, Response};
+use pactfs_types::keeper::{Check, Checked, Fetch, Location, News, Orders, Report, Turn};
+use pactfs_types::{BlockId, FilesystemId, Incarnation, Reign};
+use tokio::sync::mpsc;
+
+use crate::fetch::Fetcher;
+use crate::gate::Gate;
+use crate::ledger::{Findings, Ledger};
+use crate::store::BlockStore;
+use crate::{allegiance, scrub};
+
+/// After this long without an answer the report is written afresh.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The rest after a report that was refused, or answered by orders that we must ignore.
+const REFUSED_PAUSE: Duration = Duration::from_millis(500);
+
+/// All that the reporter works with.
+pub struct Reporter {
+    pub host: Host,
+    pub disk: Arc<dyn Disk>,
+    pub link: CoordinatorLink,
+    pub gate: Arc<Gate>,
+    pub store: Arc<BlockStore>,
+    pub fetcher: Arc<Fetcher>,
+    pub location: Location,
+    pub incarnation: Incarnation,
+    pub filesystem: Option<FilesystemId>,
+}
+
+/// A reason to report at once.
+enum Event {
+    NewReign,
+    FetchEnded { block: BlockId, succeeded: bool },
+    CheckEnded(Checked, Findings),
+}
+
+struct Reporting {
+    node: Reporter,
+    ledger: Ledger,
+    turn: Option<Turn>,
+    fetches: BTreeMap<BlockId, Task>,
+    check: Option<(u64, Task)>,
+    events: mpsc::Sender<Event>,
+    /// The last thing that went wrong, which is logged only once.
+    trouble: Option<String>,
+}
+
+impl Reporter {
+    pub async fn run(self) {
+        let (events, mut inbox) = mpsc::channel(64);
+        let _watching = self.host.spawn(watch_reigns(self.link.clone(), events.clone()));
+        let (host, store) = (self.host.clone(), self.store.clone());
+        let ledger = Ledger::new(store.clone());
+        let mut reporting =
+            Reporting { node: self, ledger, turn: None, fetches: BTreeMap::new(), check: None, events, trouble: None };
+        loop {
+            let pause = reporting.report().await;
+            tokio::select! {
+                biased;
+                Some(event) = inbox.recv() => reporting.note(event),
+                () = store.found_corrupt() => {}
+                () = host.sleep(pause) => {}
+            }
+            while let Ok(event) = inbox.try_recv() {
+                reporting.note(event);
+            }
+        }
+    }
+}
+
+async fn watch_reigns(link: CoordinatorLink, events: mpsc::Sender<Event>) {
+    let mut reign = Reign::default();
+    loop {
+        reign = link.next_reign(reign).await;
+        _ = events.send(Event::NewReign).await;
+    }
+}
+
+impl Reporting {
+    /// Sends one report, obeys its answer, and returns how long to rest.
+    async fn report(&mut self) -> Duration {
+        let (node, news) = (&self.node, self.ledger.news());
+        let (overflowed, usage) = (self.ledger.overflowed(&news), node.store.usage());
+        let report = Report {
+            turn: self.turn,
+            filesystem: node.filesystem,
+            incarnation: node.incarnation,
+            location: node.location.clone(),
+            used_bytes: usage.used_bytes,
+            free_bytes: usage.free_bytes,
+            load: usage.load,
+            news: news.clone(),
+        };
+        let orders = match node.link.call(&Request::Report(report), node.host.now() + REPORT_TIMEOUT).await {
+            Ok((_, Response::Orders(orders))) => orders,
+            Ok(_) => return self.complain("the coordinator's answer was not orders".to_owned()),
+            Err(LinkError::Failed(error)) => return self.stop_serving(error.to_string()),
+            Err(error) => return self.complain(error.to_string()),
+        };
+        if let Some(ours) = node.filesystem.filter(|ours| *ours != orders.filesystem) {
+            let theirs = orders.filesystem;
+            return self.stop_serving(format!("this disk belongs to filesystem {ours}, and the namenodes hold {theirs}"));
+        }
+        if orders.turn.reign < node.gate.reign() {
+            return self.complain(format!("the coordinator of reign {} has been superseded", orders.turn.reign));
+        }
+        if self.turn.is_none_or(|turn| turn.reign != orders.turn.reign) || self.trouble.take().is_some() {
+            tracing::info!(reign = %orders.turn.reign, "reporting to the coordinator");
+        }
+        let pause = if orders.heard && !overflowed { orders.pause_ms } else { 0 };
+        self.obey(&news, orders).await;
+        Duration::from_millis(pause.into())
+    }
+
+    async fn obey(&mut self, news: &News, mut orders: Orders) {
+        let received = self.node.host.now();
+        if self.node.filesystem.is_none() {
+            self.swear(orders.filesystem).await;
+        }
+        self.turn = Some(orders.turn);
+        self.node.gate.open(orders.turn.reign, orders.now_ms, &orders.revoked, received);
+        if !orders.heard {
+            return self.ledger.unheard();
+        }
+        // Before the verdicts, since its list may have been read before they were reached.
+        if let Some(check) = orders.check.take() {
+            self.start_check(check);
+        }
+        self.ledger.heard(news, &orders);
+        orders.fetch.into_iter().for_each(|fetch| self.start_fetch(fetch));
+    }
+
+    async fn swear(&mut self, filesystem: FilesystemId) {
+        let disk = self.node.disk.clone();
+        if let Err(error) = self.node.host.blocking(move || allegiance::swear(&*disk, filesystem)).await {
+            self.node.host.halt(&format!("the disk failed to record its filesystem: {error}"));
+        }
+        self.node.filesystem = Some(filesystem);
+    }
+
+    fn start_check(&mut self, check: Check) {
+        let (id, unlisted_bytes) = (check.id, self.ledger.find_unlisted(&check));
+        let (host, store, events) = (self.node.host.clone(), self.node.store.clone(), self.events.clone());
+        let checking = async move {
+            let findings = scrub::examine(&host, &store, check.listed, check.read).await;
+            let checked = Checked { id, corrupt_copies: findings.corrupt.len() as u64, unlisted_bytes };
+            _ = events.send(Event::CheckEnded(checked, findings)).await;
+        };
+        self.check = Some((id, self.node.host.spawn(checking)));
+    }
+
+    fn start_fetch(&mut self, fetch: Fetch) {
+        let (block, fetcher, events) = (fetch.block, self.node.fetcher.clone(), self.events.clone());
+        let fetching = async move {
+            let fetched = fetcher.fetch(&fetch).await.inspect_err(|why| tracing::info!(%block, why, "gave up a fetch"));
+            _ = events.send(Event::FetchEnded { block, succeeded: fetched.is_ok() }).await;
+        };
+        self.fetches.entry(block).or_insert_with(|| self.node.host.spawn(fetching));
+    }
+
+    fn note(&mut self, event: Event) {
+        match event {
+            Event::NewReign => {}
+            Event::FetchEnded { block, succeeded } => {
+                self.fetches.remove(&block);
+                self.ledger.fetch_ended(block, succeeded);
+            }
+            Event::CheckEnded(checked, findings) => {
+                if self.check.take_if(|(id, _)| *id == checked.id).is_some() {
+                    self.ledger.check_ended(checked, findings);
+                }
+            }
+        }
+    }
+
+    /// Another filesystem reuses our block ids, so its tickets must get nothing from this disk.
+    fn stop_serving(&mut self, why: String) -> Duration {
+        self.node.gate.close();
+        self.complain(format!("{why}; serving nothing meanwhile"))
+    }
+
+    fn complain(&mut self, why: String) -> Duration {
+        if self.trouble.as_ref() != Some(&why) {
+            tracing::warn!(why, "cannot report to the coordinator");
+        }
+        self.trouble = Some(why);
+        REFUSED_PAUSE
+    }
+}

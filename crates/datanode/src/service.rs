@@ -1,0 +1,71 @@
+//! Answers clients and other datanodes. Each request may come twice, and is then answered alike.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pactfs_host::Host;
+use pactfs_net::{Call, Reply};
+use pactfs_types::datanode::{BlockRange, Datanode, GET_BYTES_MAX, Put, Refusal, Request, Response};
+use pactfs_types::keeper::StoredCopy;
+use pactfs_types::ticket::{Bearer, Key, Receipt, Signed, WriteTicket};
+use pactfs_types::{Incarnation, NodeName};
+
+use crate::gate::Gate;
+use crate::store::{BlockStore, Part, Whole};
+
+const GET_RANGES_MAX: usize = 4096;
+
+pub struct Service {
+    pub host: Host,
+    pub name: NodeName,
+    pub incarnation: Incarnation,
+    pub receipt_key: Key,
+    pub gate: Arc<Gate>,
+    pub store: Arc<BlockStore>,
+}
+
+impl Service {
+    pub async fn answer(self: Arc<Self>, call: Call<Datanode>) -> Reply<Datanode> {
+        let bearer = Bearer::of(&call.peer);
+        match call.request {
+            Request::Put(put) => Reply::new(self.put(bearer, put, call.body).await),
+            Request::SignAgain(ticket) => Reply::new(self.sign_again(bearer, &ticket)),
+            Request::Get(ranges) => self.get(bearer, &ranges).await,
+        }
+    }
+
+    async fn put(&self, bearer: Bearer, put: Put, data: Bytes) -> Result<Response, Refusal> {
+        let block = self.gate.admit_put(&put.ticket, bearer, self.host.now())?;
+        let whole = Whole { block, bytes: put.block_bytes, checksum: Some(put.block_sum) };
+        let part = Part::new(whole, put.offset, data)?;
+        if part.sums() != put.chunk_sums {
+            return Err(Refusal::Invalid(format!("the part of block {block} does not match the sums sent with it")));
+        }
+        Ok(self.store.put(part).await?.map_or(Response::PartTaken, |stored| self.receipt(stored)))
+    }
+
+    fn sign_again(&self, bearer: Bearer, ticket: &Signed<WriteTicket>) -> Result<Response, Refusal> {
+        let block = self.gate.admit_owner(ticket, bearer, self.host.now())?;
+        Ok(self.receipt(self.store.held(block).ok_or(Refusal::NoCopy)?.vouch()?))
+    }
+
+    async fn get(&self, bearer: Bearer, ranges: &[BlockRange]) -> Reply<Datanode> {
+        let bytes: u64 = ranges.iter().map(|range| u64::from(range.bytes)).sum();
+        if ranges.len() > GET_RANGES_MAX || bytes > GET_BYTES_MAX.into() {
+            let why = format!("one request reads at most {GET_RANGES_MAX} ranges and {GET_BYTES_MAX} bytes");
+            return Reply::new(Err(Refusal::Invalid(why)));
+        }
+        let now = self.host.now();
+        let admit = |range: &BlockRange| {
+            let block = self.gate.admit_read(&range.permit, bearer, now)?;
+            Ok((block, range.offset..range.offset.saturating_add(range.bytes)))
+        };
+        let (results, body) = self.store.read(ranges.iter().map(admit).collect()).await;
+        Reply::with_body(Ok(Response::Ranges(results)), body)
+    }
+
+    fn receipt(&self, StoredCopy { copy, bytes, checksum }: StoredCopy) -> Response {
+        let receipt = Receipt { copy, bytes, checksum, datanode: self.name, incarnation: self.incarnation };
+        Response::Stored(self.receipt_key.sign(receipt))
+    }
+}

@@ -1,0 +1,244 @@
+//! Group commit. A lane writes all the parts that have queued up, and then makes them durable together.
+//!
+//! All parts of a block go through one lane, and one thread at a time runs it. So a repeated part, the end of an
+//! upload and its abandonment never race, and nothing is ever written to a place that has been released.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use pactfs_host::{File, Instant};
+use pactfs_types::checksum::{self, CHUNK_BYTES};
+use pactfs_types::datanode::{PART_BYTES, Refusal};
+use pactfs_types::keeper::StoredCopy;
+use pactfs_types::{BlockId, CopyId};
+use parking_lot::Mutex;
+
+use super::{BlockStore, warn_if_unfreed};
+use super::index::{Condition, other_content};
+use super::part::{Part, Whole, wrong_checksum};
+use super::record::{Place, Record, footprint};
+
+/// The first of a group waits for the last, so a long queue is cut into several.
+const GROUP_BYTES_MAX: u64 = 8 << 20;
+/// Each holds the sums of its block in memory: 32 KiB at most.
+const UPLOADS_MAX: usize = 4096;
+
+/// The copy, if the part's block is now whole and durable.
+pub type Outcome = Result<Option<StoredCopy>, Refusal>;
+
+#[derive(Default)]
+pub struct Lane {
+    queue: Mutex<Queue>,
+    /// Locked while a group is written.
+    uploads: Mutex<BTreeMap<BlockId, Upload>>,
+}
+
+#[derive(Default)]
+struct Queue {
+    parts: VecDeque<(Part, oneshot::Sender<Outcome>)>,
+    bytes: u64,
+    running: bool,
+}
+
+struct Upload {
+    whole: Whole,
+    place: Place,
+    file: Arc<dyn File>,
+    sums: Vec<u32>,
+    /// A bit for each part that has yet to come.
+    parts_missing: u64,
+    touched: Instant,
+}
+
+enum Taken {
+    /// There is nothing to wait for.
+    Answer(Option<StoredCopy>),
+    /// The block is all written, and awaits the group's fsync.
+    Whole,
+}
+
+impl Lane {
+    /// Queues a part, and says whether the caller must now [`Lane::run`] the lane.
+    pub fn submit(&self, part: Part, answer: oneshot::Sender<Outcome>, queue_bytes_max: u64) -> Result<bool, Refusal> {
+        let mut queue = self.queue.lock();
+        if queue.bytes >= queue_bytes_max {
+            return Err(Refusal::Busy);
+        }
+        queue.bytes += cost(&part);
+        queue.parts.push_back((part, answer));
+        Ok(!std::mem::replace(&mut queue.running, true))
+    }
+
+    pub fn queued(&self) -> usize {
+        self.queue.lock().parts.len()
+    }
+
+    /// Writes groups until the queue is empty.
+    pub fn run(&self, store: &BlockStore, lane: usize) {
+        while let Some(group) = self.next_group() {
+            let mut writer = Writer { store, lane, uploads: &mut self.uploads.lock() };
+            let mut waiting = Vec::new();
+            for (part, answer) in group {
+                match writer.take(&part) {
+                    Ok(Taken::Whole) => waiting.push((part.whole.block, answer)),
+                    Ok(Taken::Answer(stored)) => _ = answer.send(Ok(stored)),
+                    Err(refusal) => _ = answer.send(Err(refusal)),
+                }
+            }
+            writer.commit(waiting);
+        }
+    }
+
+    pub fn abandon_idle(&self, store: &BlockStore, lane: usize, idle_max: Duration) {
+        let mut writer = Writer { store, lane, uploads: &mut self.uploads.lock() };
+        let now = store.host.now();
+        let idle = writer.uploads.iter().filter(|(_, upload)| now - upload.touched > idle_max);
+        for block in idle.map(|(block, _)| *block).collect::<Vec<_>>() {
+            tracing::debug!(%block, "abandoned an upload");
+            writer.abandon(block);
+        }
+    }
+
+    fn next_group(&self) -> Option<Vec<(Part, oneshot::Sender<Outcome>)>> {
+        let mut queue = self.queue.lock();
+        let (mut group, mut bytes) = (Vec::new(), 0);
+        while bytes < GROUP_BYTES_MAX
+            && let Some((part, answer)) = queue.parts.pop_front()
+        {
+            bytes += cost(&part);
+            group.push((part, answer));
+        }
+        queue.bytes -= bytes;
+        queue.running = !group.is_empty();
+        queue.running.then_some(group)
+    }
+}
+
+fn cost(part: &Part) -> u64 {
+    footprint(part.data.len() as u32)
+}
+
+struct Writer<'a> {
+    store: &'a BlockStore,
+    lane: usize,
+    uploads: &'a mut BTreeMap<BlockId, Upload>,
+}
+
+impl Writer<'_> {
+    fn take(&mut self, part: &Part) -> Result<Taken, Refusal> {
+        let block = part.whole.block;
+        if !self.uploads.contains_key(&block)
+            && let Some(stored) = self.begin(part.whole)?
+        {
+            return Ok(Taken::Answer(Some(stored)));
+        }
+        let upload = self.uploads.get_mut(&block).expect("the upload has begun");
+        upload.touched = self.store.host.now();
+        if upload.is_new(part)?
+            && let Err(refusal) = upload.write(part, |error| self.store.refuse_write(error))
+        {
+            self.abandon(block);
+            return Err(refusal);
+        }
+        Ok(if upload.parts_missing == 0 { Taken::Whole } else { Taken::Answer(None) })
+    }
+
+    /// Begins an upload, unless the store has the block already.
+    fn begin(&mut self, whole: Whole) -> Result<Option<StoredCopy>, Refusal> {
+        let Whole { block, bytes, checksum } = whole;
+        let disk_free_bytes = self.store.disk_free_bytes();
+        let mut index = self.store.index.lock();
+        if let Some(held) = index.get(block) {
+            let same = held.stored.bytes == bytes && checksum.is_none_or(|checksum| checksum == held.stored.checksum);
+            return match held.condition {
+                Condition::Doomed => Err(Refusal::Busy),
+                _ if same => held.vouch().map(Some),
+                _ => Err(other_content(block)),
+            };
+        }
+        if footprint(bytes) > self.store.room(&index, disk_free_bytes) {
+            return Err(Refusal::Full);
+        }
+        if index.uploads() >= UPLOADS_MAX && bytes > PART_BYTES {
+            return Err(Refusal::Busy);
+        }
+        index.begin_upload(block, bytes)?;
+        drop(index);
+
+        let (place, file) = self.store.layout.reserve(self.lane, bytes).map_err(|error| {
+            self.store.index.lock().end_upload(block, bytes);
+            self.store.refuse_write(error)
+        })?;
+        let sums = vec![0; bytes.div_ceil(CHUNK_BYTES) as usize];
+        let parts_missing = u64::MAX >> (u64::BITS - bytes.div_ceil(PART_BYTES));
+        self.uploads.insert(block, Upload { whole, place, file, sums, parts_missing, touched: self.store.host.now() });
+        Ok(None)
+    }
+
+    fn abandon(&mut self, block: BlockId) {
+        let upload = self.uploads.remove(&block).expect("only an upload is abandoned");
+        self.store.index.lock().end_upload(block, upload.whole.bytes);
+        warn_if_unfreed(self.store.layout.release(&[upload.place]));
+    }
+
+    fn commit(&mut self, mut waiting: Vec<(BlockId, oneshot::Sender<Outcome>)>) {
+        let finish = |(block, _): &(BlockId, _)| {
+            let Upload { place, file, sums, .. } = self.uploads.remove(block)?;
+            let copy = CopyId { block: *block, nonce: self.store.host.random() as u32 };
+            Some((Record { copy, checksum: checksum::block_sum(&sums), place }, file))
+        };
+        let mut copies: Vec<_> = waiting.iter().filter_map(finish).collect();
+        copies.sort_unstable_by_key(|(record, _)| record.place);
+
+        let committed = self.store.layout.commit(&copies, &mut || {
+            let mut index = self.store.index.lock();
+            for (record, _) in &copies {
+                index.end_upload(record.copy.block, record.place.bytes);
+                index.insert(*record);
+                index.events.stored.push(record.copy);
+            }
+            let stored = |(block, answer)| (index.get(block).map(|held| held.stored), answer);
+            let answers: Vec<_> = waiting.drain(..).map(stored).collect();
+            drop(index);
+            answers.into_iter().for_each(|(stored, answer)| _ = answer.send(Ok(stored)));
+        });
+        self.store.or_halt("make copies durable", committed);
+    }
+}
+
+impl Upload {
+    /// Whether this part has yet to be written. A repeat must be the same as the first.
+    fn is_new(&self, part: &Part) -> Result<bool, Refusal> {
+        let missing = self.parts_missing & bit(part) != 0;
+        if part.whole == self.whole && (missing || self.sums[first_chunk(part)..].starts_with(&part.sums)) {
+            Ok(missing)
+        } else {
+            Err(other_content(part.whole.block))
+        }
+    }
+
+    fn write(&mut self, part: &Part, refuse: impl Fn(io::Error) -> Refusal) -> Result<(), Refusal> {
+        self.place.write_data(&*self.file, part.offset, &part.data).map_err(&refuse)?;
+        self.sums[first_chunk(part)..][..part.sums.len()].copy_from_slice(&part.sums);
+        self.parts_missing &= !bit(part);
+        if self.parts_missing != 0 {
+            return Ok(());
+        }
+        if self.whole.checksum.is_some_and(|checksum| checksum != checksum::block_sum(&self.sums)) {
+            return Err(wrong_checksum(self.whole.block));
+        }
+        self.place.write_sums(&*self.file, &self.sums).map_err(refuse)
+    }
+}
+
+fn bit(part: &Part) -> u64 {
+    const { assert!(pactfs_types::config::BLOCK_BYTES_MAX / PART_BYTES <= u64::BITS) };
+    1 << (part.offset / PART_BYTES)
+}
+
+fn first_chunk(part: &Part) -> usize {
+    (part.offset / CHUNK_BYTES) as usize
+}
