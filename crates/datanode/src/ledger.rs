@@ -109,7 +109,8 @@ impl Ledger {
 
     /// Whether more was queued than `news` had room for.
     pub fn overflowed(&self, news: &News) -> bool {
-        let lengths = [self.new.len(), self.awaited.len(), self.missing.len(), self.corrupt.len(), self.unfetched.len()];
+        let lengths =
+            [self.new.len(), self.awaited.len(), self.missing.len(), self.corrupt.len(), self.unfetched.len()];
         news.deleted.len() == ITEMS_MAX || lengths.iter().any(|length| *length > ITEMS_MAX)
     }
 
@@ -118,12 +119,15 @@ impl Ledger {
         let in_range = self.store.copies(check.after);
         let in_range = in_range.take_while(|held| check.through.is_none_or(|last| held.stored.copy.block <= last));
         let unlisted: Vec<_> = in_range
-            .filter(|held| held.condition != Condition::Doomed && check.listed.binary_search(&held.stored.copy).is_err())
+            .filter(|held| {
+                held.condition != Condition::Doomed && check.listed.binary_search(&held.stored.copy).is_err()
+            })
             .map(|held| held.stored)
             .collect();
         // Only now, so that a copy stored during the scan is known to be new.
         self.take_store_events();
-        let kept = unlisted.iter().filter(|stored| !self.waiting.contains(&stored.copy) && self.new.insert(stored.copy));
+        let kept =
+            unlisted.iter().filter(|stored| !self.waiting.contains(&stored.copy) && self.new.insert(stored.copy));
         kept.map(|stored| u64::from(stored.bytes)).sum()
     }
 

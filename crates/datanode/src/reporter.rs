@@ -100,15 +100,16 @@ impl Reporting {
             load: usage.load,
             news: news.clone(),
         };
-        let orders = match node.link.call(&Request::Report(report), node.host.now() + REPORT_TIMEOUT).await {
-            Ok((_, Response::Orders(orders))) => orders,
+        let orders = match node.link.call(&Request::Report(Box::new(report)), node.host.now() + REPORT_TIMEOUT).await {
+            Ok((_, Response::Orders(orders))) => *orders,
             Ok(_) => return self.complain("the coordinator's answer was not orders".to_owned()),
             Err(LinkError::Failed(error)) => return self.stop_serving(error.to_string()),
             Err(error) => return self.complain(error.to_string()),
         };
         if let Some(ours) = node.filesystem.filter(|ours| *ours != orders.filesystem) {
             let theirs = orders.filesystem;
-            return self.stop_serving(format!("this disk belongs to filesystem {ours}, and the namenodes hold {theirs}"));
+            return self
+                .stop_serving(format!("this disk belongs to filesystem {ours}, and the namenodes hold {theirs}"));
         }
         if orders.turn.reign < node.gate.reign() {
             return self.complain(format!("the coordinator of reign {} has been superseded", orders.turn.reign));

@@ -40,9 +40,9 @@ impl Files {
     }
 }
 
-/// A draft's place has its number as `segment` and its lane as `slot`.
+/// A draft's place has its lane as `segment` and its number as `slot`.
 fn draft_name(place: &Place) -> String {
-    format!("copies/{}/draft-{}", place.slot, place.segment)
+    format!("copies/{}/draft-{}", place.segment, place.slot)
 }
 
 fn parse(name: &str) -> Option<Record> {
@@ -82,8 +82,8 @@ impl Layout for Files {
     }
 
     fn reserve(&self, lane: usize, bytes: u32) -> io::Result<(Place, Arc<dyn File>)> {
-        let segment = self.next_draft.fetch_add(1, Ordering::Relaxed);
-        let place = Place { segment, slot: lane as u32, page: 0, bytes };
+        let slot = self.next_draft.fetch_add(1, Ordering::Relaxed);
+        let place = Place { segment: lane as u32, slot, page: 0, bytes };
         Ok((place, self.disk.create(&draft_name(&place))?))
     }
 

@@ -16,10 +16,10 @@ use pactfs_types::keeper::StoredCopy;
 use pactfs_types::{BlockId, CopyId};
 use parking_lot::Mutex;
 
-use super::{BlockStore, warn_if_unfreed};
 use super::index::{Condition, other_content};
 use super::part::{Part, Whole, wrong_checksum};
 use super::record::{Place, Record, footprint};
+use super::{BlockStore, warn_if_unfreed};
 
 /// The first of a group waits for the last, so a long queue is cut into several.
 const GROUP_BYTES_MAX: u64 = 8 << 20;
