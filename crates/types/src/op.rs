@@ -16,6 +16,8 @@ pub const FILE_BYTES_MAX: u64 = i64::MAX as u64;
 pub const NOTE_BYTES_MAX: usize = 256 << 10;
 /// The most entries or extents in one answer.
 pub const PAGE_MAX: u32 = 4096;
+/// A name in the root folder that listings leave out, and that only a superuser may make, rename or remove.
+pub const SYSTEM_FOLDER: &str = ".pactfs";
 
 /// Operations that take effect together or not at all. What a failed step read still counts as read.
 pub type Step = Vec<Op>;
@@ -54,6 +56,7 @@ pub enum Op {
         parents: bool,
         mode: Option<u16>,
     },
+    /// As open(2) with `O_CREAT`: unless it would refuse what exists, it follows a link in the last part too.
     Create {
         path: FsPath,
         if_exists: IfExists,

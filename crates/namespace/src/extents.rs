@@ -1,0 +1,144 @@
+//! A file as a map of extents onto blocks. Extents never overlap, are never empty, and end within the file's size.
+//!
+//! Rows are keyed by where an extent *ends*, so one forward scan finds every extent that meets a range.
+
+use std::ops::Range;
+
+use pactfs_store::Superseded;
+use pactfs_types::{BlockId, InodeId, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::blocks::References;
+use crate::key::{Key, Table};
+use crate::sequencer::Draft;
+use crate::view::{View, decode};
+
+/// A range of a file, and the range of a block that holds its bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub offset: u64,
+    pub bytes: u32,
+    pub block: BlockId,
+    pub block_offset: u32,
+}
+
+impl Extent {
+    pub fn end(&self) -> u64 {
+        self.offset + u64::from(self.bytes)
+    }
+
+    /// The part that lies in `range`, if any does.
+    pub(crate) fn cut_to(self, range: Range<u64>) -> Option<Self> {
+        let (offset, end) = (self.offset.max(range.start), self.end().min(range.end));
+        (offset < end).then(|| Self {
+            offset,
+            bytes: (end - offset) as u32,
+            block: self.block,
+            block_offset: self.block_offset + (offset - self.offset) as u32,
+        })
+    }
+
+    /// The parts that lie before and after `range`.
+    pub(crate) fn outside(self, range: &Range<u64>) -> impl Iterator<Item = Self> + use<> {
+        [self.cut_to(0..range.start), self.cut_to(range.end..u64::MAX)].into_iter().flatten()
+    }
+
+    /// Whether `next` is stored right after this, wherever it lies in the file.
+    pub(crate) fn is_stored_before(&self, next: &Self) -> bool {
+        self.block == next.block && self.block_offset + self.bytes == next.block_offset
+    }
+
+    /// Grows to cover `next`, if that follows this both in the file and in the block.
+    pub(crate) fn absorb(&mut self, next: &Self) -> bool {
+        let follows = self.end() == next.offset && self.is_stored_before(next);
+        if follows {
+            self.bytes += next.bytes;
+        }
+        follows
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ExtentRow {
+    pub extent: Extent,
+    /// The copies that this extent asks of its block.
+    pub copies: u8,
+    /// When a user last wrote these bytes. Cutting an extent or moving its bytes rewrites the row but keeps this, so
+    /// neither conflicts with a reader.
+    pub version: Position,
+}
+
+impl ExtentRow {
+    pub fn key(file: InodeId, end: u64) -> Key {
+        Key::new(Table::Extent).with(file).with(end)
+    }
+}
+
+/// An extent's row, and the batch that wrote it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct StoredExtent {
+    pub row: ExtentRow,
+    pub written: Position,
+}
+
+impl<'a> View<'a> {
+    /// The extents of a file that meet `range`, in order and uncut.
+    pub fn extents(self, file: InodeId, range: Range<u64>) -> impl Iterator<Item = Extent> + 'a {
+        self.stored_extents(file, range).map(|stored| stored.row.extent)
+    }
+
+    pub(crate) fn stored_extents(self, file: InodeId, range: Range<u64>) -> impl Iterator<Item = StoredExtent> + 'a {
+        let mut keys = Key::new(Table::Extent).with(file).all_after(Some(range.start));
+        if range.is_empty() {
+            keys.end = keys.start.clone();
+        }
+        self.rows(keys)
+            .map(|(_, row)| StoredExtent { row: decode(&row.value), written: row.written })
+            .take_while(move |stored| stored.row.extent.offset < range.end)
+    }
+}
+
+impl Draft {
+    /// Drops a superseded version that no pin can see, and with an extent's version its hold on a block.
+    /// Forgetting a version again does nothing, whether the first order is still in flight or long decided.
+    pub fn forget(&mut self, version: &Superseded) {
+        let key = Key::from_bytes(&version.key);
+        if !key.is_in(Table::Extent) {
+            self.drop_version(key, version.from);
+        } else if let Some(row) = self.store.get(&key, version.from).filter(|row| row.written == version.from)
+            && self.drop_version(key, version.from)
+        {
+            let mut references = References::default();
+            references.count_superseded(decode::<ExtentRow>(&row.value).extent.block, -1);
+            self.settle(references);
+        }
+    }
+
+    /// Adds an extent where the file has none.
+    pub(crate) fn add_extent(&mut self, file: InodeId, row: ExtentRow, references: &mut References) {
+        references.count_live(file, &row, 1);
+        self.set(ExtentRow::key(file, row.extent.end()), &row);
+    }
+
+    pub(crate) fn remove_extent(&mut self, file: InodeId, stored: StoredExtent, references: &mut References) {
+        references.count_live(file, &stored.row, -1);
+        // What the open batch wrote and now removes never becomes a version, so nothing would ever forget it.
+        if stored.written != self.position() {
+            references.count_superseded(stored.row.extent.block, 1);
+        }
+        self.remove(ExtentRow::key(file, stored.row.extent.end()));
+    }
+
+    /// Makes `range` a hole. Returns how many extents it left cut at its edges.
+    pub(crate) fn punch(&mut self, file: InodeId, range: Range<u64>, references: &mut References) -> u32 {
+        let mut remnants = 0;
+        for stored in self.view().stored_extents(file, range.clone()).collect::<Vec<_>>() {
+            self.remove_extent(file, stored, references);
+            for extent in stored.row.extent.outside(&range) {
+                self.add_extent(file, ExtentRow { extent, ..stored.row }, references);
+                remnants += 1;
+            }
+        }
+        remnants
+    }
+}

@@ -1,0 +1,30 @@
+//! The filesystem's rows, its transactions and the life of its blocks.
+//!
+//! A [`Transaction`] runs on a snapshot, keeping its writes private and noting what it read. The [`Sequencer`] takes
+//! commits one at a time: its [`Draft`] checks that what the transaction read is unchanged, and merges its writes into
+//! the open batch. Transactions are therefore serializable in the order of their commits, and nothing is ever locked.
+//! Pruning, chores, repair and compaction change rows through the same `Draft`. Anyone reads rows through a [`View`].
+//!
+//! Everything here is synchronous and deterministic. It reads no clock, and does no I/O but reading the store.
+
+mod audit;
+mod blocks;
+mod chores;
+mod commit;
+mod compaction;
+mod extents;
+mod key;
+mod rows;
+mod sequencer;
+mod transaction;
+mod view;
+
+pub use audit::{ExtentAudit, ExtentCursor, recount};
+pub use blocks::{Adoption, Block, Copies, NewBlock};
+pub use compaction::{Fragmented, Plan, Run};
+pub use extents::Extent;
+pub use key::{Key, KeyPart, Parts, Table};
+pub use rows::Counters;
+pub use sequencer::{Draft, Sequencer};
+pub use transaction::{NamedBlock, Transaction};
+pub use view::{Rows, View};

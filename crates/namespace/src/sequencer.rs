@@ -1,0 +1,209 @@
+//! The one writer of all rows: it gathers changes into batches, and remembers each until the store has it.
+//!
+//! A change may rest on an earlier batch that is still in flight. That is safe because batches are decided in order:
+//! if the earlier one is lost, so is this one. A sequencer serves one reign, and must not be used once the store has
+//! applied a batch of another.
+
+use std::collections::BTreeSet;
+use std::hash::BuildHasher;
+
+use bytes::Bytes;
+use pactfs_store::Store;
+use pactfs_types::batch::{Batch, Mutation};
+use pactfs_types::op::Kind;
+use pactfs_types::{FilesystemId, InodeId, Position, wire};
+use rustc_hash::FxBuildHasher;
+use serde::Serialize;
+
+use crate::key::{Key, Table};
+use crate::rows::{Counters, Inode};
+use crate::view::{Layer, View};
+
+/// Owns the root folder, and is the name of a cluster's first administrator.
+const ROOT_OWNER: &str = "admin";
+/// What a mutation takes in a batch beyond its key and value, at most.
+pub(crate) const MUTATION_OVERHEAD_BYTES: usize = 8;
+
+pub struct Sequencer {
+    draft: Draft,
+    sealed_counters: Counters,
+}
+
+impl Sequencer {
+    /// Continues from the last batch that the store has applied.
+    pub fn new(store: Store) -> Self {
+        let applied = store.applied();
+        let counters = View::newest(&store).counters();
+        let draft = Draft {
+            store,
+            layers: vec![Layer::new(applied.next())],
+            forgotten: vec![BTreeSet::new()],
+            bytes: 0,
+            recent: RecentWrites::new(applied),
+            counters,
+            now_ns: 0,
+            named_pin_changes: 0,
+        };
+        Self { draft, sealed_counters: counters }
+    }
+
+    /// The open batch. `now_ns` only stamps what changes; nothing is decided by it.
+    pub fn draft(&mut self, now_ns: i64) -> &mut Draft {
+        self.draft.now_ns = now_ns;
+        &mut self.draft
+    }
+
+    /// Closes the open batch, unless it is empty, and opens the next.
+    pub fn seal(&mut self) -> Option<(Position, Batch)> {
+        let draft = &mut self.draft;
+        let counters = draft.counters;
+        if counters != self.sealed_counters {
+            draft.set(Key::new(Table::Counters), &counters);
+            self.sealed_counters = counters;
+        }
+        if draft.is_empty() {
+            return None;
+        }
+        let open = draft.layers.len() - 1;
+        let forgets = draft.forgotten[open]
+            .iter()
+            .map(|(key, from)| Mutation::Forget { key: Bytes::copy_from_slice(key), from: *from });
+        let writes = draft.layers[open].rows.iter().map(|(key, value)| {
+            let (versioned, key, value) = (key.is_versioned(), Bytes::copy_from_slice(key), value.clone());
+            if versioned { Mutation::Put { key, value } } else { Mutation::Set { key, value } }
+        });
+        let batch = Batch { mutations: forgets.chain(writes).collect() };
+        let position = draft.position();
+        draft.layers.push(Layer::new(position.next()));
+        draft.forgotten.push(BTreeSet::new());
+        draft.bytes = 0;
+        Some((position, batch))
+    }
+
+    /// The store has applied every batch up to `position`.
+    pub fn decided(&mut self, position: Position) {
+        assert!(position < self.draft.position(), "batch {position} was decided before it was sealed");
+        let decided = self.draft.layers.partition_point(|layer| layer.position <= position);
+        self.draft.layers.drain(..decided);
+        self.draft.forgotten.drain(..decided);
+    }
+}
+
+/// The open batch, over the newest rows. Writing a row again replaces what this batch wrote before.
+pub struct Draft {
+    pub(crate) store: Store,
+    /// The batches in flight, and last the open one.
+    layers: Vec<Layer>,
+    /// For each layer, the versions that its batch drops.
+    forgotten: Vec<BTreeSet<(Key, Position)>>,
+    bytes: usize,
+    recent: RecentWrites,
+    pub(crate) counters: Counters,
+    pub(crate) now_ns: i64,
+    pub(crate) named_pin_changes: u64,
+}
+
+impl Draft {
+    /// The newest rows, batches in flight and this one included.
+    pub fn view(&self) -> View<'_> {
+        View::newest(&self.store).under(&self.layers)
+    }
+
+    /// The position that this batch will have.
+    pub fn position(&self) -> Position {
+        self.layers.last().expect("a batch is always open").position
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes == 0
+    }
+
+    /// About the size of this batch so far, and never less.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    /// Rises whenever a commit makes or deletes a named pin.
+    pub fn named_pin_changes(&self) -> u64 {
+        self.named_pin_changes
+    }
+
+    pub fn set<T: Serialize + ?Sized>(&mut self, key: Key, value: &T) {
+        self.write(key, Some(wire::encode(value)));
+    }
+
+    pub fn remove(&mut self, key: Key) {
+        self.write(key, None);
+    }
+
+    /// Makes an empty filesystem, unless there is one. Returns the id of the one that there is now.
+    pub fn format(&mut self, id: FilesystemId, copies: u8) -> FilesystemId {
+        if let Some(existing) = self.view().filesystem() {
+            return existing;
+        }
+        let (owner, group) = (ROOT_OWNER.to_owned(), ROOT_OWNER.to_owned());
+        let root = Inode { kind: Kind::Dir, mode: 0o1777, owner, group, copies, target: None, created_ns: self.now_ns };
+        self.set(Inode::key(InodeId::ROOT), &root);
+        self.set(Key::new(Table::Filesystem), &id);
+        id
+    }
+
+    pub(crate) fn write(&mut self, key: Key, value: Option<Bytes>) {
+        let position = self.position();
+        self.recent.note(&key, position);
+        let size = |value: &Option<Bytes>| value.as_ref().map_or(0, Bytes::len);
+        let key_bytes = key.len() + MUTATION_OVERHEAD_BYTES;
+        self.bytes += key_bytes + size(&value);
+        let open = self.layers.last_mut().expect("a batch is always open");
+        if let Some(replaced) = open.rows.insert(key, value) {
+            self.bytes -= key_bytes + size(&replaced);
+        }
+    }
+
+    /// Orders a superseded version dropped. Returns false if a batch in flight, or this one, already does.
+    pub(crate) fn drop_version(&mut self, key: Key, from: Position) -> bool {
+        let version = (key, from);
+        if self.forgotten.iter().any(|versions| versions.contains(&version)) {
+            return false;
+        }
+        self.bytes += version.0.len() + 2 * MUTATION_OVERHEAD_BYTES;
+        self.forgotten.last_mut().expect("a batch is always open").insert(version)
+    }
+
+    /// False only if the row is certainly as it was at `snapshot`. It costs no lookup.
+    pub(crate) fn may_have_changed(&self, key: &Key, snapshot: Position) -> bool {
+        self.recent.latest_possible(key) > snapshot
+    }
+}
+
+/// The last position at which any key of each hash was written. It spares validation most of its lookups; where it
+/// cannot tell, the row's own version decides, so a collision or an old snapshot costs time and never a conflict.
+struct RecentWrites {
+    /// Of this and earlier positions nothing is known.
+    start: Position,
+    slots: Vec<u64>,
+}
+
+impl RecentWrites {
+    const SLOTS: usize = 1 << 17;
+
+    fn new(start: Position) -> Self {
+        Self { start, slots: vec![0; Self::SLOTS] }
+    }
+
+    fn slot(key: &Key) -> usize {
+        FxBuildHasher.hash_one(&key[..]) as usize % Self::SLOTS
+    }
+
+    fn note(&mut self, key: &Key, position: Position) {
+        self.slots[Self::slot(key)] = position.0;
+    }
+
+    fn latest_possible(&self, key: &Key) -> Position {
+        Position(self.slots[Self::slot(key)]).max(self.start)
+    }
+}

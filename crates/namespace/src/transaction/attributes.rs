@@ -1,0 +1,105 @@
+//! The operations on what is kept about files rather than in them: attributes, notes and named snapshots.
+
+use bytes::Bytes;
+use pactfs_types::config::check_copies;
+use pactfs_types::op::{AttributeChange, Kind, NOTE_BYTES_MAX, NamedSnapshot};
+use pactfs_types::{Error, FsPath, Result, check_name};
+
+use super::Transaction;
+use super::resolve::{READ, WRITE, Walk};
+use crate::rows::{Entry, Inode, NAMED_PINS, named_pin_key, note_key};
+
+const SNAPSHOTS_SUBJECT: &str = "the named snapshots";
+
+pub(super) fn check_mode(mode: u16) -> Result<u16> {
+    if mode <= 0o7777 { Ok(mode) } else { Err(Error::invalid(format!("{mode:o} is not a mode; the highest is 7777"))) }
+}
+
+impl Transaction {
+    pub(super) fn set_attributes(&mut self, path: &FsPath, change: &AttributeChange) -> Result<()> {
+        change.mode.map(check_mode).transpose()?;
+        change.copies.map(check_copies).transpose()?;
+        [&change.owner, &change.group].into_iter().flatten().try_for_each(|name| check_name(name))?;
+        let (id, old) = self.open(path, Walk::ThroughLinks)?;
+        let new = Inode {
+            mode: change.mode.unwrap_or(old.mode),
+            owner: change.owner.as_ref().unwrap_or(&old.owner).clone(),
+            group: change.group.as_ref().unwrap_or(&old.group).clone(),
+            copies: change.copies.unwrap_or(old.copies),
+            ..old.clone()
+        };
+        let gives_away = new.owner != old.owner || (new.group != old.group && !self.is_in_group(&new.group));
+        if gives_away && !self.user.superuser {
+            return Err(Error::denied(format!("only an administrator may give {path} to another user or group")));
+        }
+        if new != old && !self.owns(&old) {
+            return Err(Error::denied(format!("only its owner, {}, may change the attributes of {path}", old.owner)));
+        }
+        let entry = Entry { inode: id, kind: old.kind };
+        if change.mtime_ns.is_some() {
+            self.require_owner_or_writer(&old, path)?;
+            self.writes.touch(entry).mtime_ns = change.mtime_ns;
+        }
+        if new.copies != old.copies && old.kind == Kind::File {
+            self.writes.touch(entry).recopy = true;
+        }
+        // Everyone who uses a path through this inode has read it, so it is not rewritten for nothing.
+        if new != old {
+            self.put(Inode::key(id), &new);
+        }
+        Ok(())
+    }
+
+    fn require_owner_or_writer(&self, inode: &Inode, path: &FsPath) -> Result<()> {
+        if self.owns(inode) { Ok(()) } else { self.require(inode, WRITE, path) }
+    }
+
+    pub(super) fn read_note(&mut self, path: &FsPath) -> Result<Bytes> {
+        let (id, inode) = self.open(path, Walk::ThroughLinks)?;
+        self.require(&inode, READ, path)?;
+        Ok(self.read_bytes(note_key(id)).unwrap_or_default())
+    }
+
+    pub(super) fn write_note(&mut self, path: &FsPath, note: &Bytes) -> Result<()> {
+        if note.len() > NOTE_BYTES_MAX {
+            return Err(Error::invalid(format!("a note has {} bytes; the most is {NOTE_BYTES_MAX}", note.len())));
+        }
+        let (id, inode) = self.open(path, Walk::ThroughLinks)?;
+        self.require_owner_or_writer(&inode, path)?;
+        self.writes.put(note_key(id), (!note.is_empty()).then(|| note.clone()));
+        Ok(())
+    }
+
+    pub(super) fn list_snapshots(&mut self) -> Vec<NamedSnapshot> {
+        self.reads.about(SNAPSHOTS_SUBJECT);
+        self.reads.listing(NAMED_PINS);
+        self.view().named_pins().collect()
+    }
+
+    pub(super) fn create_snapshot(&mut self, name: &str) -> Result<()> {
+        if self.read_snapshot(name)?.is_some() {
+            return Err(Error::exists(format!("a snapshot named {name} exists already")));
+        }
+        let (owner, created_ms) = (self.user.name.clone(), u64::try_from(self.now_ns / 1_000_000).unwrap_or(0));
+        let pin = NamedSnapshot { name: name.to_owned(), position: self.snapshot, owner, created_ms };
+        self.put(named_pin_key(name), &pin);
+        self.writes.changed(NAMED_PINS, Kind::Dir);
+        Ok(())
+    }
+
+    pub(super) fn delete_snapshot(&mut self, name: &str) -> Result<()> {
+        let pin = self.read_snapshot(name)?.ok_or_else(|| Error::not_found(format!("no snapshot is named {name}")))?;
+        if pin.owner != self.user.name && !self.user.superuser {
+            return Err(Error::denied(format!("only {} or an administrator may delete snapshot {name}", pin.owner)));
+        }
+        self.delete(named_pin_key(name));
+        self.writes.changed(NAMED_PINS, Kind::Dir);
+        Ok(())
+    }
+
+    fn read_snapshot(&mut self, name: &str) -> Result<Option<NamedSnapshot>> {
+        check_name(name)?;
+        self.reads.about(SNAPSHOTS_SUBJECT);
+        Ok(self.read(named_pin_key(name)))
+    }
+}

@@ -1,0 +1,217 @@
+//! A transaction while it is open: one snapshot, private writes over it, and a record of what was read.
+//!
+//! Every answer, an error included, must follow from the transaction's own writes and from what its reads record.
+//! That is the whole of serializability here: if the reads still hold at commit, running the transaction at that
+//! moment would have given the same answers. Times and link counts alone are exempt.
+
+mod attributes;
+mod content;
+mod files;
+mod inspect;
+mod names;
+mod reads;
+mod resolve;
+mod writes;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pactfs_store::Store;
+use pactfs_types::op::{Answer, Kind, Op, StepResult};
+use pactfs_types::{Error, InodeId, Position, Result, TxnId, User, wire};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub(crate) use self::content::{Content, Patch};
+use self::reads::{READS_MAX, Reads};
+pub(crate) use self::writes::Touch;
+use self::writes::{WRITE_BYTES_MAX, Writes};
+use crate::key::Key;
+use crate::rows::Inode;
+use crate::sequencer::Draft;
+use crate::view::{View, decode};
+
+/// About the most that the answers to one step may take, so that they fit in a frame.
+const ANSWER_BYTES_MAX: usize = 32 << 20;
+
+pub struct Transaction {
+    store: Store,
+    id: TxnId,
+    user: Arc<User>,
+    snapshot: Position,
+    now_ns: i64,
+    inodes_made: u32,
+    reads: Reads,
+    pub(crate) writes: Writes,
+}
+
+/// One of a transaction's own blocks, which its commit needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NamedBlock {
+    pub index: u32,
+    /// The block must be at least this long.
+    pub bytes_used: u32,
+    pub copies: u8,
+}
+
+impl Transaction {
+    /// The caller keeps `snapshot` pinned until the transaction has ended, or its commit is in a draft.
+    pub fn new(store: Store, id: TxnId, user: Arc<User>, snapshot: Position, now_ns: i64) -> Self {
+        Self { store, id, user, snapshot, now_ns, inodes_made: 0, reads: Reads::default(), writes: Writes::new() }
+    }
+
+    pub fn id(&self) -> TxnId {
+        self.id
+    }
+
+    pub fn snapshot(&self) -> Position {
+        self.snapshot
+    }
+
+    /// Runs one step. If it fails it leaves no writes, but what it read still counts as read.
+    pub fn run(&mut self, step: &[Op]) -> StepResult {
+        let mut answer_bytes = 0;
+        let run_one = |op| {
+            let answer = self.run_op(op)?;
+            answer_bytes += inspect::answer_bytes(&answer);
+            if answer_bytes > ANSWER_BYTES_MAX {
+                return Err(Error::invalid("the answers to these operations are too large; send fewer at a time"));
+            }
+            Ok(answer)
+        };
+        let result: StepResult = step.iter().map(run_one).collect();
+        if result.is_ok() {
+            self.writes.keep_step();
+        } else {
+            self.writes.undo_step();
+        }
+        result
+    }
+
+    pub fn has_writes(&self) -> bool {
+        !self.writes.is_empty()
+    }
+
+    /// The transaction's own blocks that its surviving writes use, in order of index.
+    pub fn blocks_named(&self) -> Vec<NamedBlock> {
+        let mut named = BTreeMap::new();
+        for (file, content) in self.contents() {
+            let copies = self.view().get::<Inode>(&Inode::key(file)).map_or(0, |inode| inode.copies);
+            for extent in content.may_survive().filter(|extent| extent.block.txn == self.id) {
+                let index = extent.block.index;
+                let block = named.entry(index).or_insert(NamedBlock { index, bytes_used: 0, copies });
+                block.bytes_used = block.bytes_used.max(extent.block_offset + extent.bytes);
+                block.copies = block.copies.max(copies);
+            }
+        }
+        named.into_values().collect()
+    }
+
+    fn run_op(&mut self, op: &Op) -> Result<Answer> {
+        match op {
+            Op::Stat { path, follow } => return self.stat(path, *follow).map(Answer::Stat),
+            Op::List { path, after, limit, detail } => {
+                return self.list(path, after.as_deref(), *limit, *detail).map(Answer::Listing);
+            }
+            Op::Locate { path, offset, length } => return self.locate(path, *offset, *length).map(Answer::Located),
+            Op::ReadNote { path } => return self.read_note(path).map(Answer::Note),
+            Op::ListSnapshots => return Ok(Answer::Snapshots(self.list_snapshots())),
+
+            Op::Mkdir { path, parents, mode } => self.mkdir(path, *parents, *mode)?,
+            Op::Create { path, if_exists, mode } => self.create(path, *if_exists, *mode)?,
+            Op::Write { path, at, pieces } => self.write(path, *at, pieces)?,
+            Op::Truncate { path, size } => self.truncate(path, *size)?,
+            Op::Rename { from, to, replace } => self.rename(from, to, *replace)?,
+            Op::Clone { from, to, recursive } => self.clone_to(from, to, *recursive)?,
+            Op::Remove { path, what } => self.remove(path, *what)?,
+            Op::Link { target, path } => self.link(target, path)?,
+            Op::Symlink { target, path } => self.symlink(target, path)?,
+            Op::SetAttributes { path, change } => self.set_attributes(path, change)?,
+            Op::WriteNote { path, note } => self.write_note(path, note)?,
+            Op::CreateSnapshot { name } => self.create_snapshot(name)?,
+            Op::DeleteSnapshot { name } => self.delete_snapshot(name)?,
+        }
+        self.check_size().map(|()| Answer::Done)
+    }
+
+    fn check_size(&self) -> Result<()> {
+        let excess = if self.writes.is_too_large() {
+            format!("changes more than {} MiB of metadata", WRITE_BYTES_MAX >> 20)
+        } else if self.reads.overflowed() {
+            format!("has read more than {READS_MAX} names and ranges, and so cannot write")
+        } else {
+            return Ok(());
+        };
+        Err(Error::invalid(format!("transaction {} {excess}; split the work into several transactions", self.id)))
+    }
+
+    /// Checks that everything read is the same in the draft's rows.
+    pub(crate) fn validate(&self, draft: &Draft) -> Result<()> {
+        self.check_size()?;
+        match self.reads.first_stale(draft, self.snapshot) {
+            Some(subject) => Err(Error::conflict(format!(
+                "transaction {} lost a conflict on {subject} and changed nothing; run it again",
+                self.id
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// The files whose bytes the commit changes.
+    pub(crate) fn contents(&self) -> impl Iterator<Item = (InodeId, &Content)> {
+        self.writes.contents.iter().map(|(&file, content)| (file, content)).filter(|&(file, _)| !self.discarded(file))
+    }
+
+    pub(crate) fn made(&self, inode: InodeId) -> bool {
+        inode.txn == self.id && inode.index >= FIRST_INODE_INDEX
+    }
+
+    /// Whether this made the file or link and then removed its last name, so that the commit need not mention it.
+    pub(crate) fn discarded(&self, inode: InodeId) -> bool {
+        self.made(inode)
+            && self.writes.touches.get(&inode).is_some_and(|touch| touch.kind != Kind::Dir && touch.links < 0)
+    }
+
+    /// The snapshot under this transaction's rows. Reading through it records nothing.
+    fn view(&self) -> View<'_> {
+        View::at(&self.store, self.snapshot).under(self.writes.layers())
+    }
+
+    fn read_bytes(&mut self, key: Key) -> Option<Bytes> {
+        if let Some(own) = self.writes.rows.rows.get(&key) {
+            return own.clone();
+        }
+        let row = self.store.get(&key, self.snapshot);
+        self.reads.row(key, row.is_some());
+        row.map(|row| row.value)
+    }
+
+    fn read<T: DeserializeOwned>(&mut self, key: Key) -> Option<T> {
+        self.read_bytes(key).map(|value| decode(&value))
+    }
+
+    fn read_inode(&mut self, inode: InodeId) -> Result<Inode> {
+        self.read(Inode::key(inode)).ok_or_else(|| self.snapshot_lost())
+    }
+
+    fn put<T: Serialize>(&mut self, key: Key, value: &T) {
+        self.writes.put(key, Some(wire::encode(value)));
+    }
+
+    fn delete(&mut self, key: Key) {
+        if self.reads.saw_absent(&key) {
+            self.writes.withdraw(key);
+        } else {
+            self.writes.put(key, None);
+        }
+    }
+
+    /// A row that must exist is missing, which can happen only to a snapshot that is not pinned.
+    pub(crate) fn snapshot_lost(&self) -> Error {
+        Error::expired(format!("the snapshot of transaction {} is no longer kept; run it again", self.id))
+    }
+}
+
+/// Lower indexes are the root's and the list of named pins', so no inode of any transaction can be taken for those.
+const FIRST_INODE_INDEX: u32 = 2;

@@ -1,0 +1,135 @@
+//! What a transaction has read, and the check at commit that all of it still holds.
+//!
+//! The check compares with versions in the rows themselves, so it is as exact after an hour as after a millisecond.
+
+use std::collections::hash_map::Entry::Vacant;
+use std::ops::Range;
+use std::sync::Arc;
+
+use pactfs_types::{InodeId, Position};
+use rustc_hash::FxHashMap;
+
+use crate::key::Key;
+use crate::rows::Activity;
+use crate::sequencer::Draft;
+
+/// A transaction that has read more rows, listings and ranges than this can go on reading, but cannot write.
+pub(super) const READS_MAX: usize = 1 << 20;
+
+/// The path of the operation that made a read, for the message of a conflict.
+type Subject = Arc<str>;
+
+#[derive(Default)]
+pub(super) struct Reads {
+    subject: Subject,
+    /// Whether each row was there.
+    rows: FxHashMap<Key, (bool, Subject)>,
+    listings: FxHashMap<InodeId, Subject>,
+    files: FxHashMap<InodeId, FileReads>,
+    count: usize,
+}
+
+struct FileReads {
+    subject: Subject,
+    size_at_least: u64,
+    /// Each with how many of its bytes were not holes.
+    ranges: Vec<(Range<u64>, u64)>,
+}
+
+impl Reads {
+    /// Names what the reads that follow are about.
+    pub fn about(&mut self, subject: &str) {
+        if *self.subject != *subject {
+            self.subject = subject.into();
+        }
+    }
+
+    /// Whether there were too many reads to remember.
+    pub fn overflowed(&self) -> bool {
+        self.count > READS_MAX
+    }
+
+    pub fn saw_absent(&self, key: &Key) -> bool {
+        matches!(self.rows.get(key), Some((false, _)))
+    }
+
+    pub fn row(&mut self, key: Key, present: bool) {
+        if let Vacant(slot) = self.rows.entry(key) {
+            slot.insert((present, self.subject.clone()));
+            self.counted();
+        }
+    }
+
+    pub fn listing(&mut self, folder: InodeId) {
+        if let Vacant(slot) = self.listings.entry(folder) {
+            slot.insert(self.subject.clone());
+            self.counted();
+        }
+    }
+
+    pub fn size_at_least(&mut self, file: InodeId, size: u64) {
+        let reads = self.file(file);
+        reads.size_at_least = reads.size_at_least.max(size);
+    }
+
+    pub fn range(&mut self, file: InodeId, range: Range<u64>, stored_bytes: u64) {
+        let ranges = &mut self.file(file).ranges;
+        match ranges.last_mut() {
+            Some((last, _)) if last.start <= range.start && range.end <= last.end => {}
+            Some((last, stored)) if last.end == range.start => {
+                (last.end, *stored) = (range.end, *stored + stored_bytes)
+            }
+            _ => {
+                ranges.push((range, stored_bytes));
+                self.counted();
+            }
+        }
+    }
+
+    fn file(&mut self, file: InodeId) -> &mut FileReads {
+        let fresh = || FileReads { subject: self.subject.clone(), size_at_least: 0, ranges: Vec::new() };
+        self.files.entry(file).or_insert_with(fresh)
+    }
+
+    fn counted(&mut self) {
+        self.count += 1;
+        if self.overflowed() {
+            *self = Self { count: self.count, ..Self::default() };
+        }
+    }
+
+    /// The subject of a read that would come out differently now than it did at `snapshot`.
+    pub fn first_stale(&self, draft: &Draft, snapshot: Position) -> Option<&str> {
+        let row_changed = |key: &Key, was_present: bool| {
+            draft.may_have_changed(key, snapshot)
+                && draft.view().row(key).map_or(was_present, |row| row.written > snapshot)
+        };
+        let inode_changed = |inode: InodeId| {
+            draft.may_have_changed(&Activity::key(inode), snapshot) && draft.view().activity(inode).changed > snapshot
+        };
+        let rows = self.rows.iter().filter(|(key, (present, _))| row_changed(key, *present));
+        let listings = self.listings.iter().filter(|(folder, _)| inode_changed(**folder));
+        let files =
+            self.files.iter().filter(|(file, reads)| inode_changed(**file) && !reads.hold(**file, draft, snapshot));
+        rows.map(|(_, (_, subject))| subject)
+            .chain(listings.map(|(_, subject)| subject))
+            .chain(files.map(|(_, reads)| &reads.subject))
+            .map(|subject| &**subject)
+            .next()
+    }
+}
+
+impl FileReads {
+    /// Bytes whose version is no later than the snapshot were there at the snapshot. So a range is unchanged if it has
+    /// no later bytes, and as many as it had: a truncate removes bytes without leaving a version.
+    fn hold(&self, file: InodeId, draft: &Draft, snapshot: Position) -> bool {
+        let old_bytes_in = |range: &Range<u64>| {
+            draft.view().stored_extents(file, range.clone()).try_fold(0, |sum, stored| {
+                let part = stored.row.extent.cut_to(range.clone()).filter(|_| stored.row.version <= snapshot)?;
+                Some(sum + u64::from(part.bytes))
+            })
+        };
+        draft.view().size(file) >= self.size_at_least
+            && self.ranges.iter().all(|(range, stored_bytes)| old_bytes_in(range) == Some(*stored_bytes))
+    }
+}

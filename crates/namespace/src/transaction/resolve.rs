@@ -1,0 +1,186 @@
+//! Following a path, and deciding what its user may do there.
+//!
+//! Every name and every folder's permissions on the way are read, and so validated at commit. That is what keeps two
+//! concurrent renames from making a loop, and a writer from committing into a tree that was removed meanwhile.
+
+use std::borrow::Cow;
+
+use pactfs_types::op::{Kind, SYSTEM_FOLDER};
+use pactfs_types::{Error, FsPath, InodeId, Result};
+use smallvec::{SmallVec, smallvec};
+
+use super::Transaction;
+use crate::rows::{Entry, Inode};
+
+pub(super) const READ: u16 = 4;
+pub(super) const WRITE: u16 = 2;
+pub(super) const SEARCH: u16 = 1;
+pub(super) const STICKY: u16 = 0o1000;
+/// As on Linux.
+const LINKS_FOLLOWED_MAX: u32 = 40;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Walk {
+    /// A symbolic link in the last part is itself what the path names.
+    ToName,
+    ThroughLinks,
+    /// As `ThroughLinks`, and makes the folders that are missing before the last part.
+    MakingFolders,
+}
+
+/// Where a path leads.
+pub(super) struct Place<'p> {
+    pub path: &'p FsPath,
+    /// From the root down to the folder that holds the name.
+    pub ancestors: SmallVec<[InodeId; 8]>,
+    /// The inode of the last ancestor.
+    pub folder: Inode,
+    /// `None` if the path ended at a folder that it did not name, as `/` and a link to `..` do.
+    pub name: Option<Cow<'p, str>>,
+    pub entry: Option<Entry>,
+}
+
+impl Place<'_> {
+    pub fn folder_id(&self) -> InodeId {
+        *self.ancestors.last().expect("every path starts at the root")
+    }
+
+    pub fn found(&self) -> Result<Entry> {
+        self.entry.ok_or_else(|| not_found(self.path))
+    }
+
+    pub fn check_vacant(&self) -> Result<()> {
+        if self.entry.is_some() { Err(Error::exists(format!("{} exists already", self.path))) } else { Ok(()) }
+    }
+}
+
+fn not_found(path: &FsPath) -> Error {
+    Error::not_found(format!("{path} does not exist"))
+}
+
+pub(super) fn is_a_folder(path: &FsPath) -> Error {
+    Error::is_a_directory(format!("{path} is a folder"))
+}
+
+pub(super) fn not_a_folder(path: &FsPath) -> Error {
+    Error::not_a_directory(format!("{path} is not a folder"))
+}
+
+impl Transaction {
+    pub(super) fn resolve<'p>(&mut self, path: &'p FsPath, walk: Walk) -> Result<Place<'p>> {
+        self.reads.about(path.as_str());
+        let folder = self.read_inode(InodeId::ROOT)?;
+        let mut place = Place { path, ancestors: smallvec![InodeId::ROOT], folder, name: None, entry: None };
+        // The names still to follow, the next one last.
+        let mut names: SmallVec<[Cow<'p, str>; 8]> = path.names().rev().map(Cow::Borrowed).collect();
+        let mut links_followed = 0;
+        while let Some(name) = names.pop() {
+            self.require(&place.folder, SEARCH, path)?;
+            if name == ".." {
+                let depth = place.ancestors.len() - 1;
+                self.climb(&mut place, depth.max(1))?;
+                continue;
+            }
+            let last = names.is_empty();
+            place.entry = self.read(Entry::key(place.folder_id(), &name));
+            place.name = Some(name);
+            let next = match place.entry {
+                Some(Entry { inode, kind: Kind::Symlink }) if !last || walk != Walk::ToName => {
+                    links_followed += 1;
+                    if links_followed > LINKS_FOLLOWED_MAX {
+                        return Err(Error::invalid(format!(
+                            "the symbolic links on {path} are too many, or form a loop"
+                        )));
+                    }
+                    let target = self.read_inode(inode)?.target.expect("a symbolic link has a target");
+                    let parts = target.rsplit('/').filter(|part| !matches!(*part, "" | "."));
+                    names.extend(parts.map(|part| Cow::Owned(part.to_owned())));
+                    if target.starts_with('/') {
+                        self.climb(&mut place, 1)?;
+                    }
+                    continue;
+                }
+                _ if last => return Ok(place),
+                Some(Entry { inode, kind: Kind::Dir }) => inode,
+                Some(_) => return Err(Error::not_a_directory(format!("a part of {path} is not a folder"))),
+                None if walk == Walk::MakingFolders => self.make_at(&place, Kind::Dir, None, None)?,
+                None => return Err(Error::not_found(format!("a folder on the way to {path} does not exist"))),
+            };
+            place.folder = self.read_inode(next)?;
+            place.ancestors.push(next);
+        }
+        Ok(Place { name: None, entry: Some(Entry { inode: place.folder_id(), kind: Kind::Dir }), ..place })
+    }
+
+    /// Goes back up until `depth` ancestors are left.
+    fn climb(&mut self, place: &mut Place<'_>, depth: usize) -> Result<()> {
+        place.ancestors.truncate(depth);
+        place.folder = self.read_inode(place.folder_id())?;
+        Ok(())
+    }
+
+    /// What exists at a path.
+    pub(super) fn open(&mut self, path: &FsPath, walk: Walk) -> Result<(InodeId, Inode)> {
+        let entry = self.resolve(path, walk)?.found()?;
+        Ok((entry.inode, self.read_inode(entry.inode)?))
+    }
+
+    pub(super) fn open_file(&mut self, path: &FsPath, access: u16) -> Result<InodeId> {
+        let (file, inode) = self.open(path, Walk::ThroughLinks)?;
+        if inode.kind == Kind::Dir {
+            return Err(is_a_folder(path));
+        }
+        self.require(&inode, access, path).map(|()| file)
+    }
+
+    pub(super) fn owns(&self, inode: &Inode) -> bool {
+        self.user.superuser || self.user.name == inode.owner
+    }
+
+    pub(super) fn is_in_group(&self, group: &str) -> bool {
+        self.user.primary_group() == group || self.user.groups.iter().any(|own| own == group)
+    }
+
+    pub(super) fn may(&self, inode: &Inode, access: u16) -> bool {
+        let shift = match () {
+            () if self.user.name == inode.owner => 6,
+            () if self.is_in_group(&inode.group) => 3,
+            () => 0,
+        };
+        self.user.superuser || (inode.mode >> shift) & access == access
+    }
+
+    pub(super) fn require(&self, inode: &Inode, access: u16, path: &FsPath) -> Result<()> {
+        if self.may(inode, access) { Ok(()) } else { Err(self.denied(inode, path)) }
+    }
+
+    pub(super) fn denied(&self, Inode { mode, owner, group, .. }: &Inode, path: &FsPath) -> Error {
+        let user = &self.user.name;
+        Error::denied(format!("{path}: {user} is refused by mode {mode:03o}, owner {owner}, group {group}"))
+    }
+
+    /// Checks that the user may add the name at `place`, or replace or remove what has it. Returns that name.
+    pub(super) fn require_rename<'a>(&mut self, place: &'a Place<'_>) -> Result<&'a str> {
+        let Some(name) = place.name.as_deref() else {
+            return Err(Error::invalid("the root folder cannot be made, moved, replaced or removed"));
+        };
+        self.require(&place.folder, WRITE | SEARCH, place.path)?;
+        if is_system_folder(place.folder_id(), name) && !self.user.superuser {
+            return Err(Error::denied(format!("/{SYSTEM_FOLDER} belongs to pactfs itself; choose another name")));
+        }
+        if let Some(entry) = place.entry.filter(|_| place.folder.mode & STICKY != 0 && !self.owns(&place.folder)) {
+            let inode = self.read_inode(entry.inode)?;
+            if !self.owns(&inode) {
+                let (path, owner) = (place.path, inode.owner);
+                return Err(Error::denied(format!(
+                    "{path} is in a sticky folder, so only {owner} may move or remove it"
+                )));
+            }
+        }
+        Ok(name)
+    }
+}
+
+pub(super) fn is_system_folder(folder: InodeId, name: &str) -> bool {
+    folder == InodeId::ROOT && name == SYSTEM_FOLDER
+}

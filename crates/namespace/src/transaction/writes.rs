@@ -1,0 +1,155 @@
+//! A transaction's private changes, and the means to take back those of a step that fails.
+
+use std::collections::BTreeMap;
+use std::slice;
+
+use bytes::Bytes;
+use pactfs_types::op::Kind;
+use pactfs_types::{InodeId, Position};
+
+use super::content::{Content, Edit, TooLarge};
+use crate::key::Key;
+use crate::rows::Entry;
+use crate::sequencer::MUTATION_OVERHEAD_BYTES;
+use crate::view::Layer;
+
+/// The most that a transaction's changes may add to a batch, as estimated here.
+pub(super) const WRITE_BYTES_MAX: usize = 48 << 20;
+/// An extent, its block's row and that block's index rows.
+const EDIT_BYTES: usize = 256;
+/// An inode's activity and size rows.
+const TOUCH_BYTES: usize = 64;
+
+/// Changes to an inode's hot fields. They are merged at commit, and so never conflict.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Touch {
+    pub kind: Kind,
+    pub links: i64,
+    /// Whether its names or bytes changed.
+    pub changed: bool,
+    /// A time that was set outright, after any such change.
+    pub mtime_ns: Option<i64>,
+    /// Whether the copies wanted of a file changed.
+    pub recopy: bool,
+}
+
+pub(crate) struct Writes {
+    /// Entries, inodes, notes and named pins, ready for the batch.
+    pub rows: Layer,
+    pub contents: BTreeMap<InodeId, Content>,
+    /// Has every inode in `contents`, and every one that the transaction made.
+    pub touches: BTreeMap<InodeId, Touch>,
+    bytes: usize,
+    step: StepUndo,
+}
+
+/// What the running step has replaced.
+#[derive(Default)]
+struct StepUndo {
+    rows: Vec<(Key, Option<Option<Bytes>>)>,
+    touches: Vec<(InodeId, Option<Touch>)>,
+    edit_counts: BTreeMap<InodeId, usize>,
+    bytes: usize,
+}
+
+impl Writes {
+    pub(super) fn new() -> Self {
+        Self {
+            rows: Layer::new(Position::NEWEST),
+            contents: BTreeMap::new(),
+            touches: BTreeMap::new(),
+            bytes: 0,
+            step: StepUndo::default(),
+        }
+    }
+
+    pub(super) fn layers(&self) -> &[Layer] {
+        slice::from_ref(&self.rows)
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.rows.rows.is_empty() && self.touches.is_empty()
+    }
+
+    pub(super) fn is_too_large(&self) -> bool {
+        self.bytes > WRITE_BYTES_MAX
+    }
+
+    /// Writes a row, or removes it with `None`.
+    pub(super) fn put(&mut self, key: Key, value: Option<Bytes>) {
+        self.replace(key, Some(value));
+    }
+
+    /// Leaves a row as the snapshot has it.
+    pub(super) fn withdraw(&mut self, key: Key) {
+        self.replace(key, None);
+    }
+
+    fn replace(&mut self, key: Key, change: Option<Option<Bytes>>) {
+        let size = |change: &Option<Option<Bytes>>| {
+            change
+                .as_ref()
+                .map_or(0, |value| key.len() + value.as_ref().map_or(0, Bytes::len) + MUTATION_OVERHEAD_BYTES)
+        };
+        self.bytes += size(&change);
+        let before = set(&mut self.rows.rows, key.clone(), change);
+        self.bytes -= size(&before);
+        self.step.rows.push((key, before));
+    }
+
+    pub(super) fn touch(&mut self, Entry { inode, kind }: Entry) -> &mut Touch {
+        let before = self.touches.get(&inode).copied();
+        self.step.touches.push((inode, before));
+        self.bytes += if before.is_none() { TOUCH_BYTES } else { 0 };
+        self.touches.entry(inode).or_insert(Touch { kind, links: 0, changed: false, mtime_ns: None, recopy: false })
+    }
+
+    /// Notes that a folder's names or a file's bytes have changed.
+    pub(super) fn changed(&mut self, inode: InodeId, kind: Kind) {
+        let touch = self.touch(Entry { inode, kind });
+        (touch.changed, touch.mtime_ns) = (true, None);
+    }
+
+    pub(super) fn edit(
+        &mut self,
+        file: InodeId,
+        edit: Edit,
+        snapshot_size: impl FnOnce() -> u64,
+    ) -> Result<(), TooLarge> {
+        self.changed(file, Kind::File);
+        self.bytes += EDIT_BYTES;
+        let content = self.contents.entry(file).or_insert_with(|| Content::new(snapshot_size()));
+        self.step.edit_counts.entry(file).or_insert(content.edit_count());
+        content.edit(edit)
+    }
+
+    pub(super) fn keep_step(&mut self) {
+        self.step = StepUndo { bytes: self.bytes, ..StepUndo::default() };
+    }
+
+    pub(super) fn undo_step(&mut self) {
+        let step = std::mem::take(&mut self.step);
+        for (key, before) in step.rows.into_iter().rev() {
+            set(&mut self.rows.rows, key, before);
+        }
+        for (inode, before) in step.touches.into_iter().rev() {
+            set(&mut self.touches, inode, before);
+        }
+        for (file, count) in step.edit_counts {
+            match count {
+                0 => drop(self.contents.remove(&file)),
+                _ => self.contents.get_mut(&file).expect("the step edited it").roll_back(count),
+            }
+        }
+        self.bytes = step.bytes;
+        self.keep_step();
+    }
+}
+
+/// Inserts or removes, and returns what was there.
+fn set<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: Option<V>) -> Option<V> {
+    match value {
+        Some(value) => map.insert(key, value),
+        None => map.remove(&key),
+    }
+}
