@@ -8,7 +8,8 @@ use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::op::{Answer, Op, Piece, Step, StepResult};
 use pactfs_types::{Error, Result};
 
-use crate::Transaction;
+use crate::{FileRange, Transaction};
+use crate::read::{self, Portion};
 use crate::cluster::unexpected;
 use crate::join::Participant;
 use crate::session::Account;
@@ -81,6 +82,14 @@ impl Backend {
             Self::Cluster(_) => Err(no_transaction()),
             Self::Owned(owner) => Ok(owner.0.session.layout.block_bytes),
             Self::Joined(participant) => Ok(participant.describe().await?.block_bytes),
+        }
+    }
+
+    pub async fn read_round(&self, ranges: &[FileRange]) -> Result<Vec<Result<Portion>>> {
+        match self {
+            Self::Cluster(_) => unreachable!("rounds of one read must share a snapshot"),
+            Self::Owned(owner) => read::round(&owner.0, ranges).await,
+            Self::Joined(participant) => participant.read_round(ranges).await,
         }
     }
 

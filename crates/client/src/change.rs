@@ -13,7 +13,7 @@ use crate::backend::{Backend, Edit};
 /// A write of up to this much shares a block with the transaction's other small writes to its file.
 const SMALL_WRITE_BYTES_MAX: usize = 128 << 10;
 /// The most bytes of small writes that one change keeps until it is applied.
-const HELD_BYTES_MAX: usize = 4 << 20;
+pub(crate) const HELD_BYTES_MAX: usize = 4 << 20;
 
 /// Operations and bytes that take effect together, in one request, or not at all. Dropping it changes nothing.
 pub struct Change {

@@ -75,12 +75,14 @@ impl Client {
 
     /// What became of any transaction. One that ended long ago gives `Unknown`.
     pub async fn outcome(&self, txn: TxnId) -> Result<Outcome> {
-        self.account.cluster.ask_outcome(&Request::Outcome { txn }).await
+        let cluster = &self.account.cluster;
+        cluster.ask_outcome(&Request::Outcome { txn }, cluster.deadline()).await
     }
 
     /// Aborts any transaction of ours, unless its commit came first.
     pub async fn abort(&self, txn: TxnId) -> Result<Outcome> {
-        self.account.cluster.ask_outcome(&Request::Abort { txn }).await
+        let cluster = &self.account.cluster;
+        cluster.ask_outcome(&Request::Abort { txn }, cluster.deadline()).await
     }
 
     pub async fn transactions(&self) -> Result<Vec<OpenTransaction>> {
@@ -114,7 +116,8 @@ impl Client {
 
     /// Sends a request once to each namenode, coordinator or not, and returns the answers in the roster's order.
     pub async fn request_of_each_namenode(&self, request: &Request) -> Vec<Result<Response>> {
-        self.account.cluster.ask_each_namenode(request).await
+        let cluster = &self.account.cluster;
+        cluster.ask_each_namenode(request, cluster.options.timeout).await
     }
 
     /// Waits briefly for copies still on their way, and ends the session, which aborts its open transactions.

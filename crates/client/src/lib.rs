@@ -36,14 +36,25 @@
 //! happens wholly or not at all.
 
 mod backend;
+mod backoff;
+mod blocks;
 mod change;
 mod client;
+mod cluster;
 mod config;
+mod datanodes;
+mod driver;
+mod fetch;
 mod files;
+mod join;
+mod race;
+mod read;
 mod reader;
-mod stubs;
+mod request_log;
+mod session;
+mod tickets;
 mod transaction;
-use stubs::{cluster, driver, join, read, session};
+mod upload;
 
 pub use change::{Change, Staged, Stager};
 pub use client::Client;

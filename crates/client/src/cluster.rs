@@ -1,0 +1,92 @@
+//! What all users of one process's client share: connections and memory budgets.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_host::{Host, Instant, Network};
+use pactfs_net::{CoordinatorLink, LinkError};
+use pactfs_types::config::Roster;
+use pactfs_types::coordinator::{Outcome, Request, Response, Status};
+use pactfs_types::{Error, Result};
+
+use crate::Options;
+use crate::blocks::Budgets;
+use crate::datanodes::Datanodes;
+
+/// How long a question for every namenode waits for one that is silent.
+const SILENT_NAMENODE_TIME: Duration = Duration::from_secs(1);
+
+pub struct Cluster {
+    pub host: Host,
+    pub options: Arc<Options>,
+    pub link: CoordinatorLink,
+    pub datanodes: Arc<Datanodes>,
+    pub budgets: Budgets,
+}
+
+impl Cluster {
+    pub fn new(host: Host, network: Arc<dyn Network>, roster: &Roster, options: Options) -> Arc<Self> {
+        let options = Arc::new(options);
+        let link = CoordinatorLink::new(&host, &network, roster);
+        let datanodes = Datanodes::new(host.clone(), network, link.clone(), options.clone());
+        Arc::new(Self { budgets: Budgets::new(&options), host, options, link, datanodes })
+    }
+
+    /// When to give up on something begun now.
+    pub fn deadline(&self) -> Instant {
+        self.host.now() + self.options.timeout
+    }
+
+    pub async fn ask(&self, request: &Request) -> Result<Response> {
+        self.ask_until(request, self.deadline()).await
+    }
+
+    pub async fn ask_until(&self, request: &Request, deadline: Instant) -> Result<Response> {
+        self.link.call(request, deadline).await.map(|(_, response)| response).map_err(link_error)
+    }
+
+    pub async fn ask_outcome(&self, request: &Request, deadline: Instant) -> Result<Outcome> {
+        match self.ask_until(request, deadline).await? {
+            Response::Outcome(outcome) => Ok(outcome),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub async fn ask_each_namenode(&self, request: &Request, timeout: Duration) -> Vec<Result<Response>> {
+        let answers = self.link.call_each(request, timeout).await;
+        answers.into_iter().map(|(_, answer)| answer.map_err(link_error)).collect()
+    }
+
+    pub async fn status(&self) -> Result<Status> {
+        let patience = SILENT_NAMENODE_TIME.min(self.options.timeout);
+        if let Ok(Response::Status(status)) = self.ask_until(&Request::Status, self.host.now() + patience).await
+            && status.coordinator == Some(status.from)
+        {
+            return Ok(status);
+        }
+        let (mut statuses, mut troubles) = (Vec::new(), Vec::new());
+        for answer in self.ask_each_namenode(&Request::Status, patience).await {
+            match answer {
+                Ok(Response::Status(status)) => statuses.push(status),
+                Ok(_) => return Err(unexpected()),
+                Err(error) => troubles.push(error.message),
+            }
+        }
+        let best = statuses.into_iter().max_by_key(|it| (it.coordinator == Some(it.from), it.reign, it.position));
+        best.ok_or_else(|| {
+            Error::unavailable(format!("no namenode answers ({}); is the cluster running?", troubles.join("; ")))
+        })
+    }
+}
+
+pub fn link_error(error: LinkError) -> Error {
+    match error {
+        LinkError::Failed(error) => error,
+        gave_up => Error::unavailable(gave_up.to_string()),
+    }
+}
+
+/// For an answer that does not fit its request.
+pub fn unexpected() -> Error {
+    Error::unavailable("the cluster gave an answer that makes no sense; check that it runs this version of pactfs")
+}

@@ -1,0 +1,385 @@
+//! The life of a transaction that this process owns.
+//!
+//! Callers only queue steps. A task of the transaction's own, which exists only while there is something to send,
+//! takes them in order, one request at a time. So a caller that goes away cannot leave the log half written,
+//! concurrent callers share requests, and an idle transaction costs no task, timer or connection.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::channel::oneshot;
+use pactfs_types::coordinator::{Held, Outcome, Request};
+use pactfs_types::op::{Piece, Step, StepResult};
+use pactfs_types::{Error, ErrorKind, Result, TxnId, wire};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::backend::Edit;
+use crate::backoff;
+use crate::blocks::Blocks;
+use crate::cluster::unexpected;
+use crate::request_log::{Entry, Failure, Reply, RequestLog};
+use crate::session::{Account, Session};
+
+/// Callers share a request only up to this many operations, which bounds both it and its answer.
+const SHARED_OPS_MAX: usize = 64;
+const REQUEST_BYTES_MAX: usize = 48 << 20;
+const REQUEST_RECEIPTS_MAX: usize = 16_384;
+/// How long we try to learn the outcome of a commit that we have given up on.
+const LAST_WORD_TIME: Duration = Duration::from_secs(1);
+
+pub struct Driver {
+    pub id: TxnId,
+    pub account: Arc<Account>,
+    pub session: Arc<Session>,
+    pub blocks: Arc<Blocks>,
+    state: Mutex<State>,
+    has_ended: Notify,
+}
+
+struct State {
+    phase: Phase,
+    held: Held,
+    queue: VecDeque<Waiting>,
+    /// The commit's step, until the queue before it has drained.
+    last_step: Option<Step>,
+    /// Here while no task is sending, and with that task otherwise.
+    idle_log: Option<RequestLog>,
+}
+
+enum Phase {
+    Open,
+    /// Only the sending task can end this phase, as only it knows whether the commit has left.
+    Committing,
+    Ended(Result<()>),
+}
+
+struct Waiting {
+    steps: Vec<Step>,
+    /// Dropped unanswered if the transaction ends.
+    answer: oneshot::Sender<Vec<StepResult>>,
+}
+
+enum Work {
+    Run(Vec<Waiting>),
+    Commit(Step),
+}
+
+impl Driver {
+    pub fn new(id: TxnId, account: Arc<Account>, session: Arc<Session>, at: Option<String>) -> Arc<Self> {
+        let blocks = Blocks::new(account.cluster.clone(), id, session.layout, session.uploads.clone());
+        let idle_log = Some(RequestLog::new(id, at));
+        let state = State { phase: Phase::Open, held: Held::Nothing, queue: VecDeque::new(), last_step: None, idle_log };
+        Arc::new(Self { id, account, session, blocks, state: Mutex::new(state), has_ended: Notify::new() })
+    }
+
+    pub fn held(&self) -> Held {
+        self.state.lock().held.clone()
+    }
+
+    pub async fn run(self: &Arc<Self>, steps: Vec<Step>) -> Result<Vec<StepResult>> {
+        self.submit(steps.into_iter().map(Edit::from).collect()).await
+    }
+
+    pub async fn apply(self: &Arc<Self>, edit: Edit) -> Result<()> {
+        self.submit(vec![edit]).await?.pop().ok_or_else(unexpected)?.map(drop)
+    }
+
+    async fn submit(self: &Arc<Self>, edits: Vec<Edit>) -> Result<Vec<StepResult>> {
+        check_size(&edits)?;
+        let room = self.blocks.room_for(&edits).await;
+        let (answer, answered) = oneshot::channel();
+        {
+            let mut state = self.state.lock();
+            self.check_open(&state)?;
+            let steps = self.blocks.complete(edits, room)?;
+            state.queue.push_back(Waiting { steps, answer });
+            self.wake(&mut state);
+        }
+        match answered.await {
+            Ok(results) => Ok(results),
+            Err(oneshot::Canceled) => Err(self.refusal()),
+        }
+    }
+
+    pub async fn store(&self, block: Bytes, copies: Option<u8>) -> Result<Piece> {
+        let room = self.blocks.room_for_block(&block).await;
+        let stored = {
+            let state = self.state.lock();
+            self.check_open(&state)?;
+            self.blocks.store(block, copies, room)
+        };
+        stored.map_err(|error| self.met(error))
+    }
+
+    pub async fn flush(&self) -> Result<()> {
+        self.check_open(&self.state.lock())?;
+        self.blocks.flush().await.map_err(|error| self.met(error))
+    }
+
+    pub async fn commit(self: &Arc<Self>, last: Edit) -> Result<()> {
+        let edits = vec![last];
+        let has_ops = !edits[0].ops.is_empty();
+        let size = check_size(&edits);
+        let room = self.blocks.room_for(&edits).await;
+        let accepted = {
+            let mut state = self.state.lock();
+            match self.check_open(&state) {
+                Ok(()) => size.and_then(|()| self.blocks.complete(edits, room)).map(|mut steps| {
+                    (state.phase, state.last_step) = (Phase::Committing, steps.pop());
+                    self.wake(&mut state);
+                }),
+                // The earlier commit's result says nothing of these operations.
+                Err(error) if has_ops => return Err(error),
+                Err(_) => Ok(()),
+            }
+        };
+        if let Err(error) = accepted {
+            self.give_up_if_open(error.clone());
+            return Err(error);
+        }
+        self.ended().await
+    }
+
+    pub async fn abort(&self) -> Result<Outcome> {
+        self.end_if_open(self.aborted());
+        let cluster = &self.account.cluster;
+        cluster.ask_outcome(&Request::Abort { txn: self.id }, cluster.deadline()).await
+    }
+
+    /// Aborts in the background, unless a commit has begun.
+    pub fn abandon(&self) {
+        if matches!(self.state.lock().phase, Phase::Open) {
+            self.give_up_if_open(self.aborted());
+        }
+    }
+
+    pub async fn ended(&self) -> Result<()> {
+        loop {
+            let has_ended = self.has_ended.notified();
+            if let Phase::Ended(result) = &self.state.lock().phase {
+                return result.clone();
+            }
+            has_ended.await;
+        }
+    }
+
+    pub fn may_have_committed(&self) -> bool {
+        match &self.state.lock().phase {
+            Phase::Open => false,
+            Phase::Committing | Phase::Ended(Ok(())) => true,
+            Phase::Ended(Err(error)) => error.kind == ErrorKind::Unknown,
+        }
+    }
+
+    /// Passes on an error, and ends the transaction if the error's kind promises that.
+    pub fn met(&self, error: Error) -> Error {
+        if error.kind.ends_transaction() {
+            self.give_up_if_open(error.clone());
+        }
+        error
+    }
+
+    /// For an end that the coordinator knows of, or will be told of by the caller. False if it was not open.
+    pub fn end_if_open(&self, why: Error) -> bool {
+        let state = self.state.lock();
+        let open = matches!(state.phase, Phase::Open);
+        if open {
+            self.end(state, Err(why));
+        }
+        open
+    }
+
+    /// The next renewal would tell the coordinator too, but snapshot and blocks are freed sooner this way.
+    fn give_up_if_open(&self, why: Error) {
+        let left_traces = !matches!(self.held(), Held::Nothing) || !self.blocks.is_empty();
+        if self.end_if_open(why) && left_traces {
+            let (cluster, txn) = (self.account.cluster.clone(), self.id);
+            self.account.cluster.host.detach(async move {
+                _ = cluster.ask_until(&Request::Abort { txn }, cluster.host.now() + LAST_WORD_TIME).await;
+            });
+        }
+    }
+
+    fn end(&self, mut state: parking_lot::MutexGuard<'_, State>, result: Result<()>) {
+        if matches!(state.phase, Phase::Ended(_)) {
+            return;
+        }
+        state.phase = Phase::Ended(result.clone());
+        state.queue.clear();
+        state.idle_log = None;
+        drop(state);
+        if let Err(why) = result {
+            self.blocks.discard(why);
+        }
+        self.session.forget(self.id);
+        self.has_ended.notify_waiters();
+    }
+
+    fn aborted(&self) -> Error {
+        Error::expired(format!("transaction {} was aborted", self.id))
+    }
+
+    fn check_open(&self, state: &State) -> Result<()> {
+        match &state.phase {
+            Phase::Open => Ok(()),
+            Phase::Ended(Err(why)) => Err(why.clone()),
+            Phase::Committing | Phase::Ended(Ok(())) => {
+                Err(Error::invalid(format!("transaction {} was asked to commit, and takes no more work", self.id)))
+            }
+        }
+    }
+
+    fn refusal(&self) -> Error {
+        self.check_open(&self.state.lock()).err().unwrap_or_else(|| Error::unavailable("the process is ending"))
+    }
+}
+
+/// The sending task.
+impl Driver {
+    fn wake(self: &Arc<Self>, state: &mut State) {
+        let Some(log) = state.idle_log.take() else { return };
+        if matches!(state.held, Held::Nothing) {
+            state.held = Held::Awaited;
+        }
+        let driver = self.clone();
+        self.account.cluster.host.detach(async move {
+            tokio::select! {
+                biased;
+                () = driver.send_all(log) => {}
+                _ = driver.ended() => {}
+            }
+        });
+    }
+
+    async fn send_all(&self, mut log: RequestLog) {
+        let ending = loop {
+            let work = {
+                let mut state = self.state.lock();
+                match state.next_work() {
+                    Some(work) => work,
+                    None => return state.idle_log = Some(log),
+                }
+            };
+            match work {
+                Work::Commit(last) => break self.send_commit(&mut log, last).await,
+                Work::Run(callers) => {
+                    if let Err(failure) = self.send_steps(&mut log, callers).await {
+                        break Err(failure);
+                    }
+                }
+            }
+        };
+        let result = match ending {
+            Ok(()) => Ok(()),
+            Err(Failure::Refused(error)) => Err(error),
+            Err(Failure::GaveUp(why)) if log.commit_possibly_sent() => self.settle(why).await,
+            Err(Failure::GaveUp(why)) => Err(why),
+        };
+        self.end(self.state.lock(), result);
+    }
+
+    async fn execute(&self, log: &mut RequestLog, entry: Entry, commit: bool) -> Result<Reply, Failure> {
+        let reply = log.execute(&self.account.cluster, entry, commit).await;
+        if let Some(grant) = log.grant() {
+            self.state.lock().held = Held::Snapshot(grant.clone());
+        }
+        reply
+    }
+
+    async fn send_steps(&self, log: &mut RequestLog, mut callers: Vec<Waiting>) -> Result<(), Failure> {
+        let counts: Vec<usize> = callers.iter().map(|caller| caller.steps.len()).collect();
+        let steps = callers.iter_mut().flat_map(|caller| caller.steps.drain(..)).collect();
+        let failure = match self.execute(log, Entry { steps, receipts: Vec::new() }, false).await {
+            Ok(Reply::Open(results)) => match results.iter().find_map(fatal_error) {
+                Some(error) => Failure::GaveUp(error),
+                None => {
+                    let mut results = results.into_iter();
+                    for (caller, count) in callers.into_iter().zip(counts) {
+                        _ = caller.answer.send(results.by_ref().take(count).collect());
+                    }
+                    return Ok(());
+                }
+            },
+            Ok(Reply::Committed | Reply::NeedCopies(_)) => Failure::GaveUp(unexpected()),
+            Err(failure) => failure,
+        };
+        // These callers must find the transaction ended when they wake, and ending it is what empties the queue.
+        self.state.lock().queue.extend(callers);
+        Err(failure)
+    }
+
+    async fn send_commit(&self, log: &mut RequestLog, last: Step) -> Result<(), Failure> {
+        let cluster = &self.account.cluster;
+        self.blocks.flush_named().await.map_err(Failure::GaveUp)?;
+        let mut steps = if last.is_empty() { Vec::new() } else { vec![last] };
+        let (deadline, mut tries) = (cluster.deadline(), 0);
+        loop {
+            let mut receipts = self.blocks.take_unsent_receipts();
+            while receipts.len() > REQUEST_RECEIPTS_MAX {
+                let receipts = receipts.split_off(receipts.len() - REQUEST_RECEIPTS_MAX);
+                self.execute(log, Entry { steps: Vec::new(), receipts }, false).await?;
+            }
+            match self.execute(log, Entry { steps: std::mem::take(&mut steps), receipts }, true).await? {
+                Reply::Committed => return Ok(()),
+                Reply::Open(_) => return Err(Failure::GaveUp(unexpected())),
+                Reply::NeedCopies(_) if cluster.host.now() >= deadline => {
+                    let why = "too few datanodes are in service to hold two copies; `pactfs status` says more";
+                    return Err(Failure::GaveUp(Error::unavailable(why)));
+                }
+                Reply::NeedCopies(indexes) => {
+                    cluster.host.sleep(backoff::pause(&cluster.host, tries)).await;
+                    tries += 1;
+                    self.blocks.restore(indexes).await.map_err(Failure::GaveUp)?;
+                }
+            }
+        }
+    }
+
+    /// Decides a commit that may be in flight, by racing it with an abort.
+    async fn settle(&self, why: Error) -> Result<()> {
+        let (cluster, txn) = (&self.account.cluster, self.id);
+        match cluster.ask_outcome(&Request::Abort { txn }, cluster.host.now() + LAST_WORD_TIME).await {
+            Ok(Outcome::Committed) => Ok(()),
+            Ok(Outcome::Aborted) => Err(why),
+            Ok(Outcome::Open) | Err(_) => Err(Error::unknown(format!(
+                "transaction {txn} may have committed; ask `pactfs txn outcome {txn}` before running it again ({why})"
+            ))),
+        }
+    }
+}
+
+impl State {
+    fn next_work(&mut self) -> Option<Work> {
+        if matches!(self.phase, Phase::Ended(_)) {
+            return None;
+        }
+        if self.queue.is_empty() {
+            return self.last_step.take().map(Work::Commit);
+        }
+        let mut ops = 0;
+        let sharing = self.queue.iter().take_while(|caller| {
+            ops += caller.steps.iter().map(Vec::len).sum::<usize>();
+            ops <= SHARED_OPS_MAX
+        });
+        let count = sharing.count().max(1);
+        Some(Work::Run(self.queue.drain(..count).collect()))
+    }
+}
+
+fn fatal_error(result: &StepResult) -> Option<Error> {
+    result.as_ref().err().filter(|error| error.kind.ends_transaction()).cloned()
+}
+
+/// A request too large to send would otherwise cost the whole transaction.
+fn check_size(edits: &[Edit]) -> Result<()> {
+    if edits.iter().map(|edit| edit.ops.len()).sum::<usize>() <= SHARED_OPS_MAX {
+        return Ok(());
+    }
+    if edits.iter().map(|edit| wire::encode(&edit.ops).len()).sum::<usize>() > REQUEST_BYTES_MAX {
+        return Err(Error::invalid("too many operations for one request; spread them over several in one transaction"));
+    }
+    Ok(())
+}

@@ -1,0 +1,14 @@
+//! Several processes in one transaction.
+//!
+//! Only the owner talks to the cluster, since it alone can log every participant's requests for a replay. A
+//! participant needs no credentials, configuration or handshake: it connects to a Unix socket and asks. It can read,
+//! stage bytes and apply steps, but has no way to say "commit" or "abort", and is never shown a ticket.
+//!
+//! This module alone uses tokio's I/O directly. The simulator never reaches it.
+
+mod participant;
+mod protocol;
+mod sharing;
+
+pub use participant::Participant;
+pub use sharing::Sharing;

@@ -1,0 +1,145 @@
+//! The side of the process that owns the transaction. Participants are other people's programs, and not trusted.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pactfs_host::{Host, Task};
+use pactfs_types::op::Answer;
+use pactfs_types::{Error, Result};
+use parking_lot::Mutex;
+use tokio::net::UnixListener;
+use tokio::task::JoinSet;
+
+use super::protocol::{Action, Connection, Description, Request, Response, take};
+use crate::backend::Edit;
+use crate::change::HELD_BYTES_MAX;
+use crate::read::{self, ROUND_RANGES_MAX};
+use crate::Transaction;
+
+/// Further participants wait in the socket's backlog.
+const CONNECTIONS_MAX: usize = 1024;
+const SNAPSHOTS_MAX: usize = 64;
+/// Accepting fails when descriptors run out, and then fails again at once.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
+
+/// Serves the participants of a transaction. Dropping it cuts them off and removes the socket.
+pub struct Sharing {
+    socket: PathBuf,
+    _serving: Task,
+}
+
+impl Sharing {
+    pub(crate) fn start(txn: Transaction, socket: &Path) -> Result<Self> {
+        let listener = UnixListener::bind(socket)
+            .map_err(|error| Error::invalid(format!("cannot make the socket {}: {error}", socket.display())))?;
+        let shared = Arc::new(Shared { txn, snapshots: Mutex::default() });
+        Ok(Self { socket: socket.to_owned(), _serving: Host::current().spawn(accept(listener, shared)) })
+    }
+
+    pub fn socket(&self) -> &Path {
+        &self.socket
+    }
+}
+
+impl Drop for Sharing {
+    fn drop(&mut self) {
+        _ = std::fs::remove_file(&self.socket);
+    }
+}
+
+async fn accept(listener: UnixListener, shared: Arc<Shared>) {
+    let mut connections = JoinSet::new();
+    loop {
+        tokio::select! {
+            biased;
+            Some(_) = connections.join_next() => {}
+            accepted = listener.accept(), if connections.len() < CONNECTIONS_MAX => match accepted {
+                Ok((stream, _)) => _ = connections.spawn(shared.clone().serve(Connection::new(stream))),
+                Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
+            },
+        }
+    }
+}
+
+struct Shared {
+    txn: Transaction,
+    /// A transaction for each named snapshot being read, so that a name cannot change its meaning in mid-file.
+    snapshots: Mutex<BTreeMap<String, Transaction>>,
+}
+
+impl Shared {
+    /// A request is acted on only when all of it has come, so a participant that dies while sending changes nothing.
+    async fn serve(self: Arc<Self>, mut connection: Connection) -> io::Result<()> {
+        let body_bytes_max = HELD_BYTES_MAX.max(self.describe().block_bytes as usize);
+        loop {
+            let (request, body) = connection.receive(body_bytes_max).await?;
+            match self.answer(request, body).await {
+                Ok((response, body)) => connection.send(&Ok::<_, Error>(response), &body).await?,
+                Err(error) => connection.send(&Err::<Response, _>(error), &[]).await?,
+            }
+        }
+    }
+
+    fn describe(&self) -> Description {
+        Description { txn: self.txn.id(), block_bytes: self.txn.driver().session.layout.block_bytes }
+    }
+
+    async fn answer(&self, Request { at, action }: Request, mut body: Bytes) -> Result<(Response, Vec<Bytes>)> {
+        let txn = match at {
+            Some(snapshot) => self.reading(snapshot).await?,
+            None => self.txn.clone(),
+        };
+        let driver = txn.driver();
+        let mut parts = Vec::new();
+        let response = match action {
+            Action::Describe => Response::Description(self.describe()),
+            Action::Run(steps) => {
+                let mut results = driver.run(steps).await?;
+                results.iter_mut().flatten().flatten().for_each(remove_tickets);
+                Response::Results(results)
+            }
+            Action::Apply { ops, small_writes } => {
+                let small_writes = small_writes.into_iter().map(|(place, bytes)| Some((place, take(&mut body, bytes)?)));
+                let small_writes = small_writes.collect::<Option<_>>().ok_or_else(|| Error::invalid("a write lacks its bytes"))?;
+                driver.apply(Edit { ops, small_writes }).await.map(|()| Response::Done)?
+            }
+            Action::Store { copies } => Response::Piece(driver.store(body, copies).await?),
+            Action::Flush => driver.flush().await.map(|()| Response::Done)?,
+            Action::Read(ranges) if ranges.len() > ROUND_RANGES_MAX => return Err(Error::invalid("too many ranges")),
+            Action::Read(ranges) => {
+                let portions = read::round(driver, &ranges).await?.into_iter().map(|portion| {
+                    let portion = portion?;
+                    let bytes = portion.parts.iter().map(Bytes::len).sum();
+                    parts.extend(portion.parts);
+                    Ok((bytes, portion.finished))
+                });
+                Response::Portions(portions.collect())
+            }
+        };
+        Ok((response, parts))
+    }
+
+    async fn reading(&self, snapshot: String) -> Result<Transaction> {
+        if let Some(txn) = self.snapshots.lock().get(&snapshot) {
+            return Ok(txn.clone());
+        }
+        let txn = self.txn.driver().account.begin(Some(snapshot.clone())).await?;
+        txn.driver().run(Vec::new()).await?;
+        let mut snapshots = self.snapshots.lock();
+        if snapshots.len() >= SNAPSHOTS_MAX {
+            return Err(Error::invalid(format!("one transaction's participants may read {SNAPSHOTS_MAX} snapshots")));
+        }
+        Ok(snapshots.entry(snapshot).or_insert(txn).clone())
+    }
+}
+
+/// Tickets bear the owner's identity, and are no business of a participant's.
+fn remove_tickets(answer: &mut Answer) {
+    if let Answer::Located(located) = answer {
+        located.blocks.iter_mut().for_each(|block| block.ticket = None);
+    }
+}

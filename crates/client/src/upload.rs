@@ -1,0 +1,305 @@
+//! Storing one block: the client sends each copy itself, and collects the receipts.
+//!
+//! A block is *safe* with two receipts from datanodes that are apart. Until then we try everything: the ticket's
+//! spares, suspects, new tickets. The remaining copies go only to datanodes that look well, and if there are none
+//! the cluster makes them later.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use pactfs_host::Instant;
+use pactfs_net::CallError;
+use pactfs_types::checksum::{CHUNK_BYTES, block_sum, chunk_sums};
+use pactfs_types::config::{COPIES_MAX, COPIES_MIN};
+use pactfs_types::datanode::{PART_BYTES, Put, ReadPermit, Refusal, Request, Response};
+use pactfs_types::ticket::{Receipt, Signed, WriteTicket};
+use pactfs_types::{BlockId, Error, NodeName, Result};
+
+use crate::cluster::unexpected;
+use crate::datanodes::{CallFailure, Lane, Peer};
+use crate::fetch::{Miss, Source, Want, fetch};
+use crate::race::{Progress, Race};
+use crate::tickets::Tickets;
+use crate::{backoff, read};
+
+const PARTS_AT_ONCE: usize = 4;
+/// After this many tickets that led to full datanodes we stop hoping for room.
+const FULL_TICKETS_MAX: u32 = 6;
+/// After this many tickets any two receipts will do, and the coordinator, which knows more, judges them.
+const APART_TICKETS_MAX: u32 = 3;
+
+type Stored = Result<Signed<Receipt>, CallFailure>;
+
+pub struct Upload {
+    tickets: Arc<Tickets>,
+    id: BlockId,
+    content: Arc<Content>,
+    copies: u8,
+    receipts: Vec<Signed<Receipt>>,
+    ticket: Option<Signed<WriteTicket>>,
+    tickets_used: u32,
+    /// The ticket's datanodes that have not been tried with it, in its order.
+    candidates: Vec<Arc<Peer>>,
+    puts: Race<NodeName, Stored>,
+    /// The running puts, and for each whether we still count on it.
+    running: BTreeMap<NodeName, bool>,
+    last_failure: Option<(NodeName, CallFailure)>,
+}
+
+struct Content {
+    data: Bytes,
+    chunk_sums: Vec<u32>,
+    block_sum: u32,
+}
+
+impl Upload {
+    /// `receipts` are for copies that exist already.
+    pub fn new(tickets: Arc<Tickets>, id: BlockId, data: Bytes, copies: u8, receipts: Vec<Signed<Receipt>>) -> Self {
+        let chunk_sums: Vec<u32> = chunk_sums(id, 0, &data).collect();
+        Self {
+            tickets,
+            id,
+            content: Arc::new(Content { data, block_sum: block_sum(&chunk_sums), chunk_sums }),
+            copies,
+            receipts,
+            ticket: None,
+            tickets_used: 0,
+            candidates: Vec::new(),
+            puts: Race::new(),
+            running: BTreeMap::new(),
+            last_failure: None,
+        }
+    }
+
+    /// In the order in which they came.
+    pub fn receipts(&self) -> &[Signed<Receipt>] {
+        &self.receipts
+    }
+
+    /// Returns when the block is safe and its other copies have had a short while to follow.
+    pub async fn until_settled(&mut self) -> Result<()> {
+        let cluster = self.tickets.cluster.clone();
+        let (host, started, deadline) = (&cluster.host, cluster.host.now(), cluster.deadline());
+        while self.ticket.is_none() || !self.is_safe() {
+            self.start_puts();
+            if self.counted_on() > 0 {
+                self.await_progress().await?;
+                continue;
+            }
+            if self.tickets_used > 0 {
+                let pause = host.sleep(backoff::pause(host, self.tickets_used + 2));
+                tokio::select! {
+                    biased;
+                    progress = self.await_progress(), if !self.running.is_empty() => { progress?; continue }
+                    () = pause => self.check_hope(deadline)?,
+                }
+                cluster.datanodes.refresh(deadline).await?;
+            }
+            self.take_ticket(deadline).await?;
+        }
+        // When the cluster is busy all copies are slow, and the last one no slower in proportion.
+        let grace = cluster.options.last_copies_grace;
+        self.start_puts();
+        if !self.is_finished() {
+            _ = host.timeout(((host.now() - started) / 2).clamp(grace, grace * 4), self.await_last_copies()).await;
+        }
+        Ok(())
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.receipts.len() >= self.copies.into() || self.counted_on() == 0
+    }
+
+    /// Waits for the last copies. A datanode that lags far behind the others is avoided for a while, or blocks
+    /// waiting for it would come to fill the upload budget.
+    pub async fn finish(&mut self) {
+        let cluster = self.tickets.cluster.clone();
+        if cluster.host.timeout(cluster.options.stuck_after, self.await_last_copies()).await.is_err() {
+            let lagging = self.running.keys().filter_map(|&name| cluster.datanodes.peer(name));
+            lagging.for_each(|peer| peer.suspect(&"it lags behind the other copies"));
+            self.await_last_copies().await;
+        }
+    }
+
+    async fn await_last_copies(&mut self) {
+        while !self.is_finished() && self.await_progress().await.is_ok() {
+            self.start_puts();
+        }
+    }
+
+    fn counted_on(&self) -> usize {
+        self.running.values().filter(|&&counted_on| counted_on).count()
+    }
+
+    fn is_safe(&self) -> bool {
+        let enough = self.receipts.len() >= COPIES_MIN.into();
+        enough && (self.tickets_used > APART_TICKETS_MAX || self.holders().any(|name| self.is_apart(name)))
+    }
+
+    fn holders(&self) -> impl Iterator<Item = NodeName> {
+        self.receipts.iter().map(|receipt| receipt.claim.datanode)
+    }
+
+    /// Whether a copy on `name` and one that we have would make the block safe.
+    fn is_apart(&self, name: NodeName) -> bool {
+        self.holders().any(|holder| self.tickets.cluster.datanodes.are_apart(holder, name))
+    }
+
+    fn check_hope(&self, deadline: Instant) -> Result<()> {
+        match &self.last_failure {
+            Some((_, CallFailure::Refused(Refusal::Full))) if self.tickets_used >= FULL_TICKETS_MAX => {
+                Err(Error::no_space("too few datanodes have room for two copies; remove files or add datanodes"))
+            }
+            _ if self.tickets.cluster.host.now() < deadline => Ok(()),
+            last => {
+                let why = last.as_ref().map_or("none answered".to_owned(), |(name, why)| format!("{name}: {why}"));
+                Err(Error::unavailable(format!("two datanodes could not be written to ({why}); see `pactfs status`")))
+            }
+        }
+    }
+
+    async fn take_ticket(&mut self, deadline: Instant) -> Result<()> {
+        let (datanodes, index) = (&self.tickets.cluster.datanodes, self.id.index);
+        let ticket = match self.tickets_used {
+            0 => self.tickets.get(index, self.copies, deadline).await?,
+            _ => self.tickets.get_new(index, self.copies, deadline).await?,
+        };
+        datanodes.learn(&ticket.claim.datanodes, deadline).await?;
+        let untried = |name: &&NodeName| !self.running.contains_key(name) && self.holders().all(|holder| holder != **name);
+        self.candidates = ticket.claim.datanodes.iter().filter(untried).filter_map(|&name| datanodes.peer(name)).collect();
+        self.ticket = Some(ticket);
+        self.tickets_used += 1;
+        Ok(())
+    }
+
+    fn start_puts(&mut self) {
+        let Some(ticket) = &self.ticket else { return };
+        loop {
+            let expected = self.receipts.len() + self.counted_on();
+            let needed = expected < COPIES_MIN.into() || (self.counted_on() == 0 && !self.is_safe());
+            if !needed && expected >= self.copies.into() {
+                return;
+            }
+            let crowds = |peer: &Peer| needed && !self.receipts.is_empty() && !self.is_apart(peer.name);
+            let ranked = self.candidates.iter().enumerate().map(|(place, peer)| (peer.is_suspect(), crowds(peer), place));
+            let Some((_, _, place)) = ranked.min().filter(|&(suspect, ..)| needed || !suspect) else { return };
+            let peer = self.candidates.remove(place);
+            self.running.insert(peer.name, true);
+            self.puts.start(peer.name, peer.clone(), Lane::Write, put(peer, ticket.clone(), self.content.clone()));
+        }
+    }
+
+    /// Safe to cancel.
+    async fn await_progress(&mut self) -> Result<()> {
+        let Some((name, progress)) = self.puts.next().await else { return Ok(()) };
+        let Progress::Ended(stored) = progress else {
+            self.running.insert(name, false);
+            return Ok(());
+        };
+        self.running.remove(&name);
+        match stored {
+            Ok(receipt) => self.receipts.push(receipt),
+            Err(CallFailure::Refused(Refusal::Revoked)) => {
+                return Err(Error::expired(format!("transaction {} has ended, and can store no more", self.id.txn)));
+            }
+            Err(failure) => {
+                if let CallFailure::Refused(Refusal::OldTicket) = failure {
+                    self.tickets.forget();
+                }
+                self.last_failure = Some((name, failure));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Sends one copy.
+async fn put(peer: Arc<Peer>, ticket: Signed<WriteTicket>, content: Arc<Content>) -> Stored {
+    let block_bytes = content.data.len() as u32;
+    let put_part = |offset: u32| {
+        let end = block_bytes.min(offset + PART_BYTES);
+        let chunk_sums = content.chunk_sums[(offset / CHUNK_BYTES) as usize..end.div_ceil(CHUNK_BYTES) as usize].to_vec();
+        let part = Put { ticket: ticket.clone(), block_bytes, block_sum: content.block_sum, offset, chunk_sums };
+        let (peer, body) = (&peer, content.data.slice(offset as usize..end as usize));
+        async move { peer.call(Lane::Write, &Request::Put(part), body).await }
+    };
+    let offsets = (0..block_bytes).step_by(PART_BYTES as usize);
+    let mut answers = stream::iter(offsets).map(put_part).buffer_unordered(PARTS_AT_ONCE);
+    while let Some(answer) = answers.next().await {
+        if let (Response::Stored(receipt), _) = answer? {
+            let expected = (ticket.claim.block, peer.name, block_bytes, content.block_sum);
+            let Receipt { copy, datanode, bytes, checksum, .. } = receipt.claim;
+            let fits = (copy.block, datanode, bytes, checksum) == expected;
+            return if fits { Ok(receipt) } else { Err(CallFailure::Lost(CallError::Malformed)) };
+        }
+    }
+    // It took every part and yet lacks some: it restarted in between.
+    Err(CallFailure::Lost(CallError::Closed))
+}
+
+/// New receipts for a block whose `old` ones no longer count, because their datanodes restarted or left. Copies
+/// that are still there are signed again; others are made from `data`, or from what can be read back.
+pub async fn restore(
+    tickets: &Arc<Tickets>,
+    id: BlockId,
+    copies: u8,
+    old: &[Signed<Receipt>],
+    data: Option<Bytes>,
+) -> Result<Vec<Signed<Receipt>>> {
+    let cluster = &tickets.cluster;
+    let (bytes, deadline, mut tries) = (old.first().ok_or_else(unexpected)?.claim.bytes, cluster.deadline(), 0);
+    let holders: Vec<NodeName> = old.iter().map(|receipt| receipt.claim.datanode).collect();
+    loop {
+        cluster.datanodes.refresh(deadline).await?;
+        let ticket = tickets.get_new(id.index, copies, deadline).await?;
+        let signed = sign_again(holders.iter().filter_map(|&name| cluster.datanodes.peer(name)), &ticket).await;
+        let any_new = signed.iter().any(|receipt| !old.contains(receipt));
+        if any_new && signed.len() >= COPIES_MIN.into() {
+            return Ok(signed);
+        }
+        let read_back = match data.clone() {
+            Some(data) => Ok(data),
+            None => {
+                let source = Source { bytes, datanodes: holders.clone(), permit: ReadPermit::Writer(ticket) };
+                let whole = [Want { block: id, range: 0..bytes }];
+                fetch(cluster, &[(id, source)].into(), &whole).await?.swap_remove(0).map(read::concatenate)
+            }
+        };
+        match read_back {
+            Ok(data) => {
+                // If the datanodes stand by receipts that the coordinator will not count, only another copy helps.
+                let copies = copies.max(signed.len() as u8 + 1).min(COPIES_MAX);
+                let mut upload = Upload::new(tickets.clone(), id, data, copies, signed);
+                upload.until_settled().await?;
+                upload.finish().await;
+                return Ok(upload.receipts);
+            }
+            Err(Miss::NotNow(_)) if cluster.host.now() < deadline => tries += 1,
+            Err(miss) => {
+                let advice = "run the transaction again";
+                return Err(Error::unavailable(format!("block {id} was lost before its commit ({miss}); {advice}")));
+            }
+        }
+        cluster.host.sleep(backoff::pause(&cluster.host, tries + 2)).await;
+    }
+}
+
+async fn sign_again(holders: impl Iterator<Item = Arc<Peer>>, ticket: &Signed<WriteTicket>) -> Vec<Signed<Receipt>> {
+    let (mut calls, mut awaited, mut signed) = (Race::new(), Vec::new(), Vec::new());
+    for peer in holders {
+        let request = Request::SignAgain(ticket.clone());
+        awaited.push(peer.name);
+        calls.start(peer.name, peer.clone(), Lane::Read, async move { peer.call(Lane::Read, &request, Bytes::new()).await });
+    }
+    while !awaited.is_empty()
+        && let Some((name, progress)) = calls.next().await
+    {
+        awaited.retain(|&other| other != name);
+        if let Progress::Ended(Ok((Response::Stored(receipt), _))) = progress {
+            signed.push(receipt);
+        }
+    }
+    signed
+}
