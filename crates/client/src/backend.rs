@@ -8,12 +8,12 @@ use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::op::{Answer, Op, Piece, Step, StepResult};
 use pactfs_types::{Error, Result};
 
-use crate::{FileRange, Transaction};
-use crate::read::{self, Portion};
 use crate::cluster::unexpected;
 use crate::join::Participant;
+use crate::read::{self, Portion};
 use crate::session::Account;
 use crate::transaction::Owner;
+use crate::{FileRange, Transaction};
 
 #[derive(Clone)]
 pub enum Backend {

@@ -119,7 +119,15 @@ pub enum OwnBytes {
 impl Blocks {
     pub fn new(cluster: Arc<Cluster>, txn: TxnId, layout: Layout, session_uploads: watch::Sender<()>) -> Arc<Self> {
         let tickets = Arc::new(Tickets::new(cluster.clone(), txn));
-        Arc::new(Self { cluster, txn, layout, session_uploads, tickets, state: Mutex::default(), progress: Notify::new() })
+        Arc::new(Self {
+            cluster,
+            txn,
+            layout,
+            session_uploads,
+            tickets,
+            state: Mutex::default(),
+            progress: Notify::new(),
+        })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -183,7 +191,14 @@ impl Blocks {
         Ok(steps)
     }
 
-    fn pack(self: &Arc<Self>, state: &mut State, path: &FsPath, mut data: Bytes, room: &mut Room, pieces: &mut Vec<Piece>) {
+    fn pack(
+        self: &Arc<Self>,
+        state: &mut State,
+        path: &FsPath,
+        mut data: Bytes,
+        room: &mut Room,
+        pieces: &mut Vec<Piece>,
+    ) {
         let full = self.layout.block_bytes.min(self.cluster.options.buffer_bytes_max / 4).max(1);
         while !data.is_empty() {
             let open = state.open.get(path).copied();
@@ -233,7 +248,8 @@ impl Blocks {
     /// The task keeps `self` alive, so the last copies are still made after a commit. `discard` cancels it.
     fn start_upload(self: &Arc<Self>, state: &mut State, index: u32, data: Bytes, room: Room) {
         let block = &mut state.blocks[index as usize];
-        let (blocks, copies, sent, running) = (self.clone(), block.copies, data.clone(), self.session_uploads.subscribe());
+        let (blocks, copies, sent, running) =
+            (self.clone(), block.copies, data.clone(), self.session_uploads.subscribe());
         let task = self.cluster.host.spawn(async move {
             let _held = (room, running);
             let mut upload = Upload::new(blocks.tickets.clone(), blocks.id(index), sent, copies, Vec::new());

@@ -71,7 +71,8 @@ impl Driver {
     pub fn new(id: TxnId, account: Arc<Account>, session: Arc<Session>, at: Option<String>) -> Arc<Self> {
         let blocks = Blocks::new(account.cluster.clone(), id, session.layout, session.uploads.clone());
         let idle_log = Some(RequestLog::new(id, at));
-        let state = State { phase: Phase::Open, held: Held::Nothing, queue: VecDeque::new(), last_step: None, idle_log };
+        let state =
+            State { phase: Phase::Open, held: Held::Nothing, queue: VecDeque::new(), last_step: None, idle_log };
         Arc::new(Self { id, account, session, blocks, state: Mutex::new(state), has_ended: Notify::new() })
     }
 

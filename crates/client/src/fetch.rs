@@ -85,7 +85,8 @@ fn cover(sources: &BTreeMap<BlockId, Source>, wants: &[Want]) -> Vec<Want> {
     }
     pieces.sort_unstable_by_key(|piece| (piece.block, piece.range.start));
     pieces.dedup_by(|next, span| {
-        let same_cell = next.block == span.block && next.range.start / SPAN_BYTES_MAX == span.range.start / SPAN_BYTES_MAX;
+        let same_cell =
+            next.block == span.block && next.range.start / SPAN_BYTES_MAX == span.range.start / SPAN_BYTES_MAX;
         let joins = same_cell && next.range.start <= span.range.end;
         if joins {
             span.range.end = span.range.end.max(next.range.end);
@@ -146,7 +147,8 @@ impl Fetch<'_> {
                 let load = bytes.map_or(1, |bytes| bytes / REQUEST_WORTH_BYTES * 2) + peer.calls_in_flight();
                 (peer.is_suspect(), !peer.is_near, load)
             };
-            let best = (0..span.untried.len()).filter(|_| span.result.is_err()).min_by_key(|&at| cost(&span.untried[at]));
+            let best =
+                (0..span.untried.len()).filter(|_| span.result.is_err()).min_by_key(|&at| cost(&span.untried[at]));
             let Some(best) = best else { continue };
             let (peer, bytes) = (span.untried.remove(best), span.want.range.len());
             let (get, total) = asked.entry(peer.name).or_insert((usize::MAX, 0));
@@ -163,7 +165,11 @@ impl Fetch<'_> {
         for (key, get) in self.gets.iter().enumerate().skip(first_new) {
             let ranges = get.spans.iter().map(|&index| {
                 let Want { block, range } = &self.spans[index].want;
-                BlockRange { permit: self.sources[block].permit.clone(), offset: range.start, bytes: range.len() as u32 }
+                BlockRange {
+                    permit: self.sources[block].permit.clone(),
+                    offset: range.start,
+                    bytes: range.len() as u32,
+                }
             });
             let (request, peer) = (Request::Get(ranges.collect()), get.peer.clone());
             let call = async move { peer.call(Lane::Read, &request, Bytes::new()).await };

@@ -124,7 +124,8 @@ pub async fn round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Vec<Res
                 }
                 Err(Unread::Refused(error)) => results[index] = Err(error),
                 Err(Unread::Missed(miss @ Miss::NoGoodCopy)) if tries >= LOCATIONS_MAX => {
-                    results[index] = Err(Error::corrupt(format!("{path} has a block of which {miss}; run `pactfs fsck`")));
+                    results[index] =
+                        Err(Error::corrupt(format!("{path} has a block of which {miss}; run `pactfs fsck`")));
                 }
                 Err(Unread::Missed(miss @ Miss::NotNow(_))) if cluster.host.now() >= deadline => {
                     let why = format!("no copy of a block of {path} can be reached ({miss}); see `pactfs status`");
@@ -216,7 +217,8 @@ impl Plan {
                     new.insert(Source { bytes: block.bytes, datanodes: block.datanodes.to_vec(), permit })
                 }
             };
-            let piece_end = piece.offset.checked_add(bytes).filter(|&end| end <= source.bytes).ok_or_else(unexpected)?;
+            let piece_end =
+                piece.offset.checked_add(bytes).filter(|&end| end <= source.bytes).ok_or_else(unexpected)?;
             self.wants.push(Want { block: block.id, range: piece.offset..piece_end });
             parts.push(Part::Wanted);
         }

@@ -92,7 +92,9 @@ impl RequestLog {
                     }
                     continue;
                 }
-                Executed::Open { grant, results } if results.len() == entry.steps.len() => (grant, Reply::Open(results)),
+                Executed::Open { grant, results } if results.len() == entry.steps.len() => {
+                    (grant, Reply::Open(results))
+                }
                 Executed::NeedCopies { grant, block_indexes, .. } => (grant, Reply::NeedCopies(block_indexes)),
                 Executed::Open { .. } | Executed::Replay { .. } => return Err(Failure::GaveUp(unexpected())),
             };

@@ -67,7 +67,11 @@ impl Account {
         Ok(Transaction::new(driver))
     }
 
-    pub async fn transact<T, F>(self: &Arc<Self>, at: Option<String>, mut work: impl FnMut(Transaction) -> F) -> Result<T>
+    pub async fn transact<T, F>(
+        self: &Arc<Self>,
+        at: Option<String>,
+        mut work: impl FnMut(Transaction) -> F,
+    ) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
@@ -168,7 +172,8 @@ impl Session {
                 let aborted: Vec<_> = aborted.iter().filter_map(|seq| state.open.get(seq)?.upgrade()).collect();
                 drop(state);
                 for driver in aborted {
-                    driver.end_if_open(Error::expired(format!("transaction {} was aborted by someone else", driver.id)));
+                    driver
+                        .end_if_open(Error::expired(format!("transaction {} was aborted by someone else", driver.id)));
                 }
             }
             Err(error) if error.kind == ErrorKind::Expired => _ = self.end(&error),

@@ -20,10 +20,15 @@ const AGE_MAX: Duration = Duration::from_millis(TICKET_LIFE_MS / 4);
 pub struct Tickets {
     pub cluster: Arc<Cluster>,
     txn: TxnId,
-    /// By block index and number of copies, each with the time when it was asked for.
-    in_hand: Mutex<BTreeMap<(u32, u8), (Instant, Signed<WriteTicket>)>>,
+    /// By block index and number of copies.
+    in_hand: Mutex<BTreeMap<(u32, u8), InHand>>,
     /// Held while asking, so that blocks sealed together share a request.
     next_batch: tokio::sync::Mutex<u32>,
+}
+
+struct InHand {
+    asked_at: Instant,
+    ticket: Signed<WriteTicket>,
 }
 
 impl Tickets {
@@ -59,11 +64,17 @@ impl Tickets {
     fn look_up(&self, index: u32, copies: u8) -> Option<Signed<WriteTicket>> {
         let (now, reign) = (self.cluster.host.now(), self.cluster.link.reign());
         let in_hand = self.in_hand.lock();
-        let (asked_at, ticket) = in_hand.get(&(index, copies))?;
+        let InHand { asked_at, ticket } = in_hand.get(&(index, copies))?;
         (now - *asked_at < AGE_MAX && ticket.claim.validity.reign >= reign).then(|| ticket.clone())
     }
 
-    async fn allocate(&self, first: u32, count: u32, copies: u8, deadline: Instant) -> Result<Vec<Signed<WriteTicket>>> {
+    async fn allocate(
+        &self,
+        first: u32,
+        count: u32,
+        copies: u8,
+        deadline: Instant,
+    ) -> Result<Vec<Signed<WriteTicket>>> {
         let (cluster, asked_at) = (&self.cluster, self.cluster.host.now());
         let (near, avoid) = (cluster.options.near.clone(), cluster.datanodes.suspects());
         let request = Request::Allocate { txn: self.txn, first, count, copies, near, avoid };
@@ -72,8 +83,10 @@ impl Tickets {
             _ => return Err(unexpected()),
         };
         let mut in_hand = self.in_hand.lock();
-        in_hand.retain(|_, (earlier, _)| asked_at - *earlier < AGE_MAX);
-        in_hand.extend(tickets.iter().map(|ticket| ((ticket.claim.block.index, copies), (asked_at, ticket.clone()))));
+        in_hand.retain(|_, earlier| asked_at - earlier.asked_at < AGE_MAX);
+        for ticket in &tickets {
+            in_hand.insert((ticket.claim.block.index, copies), InHand { asked_at, ticket: ticket.clone() });
+        }
         Ok(tickets)
     }
 }

@@ -167,8 +167,10 @@ impl Upload {
             _ => self.tickets.get_new(index, self.copies, deadline).await?,
         };
         datanodes.learn(&ticket.claim.datanodes, deadline).await?;
-        let untried = |name: &&NodeName| !self.running.contains_key(name) && self.holders().all(|holder| holder != **name);
-        self.candidates = ticket.claim.datanodes.iter().filter(untried).filter_map(|&name| datanodes.peer(name)).collect();
+        let untried =
+            |name: &&NodeName| !self.running.contains_key(name) && self.holders().all(|holder| holder != **name);
+        self.candidates =
+            ticket.claim.datanodes.iter().filter(untried).filter_map(|&name| datanodes.peer(name)).collect();
         self.ticket = Some(ticket);
         self.tickets_used += 1;
         Ok(())
@@ -183,7 +185,8 @@ impl Upload {
                 return;
             }
             let crowds = |peer: &Peer| needed && !self.receipts.is_empty() && !self.is_apart(peer.name);
-            let ranked = self.candidates.iter().enumerate().map(|(place, peer)| (peer.is_suspect(), crowds(peer), place));
+            let ranked =
+                self.candidates.iter().enumerate().map(|(place, peer)| (peer.is_suspect(), crowds(peer), place));
             let Some((_, _, place)) = ranked.min().filter(|&(suspect, ..)| needed || !suspect) else { return };
             let peer = self.candidates.remove(place);
             self.running.insert(peer.name, true);
@@ -220,7 +223,8 @@ async fn put(peer: Arc<Peer>, ticket: Signed<WriteTicket>, content: Arc<Content>
     let block_bytes = content.data.len() as u32;
     let put_part = |offset: u32| {
         let end = block_bytes.min(offset + PART_BYTES);
-        let chunk_sums = content.chunk_sums[(offset / CHUNK_BYTES) as usize..end.div_ceil(CHUNK_BYTES) as usize].to_vec();
+        let chunk_sums =
+            content.chunk_sums[(offset / CHUNK_BYTES) as usize..end.div_ceil(CHUNK_BYTES) as usize].to_vec();
         let part = Put { ticket: ticket.clone(), block_bytes, block_sum: content.block_sum, offset, chunk_sums };
         let (peer, body) = (&peer, content.data.slice(offset as usize..end as usize));
         async move { peer.call(Lane::Write, &Request::Put(part), body).await }
@@ -291,7 +295,12 @@ async fn sign_again(holders: impl Iterator<Item = Arc<Peer>>, ticket: &Signed<Wr
     for peer in holders {
         let request = Request::SignAgain(ticket.clone());
         awaited.push(peer.name);
-        calls.start(peer.name, peer.clone(), Lane::Read, async move { peer.call(Lane::Read, &request, Bytes::new()).await });
+        calls.start(
+            peer.name,
+            peer.clone(),
+            Lane::Read,
+            async move { peer.call(Lane::Read, &request, Bytes::new()).await },
+        );
     }
     while !awaited.is_empty()
         && let Some((name, progress)) = calls.next().await

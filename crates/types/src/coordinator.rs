@@ -106,6 +106,9 @@ pub enum Response {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Renewal {
     pub session: SessionId,
+    /// The latest reign that the client had heard of before it drew this up. A renewal that is carried over to a
+    /// later one extends the lease, but may lack snapshots that were granted meanwhile.
+    pub reign: Reign,
     /// The client is done with every transaction below this that is not in `open`. None of them commits any more.
     pub next_seq: u64,
     pub open: Vec<(u64, Held)>,

@@ -29,9 +29,14 @@ pub enum Action {
     Describe,
     Run(Vec<Step>),
     /// For each small write, its index in `ops` and how much of the body is its own.
-    Apply { ops: Step, small_writes: Vec<(usize, usize)> },
+    Apply {
+        ops: Step,
+        small_writes: Vec<(usize, usize)>,
+    },
     /// The body is one block.
-    Store { copies: Option<u8> },
+    Store {
+        copies: Option<u8>,
+    },
     Flush,
     Read(Vec<FileRange>),
 }

@@ -15,10 +15,10 @@ use tokio::net::UnixListener;
 use tokio::task::JoinSet;
 
 use super::protocol::{Action, Connection, Description, Request, Response, take};
+use crate::Transaction;
 use crate::backend::Edit;
 use crate::change::HELD_BYTES_MAX;
 use crate::read::{self, ROUND_RANGES_MAX};
-use crate::Transaction;
 
 /// Further participants wait in the socket's backlog.
 const CONNECTIONS_MAX: usize = 1024;
@@ -103,8 +103,10 @@ impl Shared {
                 Response::Results(results)
             }
             Action::Apply { ops, small_writes } => {
-                let small_writes = small_writes.into_iter().map(|(place, bytes)| Some((place, take(&mut body, bytes)?)));
-                let small_writes = small_writes.collect::<Option<_>>().ok_or_else(|| Error::invalid("a write lacks its bytes"))?;
+                let small_writes =
+                    small_writes.into_iter().map(|(place, bytes)| Some((place, take(&mut body, bytes)?)));
+                let small_writes =
+                    small_writes.collect::<Option<_>>().ok_or_else(|| Error::invalid("a write lacks its bytes"))?;
                 driver.apply(Edit { ops, small_writes }).await.map(|()| Response::Done)?
             }
             Action::Store { copies } => Response::Piece(driver.store(body, copies).await?),
