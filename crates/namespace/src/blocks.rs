@@ -7,9 +7,10 @@
 //! Every change to a block's row goes through `Draft::replace_block`, which keeps indexes and counters in step.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use pactfs_types::config::{COPIES_MAX, COPIES_MIN};
-use pactfs_types::{BlockId, CopyId, InodeId, NodeName};
+use pactfs_types::{BlockId, CopyId, InodeId, NodeName, Position};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -126,9 +127,16 @@ impl<'a> View<'a> {
             .map(|(key, _)| key.parts().skip::<NodeName>().take())
     }
 
-    /// Blocks with fewer copies than wanted, each after the number that it has left: the most endangered first.
-    pub fn short_blocks(self, after: Option<(u8, BlockId)>) -> impl Iterator<Item = (u8, BlockId)> + 'a {
-        self.rows(Key::new(Table::Short).all_after(after)).map(|(key, _)| key.parts().take())
+    /// Blocks with fewer copies than wanted, each after the number that it has left, and with the position since which
+    /// it has had that number. The most endangered come first.
+    pub fn short_blocks(
+        self,
+        copies_left: Range<u8>,
+        after: Option<(u8, BlockId)>,
+    ) -> impl Iterator<Item = ((u8, BlockId), Position)> + 'a {
+        let [first, end] = [copies_left.start, copies_left.end].map(|copies| Key::new(Table::Short).with(copies));
+        let start = Key::new(Table::Short).all_after(after).start.max(first);
+        self.rows(start..end).map(|(key, row)| (key.parts().take(), row.written))
     }
 
     /// Blocks with more copies than wanted.

@@ -1,0 +1,92 @@
+//! What administrators, and in two cases anyone, may ask of the keeper. Each request is safe to repeat.
+
+use std::sync::Arc;
+
+use pactfs_types::coordinator::Refusal;
+use pactfs_types::keeper::{BlockInfo, ITEMS_MAX, Request, Response, Space};
+use pactfs_types::{BlockId, Error, Identity, NodeName, Role};
+
+use crate::registry::Presence;
+use crate::shared::Shared;
+
+impl Shared {
+    pub async fn serve(self: &Arc<Self>, from: &Identity, request: Request) -> Result<Response, Refusal> {
+        Ok(match request {
+            Request::Space => Response::Space(self.space()),
+            Request::Blocks(ids) => Response::Blocks(self.describe_blocks(&ids)?),
+            _ if from.role != Role::Admin => return Err(Error::denied("only an administrator may do this").into()),
+            Request::Fsck { id } => Response::Fsck(self.fsck(id).await?),
+            Request::Drain(name) => {
+                self.set_draining(name, true).await?;
+                self.draining(name)
+            }
+            Request::Undrain(name) => {
+                self.set_draining(name, false).await?;
+                Response::Done
+            }
+            Request::Forget { datanode, force } if self.forget_page(datanode, force).await? => Response::Done,
+            Request::Forget { datanode, .. } => self.draining(datanode),
+            Request::Rebalance { within_percent } => {
+                Response::Rebalancing { bytes_to_move: self.rebalance(within_percent) }
+            }
+        })
+    }
+
+    fn space(&self) -> Space {
+        let counters = self.view().counters();
+        let mut space = Space {
+            files: counters.files,
+            blocks: counters.blocks,
+            live_bytes: counters.live_bytes,
+            pinned_bytes: counters.pinned_bytes,
+            awaiting_reclaim_bytes: counters.doomed_bytes,
+            ..Space::default()
+        };
+        for datanode in self.registry.read().all().filter(|datanode| datanode.presence == Presence::Reporting) {
+            space.used_bytes = space.used_bytes.saturating_add(datanode.gauges.used_bytes);
+            space.free_bytes = space.free_bytes.saturating_add(datanode.gauges.free_bytes);
+        }
+        space
+    }
+
+    fn describe_blocks(&self, ids: &[BlockId]) -> Result<Vec<BlockInfo>, Error> {
+        if ids.len() > ITEMS_MAX {
+            return Err(Error::invalid(format!("ask about {ITEMS_MAX} blocks at most")));
+        }
+        let describe = |&id| {
+            let block = self.view().block(id)?;
+            let datanodes = block.copies.iter().map(|&(name, _)| name).collect();
+            Some(BlockInfo { id, bytes: block.bytes, checksum: block.checksum, copies_wanted: block.wanted, datanodes })
+        };
+        Ok(ids.iter().filter_map(describe).collect())
+    }
+
+    async fn set_draining(self: &Arc<Self>, name: NodeName, draining: bool) -> Result<(), Refusal> {
+        let change = self.sequence(move |shared, draft| {
+            let mut registry = shared.registry.write();
+            let Some(datanode) = registry.get(name) else {
+                return Err(Error::not_found(format!("there is no datanode {name}; `pactfs df` lists them")));
+            };
+            if datanode.row.draining == draining {
+                return Ok(());
+            }
+            let others = registry.all().filter(|other| other.name != name && other.is_in_service()).count();
+            let copies = shared.layout.copies;
+            if draining && others < copies.into() {
+                return Err(Error::invalid(format!(
+                    "blocks want {copies} copies, and without {name} only {others} datanodes are in service; add one first"
+                )));
+            }
+            tracing::info!(datanode = %name, draining, "an administrator has changed a datanode's service");
+            registry.edit_row(draft, name, |row| row.draining = draining);
+            Ok(())
+        });
+        Ok(change.await??)
+    }
+
+    fn draining(&self, name: NodeName) -> Response {
+        let copies_left = self.view().copies_on(name, None).next().is_some();
+        let used_bytes = self.registry.read().get(name).map_or(0, |datanode| datanode.gauges.used_bytes);
+        Response::Draining { copies_left, used_bytes }
+    }
+}

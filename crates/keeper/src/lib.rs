@@ -1,0 +1,172 @@
+//! The keeper: the coordinator's care of datanodes and of the copies on them.
+//!
+//! It says where new blocks go and which receipts count, tells datanodes what to delete and what to fetch, and
+//! compares their disks with the rows. It never calls a datanode: all that it wants rides on the answer to a report
+//! (see [`pactfs_types::keeper`]), so it holds no connections of its own.
+//!
+//! # Invariants
+//!
+//! - **A copy is deleted only on a decided, irreversible fact**: a row dooms it, or its transaction has ended for good
+//!   and its block has no row. Silence, age and absence from a scan delete nothing.
+//! - **The keeper dooms a good copy only in the batch that sees enough others**, on datanodes that are reporting and
+//!   have been inventoried since they started.
+//! - **All that safety rests on is in rows.** The rest (who is live, cursors, fetches in flight) is lost with the
+//!   reign, and costs the next keeper only time.
+//! - **Every step is bounded**: by a page of rows, a report's lists, or the number of datanodes.
+//!
+//! | module | owns |
+//! |---|---|
+//! | `registry`, `placement` | the datanodes; where copies go |
+//! | `receipts` | which copies a commit may count on |
+//! | `reports`, `verdicts`, `watches` | the dialogue with each datanode; what becomes of each copy that it reports |
+//! | `inventory`, `fsck` | comparing disks with rows |
+//! | `fetches`, `repair`, `evacuation`, `compaction` | making new copies, and the reasons to |
+//! | `admin` | administrators' requests |
+
+mod admin;
+mod compaction;
+mod config;
+mod evacuation;
+mod fetches;
+mod fsck;
+mod inventory;
+mod placement;
+mod receipts;
+mod registry;
+mod repair;
+mod reports;
+mod shared;
+mod verdicts;
+mod watches;
+
+use std::sync::Arc;
+
+use pactfs_host::{BoxFuture, Host, Task};
+use pactfs_namespace::{Draft, NewBlock};
+use pactfs_store::Store;
+use pactfs_types::config::Layout;
+use pactfs_types::coordinator::Refusal;
+use pactfs_types::datanode::DatanodeInfo;
+use pactfs_types::keeper::{Orders, Report, Request, Response};
+use pactfs_types::ticket::{Key, Receipt, Signed};
+use pactfs_types::{BlockId, FilesystemId, Identity, NodeName, Position, Reign, TxnId};
+
+pub use crate::config::Config;
+use crate::placement::Wish;
+use crate::registry::Presence;
+use crate::shared::Shared;
+
+/// A short change to the newest rows.
+pub type Change = Box<dyn FnOnce(&mut Draft) + Send>;
+
+/// What the keeper needs of the coordinator that it is part of.
+pub trait Coordinator: Send + Sync + 'static {
+    /// Queues `change` for the sequencer, behind those of earlier calls. The future resolves once its batch is decided
+    /// or, if it wrote nothing, once earlier batches are and this is confirmed to be the coordinator still.
+    fn sequence(&self, change: Change) -> BoxFuture<'static, Result<(), Refusal>>;
+    /// Whether decided rows show that `txn` can never commit anything more. It is also called inside the sequencer.
+    fn has_ended(&self, txn: TxnId) -> bool;
+    /// The oldest snapshot of any transaction that may still commit. One that is too new can cause a needless conflict,
+    /// and nothing worse. It is called inside the sequencer.
+    fn oldest_snapshot(&self) -> Position;
+    /// The clock of this reign's tickets.
+    fn now_ms(&self) -> u64;
+}
+
+pub struct Setup {
+    /// It has applied every batch of earlier reigns.
+    pub store: Store,
+    /// The namenodes' master key.
+    pub key: Key,
+    pub reign: Reign,
+    pub filesystem: FilesystemId,
+    pub layout: Layout,
+}
+
+/// Datanodes that a new coordinator has not heard from yet count, for a moment, as neither live nor dead.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Census {
+    pub live: u32,
+    pub dead: u32,
+    pub under_replicated_blocks: u64,
+}
+
+/// One reign's keeper. It works in the background until it is dropped.
+pub struct Keeper {
+    shared: Arc<Shared>,
+    _passes: [Task; 5],
+}
+
+impl Keeper {
+    /// Reads one row for each datanode, and is then ready.
+    pub fn start(host: Host, setup: Setup, coordinator: Arc<dyn Coordinator>, config: Config) -> Self {
+        let shared = Arc::new(Shared::load(host.clone(), setup, coordinator, config));
+        let passes = [
+            host.spawn(shared.clone().count_silence()),
+            host.spawn(shared.clone().sweep()),
+            host.spawn(shared.clone().repair()),
+            host.spawn(shared.clone().evacuate()),
+            host.spawn(shared.clone().compact()),
+        ];
+        Self { shared, _passes: passes }
+    }
+
+    /// `hangup` resolves when the connection that brought the report closes.
+    pub async fn report(
+        &self,
+        from: &Identity,
+        report: Report,
+        hangup: impl Future<Output = ()> + Send + 'static,
+    ) -> Result<Orders, Refusal> {
+        self.shared.report(from, report, hangup).await
+    }
+
+    pub async fn serve(&self, from: &Identity, request: Request) -> Result<Response, Refusal> {
+        self.shared.serve(from, request).await
+    }
+
+    /// The datanodes of a write ticket: `copies` of them, the first on the host `near` if it can be, and then spares.
+    pub fn place(&self, copies: u8, near: Option<&str>, avoid: &[NodeName]) -> Result<Vec<NodeName>, Refusal> {
+        let wish = Wish { copies, spares: self.shared.config.spares, near, avoid };
+        placement::place(&self.shared.registry.read(), &wish, &mut self.shared.rng())
+    }
+
+    /// The block as it may be committed, if enough of `receipts` count. Those of other blocks are passed over.
+    /// Call it inside the sequencer, in the same turn as the commit.
+    pub fn judge_receipts<'a>(
+        &self,
+        block: BlockId,
+        receipts: impl IntoIterator<Item = &'a Signed<Receipt>>,
+    ) -> Option<NewBlock> {
+        let shared = &self.shared;
+        let authentic = receipts::authentic(&shared.key, block, receipts);
+        receipts::judge(&shared.registry.read(), &shared.losses.lock(), authentic)
+    }
+
+    /// Moves the datanodes that are thought to be down to the end.
+    pub fn live_first(&self, datanodes: &mut [NodeName]) {
+        let registry = self.shared.registry.read();
+        datanodes.sort_by_key(|&name| !registry.is(name, |datanode| datanode.is_live()));
+    }
+
+    pub fn datanodes(&self) -> Vec<DatanodeInfo> {
+        self.shared.registry.read().describe()
+    }
+
+    pub fn census(&self) -> Census {
+        let under_replicated_blocks = self.shared.view().counters().under_replicated_blocks;
+        let registry = self.shared.registry.read();
+        let count = |presence| registry.all().filter(|datanode| datanode.presence == presence).count() as u32;
+        Census { live: count(Presence::Reporting), dead: count(Presence::Down), under_replicated_blocks }
+    }
+
+    /// A hint that [`Coordinator::has_ended`] now holds. Without it the keeper finds out a few seconds later.
+    pub fn transaction_ended(&self, txn: TxnId) {
+        self.shared.watches.lock().end(txn);
+    }
+
+    /// Tells every datanode that an aborted transaction's write tickets are void.
+    pub fn revoke(&self, txn: TxnId) {
+        self.shared.watches.lock().revoke(txn);
+    }
+}

@@ -1,0 +1,322 @@
+//! Which datanodes there are, where they stand, and which of them answer.
+//!
+//! What must outlive a coordinator is in a [`DatanodeRow`], so a new one places blocks and accepts receipts before it
+//! has had a single report. The rows here are changed only inside the sequencer, together with the replicated ones.
+//! A commit therefore sees them exactly as they are at its own place in the log.
+//!
+//! Silence is counted in ticks, not read off the clock, so a coordinator that was itself paused accuses nobody.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+use pactfs_namespace::{Draft, Key, Table, View};
+use pactfs_types::datanode::DatanodeInfo;
+use pactfs_types::keeper::{Location, Report};
+use pactfs_types::{Incarnation, NodeName};
+use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
+
+use crate::Config;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatanodeRow {
+    pub location: Location,
+    pub incarnation: Incarnation,
+    /// Whether its disk has been compared with the rows since it started or came back. Until then it may be empty.
+    pub inventoried: bool,
+    pub draining: bool,
+    /// It stayed down for the whole grace, so its copies are being taken out of the rows.
+    pub written_off: bool,
+}
+
+fn row_key(name: NodeName) -> Key {
+    Key::new(Table::Datanode).with(name)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Presence {
+    /// Inherited from the last coordinator, and not heard from yet.
+    Presumed,
+    Reporting,
+    Down,
+}
+
+/// A host and its rack, in a form that is quick to compare.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Site {
+    pub rack: u64,
+    pub host: u64,
+}
+
+impl Site {
+    pub fn id_of(name: &str) -> u64 {
+        FxBuildHasher.hash_one(name)
+    }
+}
+
+/// What a datanode last said of itself.
+#[derive(Clone, Copy, Debug)]
+pub struct Gauges {
+    pub used_bytes: u64,
+    pub free_bytes: u64,
+    pub load: u32,
+}
+
+impl Gauges {
+    /// Until its first report, a datanode is taken to have room.
+    const UNKNOWN: Self = Self { used_bytes: 0, free_bytes: 1 << 40, load: 0 };
+
+    pub fn of(report: &Report) -> Self {
+        Self { used_bytes: report.used_bytes, free_bytes: report.free_bytes, load: report.load }
+    }
+
+    pub fn capacity_bytes(self) -> f64 {
+        (self.used_bytes as f64 + self.free_bytes as f64).max(1.0)
+    }
+
+    pub fn fullness(self) -> f64 {
+        self.used_bytes as f64 / self.capacity_bytes()
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Datanode {
+    pub name: NodeName,
+    pub row: DatanodeRow,
+    pub site: Site,
+    pub presence: Presence,
+    pub gauges: Gauges,
+    silent_for: Duration,
+    /// It has one report in flight at a time, so while that waits for the sequencer the silence is ours.
+    report_in_hand: bool,
+}
+
+impl Datanode {
+    pub fn is_live(&self) -> bool {
+        self.presence != Presence::Down
+    }
+
+    /// Whether a copy here helps a commit.
+    pub fn is_in_service(&self) -> bool {
+        self.is_live() && !self.row.draining && !self.row.written_off
+    }
+
+    /// Whether a copy that the rows list here is known to exist, so that another may be given up for it.
+    pub fn is_trusted(&self) -> bool {
+        self.presence == Presence::Reporting && self.row.inventoried && !self.row.written_off
+    }
+
+    /// Whether it has been down for the whole grace, and is yet to be written off.
+    pub fn is_overdue(&self, config: &Config) -> bool {
+        !self.is_live() && !self.row.written_off && self.silent_for >= config.grace
+    }
+
+    fn takes_copies(&self, block_bytes: u32) -> bool {
+        self.is_in_service() && self.gauges.free_bytes >= block_bytes.into()
+    }
+}
+
+pub struct Registry {
+    block_bytes: u32,
+    datanodes: Vec<Datanode>,
+    by_name: BTreeMap<NodeName, usize>,
+    /// The datanodes that take new copies, in order of host. It is rebuilt when that set changes, which is rare.
+    takers: Vec<usize>,
+    taker_racks: usize,
+    taker_hosts: usize,
+}
+
+impl Registry {
+    pub fn load(view: View, block_bytes: u32) -> Self {
+        let rows = view.scan(Key::new(Table::Datanode).all());
+        let datanodes = rows.map(|(key, row)| Self::inherit(key.parts().take(), row)).collect();
+        let mut registry =
+            Self { block_bytes, datanodes, by_name: BTreeMap::new(), takers: vec![], taker_racks: 0, taker_hosts: 0 };
+        registry.reindex();
+        registry
+    }
+
+    fn inherit(name: NodeName, row: DatanodeRow) -> Datanode {
+        Datanode {
+            name,
+            site: Self::site(&row.location),
+            presence: if row.written_off { Presence::Down } else { Presence::Presumed },
+            row,
+            gauges: Gauges::UNKNOWN,
+            silent_for: Duration::ZERO,
+            report_in_hand: false,
+        }
+    }
+
+    fn site(location: &Location) -> Site {
+        Site { rack: Site::id_of(&location.rack), host: Site::id_of(&location.host) }
+    }
+
+    fn reindex(&mut self) {
+        let datanodes = &self.datanodes;
+        self.by_name = datanodes.iter().enumerate().map(|(index, datanode)| (datanode.name, index)).collect();
+        self.takers = (0..datanodes.len()).filter(|&index| datanodes[index].takes_copies(self.block_bytes)).collect();
+        let mut distinct = |key: fn(Site) -> u64| {
+            self.takers.sort_by_key(|&index| key(datanodes[index].site));
+            self.takers.chunk_by(|&a, &b| key(datanodes[a].site) == key(datanodes[b].site)).count()
+        };
+        self.taker_racks = distinct(|site| site.rack);
+        self.taker_hosts = distinct(|site| site.host);
+    }
+
+    fn update(&mut self, name: NodeName, change: impl FnOnce(&mut Datanode)) {
+        let Some(&index) = self.by_name.get(&name) else { return };
+        let datanode = &mut self.datanodes[index];
+        let before = (datanode.takes_copies(self.block_bytes), datanode.site);
+        change(datanode);
+        if before != (datanode.takes_copies(self.block_bytes), datanode.site) {
+            self.reindex();
+        }
+    }
+
+    pub fn get(&self, name: NodeName) -> Option<&Datanode> {
+        self.by_name.get(&name).map(|&index| &self.datanodes[index])
+    }
+
+    /// Whether there is such a datanode, and `test` holds for it.
+    pub fn is(&self, name: NodeName, test: impl FnOnce(&Datanode) -> bool) -> bool {
+        self.get(name).is_some_and(test)
+    }
+
+    /// In order of name.
+    pub fn all(&self) -> impl Iterator<Item = &Datanode> {
+        self.by_name.values().map(|&index| &self.datanodes[index])
+    }
+
+    pub fn takers(&self) -> Takers<'_> {
+        Takers { datanodes: &self.datanodes, indexes: &self.takers }
+    }
+
+    /// How many racks, and how many hosts, have a datanode that takes copies.
+    pub fn breadth(&self) -> (usize, usize) {
+        (self.taker_racks, self.taker_hosts)
+    }
+
+    pub fn write_row(&mut self, draft: &mut Draft, name: NodeName, row: DatanodeRow) {
+        draft.set(row_key(name), &row);
+        self.set_row(name, row);
+    }
+
+    fn set_row(&mut self, name: NodeName, row: DatanodeRow) {
+        if self.by_name.contains_key(&name) {
+            self.update(name, |datanode| (datanode.site, datanode.row) = (Self::site(&row.location), row));
+        } else {
+            self.datanodes.push(Self::inherit(name, row));
+            self.reindex();
+        }
+    }
+
+    pub fn remove_row(&mut self, draft: &mut Draft, name: NodeName) {
+        draft.remove(row_key(name));
+        self.datanodes.retain(|datanode| datanode.name != name);
+        self.reindex();
+    }
+
+    pub fn edit_row(&mut self, draft: &mut Draft, name: NodeName, change: impl FnOnce(&mut DatanodeRow)) {
+        let Some(mut row) = self.get(name).map(|datanode| datanode.row.clone()) else { return };
+        change(&mut row);
+        self.write_row(draft, name, row);
+    }
+
+    pub fn heard(&mut self, name: NodeName, gauges: Gauges) {
+        self.update(name, |datanode| {
+            if datanode.presence == Presence::Down {
+                tracing::info!(datanode = %name, "datanode is back");
+            }
+            (datanode.presence, datanode.gauges, datanode.silent_for) = (Presence::Reporting, gauges, Duration::ZERO);
+        });
+    }
+
+    pub fn set_report_in_hand(&mut self, name: NodeName, in_hand: bool) {
+        self.update(name, |datanode| datanode.report_in_hand = in_hand);
+    }
+
+    pub fn mark_down(&mut self, name: NodeName, why: &str) {
+        self.update(name, |datanode| {
+            if std::mem::replace(&mut datanode.presence, Presence::Down) != Presence::Down {
+                tracing::warn!(datanode = %name, why, "datanode is down");
+            }
+        });
+    }
+
+    /// Counts one tick of silence.
+    pub fn tick(&mut self, config: &Config) {
+        let mut silent = Vec::new();
+        for datanode in self.datanodes.iter_mut().filter(|datanode| !datanode.report_in_hand) {
+            datanode.silent_for = datanode.silent_for.saturating_add(config.tick);
+            if datanode.is_live() && datanode.silent_for >= config.silence_max {
+                silent.push(datanode.name);
+            }
+        }
+        silent.into_iter().for_each(|name| self.mark_down(name, "it is silent"));
+    }
+
+    pub fn describe(&self) -> Vec<DatanodeInfo> {
+        let describe = |datanode: &Datanode| {
+            let Location { addr, host, rack } = datanode.row.location.clone();
+            let Gauges { used_bytes, free_bytes, .. } = datanode.gauges;
+            DatanodeInfo {
+                name: datanode.name,
+                addr,
+                host,
+                rack,
+                live: datanode.is_live(),
+                draining: datanode.row.draining,
+                used_bytes,
+                free_bytes: if datanode.presence == Presence::Reporting { free_bytes } else { 0 },
+            }
+        };
+        self.all().map(describe).collect()
+    }
+}
+
+/// Datanodes that take new copies.
+#[derive(Clone, Copy)]
+pub struct Takers<'a> {
+    datanodes: &'a [Datanode],
+    indexes: &'a [usize],
+}
+
+impl<'a> Takers<'a> {
+    pub fn count(self) -> usize {
+        self.indexes.len()
+    }
+
+    pub fn nth(self, nth: usize) -> &'a Datanode {
+        &self.datanodes[self.indexes[nth]]
+    }
+
+    pub fn on_host(self, host: u64) -> Self {
+        let start = self.indexes.partition_point(|&index| self.datanodes[index].site.host < host);
+        let end = self.indexes.partition_point(|&index| self.datanodes[index].site.host <= host);
+        Self { indexes: &self.indexes[start..end], ..self }
+    }
+}
+
+#[cfg(test)]
+impl Registry {
+    /// Reporting datanodes, from words such as `dn1@rack/host`.
+    pub fn of(datanodes: &str) -> Self {
+        let mut registry = Self::load(View::newest(&pactfs_store::Store::in_memory()), 1 << 20);
+        for word in datanodes.split_whitespace() {
+            let [name, rack, host] = word.split(['@', '/']).collect::<Vec<_>>()[..] else { panic!("bad {word}") };
+            let location = Location { addr: name.into(), host: host.into(), rack: rack.into() };
+            let incarnation = Incarnation(1);
+            let row = DatanodeRow { location, incarnation, inventoried: true, draining: false, written_off: false };
+            let name = name.parse().unwrap();
+            registry.set_row(name, row);
+            registry.heard(name, Gauges::UNKNOWN);
+        }
+        registry
+    }
+
+    pub fn edit(&mut self, name: &str, change: impl FnOnce(&mut Datanode)) {
+        self.update(name.parse().unwrap(), change);
+    }
+}
