@@ -38,7 +38,7 @@ impl Client {
     }
 
     /// A client with `user`'s rights that shares this one's connections and budgets. Only workers, schedulers and
-    /// administrators may do this. Keep the result: each has its own session, which costs a commit to open.
+    /// administrators may do this. Keep the result: each has its own session, which costs a commit to open and ends when it is dropped.
     pub fn acting_for(&self, user: User) -> Self {
         Self::of(Account::new(self.account.cluster.clone(), Some(user)))
     }

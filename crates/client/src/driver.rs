@@ -10,9 +10,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use pactfs_types::coordinator::{Held, Outcome, Request};
+use pactfs_types::coordinator::{Grant, Held, Outcome, Request};
 use pactfs_types::op::{Piece, Step, StepResult};
-use pactfs_types::{Error, ErrorKind, Result, TxnId, wire};
+use pactfs_types::ticket::Signed;
+use pactfs_types::{Error, ErrorKind, Reign, Result, TxnId, wire};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -41,7 +42,9 @@ pub struct Driver {
 
 struct State {
     phase: Phase,
-    held: Held,
+    /// The earliest reign that the first request can have reached.
+    first_sent_in: Option<Reign>,
+    grant: Option<Signed<Grant>>,
     queue: VecDeque<Waiting>,
     /// The commit's step, until the queue before it has drained.
     last_step: Option<Step>,
@@ -71,13 +74,26 @@ impl Driver {
     pub fn new(id: TxnId, account: Arc<Account>, session: Arc<Session>, at: Option<String>) -> Arc<Self> {
         let blocks = Blocks::new(account.cluster.clone(), id, session.layout, session.uploads.clone());
         let idle_log = Some(RequestLog::new(id, at));
-        let state =
-            State { phase: Phase::Open, held: Held::Nothing, queue: VecDeque::new(), last_step: None, idle_log };
+        let state = State {
+            phase: Phase::Open,
+            first_sent_in: None,
+            grant: None,
+            queue: VecDeque::new(),
+            last_step: None,
+            idle_log,
+        };
         Arc::new(Self { id, account, session, blocks, state: Mutex::new(state), has_ended: Notify::new() })
     }
 
-    pub fn held(&self) -> Held {
-        self.state.lock().held.clone()
+    /// What to tell the coordinator of `reign`. It knows the snapshots that it granted itself, and calling those
+    /// awaited would keep a busy client from ever letting it drop what it inherited.
+    pub fn held(&self, reign: Reign) -> Held {
+        let state = self.state.lock();
+        match (&state.grant, state.first_sent_in) {
+            (Some(grant), _) => Held::Snapshot(grant.clone()),
+            (None, Some(sent_in)) if sent_in < reign => Held::Awaited,
+            (None, _) => Held::Nothing,
+        }
     }
 
     pub async fn run(self: &Arc<Self>, steps: Vec<Step>) -> Result<Vec<StepResult>> {
@@ -195,7 +211,7 @@ impl Driver {
 
     /// The next renewal would tell the coordinator too, but snapshot and blocks are freed sooner this way.
     fn give_up_if_open(&self, why: Error) {
-        let left_traces = !matches!(self.held(), Held::Nothing) || !self.blocks.is_empty();
+        let left_traces = self.state.lock().first_sent_in.is_some() || !self.blocks.is_empty();
         if self.end_if_open(why) && left_traces {
             let (cluster, txn) = (self.account.cluster.clone(), self.id);
             self.account.cluster.host.detach(async move {
@@ -242,9 +258,7 @@ impl Driver {
 impl Driver {
     fn wake(self: &Arc<Self>, state: &mut State) {
         let Some(log) = state.idle_log.take() else { return };
-        if matches!(state.held, Held::Nothing) {
-            state.held = Held::Awaited;
-        }
+        state.first_sent_in.get_or_insert_with(|| self.account.cluster.link.reign());
         let driver = self.clone();
         self.account.cluster.host.detach(async move {
             tokio::select! {
@@ -275,6 +289,10 @@ impl Driver {
         };
         let result = match ending {
             Ok(()) => Ok(()),
+            // The coordinator has forgotten the transaction, but we know that it was never asked to commit it.
+            Err(Failure::Refused(error)) if error.kind == ErrorKind::Unknown && !log.commit_possibly_sent() => {
+                Err(Error::expired(format!("transaction {} expired long ago; run it again", self.id)))
+            }
             Err(Failure::Refused(error)) => Err(error),
             Err(Failure::GaveUp(why)) if log.commit_possibly_sent() => self.settle(why).await,
             Err(Failure::GaveUp(why)) => Err(why),
@@ -284,9 +302,7 @@ impl Driver {
 
     async fn execute(&self, log: &mut RequestLog, entry: Entry, commit: bool) -> Result<Reply, Failure> {
         let reply = log.execute(&self.account.cluster, entry, commit).await;
-        if let Some(grant) = log.grant() {
-            self.state.lock().held = Held::Snapshot(grant.clone());
-        }
+        self.state.lock().grant = log.grant().cloned();
         reply
     }
 

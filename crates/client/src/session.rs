@@ -163,7 +163,7 @@ impl Session {
     async fn renew(&self, reign: Reign) {
         let sent_at = self.cluster.host.now();
         let (next_seq, drivers) = self.open_transactions();
-        let open = drivers.into_iter().map(|driver| (driver.id.seq, driver.held())).collect();
+        let open = drivers.into_iter().map(|driver| (driver.id.seq, driver.held(reign))).collect();
         let request = Request::Renew(Renewal { session: self.id, reign, next_seq, open });
         match self.cluster.ask_until(&request, sent_at + LEASE / 2).await {
             Ok(Response::Ended(aborted)) => {

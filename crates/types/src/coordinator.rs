@@ -117,9 +117,9 @@ pub struct Renewal {
 /// What a client knows of an open transaction's snapshot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Held {
-    /// No `Execute` has been sent.
+    /// No `Execute` has been sent to a reign before the renewal's.
     Nothing,
-    /// One has, and its answer, which may come from an earlier coordinator, is awaited.
+    /// One may have been, and its answer is awaited.
     Awaited,
     Snapshot(Signed<Grant>),
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use pactfs_host::{Host, Task};
@@ -22,6 +22,7 @@ use crate::read::{self, ROUND_RANGES_MAX};
 
 /// Further participants wait in the socket's backlog.
 const CONNECTIONS_MAX: usize = 1024;
+const BUSY_AFTERWARDS: Duration = Duration::from_millis(50);
 const SNAPSHOTS_MAX: usize = 64;
 /// Accepting fails when descriptors run out, and then fails again at once.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
@@ -29,6 +30,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
 /// Serves the participants of a transaction. Dropping it cuts them off and removes the socket.
 pub struct Sharing {
     socket: PathBuf,
+    shared: Arc<Shared>,
     _serving: Task,
 }
 
@@ -36,12 +38,23 @@ impl Sharing {
     pub(crate) fn start(txn: Transaction, socket: &Path) -> Result<Self> {
         let listener = UnixListener::bind(socket)
             .map_err(|error| Error::invalid(format!("cannot make the socket {}: {error}", socket.display())))?;
-        let shared = Arc::new(Shared { txn, snapshots: Mutex::default() });
-        Ok(Self { socket: socket.to_owned(), _serving: Host::current().spawn(accept(listener, shared)) })
+        let shared = Arc::new(Shared { txn, snapshots: Mutex::default(), activity: Mutex::default() });
+        Ok(Self {
+            socket: socket.to_owned(),
+            _serving: Host::current().spawn(accept(listener, shared.clone())),
+            shared,
+        })
     }
 
     pub fn socket(&self) -> &Path {
         &self.socket
+    }
+
+    /// Whether a participant is waiting for us, or was a moment ago. It tells a program that the cluster holds up
+    /// from one that sleeps.
+    pub fn is_busy(&self) -> bool {
+        let activity = self.shared.activity.lock();
+        activity.in_progress > 0 || activity.last_answer.is_some_and(|answered| answered.elapsed() < BUSY_AFTERWARDS)
     }
 }
 
@@ -69,6 +82,13 @@ struct Shared {
     txn: Transaction,
     /// A transaction for each named snapshot being read, so that a name cannot change its meaning in mid-file.
     snapshots: Mutex<BTreeMap<String, Transaction>>,
+    activity: Mutex<Activity>,
+}
+
+#[derive(Default)]
+struct Activity {
+    in_progress: usize,
+    last_answer: Option<Instant>,
 }
 
 impl Shared {
@@ -77,7 +97,13 @@ impl Shared {
         let body_bytes_max = HELD_BYTES_MAX.max(self.describe().block_bytes as usize);
         loop {
             let (request, body) = connection.receive(body_bytes_max).await?;
-            match self.answer(request, body).await {
+            self.activity.lock().in_progress += 1;
+            let answer = self.answer(request, body).await;
+            {
+                let mut activity = self.activity.lock();
+                *activity = Activity { in_progress: activity.in_progress - 1, last_answer: Some(Instant::now()) };
+            }
+            match answer {
                 Ok((response, body)) => connection.send(&Ok::<_, Error>(response), &body).await?,
                 Err(error) => connection.send(&Err::<Response, _>(error), &[]).await?,
             }
