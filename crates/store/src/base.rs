@@ -11,7 +11,7 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use rustc_hash::FxBuildHasher;
 
-use crate::engine::{Edit, Snapshot, is_damage};
+use crate::engine::{self, Edit, Snapshot};
 use crate::layer::Layer;
 use crate::layout;
 use crate::span::Span;
@@ -149,17 +149,8 @@ impl Base {
         })
     }
 
-    /// A reader can do nothing about a failed read, and must not take it for an absent row. The other replicas carry on.
     fn or_stop<T>(&self, result: io::Result<T>) -> T {
-        result.unwrap_or_else(|error| {
-            if is_damage(&error) {
-                self.snapshot.condemn();
-                panic!(
-                    "the database is damaged ({error}); restart this namenode, and it will catch up from the others"
-                );
-            }
-            panic!("cannot read the database: {error}")
-        })
+        result.unwrap_or_else(|error| engine::stop(&*self.snapshot, &error))
     }
 }
 

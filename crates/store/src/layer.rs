@@ -4,7 +4,6 @@
 //! Scans and the index of superseded versions need order, and get it from two lists of keys alone.
 //! A batch is in all three before [`Layer::position`] admits to it.
 
-use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -14,12 +13,12 @@ use parking_lot::RwLock;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::changes::{Changes, Write};
+use crate::holders::Holders;
 use crate::span::Span;
 use crate::version::{KEY_BYTES_MAX, Key};
 
 const SHARDS: usize = 64;
-/// Keys that are copied out of, or put into, an ordered list under one hold of its lock.
-const KEYS_PER_LOCK: usize = 256;
+const PUTS_PER_LOCK: usize = 256;
 /// Roughly what a mutation costs in memory besides its key and value.
 const MUTATION_OVERHEAD_BYTES: usize = 256;
 
@@ -31,7 +30,7 @@ struct Shard(RwLock<FxHashMap<Key, Changes>>);
 pub(crate) struct Layer {
     shards: Box<[Shard]>,
     /// The keys that have a version in this layer. Rows that came and went are not here, so they cost a scan nothing.
-    holders: RwLock<BTreeSet<Key>>,
+    holders: Holders,
     /// Every `Put` that may have superseded a version, in order.
     puts: RwLock<Vec<(Position, Key)>>,
     position: AtomicU64,
@@ -43,7 +42,7 @@ impl Layer {
     pub fn after(position: Position) -> Self {
         Self {
             shards: (0..SHARDS).map(|_| Shard::default()).collect(),
-            holders: RwLock::default(),
+            holders: Holders::new(),
             puts: RwLock::default(),
             position: AtomicU64::new(position.0),
             bytes: AtomicU64::new(0),
@@ -63,7 +62,6 @@ impl Layer {
     pub fn apply(&self, position: Position, batch: &Batch) {
         let mut bytes = MUTATION_OVERHEAD_BYTES;
         let mut puts = Vec::new();
-        let mut holder_changes = Vec::new();
         for mutation in &batch.mutations {
             let (Mutation::Put { key, .. } | Mutation::Set { key, .. } | Mutation::Forget { key, .. }) = mutation;
             assert!(key.len() <= KEY_BYTES_MAX, "batch {position} has a key of {} bytes", key.len());
@@ -82,19 +80,9 @@ impl Layer {
                 Mutation::Forget { from, .. } => changes.forget(*from),
             }
             if held == changes.versions().is_empty() {
-                holder_changes.push((key, !held));
+                self.holders.note(key, !held);
             }
             bytes += key.len() + MUTATION_OVERHEAD_BYTES;
-        }
-        for chunk in holder_changes.chunks(KEYS_PER_LOCK) {
-            let mut holders = self.holders.write();
-            for &(key, holds) in chunk {
-                if holds {
-                    holders.insert(Key::from_slice(key));
-                } else {
-                    holders.remove(&key[..]);
-                }
-            }
         }
         puts.sort_unstable();
         self.puts.write().extend(puts.into_iter().map(|key| (position, Key::from_slice(key))));
@@ -110,34 +98,26 @@ impl Layer {
     /// Visits every changed row of a frozen layer, in the order of their keys.
     pub fn for_each(&self, mut visit: impl FnMut(&[u8], &Changes)) {
         let shards: Vec<_> = self.shards.iter().map(|shard| shard.0.read()).collect();
-        let mut rows: Vec<_> =
-            shards.iter().flat_map(|shard| shard.iter()).map(|(key, changes)| (&key[..], changes)).collect();
-        rows.sort_unstable_by_key(|&(key, _)| key);
-        rows.into_iter().for_each(|(key, changes)| visit(key, changes));
+        // Sorting copies of the keys, side by side, spares a cache miss for each comparison.
+        let mut rows: Vec<_> = shards
+            .iter()
+            .flat_map(|shard| shard.iter())
+            .map(|(key, changes)| (Key::from_slice(key), changes))
+            .collect();
+        rows.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        rows.into_iter().for_each(|(key, changes)| visit(&key, changes));
     }
 
     /// The keys in `span` that have a version here. The caller expects to want about `wanted` of them.
-    pub fn holders(&self, mut span: Span, wanted: usize) -> impl Iterator<Item = Key> {
-        let chunk = wanted.clamp(4, KEYS_PER_LOCK);
-        let mut exhausted = false;
-        let chunks = std::iter::from_fn(move || {
-            if exhausted || span.is_empty() {
-                return None;
-            }
-            let keys: Vec<Key> =
-                span.orient(self.holders.read().range::<[u8], _>(span.bounds())).take(chunk).cloned().collect();
-            exhausted = keys.len() < chunk;
-            span.pass(keys.last()?);
-            Some(keys)
-        });
-        chunks.flatten()
+    pub fn holders(&self, span: Span, wanted: usize) -> impl Iterator<Item = Key> {
+        self.holders.scan(span, wanted)
     }
 
     /// The `Put`s that may have superseded a version, in order, beginning after the given one.
     pub fn puts(&self, after: Option<(Position, &[u8])>) -> impl Iterator<Item = (Position, Key)> {
         let mut next = self.puts.read().partition_point(|(position, key)| Some((*position, &key[..])) <= after);
         let chunks = std::iter::from_fn(move || {
-            let puts: Vec<_> = self.puts.read()[next..].iter().take(KEYS_PER_LOCK).cloned().collect();
+            let puts: Vec<_> = self.puts.read()[next..].iter().take(PUTS_PER_LOCK).cloned().collect();
             next += puts.len();
             (!puts.is_empty()).then_some(puts)
         });

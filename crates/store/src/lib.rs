@@ -26,6 +26,7 @@ mod base;
 mod changes;
 mod checkpoint;
 pub mod engine;
+mod holders;
 mod layer;
 mod layout;
 mod span;

@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
-use pactfs_host::Disk;
+use pactfs_host::{Disk, LocalDisk};
 use pactfs_types::Position;
 use pactfs_types::batch::Batch;
 use parking_lot::Mutex;
 
 use crate::base::Base;
 use crate::checkpoint::{Checkpoint, Import};
-use crate::engine::{Engine, ImageEngine, Opened};
+use crate::engine::{BtreeEngine, Engine, ImageEngine, Opened};
 use crate::layer::Layer;
 use crate::span::Span;
 use crate::version::{Row, Superseded};
@@ -39,10 +39,9 @@ struct Shared {
 }
 
 impl Store {
-    /// Opens the store in `folder`, making both if need be. The caller keeps other processes out of the folder.
+    /// Opens the store in `folder`, making both if need be. The folder is the store's alone.
     pub fn open(folder: impl AsRef<Path>) -> io::Result<Self> {
-        std::fs::create_dir_all(&folder)?;
-        Self::on_disk_model(Arc::new(pactfs_host::LocalDisk::claim(folder.as_ref(), "store")?))
+        Self::over(BtreeEngine::open(Arc::new(LocalDisk::claim(folder.as_ref(), "store")?))?)
     }
 
     /// A store with no threads, that rewrites the one file `store.image` at each flush: for the simulator and tests.

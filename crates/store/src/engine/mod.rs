@@ -2,13 +2,19 @@
 //!
 //! An engine checks what it reads from its disk, and reports rot as an error rather than as a wrong or absent value.
 
+mod btree;
+mod checked_file;
 mod image;
+mod lsm;
+mod patient_file;
 
 use std::io;
 use std::sync::Arc;
 
+pub use btree::BtreeEngine;
 use bytes::Bytes;
 pub use image::ImageEngine;
+pub use lsm::LsmEngine;
 
 pub use crate::span::Span;
 
@@ -53,4 +59,13 @@ pub(crate) fn damage(cause: impl ToString) -> io::Error {
 /// Running out of space, memory or descriptors is not damage, and must not cost a replica its data.
 pub(crate) fn is_damage(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::InvalidData
+}
+
+/// A reader can do nothing about a failed read, and must not take it for an absent row. The other replicas carry on.
+pub(crate) fn stop(snapshot: &dyn Snapshot, error: &io::Error) -> ! {
+    if is_damage(error) {
+        snapshot.condemn();
+        panic!("the database is damaged ({error}); restart this namenode, and it will catch up from the others");
+    }
+    panic!("cannot use the database: {error}; check this namenode's disk, then restart it")
 }
