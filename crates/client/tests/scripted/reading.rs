@@ -1,0 +1,57 @@
+use pactfs_client::{FileRange, TO_THE_END};
+use pactfs_types::ErrorKind;
+
+use crate::stage::{BLOCK_BYTES, Mood, Stage, patient};
+use crate::{noise, path};
+
+#[tokio::test]
+async fn one_good_copy_is_enough_and_with_none_the_error_names_the_file() {
+    let (stage, data) = (Stage::new("aaa", patient()), noise(9 * BLOCK_BYTES + 5));
+    stage.client.put(&path("/reads"), data.clone()).await.unwrap();
+    stage.world().disks[0].mood = Mood::Rotten;
+    stage.world().disks[1].blocks.clear();
+    assert_eq!(stage.client.read(&path("/reads")).await.unwrap(), data);
+
+    stage.world().disks[2].mood = Mood::Rotten;
+    let error = stage.client.read(&path("/reads")).await.unwrap_err();
+    assert!(error.kind == ErrorKind::Corrupt && error.message.contains("/reads"), "{error}");
+}
+
+#[tokio::test]
+async fn a_read_moves_past_paused_datanodes() {
+    let (stage, data) = (Stage::new("aaa", patient()), noise(20 * BLOCK_BYTES));
+    stage.client.put(&path("/a"), data.clone()).await.unwrap();
+    stage.world().disks[..2].iter_mut().for_each(|disk| disk.mood = Mood::Paused);
+    assert_eq!(stage.client.read(&path("/a")).await.unwrap(), data);
+}
+
+#[tokio::test]
+async fn hundreds_of_ranges_cost_one_request_to_each_datanode() {
+    let (stage, data) = (Stage::new("aaa", patient()), noise(40 * BLOCK_BYTES));
+    stage.client.put(&path("/a"), data.clone()).await.unwrap();
+    let range = |nth: u64| FileRange { path: path("/a"), offset: nth * 7919 * 31 % data.len() as u64, length: nth * 3 };
+    let ranges: Vec<_> = (0..300).map(range).collect();
+    for (range, read) in ranges.iter().zip(stage.client.read_many(&ranges).await.unwrap()) {
+        let end = data.len().min((range.offset + range.length) as usize);
+        assert_eq!(read.unwrap(), data[range.offset as usize..end]);
+    }
+    let world = stage.world();
+    assert!(world.disks.iter().all(|disk| disk.gets <= 1));
+    assert_eq!(world.executed.len(), 1, "reading needed a transaction");
+}
+
+#[tokio::test]
+async fn a_stream_gives_exactly_the_range_asked_for() {
+    let (stage, data) = (Stage::new("aaa", patient()), noise(12 << 20));
+    stage.client.put(&path("/a"), data.clone()).await.unwrap();
+    for (offset, length) in [(0, TO_THE_END), (5, 10), (3, 9 << 20), (12 << 20, 1), (0, 0), (u64::MAX >> 1, TO_THE_END)]
+    {
+        let (mut reader, mut read) = (stage.client.reader(&path("/a"), offset, length), Vec::new());
+        while let Some(part) = reader.next().await.unwrap() {
+            assert!(!part.is_empty());
+            read.extend_from_slice(&part);
+        }
+        let [start, end] = [offset, offset.saturating_add(length)].map(|at| data.len().min(at as usize));
+        assert!(read == data[start..end], "{length} bytes from {offset}");
+    }
+}

@@ -1,0 +1,130 @@
+use std::time::Duration;
+
+use pactfs_client::Options;
+use pactfs_types::ErrorKind;
+
+use crate::stage::{BLOCK_BYTES, Mood, Stage, patient};
+use crate::{noise, path};
+
+fn block_lengths(stage: &Stage) -> Vec<usize> {
+    stage.world().disks[0].blocks.values().map(|block| block.len()).collect()
+}
+
+#[tokio::test]
+async fn small_writes_share_a_block_only_with_writes_to_the_same_file() {
+    let stage = Stage::new("aaa", patient());
+    let txn = stage.client.begin().await.unwrap();
+    for _ in 0..3 {
+        txn.append(&path("/a"), noise(4096)).await.unwrap();
+        txn.append(&path("/b"), noise(10)).await.unwrap();
+    }
+    assert_eq!(txn.read(&path("/b")).await.unwrap(), noise(10).repeat(3));
+    assert_eq!(stage.copies(), [0, 0, 0]);
+
+    txn.rename(&path("/a"), &path("/c")).await.unwrap();
+    txn.append(&path("/a"), noise(1)).await.unwrap();
+    txn.flush().await.unwrap();
+    assert_eq!(block_lengths(&stage), [3 * 4096, 30, 1]);
+    assert_eq!(txn.read(&path("/b")).await.unwrap(), noise(10).repeat(3));
+}
+
+#[tokio::test]
+async fn idle_transactions_give_up_their_buffers_to_one_that_needs_room() {
+    let stage = Stage::new("aaa", Options { buffer_bytes_max: 4000, ..patient() });
+    let mut idle = Vec::new();
+    for _ in 0..50 {
+        let txn = stage.client.begin().await.unwrap();
+        txn.append(&path("/a"), noise(900)).await.unwrap();
+        idle.push(txn);
+    }
+    assert!(stage.copies()[0] >= 50 - 4000 / 900);
+}
+
+#[tokio::test]
+async fn a_put_is_one_request_that_carries_all_three_receipts() {
+    let stage = Stage::new("aaaa", patient());
+    stage.client.put(&path("/a"), noise(5 * BLOCK_BYTES / 2)).await.unwrap();
+    assert_eq!(stage.copies(), [3, 3, 3, 0]);
+    let world = stage.world();
+    assert!(matches!(&world.executed[..], [only] if only.commit && only.receipts.len() == 9));
+}
+
+#[tokio::test]
+async fn paused_and_full_datanodes_are_passed_over_and_then_avoided() {
+    let stage = Stage::new("aaaaa", patient());
+    stage.world().disks[0].mood = Mood::Paused;
+    stage.world().disks[1].mood = Mood::Full;
+    stage.client.put(&path("/a"), noise(10)).await.unwrap();
+    stage.world().disks.iter_mut().for_each(|disk| disk.mood = Mood::Well);
+    stage.client.put(&path("/b"), noise(10)).await.unwrap();
+    assert_eq!(stage.copies(), [0, 0, 2, 2, 2]);
+}
+
+#[tokio::test]
+async fn busy_datanodes_are_not_mistaken_for_paused_ones() {
+    let stage = Stage::new("aaaaa", patient());
+    stage.world().disks.iter_mut().for_each(|disk| disk.mood = Mood::Busy(Duration::from_secs(3)));
+    stage.client.put(&path("/a"), noise(10)).await.unwrap();
+    assert_eq!(stage.copies(), [1, 1, 1, 0, 0]);
+}
+
+#[tokio::test]
+async fn a_third_copy_that_never_comes_does_not_hold_up_the_commit() {
+    let stage = Stage::new("aaa", Options { last_copies_grace: Duration::from_millis(1), ..patient() });
+    stage.world().disks[2].mood = Mood::Busy(Duration::from_secs(3600));
+    stage.client.put(&path("/a"), noise(10)).await.unwrap();
+    assert_eq!(stage.world().executed[0].receipts.len(), 2);
+}
+
+#[tokio::test]
+async fn a_slow_third_copy_is_still_made_after_the_commit() {
+    let stage = Stage::new("aaa", Options { last_copies_grace: Duration::from_millis(1), ..patient() });
+    stage.world().disks[2].mood = Mood::Busy(Duration::from_millis(200));
+    stage.client.put(&path("/a"), noise(10)).await.unwrap();
+    stage.until(|world| world.disks[2].blocks.len() == 1).await;
+}
+
+#[tokio::test]
+async fn two_copies_in_one_rack_are_not_enough_where_there_are_two_racks() {
+    let stage = Stage::new("aab", Options { last_copies_grace: Duration::from_millis(1), ..patient() });
+    stage.world().disks[2].mood = Mood::Busy(Duration::from_millis(200));
+    stage.client.put(&path("/a"), noise(10)).await.unwrap();
+    assert!(stage.world().executed[0].receipts.iter().any(|receipt| &*receipt.claim.datanode == "dn2"));
+}
+
+#[tokio::test]
+async fn with_room_on_one_datanode_only_nothing_is_committed() {
+    let stage = Stage::new("aaa", patient());
+    stage.world().disks[1..].iter_mut().for_each(|disk| disk.mood = Mood::Full);
+    assert_eq!(stage.client.put(&path("/a"), noise(10)).await.unwrap_err().kind, ErrorKind::NoSpace);
+    assert!(stage.world().executed.is_empty());
+}
+
+#[tokio::test]
+async fn copies_on_restarted_datanodes_are_signed_again_and_lost_ones_are_made_again() {
+    for disks_wiped in [0, 2] {
+        let stage = Stage::new("aaa", patient());
+        let txn = stage.client.begin().await.unwrap();
+        txn.put(&path("/a"), noise(1000)).await.unwrap();
+        txn.flush().await.unwrap();
+        stage.world().disks.iter_mut().for_each(|disk| disk.incarnation += 1);
+        stage.world().disks[..disks_wiped].iter_mut().for_each(|disk| disk.blocks.clear());
+        txn.commit().await.unwrap();
+        assert_eq!(stage.copies(), [1, 1, 1]);
+        assert_eq!(stage.client.read(&path("/a")).await.unwrap(), noise(1000));
+    }
+}
+
+#[tokio::test]
+async fn a_block_lost_everywhere_before_its_commit_fails_the_transaction() {
+    let stage = Stage::new("aaa", patient());
+    let txn = stage.client.begin().await.unwrap();
+    txn.put(&path("/a"), noise(1000)).await.unwrap();
+    txn.flush().await.unwrap();
+    for disk in &mut stage.world().disks {
+        disk.incarnation += 1;
+        disk.blocks.clear();
+    }
+    assert_eq!(txn.commit().await.unwrap_err().kind, ErrorKind::Unavailable);
+    assert!(stage.world().aborted.contains(&txn.id()));
+}
