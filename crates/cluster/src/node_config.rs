@@ -1,0 +1,34 @@
+//! What one node is told in its file. Its addresses and data folder are flags, since they belong to its machine.
+
+use std::path::Path;
+
+use anyhow::Result;
+use pactfs_net::Credentials;
+use pactfs_types::NodeName;
+use pactfs_types::config::{Layout, Roster};
+use pactfs_types::ticket::Key;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeConfig {
+    pub name: NodeName,
+    pub layout: Layout,
+    pub roster: Roster,
+    /// These state the node's role.
+    pub credentials: Credentials,
+    pub secrets: Option<Secrets>,
+}
+
+/// The keys for tickets and receipts. Other roles get none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Secrets {
+    Namenode { master_key: Key },
+    Datanode { ticket_key: Key, receipt_key: Key },
+}
+
+impl NodeConfig {
+    pub fn load(file: &Path) -> Result<Self> {
+        crate::files::read_toml(file)
+    }
+}
