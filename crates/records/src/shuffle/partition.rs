@@ -14,7 +14,8 @@ use super::key::key_of;
 
 /// Reduces together read about one part in this many twice.
 const SAMPLES_PER_PARTITION: u64 = 8;
-const SAMPLES_MAX: u64 = 4096;
+/// Keeps an encoded index below 220 KiB.
+const SAMPLES_MAX: u64 = 1536;
 /// Keys that agree on this many bytes go to the same range partition.
 const SAMPLE_BYTES_MAX: usize = 128;
 

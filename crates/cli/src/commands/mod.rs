@@ -1,0 +1,94 @@
+//! Every command, in the order of `--help`. Each module holds its commands' flags, help and work.
+
+mod admin;
+mod cluster;
+mod edit;
+mod get;
+mod health;
+mod inspect;
+mod job;
+mod node;
+mod put;
+mod run;
+mod setup;
+mod transactions;
+
+use anyhow::Result;
+use clap::{CommandFactory, Subcommand};
+
+pub use inspect::Description;
+
+use crate::context::{Context, Threads};
+use crate::{Arguments, batch, output};
+
+#[derive(Subcommand)]
+pub enum Command {
+    Ls(inspect::Ls),
+    Stat(inspect::Stat),
+    Du(inspect::Du),
+    Cat(get::Cat),
+    Get(get::Get),
+    Put(put::Put),
+    Write(put::Write),
+    #[command(flatten)]
+    Edit(edit::Edit),
+    Run(run::Run),
+    Batch(batch::Batch),
+    #[command(subcommand)]
+    Snapshot(transactions::Snapshot),
+    #[command(subcommand)]
+    Txn(transactions::Txn),
+    #[command(subcommand)]
+    Job(job::Job),
+    #[command(flatten)]
+    Health(health::Health),
+    #[command(subcommand)]
+    Admin(admin::Admin),
+    #[command(subcommand)]
+    Cluster(cluster::Cluster),
+    Init(setup::Init),
+    #[command(subcommand)]
+    Node(setup::Node),
+    #[command(subcommand)]
+    User(setup::User),
+    #[command(flatten)]
+    Serve(node::Serve),
+    /// Print the script that completes commands in a shell
+    #[command(after_help = "Example:\n  source <(pactfs completions bash)")]
+    Completions {
+        shell: clap_complete::Shell,
+    },
+}
+
+impl Command {
+    pub fn run(self, context: &Context) -> Result<()> {
+        use Threads::{Many, One};
+        match self {
+            Self::Ls(ls) => context.with_files(One, async |files| ls.run(context, files).await),
+            Self::Stat(stat) => context.with_files(One, async |files| stat.run(context, files).await),
+            Self::Du(du) => context.with_files(One, async |files| du.run(context, files).await),
+            Self::Cat(cat) => context.with_files(Many, async |files| cat.run(files).await),
+            Self::Get(get) => context.with_files(Many, async |files| get.run(files).await),
+            Self::Put(put) => context.with_files(Many, async |files| put.run(files).await),
+            Self::Write(write) => context.with_files(Many, async |files| write.run(files).await),
+            Self::Edit(edit) => context.with_files(One, async |files| edit.run(files).await),
+            Self::Run(run) => run.run(context),
+            Self::Batch(batch) => batch.run(context),
+            Self::Snapshot(snapshot) => context.with_files(One, async |files| snapshot.run(context, files).await),
+            Self::Txn(txn) => context.with_client(One, async |client| txn.run(context, client).await),
+            Self::Job(job) => crate::context::block_on(One, job.run(context)),
+            Self::Health(health) => context.with_client(One, async |client| health.run(context, client).await),
+            Self::Admin(admin) => context.with_client(One, async |client| admin.run(context, client).await),
+            Self::Cluster(cluster) => cluster.run(context),
+            Self::Init(init) => init.run(context),
+            Self::Node(node) => node.run(context),
+            Self::User(user) => user.run(context),
+            Self::Serve(serve) => serve.run(context),
+            Self::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Arguments::command(), "pactfs", &mut script);
+                output::print(&String::from_utf8(script)?)
+            }
+        }
+    }
+}

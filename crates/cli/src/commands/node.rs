@@ -1,0 +1,339 @@
+//! The commands that each run one node in the foreground.
+//!
+//! A node has no orderly way to stop: it must survive a crash anyway, so a signal simply ends the process.
+
+use std::any::Any;
+use std::io::IsTerminal;
+use std::ops::Range;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, bail, ensure};
+use clap::{Args, Subcommand};
+use pactfs_cluster::{NodeConfig, Secrets};
+use pactfs_datanode::Datanode;
+use pactfs_host::{Host, Listener, LocalDisk, Network};
+use pactfs_jobs::{Scheduler, SchedulerConfig, Worker, WorkerConfig};
+use pactfs_net::TlsNetwork;
+use pactfs_replica::Arbiter;
+use pactfs_store::Store;
+use pactfs_types::Role;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+use crate::context::{Context, cores, host_name};
+use crate::{output, units};
+
+const REPLICA_THREADS: usize = 2;
+/// Threads for the disk end this soon after their work, so that an idle node has few.
+const DISK_THREAD_IDLE_MAX: Duration = Duration::from_secs(1);
+
+#[derive(Subcommand)]
+pub enum Serve {
+    /// Run a namenode, which keeps a replica of all names and may become the coordinator
+    #[command(after_help = "Example:\n  pactfs namenode --config nn1.toml --data /var/lib/pactfs/nn1")]
+    Namenode {
+        #[command(flatten)]
+        flags: Flags,
+        /// Its data folder
+        #[arg(long, value_name = "DIR")]
+        data: PathBuf,
+        /// Where to listen for other namenodes and arbiters [default: the port after --listen's]
+        #[arg(long, value_name = "ADDR")]
+        peer_listen: Option<String>,
+    },
+    /// Run an arbiter, which lets namenodes go on when one of them fails. It has no disk
+    #[command(after_help = "Example:\n  pactfs arbiter --config arb1.toml")]
+    Arbiter(Flags),
+    /// Run a datanode, which stores blocks
+    #[command(
+        after_help = "Example:\n  pactfs datanode --config dn1.toml --data /disk1/pactfs --advertise 10.0.0.7 --rack r2"
+    )]
+    Datanode(DatanodeFlags),
+    /// Run a scheduler of jobs. One is active, and the others stand by
+    #[command(after_help = "Example:\n  pactfs scheduler --config sched1.toml")]
+    Scheduler(Flags),
+    /// Run a worker, which runs jobs' tasks
+    #[command(
+        after_help = "Example:\n  pactfs worker --config worker1.toml --data /scratch/pactfs --task-accounts 60000-60999"
+    )]
+    Worker(WorkerFlags),
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Every node")]
+pub struct Flags {
+    /// Its file from `pactfs init`: nodes/NAME.toml
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Where to listen [default: every interface, at the advertised port]
+    #[arg(long, value_name = "ADDR")]
+    listen: Option<String>,
+    /// Where others reach it [default: as given to `init`, or else this machine's name]
+    #[arg(long, value_name = "HOST[:PORT]")]
+    advertise: Option<String>,
+    /// Threads for the network and for computing
+    #[arg(long, value_name = "N")]
+    threads: Option<std::num::NonZeroUsize>,
+    /// What to log on stderr, such as `debug` or `info,pactfs_replica=debug`. With --json, logs are JSON
+    #[arg(long, value_name = "FILTER", env = "PACTFS_LOG", default_value = "info")]
+    log: String,
+}
+
+#[derive(Args)]
+pub struct DatanodeFlags {
+    /// Its data folder
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// The machine, so that copies go to different ones [default: this machine's name]
+    #[arg(long)]
+    host: Option<String>,
+    /// The rack, likewise
+    #[arg(long, default_value = "default")]
+    rack: String,
+    /// The most to store, if that is less than the disk holds
+    #[arg(long, value_name = "SIZE", value_parser = units::parse_size)]
+    capacity: Option<u64>,
+    #[command(flatten)]
+    flags: Flags,
+}
+
+#[derive(Args)]
+pub struct WorkerFlags {
+    /// Scratch space for tasks
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Tasks at once [default: one for each core]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    slots: Option<u32>,
+    /// The machine, as its datanodes name it [default: this machine's name]
+    #[arg(long)]
+    host: Option<String>,
+    /// On a shared cluster: unused user ids, under which tasks run apart from the node and each other. Needs root
+    #[arg(long, value_name = "FIRST-LAST", value_parser = parse_accounts)]
+    task_accounts: Option<Range<u32>>,
+    #[command(flatten)]
+    flags: Flags,
+}
+
+impl Serve {
+    pub fn run(self, context: &Context) -> Result<()> {
+        // With its main thread and its disk threads, an idle datanode or worker stays within eight.
+        let (role, flags, threads) = match &self {
+            Self::Namenode { flags, .. } => (Role::Namenode, flags, cores().clamp(2, 12)),
+            Self::Arbiter(flags) => (Role::Arbiter, flags, 1),
+            Self::Datanode(datanode) => (Role::Datanode, &datanode.flags, cores().clamp(2, 4)),
+            Self::Scheduler(flags) => (Role::Scheduler, flags, 2),
+            Self::Worker(worker) => (Role::Worker, &worker.flags, cores().clamp(2, 4)),
+        };
+        start_logging(&flags.log, context.json)?;
+        raise_open_file_limit();
+        let runtime = runtime(role.name(), flags.threads.map_or(threads, usize::from))?;
+        let _entered = runtime.enter();
+        let node = Node::load(role, flags)?;
+        let _running = match &self {
+            Self::Namenode { data, peer_listen, .. } => node.start_namenode(data, peer_listen.as_deref())?,
+            Self::Arbiter(_) => {
+                Box::new(Arbiter::start(Host::current(), node.network.clone(), node.listen()?, node.replica_config())?)
+            }
+            Self::Datanode(flags) => node.start_datanode(flags)?,
+            Self::Scheduler(_) => node.start_scheduler()?,
+            Self::Worker(flags) => node.start_worker(flags)?,
+        };
+        tracing::info!(name = %node.config.name, role = role.name(), listen = node.listen_addr, "started");
+        // `cluster up` waits for this line.
+        output::print(&format!("{} has started", node.config.name))?;
+
+        let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        runtime.block_on(async {
+            tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
+        });
+        tracing::info!("stopping, as asked");
+        std::process::exit(0)
+    }
+}
+
+/// What every role starts from.
+struct Node {
+    config: NodeConfig,
+    network: Arc<dyn Network>,
+    listen_addr: String,
+    advertised_addr: String,
+}
+
+/// Serves for as long as it is kept.
+type Running = Box<dyn Any>;
+
+impl Node {
+    fn load(role: Role, flags: &Flags) -> Result<Node> {
+        let config = NodeConfig::load(&flags.config)?;
+        let network: Arc<dyn Network> = Arc::new(TlsNetwork::new(&config.credentials)?);
+        let (name, actual_role) = (config.name, network.identity().role.name());
+        ensure!(
+            actual_role == role.name(),
+            "{} is {name}'s file; run `pactfs {actual_role}` with it",
+            flags.config.display()
+        );
+
+        let roster = &config.roster;
+        let others = roster.arbiters.iter().chain(&roster.schedulers).map(|it| (it.name, &it.addr));
+        let listed = roster.namenodes.iter().map(|it| (it.name, &it.addr)).chain(others).find(|it| it.0 == name);
+        let listening = flags.listen.as_deref().and_then(split_addr);
+        let port = listening.map_or(default_port(role), |(_, port)| port);
+        let advertised_addr = match (listed, flags.advertise.as_ref().map(|host| with_port(host, port))) {
+            (Some((_, listed)), Some(asked)) if asked != *listed => {
+                bail!("everyone's file says that {name} is at {listed}; to move it, use `pactfs node remove` and `add`")
+            }
+            (Some((_, listed)), _) => listed.clone(),
+            (None, Some(asked)) => asked,
+            (None, None) => match listening {
+                Some((host, _)) if !matches!(host, "0.0.0.0" | "[::]") => with_port(host, port),
+                _ => with_port(&host_name(), port),
+            },
+        };
+        let port = split_addr(&advertised_addr).map_or(port, |(_, port)| port);
+        let listen_addr = with_port(flags.listen.as_deref().unwrap_or("0.0.0.0"), port);
+        Ok(Node { config, network, listen_addr, advertised_addr })
+    }
+
+    fn listen(&self) -> Result<Box<dyn Listener>> {
+        listen(&*self.network, &self.listen_addr)
+    }
+
+    fn claim(&self, data: &Path) -> Result<Arc<LocalDisk>> {
+        let owner = format!("{} of cluster {}", self.config.name, self.config.credentials.cluster_id());
+        Ok(Arc::new(LocalDisk::claim(data, &owner).with_context(|| format!("cannot use {}", data.display()))?))
+    }
+
+    fn replica_config(&self) -> pactfs_replica::Config {
+        let mut config = pactfs_replica::Config::default();
+        config.roster.clone_from(&self.config.roster);
+        config
+    }
+
+    fn start_namenode(&self, data: &Path, peer_listen: Option<&str>) -> Result<Running> {
+        let Some(Secrets::Namenode { master_key }) = self.config.secrets.clone() else { bail!(NO_KEYS) };
+        let disk = self.claim(data)?;
+        let store =
+            Store::open(data.join("store")).with_context(|| format!("cannot open the store in {}", data.display()))?;
+        // The replica has threads of its own, so that votes and heartbeats never queue behind clients. They are
+        // never stopped, which a runtime would insist on doing outside any other.
+        let peer_runtime = Box::leak(Box::new(runtime("replica", REPLICA_THREADS)?)).handle();
+        let network = Arc::new(TlsNetwork::on_tokio(&self.config.credentials, peer_runtime.clone())?);
+        let next_port = split_addr(&self.listen_addr).map(|(host, port)| format!("{host}:{}", u32::from(port) + 1));
+        let listener = listen(&*network, peer_listen.or(next_port.as_deref()).unwrap_or_default())?;
+        drop((master_key, disk, store, listener));
+        bail!("this build has no namenode")
+    }
+
+    fn start_datanode(&self, flags: &DatanodeFlags) -> Result<Running> {
+        let Some(Secrets::Datanode { ticket_key, receipt_key }) = self.config.secrets.clone() else { bail!(NO_KEYS) };
+        let disk = self.claim(&flags.data)?;
+        let listener = self.listen()?;
+        let addr = match (self.advertised_addr.strip_suffix(":0"), split_addr(&listener.addr())) {
+            (Some(host), Some((_, chosen_port))) => with_port(host, chosen_port),
+            _ => self.advertised_addr.clone(),
+        };
+        let config = pactfs_datanode::Config {
+            name: self.config.name,
+            addr,
+            host: flags.host.clone().unwrap_or_else(host_name),
+            rack: flags.rack.clone(),
+            roster: self.config.roster.clone(),
+            ticket_key,
+            receipt_key,
+            capacity_bytes: flags.capacity,
+            tunables: Default::default(),
+        };
+        Ok(Box::new(Datanode::start(Host::current(), self.network.clone(), listener, disk, config)?))
+    }
+
+    fn start_scheduler(&self) -> Result<Running> {
+        let config = SchedulerConfig::new(self.config.name, self.config.roster.clone());
+        Ok(Box::new(Scheduler::start(Host::current(), self.network.clone(), self.listen()?, config)?))
+    }
+
+    fn start_worker(&self, flags: &WorkerFlags) -> Result<Running> {
+        let disk = self.claim(&flags.data)?;
+        if flags.task_accounts.is_some() {
+            std::fs::set_permissions(&flags.data, PermissionsExt::from_mode(0o711))?;
+        }
+        let (slots, host) = (flags.slots.unwrap_or(cores() as u32), flags.host.clone().unwrap_or_else(host_name));
+        let folder = std::path::absolute(flags.data.join("tasks"))?;
+        let mut config = WorkerConfig::new(self.config.name, self.config.roster.clone(), folder, slots, host);
+        config.task_accounts.clone_from(&flags.task_accounts);
+        // A worker takes no calls. It listens, if asked to, only so that a probe can see that it is alive.
+        let probed = flags.flags.listen.is_some().then(|| self.listen()).transpose()?.map(|mut listener| {
+            Host::current().spawn(async move {
+                loop {
+                    listener.accept().await;
+                }
+            })
+        });
+        Ok(Box::new((Worker::start(Host::current(), self.network.clone(), config)?, disk, probed)))
+    }
+}
+
+const NO_KEYS: &str = "this node's file lacks its keys; copy it again from the folder that `pactfs init` wrote";
+
+fn listen(network: &dyn Network, addr: &str) -> Result<Box<dyn Listener>> {
+    network.listen(addr).with_context(|| format!("cannot listen on {addr}; stop what holds it, or give --listen"))
+}
+
+fn runtime(name: &str, threads: usize) -> Result<Runtime> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    Ok(builder
+        .thread_name(name)
+        .worker_threads(threads)
+        .thread_keep_alive(DISK_THREAD_IDLE_MAX)
+        .enable_all()
+        .build()?)
+}
+
+fn start_logging(filter: &str, json: bool) -> Result<()> {
+    let filter = EnvFilter::try_new(filter).context("--log is not a filter")?;
+    let logs =
+        tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).log_internal_errors(false);
+    if json {
+        logs.json().init()
+    } else {
+        logs.with_ansi(std::io::stderr().is_terminal()).init()
+    }
+    Ok(())
+}
+
+fn raise_open_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+pub fn default_port(role: Role) -> u16 {
+    match role {
+        Role::Namenode => 7000,
+        Role::Arbiter => 7002,
+        Role::Datanode => 7003,
+        Role::Scheduler => 7004,
+        Role::Worker | Role::User | Role::Admin => 7005,
+    }
+}
+
+fn split_addr(addr: &str) -> Option<(&str, u16)> {
+    addr.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)))
+}
+
+/// Adds `port` to an address that has none.
+pub fn with_port(addr: &str, port: u16) -> String {
+    if split_addr(addr).is_some() { addr.to_owned() } else { format!("{addr}:{port}") }
+}
+
+fn parse_accounts(text: &str) -> Result<Range<u32>, &'static str> {
+    let parse = |(first, last): (&str, &str)| Some(first.parse().ok()?..last.parse::<u32>().ok()?.checked_add(1)?);
+    let accounts = text.split_once('-').and_then(parse).filter(|accounts| accounts.start > 0 && !accounts.is_empty());
+    accounts.ok_or("write a range of user ids above 0, such as 60000-60999")
+}
