@@ -51,6 +51,7 @@ struct Upload {
     /// A bit for each part that has yet to come.
     parts_missing: u64,
     touched: Instant,
+    unflushed: bool,
 }
 
 enum Taken {
@@ -89,6 +90,7 @@ impl Lane {
                 }
             }
             writer.commit(waiting);
+            writer.flush_parts();
         }
     }
 
@@ -174,7 +176,8 @@ impl Writer<'_> {
         })?;
         let sums = vec![0; bytes.div_ceil(CHUNK_BYTES) as usize];
         let parts_missing = u64::MAX >> (u64::BITS - bytes.div_ceil(PART_BYTES));
-        self.uploads.insert(block, Upload { whole, place, file, sums, parts_missing, touched: self.store.host.now() });
+        let touched = self.store.host.now();
+        self.uploads.insert(block, Upload { whole, place, file, sums, parts_missing, touched, unflushed: false });
         Ok(None)
     }
 
@@ -207,6 +210,17 @@ impl Writer<'_> {
         });
         self.store.or_halt("make copies durable", committed);
     }
+
+    /// No promise needs this. But left to pile up, the parts of big blocks reach the disk in one burst, and every
+    /// other fsync on it, a namenode's included, waits behind them.
+    fn flush_parts(&mut self) {
+        let mut flushed = None;
+        for upload in self.uploads.values_mut() {
+            if std::mem::take(&mut upload.unflushed) && flushed.replace(upload.place.segment) != Some(upload.place.segment) {
+                self.store.or_halt("write a part", upload.file.sync());
+            }
+        }
+    }
 }
 
 impl Upload {
@@ -224,6 +238,7 @@ impl Upload {
         self.place.write_data(&*self.file, part.offset, &part.data).map_err(&refuse)?;
         self.sums[first_chunk(part)..][..part.sums.len()].copy_from_slice(&part.sums);
         self.parts_missing &= !bit(part);
+        self.unflushed = true;
         if self.parts_missing != 0 {
             return Ok(());
         }
