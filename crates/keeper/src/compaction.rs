@@ -19,6 +19,7 @@ use pactfs_types::{BlockId, Incarnation, NodeName, Position, Reign, SessionId, T
 use crate::fetches::addresses;
 use crate::placement::{self, Wish};
 use crate::receipts;
+use crate::registry::Datanode;
 use crate::shared::Shared;
 
 const OWN_SESSION: SessionId = SessionId(0);
@@ -122,7 +123,9 @@ impl Shared {
         let wish = Wish { copies: run.copies_wanted(), spares: 0, near: None, avoid: &[] };
         let Ok(targets) = placement::place(&self.registry.read(), &wish, &mut self.rng()) else { return };
         for target in targets {
-            while !self.fetches.lock().has_room(target, self.host.now(), &self.config) {
+            let is_busy =
+                |it: &Datanode| it.is_live() && !self.fetches.lock().has_room(it, self.host.now(), &self.config);
+            while self.registry.read().is(target, is_busy) {
                 self.tick().await;
             }
             let Some(fetch) = self.gathering_order(block, run, target) else { return };

@@ -15,7 +15,7 @@ use rand::seq::SliceRandom;
 use smallvec::SmallVec;
 
 use crate::Config;
-use crate::registry::Registry;
+use crate::registry::{Datanode, Presence, Registry};
 use crate::shared::Shared;
 
 #[derive(Default)]
@@ -46,12 +46,14 @@ struct Running {
 }
 
 impl Fetches {
-    pub fn has_room(&self, target: NodeName, now: Instant, config: &Config) -> bool {
-        self.lanes.get(&target).is_none_or(|lane| {
-            lane.running.len() < ITEMS_MAX.min(config.fetches_max as usize)
-                && lane.running_bytes < config.fetching_bytes_max
-                && lane.paid_until <= now + config.heartbeat
-        })
+    /// A datanode that has not reported yet has none, for its first report is out of turn and abandons its fetches.
+    pub fn has_room(&self, target: &Datanode, now: Instant, config: &Config) -> bool {
+        target.presence == Presence::Reporting
+            && self.lanes.get(&target.name).is_none_or(|lane| {
+                lane.running.len() < ITEMS_MAX.min(config.fetches_max as usize)
+                    && lane.running_bytes < config.fetching_bytes_max
+                    && lane.paid_until <= now + config.heartbeat
+            })
     }
 
     pub fn is_busy(&self, target: NodeName) -> bool {

@@ -43,11 +43,13 @@ pub struct Cursor<T> {
     pub after: Option<T>,
     /// Ticks until its next step.
     rest: u32,
+    /// Whether its last step found the datanodes busy.
+    is_held_up: bool,
 }
 
 impl<T> Default for Cursor<T> {
     fn default() -> Self {
-        Self { after: None, rest: 0 }
+        Self { after: None, rest: 0, is_held_up: false }
     }
 }
 
@@ -64,8 +66,9 @@ impl<T: Copy> Cursor<T> {
         let busy = (0..items.len()).filter(|&nth| visit(nth) == TopUp::Busy);
         let done = busy.take(BUSY_BLOCKS_MAX).min().unwrap_or(items.len());
         let round_ended = done == items.len() && done < page;
+        self.is_held_up = done < items.len();
         if round_ended {
-            *self = Self { after: None, rest: REST_TICKS };
+            (self.after, self.rest) = (None, REST_TICKS);
         } else {
             self.after = items[..done].last().copied().or(self.after);
         }
@@ -97,12 +100,10 @@ impl Shared {
                 calendar.recent.pop_front();
             }
 
-            // Blocks with one copy have a round of their own, so that they never wait for a long round of the others.
+            // Blocks with one copy have a round of their own, which never rests and has first call on every datanode.
             // Those with none are passed over: only the return of a datanode can help them.
-            if endangered.is_due() {
-                self.top_up_short(&mut endangered, 1..COPIES_MIN, Position::NEWEST);
-            }
-            if short.is_due() {
+            self.top_up_short(&mut endangered, 1..COPIES_MIN, Position::NEWEST);
+            if short.is_due() && !endangered.is_held_up {
                 self.top_up_short(&mut short, COPIES_MIN..u8::MAX, calendar.settled);
             }
             if surplus.is_due() {
@@ -162,7 +163,7 @@ impl Shared {
             else {
                 break;
             };
-            let has_room = |it: &Datanode| suits(it, least) && fetches.has_room(it.name, now, &self.config);
+            let has_room = |it: &Datanode| suits(it, least) && fetches.has_room(it, now, &self.config);
             let Some(target) = draw(registry.takers(), has_room, rng) else { return TopUp::Busy };
             let sources = vec![self.source(target.name, id, block.bytes, addresses(&registry, &intact, rng))];
             let ranges = vec![SourceRange { source: 0, offset: 0, bytes: block.bytes }];
