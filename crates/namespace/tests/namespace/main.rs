@@ -1,0 +1,11 @@
+//! The namespace through its public interface, over a store in memory.
+
+mod bad_input;
+mod block_life;
+mod harness;
+mod isolation;
+mod model;
+mod operations;
+mod permissions;
+mod random;
+mod script;
