@@ -14,7 +14,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use hdrhistogram::Histogram;
 use pactfs_datanode::Tunables;
-use pactfs_datanode::store::{BlockStore, Files, Layout, Part, Segments, Whole};
+use pactfs_datanode::store::{BlockStore, Part, Whole};
 use pactfs_host::{Disk, Host, LocalDisk};
 use pactfs_types::datanode::PART_BYTES;
 use pactfs_types::{BlockId, CopyId, SessionId, TxnId};
@@ -27,11 +27,6 @@ struct Options {
     /// Where to make the stores, which are removed afterwards.
     #[arg(long)]
     folder: PathBuf,
-    /// A file for each block, in place of segments.
-    #[arg(long)]
-    files: bool,
-    #[arg(long, default_value_t = 2)]
-    lanes: usize,
     mix: Mix,
 }
 
@@ -124,13 +119,9 @@ impl Run {
     }
 }
 
-fn open(options: &Options, folder: &Path) -> Arc<BlockStore> {
+fn open(folder: &Path) -> Arc<BlockStore> {
     let disk: Arc<dyn Disk> = Arc::new(LocalDisk::claim(folder, "a benchmark").unwrap());
-    let layout: Box<dyn Layout> = match options.files {
-        true => Box::new(Files::new(disk.clone(), options.lanes)),
-        false => Box::new(Segments::new(disk.clone(), 1024, options.lanes)),
-    };
-    BlockStore::open(Host::current(), disk, layout, None, Tunables::default()).unwrap()
+    BlockStore::open(Host::current(), disk, None, Tunables::default()).unwrap()
 }
 
 /// Appends and syncs as a namenode's log does, and returns how many microseconds each took.
@@ -169,7 +160,7 @@ async fn main() {
     let options = Options::parse();
     let (mix, shape, host) = (options.mix, options.mix.shape(), Host::current());
     let folder = tempfile::tempdir_in(&options.folder).unwrap();
-    let stores: Vec<_> = (0..shape.stores).map(|n| open(&options, &folder.path().join(n.to_string()))).collect();
+    let stores: Vec<_> = (0..shape.stores).map(|n| open(&folder.path().join(n.to_string()))).collect();
     let tidying: Vec<_> = stores.iter().map(|store| host.spawn(store.clone().tidy())).collect();
     let mut data = vec![0; PART_BYTES as usize];
     rand::rng().fill_bytes(&mut data);
@@ -197,14 +188,11 @@ async fn main() {
     drop(tidying);
 
     if mix == Mix::Restart {
-        std::fs::rename(folder.path().join("0"), folder.path().join("old")).unwrap();
-        std::fs::create_dir(folder.path().join("0")).unwrap();
         // The old store keeps its memory, so that the new one's shows, and with it the lock on its folder.
-        for entry in std::fs::read_dir(folder.path().join("old")).unwrap().flatten() {
-            std::fs::rename(entry.path(), folder.path().join("0").join(entry.file_name())).unwrap();
-        }
+        std::fs::create_dir(folder.path().join("again")).unwrap();
+        std::fs::rename(folder.path().join("0/segments"), folder.path().join("again/segments")).unwrap();
         let (started, before_mib) = (Instant::now(), resident_mib());
-        let store = open(&options, &folder.path().join("0"));
+        let store = open(&folder.path().join("again"));
         let (seconds, mib) = (started.elapsed().as_secs_f64(), resident_mib() - before_mib);
         println!("opened {} copies in {seconds:.2} s and {mib} MiB", store.copies(None).count());
     }

@@ -31,7 +31,7 @@ use crate::fetch::Fetcher;
 use crate::gate::Gate;
 use crate::reporter::Reporter;
 use crate::service::Service;
-use crate::store::{BlockStore, Segments};
+use crate::store::BlockStore;
 
 /// A running datanode. It stops when dropped.
 pub struct Datanode {
@@ -49,8 +49,7 @@ impl Datanode {
         config: Config,
     ) -> io::Result<Self> {
         let Config { name, tunables, .. } = config;
-        let layout = Box::new(Segments::new(disk.clone(), tunables.segment_copies_max, 2));
-        let store = BlockStore::open(host.clone(), disk.clone(), layout, config.capacity_bytes, tunables.clone())?;
+        let store = BlockStore::open(host.clone(), disk.clone(), config.capacity_bytes, tunables.clone())?;
         let filesystem = allegiance::recover(&*disk, store.last_block().is_some())?;
         let incarnation = Incarnation(host.random());
         let gate = Arc::new(Gate::new(name, config.ticket_key));

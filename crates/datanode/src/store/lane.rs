@@ -19,8 +19,13 @@ use parking_lot::Mutex;
 use super::index::{Condition, other_content};
 use super::part::{Part, Whole, wrong_checksum};
 use super::record::{Place, Record, footprint};
+use super::segments::Segments;
 use super::{BlockStore, warn_if_unfreed};
 
+/// One for small blocks, so that their fsync does not wait for megabytes, and two for the rest, so that one can fill
+/// the page cache while the other waits for the disk.
+pub const LANES: usize = 3;
+const SMALL_BYTES_MAX: u32 = 256 << 10;
 /// The first of a group waits for the last, so a long queue is cut into several.
 const GROUP_BYTES_MAX: u64 = 8 << 20;
 /// Each holds the sums of its block in memory: 32 KiB at most.
@@ -59,6 +64,11 @@ enum Taken {
     Answer(Option<StoredCopy>),
     /// The block is all written, and awaits the group's fsync.
     Whole,
+}
+
+pub fn lane_of(&Whole { block, bytes, .. }: &Whole) -> usize {
+    let spread = block.txn.session.0 ^ block.txn.seq ^ u64::from(block.index);
+    if bytes <= SMALL_BYTES_MAX { 0 } else { 1 + spread as usize % (LANES - 1) }
 }
 
 impl Lane {
@@ -170,7 +180,7 @@ impl Writer<'_> {
         index.begin_upload(block, bytes)?;
         drop(index);
 
-        let (place, file) = self.store.layout.reserve(self.lane, bytes).map_err(|error| {
+        let (place, file) = self.store.segments.reserve(self.lane, bytes).map_err(|error| {
             self.store.index.lock().end_upload(block, bytes);
             self.store.refuse_write(error)
         })?;
@@ -184,10 +194,10 @@ impl Writer<'_> {
     fn abandon(&mut self, block: BlockId) {
         let upload = self.uploads.remove(&block).expect("only an upload is abandoned");
         self.store.index.lock().end_upload(block, upload.whole.bytes);
-        warn_if_unfreed(self.store.layout.release(&[upload.place]));
+        warn_if_unfreed(self.store.segments.release(&[upload.place]));
     }
 
-    fn commit(&mut self, mut waiting: Vec<(BlockId, oneshot::Sender<Outcome>)>) {
+    fn commit(&mut self, waiting: Vec<(BlockId, oneshot::Sender<Outcome>)>) {
         let finish = |(block, _): &(BlockId, _)| {
             let Upload { place, file, sums, .. } = self.uploads.remove(block)?;
             let copy = CopyId { block: *block, nonce: self.store.host.random() as u32 };
@@ -196,7 +206,7 @@ impl Writer<'_> {
         let mut copies: Vec<_> = waiting.iter().filter_map(finish).collect();
         copies.sort_unstable_by_key(|(record, _)| record.place);
 
-        let committed = self.store.layout.commit(&copies, &mut || {
+        let committed = Segments::commit(&copies, || {
             let mut index = self.store.index.lock();
             for (record, _) in &copies {
                 index.end_upload(record.copy.block, record.place.bytes);
@@ -204,7 +214,7 @@ impl Writer<'_> {
                 index.events.stored.push(record.copy);
             }
             let stored = |(block, answer)| (index.get(block).map(|held| held.stored), answer);
-            let answers: Vec<_> = waiting.drain(..).map(stored).collect();
+            let answers: Vec<_> = waiting.into_iter().map(stored).collect();
             drop(index);
             answers.into_iter().for_each(|(stored, answer)| _ = answer.send(Ok(stored)));
         });
@@ -216,7 +226,9 @@ impl Writer<'_> {
     fn flush_parts(&mut self) {
         let mut flushed = None;
         for upload in self.uploads.values_mut() {
-            if std::mem::take(&mut upload.unflushed) && flushed.replace(upload.place.segment) != Some(upload.place.segment) {
+            if std::mem::take(&mut upload.unflushed)
+                && flushed.replace(upload.place.segment) != Some(upload.place.segment)
+            {
                 self.store.or_halt("write a part", upload.file.sync());
             }
         }

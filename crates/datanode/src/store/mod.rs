@@ -5,10 +5,8 @@
 //! - A copy goes only when it is doomed, and its space is then given back to the disk.
 //! - A failed fsync halts the process, since the kernel may have dropped the pages and would not say so again.
 
-mod files;
 mod index;
 mod lane;
-mod layout;
 mod part;
 mod record;
 mod segments;
@@ -30,14 +28,12 @@ use pactfs_types::{BlockId, CopyId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
-pub use self::files::Files;
 use self::index::Index;
 pub use self::index::{Condition, Events, Held};
-use self::lane::Lane;
-pub use self::layout::Layout;
+use self::lane::{LANES, Lane, lane_of};
 pub use self::part::{Part, Whole};
 use self::record::Reach;
-pub use self::segments::Segments;
+use self::segments::Segments;
 use crate::Tunables;
 
 /// Reads that wait for the disk at once. Each takes a thread.
@@ -52,10 +48,10 @@ pub struct BlockStore {
     disk: Arc<dyn Disk>,
     capacity_bytes: u64,
     tunables: Tunables,
-    layout: Box<dyn Layout>,
+    segments: Segments,
     /// Never held while waiting for the disk.
     index: Mutex<Index>,
-    lanes: Vec<Lane>,
+    lanes: [Lane; LANES],
     disk_reads: Semaphore,
     unread_bytes: Semaphore,
     /// As last measured, so that a heartbeat need not ask the disk.
@@ -80,20 +76,19 @@ impl BlockStore {
     pub fn open(
         host: Host,
         disk: Arc<dyn Disk>,
-        layout: Box<dyn Layout>,
         capacity_bytes: Option<u64>,
         tunables: Tunables,
     ) -> io::Result<Arc<Self>> {
         let mut index = Index::default();
-        layout.recover(&mut |record| index.insert(record))?;
+        let segments = Segments::recover(disk.clone(), tunables.segment_copies_max, |record| index.insert(record))?;
         let store = Self {
             host,
             disk,
             capacity_bytes: capacity_bytes.unwrap_or(u64::MAX),
             tunables,
             index: Mutex::new(index),
-            lanes: (0..layout.lanes()).map(|_| Lane::default()).collect(),
-            layout,
+            lanes: Default::default(),
+            segments,
             disk_reads: Semaphore::new(DISK_READS_MAX),
             unread_bytes: Semaphore::new(UNREAD_BYTES_MAX),
             disk_free_bytes: AtomicU64::new(0),
@@ -106,7 +101,7 @@ impl BlockStore {
 
     /// Stores a part. Returns the copy if the block is now whole and durable, or was already.
     pub async fn put(self: &Arc<Self>, part: Part) -> Result<Option<StoredCopy>, Refusal> {
-        let lane = self.layout.lane_of(part.whole.block, part.whole.bytes);
+        let lane = lane_of(&part.whole);
         let (answer, outcome) = oneshot::channel();
         if self.lanes[lane].submit(part, answer, self.tunables.queue_bytes_max)? {
             let store = self.clone();
@@ -141,7 +136,7 @@ impl BlockStore {
         self.wait_for_disk(move |store| {
             let record = store.index.lock().readable(copy.block).filter(|record| record.copy == copy);
             let record = record.ok_or(Refusal::NoCopy)?;
-            match store.layout.file(&record).and_then(|file| record.verify(&*file)) {
+            match store.segments.file(record.place.segment).and_then(|file| record.verify(&*file)) {
                 Ok(()) => store.index.lock().judge(copy, true),
                 Err(error) => Err(store.refuse_read(copy, &error)),
             }
@@ -197,7 +192,7 @@ impl BlockStore {
     /// Gives back the space of doomed copies, of abandoned uploads, and of what the last crash left. Never returns.
     pub async fn tidy(self: Arc<Self>) {
         let store = self.clone();
-        self.host.blocking(move || warn_if_unfreed(store.layout.sweep())).await;
+        self.host.blocking(move || warn_if_unfreed(store.segments.sweep())).await;
         loop {
             let store = self.clone();
             self.host.blocking(move || store.tidy_once()).await;
@@ -209,13 +204,13 @@ impl BlockStore {
         let mut doomed = std::mem::take(&mut self.index.lock().doomed);
         doomed.sort_unstable_by_key(|record| record.place);
         for of_segment in doomed.chunk_by(|a, b| a.place.segment == b.place.segment) {
-            match self.layout.forget(of_segment) {
+            let places: Vec<_> = of_segment.iter().map(|record| record.place).collect();
+            match self.segments.forget(&places) {
                 Err(error) if is_shortage(&error) => self.index.lock().doomed.extend(of_segment),
                 forgotten => {
                     self.or_halt("record a deletion", forgotten);
                     of_segment.iter().for_each(|record| self.index.lock().remove(record));
-                    let places: Vec<_> = of_segment.iter().map(|record| record.place).collect();
-                    warn_if_unfreed(self.layout.release(&places));
+                    warn_if_unfreed(self.segments.release(&places));
                 }
             }
         }
@@ -235,7 +230,7 @@ impl BlockStore {
     /// Any trouble is left for [`Self::read_from_disk`] to name.
     fn read_cached(&self, (block, range): &(BlockId, Range<u32>), out: &mut Vec<u8>) -> Option<Vec<u32>> {
         let record = self.index.lock().readable(*block).filter(|record| is_whole_chunks(range, record.place.bytes))?;
-        record.read(&*self.layout.file_if_open(&record)?, range.clone(), Reach::Cache, out).ok()
+        record.read(&*self.segments.file_if_open(record.place.segment)?, range.clone(), Reach::Cache, out).ok()
     }
 
     fn read_from_disk(&self, (block, range): (BlockId, Range<u32>), out: &mut Vec<u8>) -> Result<Vec<u32>, Refusal> {
@@ -244,7 +239,8 @@ impl BlockStore {
         if !is_whole_chunks(&range, bytes) {
             return Err(Refusal::Invalid(format!("{range:?} is not whole chunks of a block of {bytes} bytes")));
         }
-        let read = self.layout.file(&record).and_then(|file| record.read(&*file, range, Reach::Disk, out));
+        let read =
+            self.segments.file(record.place.segment).and_then(|file| record.read(&*file, range, Reach::Disk, out));
         read.map_err(|error| self.refuse_read(record.copy, &error))
     }
 

@@ -14,10 +14,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use pactfs_host::{Disk, File};
-use pactfs_types::BlockId;
 use parking_lot::Mutex;
 
-use super::layout::Layout;
+use super::lane::LANES;
 use super::record::{PAGE_BYTES, Place, Record};
 use super::slot::{self, SLOTS, Slot, TABLE_BYTES};
 
@@ -25,15 +24,12 @@ const FOLDER: &str = "segments";
 /// With blocks of 64 MiB, 18 TB is then 4,500 tables to read at a restart.
 const SEGMENT_BYTES_MAX: u64 = 4 << 30;
 const OPEN_FILES_MAX: usize = 128;
-/// Blocks up to this size have a lane of their own, so that their fsync does not wait for megabytes.
-const SMALL_BYTES_MAX: u32 = 256 << 10;
 
 pub struct Segments {
     disk: Arc<dyn Disk>,
     copies_max: u32,
-    large_lanes: usize,
     /// The segment that each lane is filling.
-    filling: Vec<Mutex<Option<Filling>>>,
+    filling: [Mutex<Option<Filling>>; LANES],
     state: Mutex<State>,
 }
 
@@ -61,9 +57,106 @@ fn name(segment: u32) -> String {
 }
 
 impl Segments {
-    pub fn new(disk: Arc<dyn Disk>, copies_max: u32, large_lanes: usize) -> Self {
-        let filling = (0..=large_lanes).map(|_| Mutex::default()).collect();
-        Self { disk, copies_max: copies_max.min(SLOTS), large_lanes, filling, state: Mutex::default() }
+    /// Finds all durable copies.
+    pub fn recover(disk: Arc<dyn Disk>, copies_max: u32, mut found: impl FnMut(Record)) -> io::Result<Self> {
+        disk.create_folder(FOLDER)?;
+        disk.sync_folder("")?;
+        let mut state = State::default();
+        let mut table = Vec::new();
+        for segment in disk.list(FOLDER)?.iter().filter_map(|name| u32::from_str_radix(name, 16).ok()) {
+            state.next_segment = state.next_segment.max(segment + 1);
+            let file = disk.open(&name(segment))?;
+            let size = file.size()?;
+            table.clear();
+            if let Err(error) = file.read_onto(0, size.min(TABLE_BYTES as u64) as usize, &mut table) {
+                tracing::error!(segment, %error, "cannot read a segment's table; carrying on without its copies");
+                continue;
+            }
+            let records = Self::recover_segment(&*file, segment, &table)?;
+            if records.is_empty() {
+                disk.remove(&name(segment))?;
+                continue;
+            }
+            state.holders.insert(segment, records.len() as u32);
+            state.unswept.push((segment, gaps(&records, size)));
+            records.into_iter().for_each(&mut found);
+        }
+        disk.sync_folder(FOLDER)?;
+        Ok(Self { disk, copies_max: copies_max.min(SLOTS), filling: Default::default(), state: Mutex::new(state) })
+    }
+
+    /// Gives back the space of whatever recovery found half written or half deleted.
+    pub fn sweep(&self) -> io::Result<()> {
+        let unswept = std::mem::take(&mut self.state.lock().unswept);
+        unswept.iter().filter(|(_, gaps)| !gaps.is_empty()).try_for_each(|(segment, gaps)| self.punch(*segment, gaps))
+    }
+
+    /// A place to write a block of `bytes`, until it is released.
+    pub fn reserve(&self, lane: usize, bytes: u32) -> io::Result<(Place, Arc<dyn File>)> {
+        let mut filling = self.filling[lane].lock();
+        if let Some(full) = filling.take_if(|next| next.slot >= self.copies_max || next.offset >= SEGMENT_BYTES_MAX) {
+            self.let_go(full.segment, 1)?;
+        }
+        let next = match &mut *filling {
+            Some(next) => next,
+            none => none.insert(self.start_segment()?),
+        };
+        let place = Place { segment: next.segment, slot: next.slot, page: (next.offset / PAGE_BYTES) as u32, bytes };
+        next.slot += 1;
+        next.offset = place.span().end;
+        *self.state.lock().holders.get_mut(&place.segment).expect("the lane holds its segment") += 1;
+        Ok((place, next.file.clone()))
+    }
+
+    /// Makes copies durable whose bytes and sums are written, and calls `durable` as soon as they are.
+    pub fn commit(copies: &[(Record, Arc<dyn File>)], durable: impl FnOnce()) -> io::Result<()> {
+        // A crash before the fsync ends may keep a slot and lose its bytes. It is unmarked, so recovery reads them.
+        for of_segment in copies.chunk_by(|(a, _), (b, _)| a.place.segment == b.place.segment) {
+            for (record, file) in of_segment {
+                file.write_at(slot::offset(&record.place), &slot::encode(record))?;
+            }
+            of_segment[0].1.sync()?;
+        }
+        durable();
+        // These ride on the next fsync. A crash that loses them only makes recovery read more.
+        copies.iter().try_for_each(|(record, file)| file.write_at(slot::mark_offset(&record.place), &[slot::MARK]))
+    }
+
+    /// Makes sure that recovery never finds these copies of one segment again.
+    ///
+    /// A crash in here leaves each whole or gone, since no hole is punched until its slot is durably empty.
+    pub fn forget(&self, places: &[Place]) -> io::Result<()> {
+        // A descriptor hears of a failed write only once, so sharing a lane's could hide one from that lane.
+        unless_gone(self.disk.open(&name(places[0].segment)).and_then(|file| {
+            places.iter().try_for_each(|place| file.write_at(slot::offset(place), &slot::EMPTY))?;
+            file.sync()
+        }))
+    }
+
+    /// Gives back the space of forgotten or abandoned places, which are in order and of one segment.
+    ///
+    /// A crash in here leaves space that no slot accounts for, which the next sweep gives back.
+    pub fn release(&self, places: &[Place]) -> io::Result<()> {
+        let segment = places[0].segment;
+        if self.let_go(segment, places.len() as u32)? {
+            return Ok(());
+        }
+        let runs = places.chunk_by(|a, b| a.span().end == b.span().start);
+        self.punch(segment, &Vec::from_iter(runs.map(|run| run[0].span().start..run[run.len() - 1].span().end)))
+    }
+
+    pub fn file(&self, segment: u32) -> io::Result<Arc<dyn File>> {
+        if let Some(file) = self.file_if_open(segment) {
+            return Ok(file);
+        }
+        let file = self.disk.open(&name(segment))?;
+        self.state.lock().keep_open(segment, file.clone());
+        Ok(file)
+    }
+
+    /// The only call here that never waits for the disk.
+    pub fn file_if_open(&self, segment: u32) -> Option<Arc<dyn File>> {
+        self.state.lock().use_open(segment)
     }
 
     /// The copies of one segment, in the order in which they lie.
@@ -121,124 +214,11 @@ impl Segments {
         unless_gone(self.disk.remove(&name(segment))).map(|()| true)
     }
 
-    fn open(&self, segment: u32) -> io::Result<Arc<dyn File>> {
-        if let Some(file) = self.state.lock().use_open(segment) {
-            return Ok(file);
-        }
-        let file = self.disk.open(&name(segment))?;
-        self.state.lock().keep_open(segment, file.clone());
-        Ok(file)
-    }
-
     fn punch(&self, segment: u32, holes: &[Range<u64>]) -> io::Result<()> {
         unless_gone(
-            self.open(segment)
+            self.file(segment)
                 .and_then(|file| holes.iter().try_for_each(|hole| file.punch_hole(hole.start, hole.end - hole.start))),
         )
-    }
-}
-
-impl Layout for Segments {
-    fn recover(&self, found: &mut dyn FnMut(Record)) -> io::Result<()> {
-        self.disk.create_folder(FOLDER)?;
-        self.disk.sync_folder("")?;
-        let mut state = self.state.lock();
-        let mut table = Vec::new();
-        for segment in self.disk.list(FOLDER)?.iter().filter_map(|name| u32::from_str_radix(name, 16).ok()) {
-            state.next_segment = state.next_segment.max(segment + 1);
-            let file = self.disk.open(&name(segment))?;
-            let size = file.size()?;
-            table.clear();
-            if let Err(error) = file.read_onto(0, size.min(TABLE_BYTES as u64) as usize, &mut table) {
-                tracing::error!(segment, %error, "cannot read a segment's table; carrying on without its copies");
-                continue;
-            }
-            let records = Self::recover_segment(&*file, segment, &table)?;
-            if records.is_empty() {
-                self.disk.remove(&name(segment))?;
-                continue;
-            }
-            state.holders.insert(segment, records.len() as u32);
-            state.unswept.push((segment, gaps(&records, size)));
-            records.into_iter().for_each(&mut *found);
-        }
-        self.disk.sync_folder(FOLDER)
-    }
-
-    fn sweep(&self) -> io::Result<()> {
-        let unswept = std::mem::take(&mut self.state.lock().unswept);
-        unswept.iter().filter(|(_, gaps)| !gaps.is_empty()).try_for_each(|(segment, gaps)| self.punch(*segment, gaps))
-    }
-
-    fn lanes(&self) -> usize {
-        self.filling.len()
-    }
-
-    fn lane_of(&self, block: BlockId, bytes: u32) -> usize {
-        let spread = block.txn.session.0 ^ block.txn.seq ^ u64::from(block.index);
-        if bytes <= SMALL_BYTES_MAX || self.large_lanes == 0 { 0 } else { 1 + spread as usize % self.large_lanes }
-    }
-
-    fn reserve(&self, lane: usize, bytes: u32) -> io::Result<(Place, Arc<dyn File>)> {
-        let mut filling = self.filling[lane].lock();
-        if let Some(full) = filling.take_if(|next| next.slot >= self.copies_max || next.offset >= SEGMENT_BYTES_MAX) {
-            self.let_go(full.segment, 1)?;
-        }
-        let next = match &mut *filling {
-            Some(next) => next,
-            none => none.insert(self.start_segment()?),
-        };
-        let place = Place { segment: next.segment, slot: next.slot, page: (next.offset / PAGE_BYTES) as u32, bytes };
-        next.slot += 1;
-        next.offset = place.span().end;
-        *self.state.lock().holders.get_mut(&place.segment).expect("the lane holds its segment") += 1;
-        Ok((place, next.file.clone()))
-    }
-
-    fn commit(&self, copies: &[(Record, Arc<dyn File>)], durable: &mut dyn FnMut()) -> io::Result<()> {
-        // A crash before the fsync ends may keep a slot and lose its bytes. It is unmarked, so recovery reads them.
-        for of_segment in copies.chunk_by(|(a, _), (b, _)| a.place.segment == b.place.segment) {
-            for (record, file) in of_segment {
-                file.write_at(slot::offset(&record.place), &slot::encode(record))?;
-            }
-            of_segment[0].1.sync()?;
-        }
-        durable();
-        // These ride on the next fsync. A crash that loses them only makes recovery read more.
-        copies.iter().try_for_each(|(record, file)| file.write_at(slot::mark_offset(&record.place), &[slot::MARK]))
-    }
-
-    fn forget(&self, copies: &[Record]) -> io::Result<()> {
-        // A crash in here leaves each copy whole or gone, since no hole is punched until its slot is durably empty.
-        for of_segment in copies.chunk_by(|a, b| a.place.segment == b.place.segment) {
-            // A descriptor hears of a failed write only once, so sharing a lane's could hide one from that lane.
-            unless_gone(self.disk.open(&name(of_segment[0].place.segment)).and_then(|file| {
-                of_segment.iter().try_for_each(|record| file.write_at(slot::offset(&record.place), &slot::EMPTY))?;
-                file.sync()
-            }))?;
-        }
-        Ok(())
-    }
-
-    fn release(&self, places: &[Place]) -> io::Result<()> {
-        // A crash in here leaves space that no slot accounts for, which the next sweep gives back.
-        for of_segment in places.chunk_by(|a, b| a.segment == b.segment) {
-            let segment = of_segment[0].segment;
-            if !self.let_go(segment, of_segment.len() as u32)? {
-                let runs = of_segment.chunk_by(|a, b| a.span().end == b.span().start);
-                let holes: Vec<_> = runs.map(|run| run[0].span().start..run[run.len() - 1].span().end).collect();
-                self.punch(segment, &holes)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn file(&self, copy: &Record) -> io::Result<Arc<dyn File>> {
-        self.open(copy.place.segment)
-    }
-
-    fn file_if_open(&self, copy: &Record) -> Option<Arc<dyn File>> {
-        self.state.lock().use_open(copy.place.segment)
     }
 }
 

@@ -1,0 +1,252 @@
+//! The store's rules: write once, bounded, honest about rot, and quick to give space back.
+
+use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use pactfs_datanode::Tunables;
+use pactfs_datanode::store::{Condition, Part, Whole};
+use pactfs_host::{BoxFuture, Disk, Host, Instant, LocalDisk, Runtime, Space};
+use pactfs_types::CopyId;
+use pactfs_types::datanode::{PART_BYTES, Refusal};
+use parking_lot::Mutex;
+
+use crate::disk::TestDisk;
+use crate::support::{Block, MIB, TestStore, eventually};
+
+fn is_invalid<T>(result: Result<T, Refusal>) -> bool {
+    matches!(result, Err(Refusal::Invalid(_)))
+}
+
+#[tokio::test]
+async fn blocks_of_awkward_sizes_come_back_from_a_real_disk_before_and_after_a_restart() {
+    let folder = tempfile::tempdir().unwrap();
+    let sizes = [1, 4092, 4093, 4096, 8192, 8193, 65536, MIB - 1, MIB, MIB + 1, 3 * MIB];
+    let blocks: Vec<_> = sizes.into_iter().zip(0..).map(|(bytes, seq)| Block::new(seq, bytes)).collect();
+    let store = TestStore::open(LocalDisk::claim(folder.path(), "test").unwrap());
+    let copies = join_all(blocks.iter().map(|block| store.save(block))).await;
+    for block in &blocks {
+        store.load(block).await.unwrap();
+    }
+    drop(store);
+
+    let mut disk = None;
+    eventually("the folder is free", || {
+        disk = LocalDisk::claim(folder.path(), "test").ok();
+        disk.is_some()
+    })
+    .await;
+    let store = TestStore::open(disk.unwrap());
+    for (block, copy) in blocks.iter().zip(copies) {
+        store.load(block).await.unwrap();
+        assert_eq!(store.verify(copy.unwrap()).await, Ok(()));
+    }
+}
+
+#[tokio::test]
+async fn deleting_copies_gives_real_disk_space_back_while_their_neighbour_stays() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk_bytes = || -> u64 {
+        let files = std::fs::read_dir(folder.path().join("segments")).unwrap();
+        files.flatten().filter_map(|file| Some(file.metadata().ok()?.blocks() * 512)).sum()
+    };
+    let store = TestStore::open(LocalDisk::claim(folder.path(), "test").unwrap());
+    let blocks: Vec<_> = (0..20).map(|seq| Block::new(seq, MIB)).collect();
+    let mut copies = join_all(blocks.iter().map(|block| store.save(block))).await;
+    assert!(disk_bytes() >= 20 << 20);
+
+    copies.remove(5).unwrap();
+    copies.into_iter().for_each(|copy| store.doom(copy.unwrap()));
+    eventually("the space is back", || disk_bytes() < 3 << 19).await;
+    store.load(&blocks[5]).await.unwrap();
+    assert_eq!(store.load(&blocks[6]).await, Err(Refusal::NoCopy));
+}
+
+#[tokio::test]
+async fn a_repeated_put_is_answered_alike_and_other_content_is_refused() {
+    let store = TestStore::open(TestDisk::default());
+    let block = Block::new(1, 20_000);
+    let copies = join_all((0..8).map(|_| store.save(&block))).await;
+    assert!(copies[0].is_ok() && copies.iter().all(|copy| *copy == copies[0]));
+    assert_eq!(store.save(&block).await, copies[0]);
+    assert_eq!(store.take_events().stored.len(), 1);
+
+    for bytes in [20_000, 20_001, MIB] {
+        assert!(is_invalid(store.save(&block.impostor(bytes)).await));
+    }
+    store.load(&block).await.unwrap();
+}
+
+#[tokio::test]
+async fn parts_may_come_twice_and_in_any_order_but_may_not_change() {
+    let store = TestStore::open(TestDisk::default());
+    let block = Block::new(1, 2 * MIB + 5);
+    for number in [2, 0, 2] {
+        assert_eq!(store.put(block.part(number)).await, Ok(None));
+    }
+    assert_eq!(store.load(&block).await, Err(Refusal::NoCopy));
+
+    let changed = Part::new(block.whole(), 0, block.part_data(1)).unwrap();
+    assert!(is_invalid(store.put(changed).await));
+    assert!(is_invalid(store.put(block.impostor(2 * MIB).part(1)).await));
+    assert!(is_invalid(store.save(&block.impostor(10)).await));
+
+    let stored = store.put(block.part(1)).await.unwrap();
+    assert!(stored.is_some());
+    assert_eq!(store.put(block.part(0)).await, Ok(stored));
+    store.load(&block).await.unwrap();
+}
+
+#[tokio::test]
+async fn parts_that_do_not_add_up_to_their_checksum_are_thrown_away() {
+    let store = TestStore::open(TestDisk::default());
+    let block = Block::new(1, 2 * MIB);
+    assert_eq!(store.put(block.part(0)).await, Ok(None));
+    assert!(is_invalid(store.put(Part::new(block.whole(), PART_BYTES, block.part_data(0)).unwrap()).await));
+    assert_eq!(store.usage().load, 0);
+    store.save(&block).await.unwrap();
+}
+
+#[test]
+fn a_part_must_fit_its_block() {
+    let whole = |bytes| Whole { bytes, checksum: None, ..Block::new(1, 1).whole() };
+    let (part, big) = (PART_BYTES, 64 << 20);
+    let misfits =
+        [(0, 0, 0), (big + 1, 0, MIB), (u32::MAX, 0, MIB), (10, 0, 9), (10, 0, 11), (big, 8192, MIB), (part, part, 0)];
+    for (block_bytes, offset, bytes) in misfits {
+        assert!(is_invalid(Part::new(whole(block_bytes), offset, Bytes::from(vec![0; bytes]))));
+    }
+    assert!(is_invalid(Part::new(Block::new(1, 10).whole(), 0, Bytes::from(vec![0; 10]))));
+}
+
+#[tokio::test]
+async fn only_whole_chunks_within_the_block_are_read() {
+    let store = TestStore::open(TestDisk::default());
+    let block = Block::new(1, 20_000);
+    store.save(&block).await.unwrap();
+    assert_eq!(store.load_range(&block, 8192..16_384).await, Ok(block.data.slice(8192..16_384)));
+    assert_eq!(store.load_range(&block, 16_384..20_000).await, Ok(block.data.slice(16_384..)));
+    for range in [1..8192, 0..100, 16_384..24_576, 24_576..32_768] {
+        assert!(is_invalid(store.load_range(&block, range).await));
+    }
+}
+
+#[tokio::test]
+async fn an_abandoned_upload_is_cleaned_up() {
+    let disk = TestDisk::default();
+    let tunables = Tunables { upload_idle_max: Duration::from_millis(1), ..Tunables::default() };
+    let store = TestStore::open_with(Host::current(), disk.clone(), Some(4 << 20), tunables);
+    assert_eq!(store.put(Block::new(1, 3 * MIB).part(1)).await, Ok(None));
+    eventually("its space is back", || disk.pages_in_use() == 0 && store.usage().free_bytes == 4 << 20).await;
+}
+
+#[tokio::test]
+async fn a_late_order_to_delete_cannot_hit_a_later_copy() {
+    let store = TestStore::open(TestDisk::default());
+    let block = Block::new(1, 100);
+    let first = store.save(&block).await.unwrap();
+    store.delete(first).await;
+    let second = store.save(&block).await.unwrap();
+    store.doom(first);
+    store.doom(CopyId { nonce: !second.nonce, ..second });
+    assert_eq!(store.condition(second), Some(Condition::Good));
+}
+
+#[tokio::test]
+async fn rot_is_refused_and_told_once_while_the_other_chunks_are_still_served() {
+    let disk = TestDisk::default();
+    let (store, block) = (TestStore::open(disk.clone()), Block::new(1, 20_000));
+    let copy = store.save(&block).await.unwrap();
+    disk.rot(&block.data);
+    assert_eq!(store.load(&block).await, Err(Refusal::Corrupt));
+    assert_eq!(store.verify(copy).await, Err(Refusal::Corrupt));
+    assert_eq!(store.save(&block).await, Err(Refusal::Corrupt));
+    assert_eq!(store.take_events().corrupt, [copy]);
+    assert_eq!(store.load_range(&block, 8192..20_000).await, Ok(block.data.slice(8192..)));
+}
+
+#[tokio::test]
+async fn a_read_that_races_a_deletion_is_never_taken_for_rot() {
+    let store = TestStore::open(TestDisk::default());
+    for seq in 0..100 {
+        let block = Block::new(seq, 50_000);
+        let copy = store.save(&block).await.unwrap();
+        let (reads, ()) = tokio::join!(join_all((0..20).map(|_| store.load(&block))), store.delete(copy));
+        assert!(reads.into_iter().all(|read| matches!(read, Ok(()) | Err(Refusal::NoCopy))));
+    }
+    assert_eq!(store.take_events().corrupt, []);
+}
+
+#[tokio::test]
+async fn a_store_is_full_at_its_capacity_until_something_is_deleted() {
+    let store = TestStore::open_with(Host::current(), TestDisk::default(), Some(3 << 19), Tunables::default());
+    let first = store.save(&Block::new(1, MIB)).await.unwrap();
+    assert_eq!(store.save(&Block::new(2, MIB)).await, Err(Refusal::Full));
+    store.delete(first).await;
+    store.save(&Block::new(2, MIB)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_store_is_full_before_its_disk_is_and_survives_when_the_disk_fills_anyway() {
+    let disk = TestDisk::default();
+    let (store, block) = (TestStore::open(disk.clone()), Block::new(1, 100));
+    disk.state().space = Some(Space { total_bytes: 1 << 40, free_bytes: 100 << 20 });
+    assert_eq!(store.save(&block).await, Err(Refusal::Full));
+    assert_eq!(store.usage().free_bytes, 0);
+
+    disk.state().space = None;
+    // First with no segment to write to, then with one.
+    for block in [block, Block::new(2, 100)] {
+        disk.state().fail_writes = Some(std::io::ErrorKind::StorageFull);
+        assert_eq!(store.save(&block).await, Err(Refusal::Full));
+        disk.state().fail_writes = None;
+        store.save(&block).await.unwrap();
+    }
+    assert_eq!(disk.list("segments").unwrap().len(), 1);
+}
+
+/// Unwinds where the real one would end the process.
+struct Halting(Host, Mutex<Option<String>>);
+
+impl Runtime for Halting {
+    fn now(&self) -> Instant {
+        self.0.now()
+    }
+
+    fn wall_clock(&self) -> Duration {
+        self.0.wall_clock()
+    }
+
+    fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        self.0.sleep_until(deadline)
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.0.detach(task);
+    }
+
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        drop(self.0.blocking(work));
+    }
+
+    fn random(&self) -> u64 {
+        self.0.random()
+    }
+
+    fn halt(&self, why: &str) -> ! {
+        *self.1.lock() = Some(why.to_owned());
+        std::panic::resume_unwind(Box::new(()))
+    }
+}
+
+#[tokio::test]
+async fn a_failed_fsync_halts_without_a_receipt() {
+    let (runtime, disk) = (Arc::new(Halting(Host::current(), Mutex::default())), TestDisk::default());
+    let store = TestStore::open_with(Host::new(runtime.clone()), disk.clone(), None, Tunables::default());
+    disk.state().fail_syncs = true;
+    assert!(store.save(&Block::new(1, 100)).await.is_err());
+    assert!(runtime.1.lock().as_ref().is_some_and(|why| why.contains("the disk is failing")));
+    assert_eq!(store.last_block(), None);
+}
