@@ -1,10 +1,10 @@
-//! What administrators, and in two cases anyone, may ask of the keeper. Each request is safe to repeat.
+//! What administrators may ask of the keeper. Each request is safe to repeat.
 
 use std::sync::Arc;
 
 use pactfs_types::coordinator::Refusal;
-use pactfs_types::keeper::{BlockInfo, ITEMS_MAX, Request, Response, Space};
-use pactfs_types::{BlockId, Error, Identity, NodeName, Role};
+use pactfs_types::keeper::{Request, Response, Space};
+use pactfs_types::{Error, Identity, NodeName, Role};
 
 use crate::registry::Presence;
 use crate::shared::Shared;
@@ -13,7 +13,6 @@ impl Shared {
     pub async fn serve(self: &Arc<Self>, from: &Identity, request: Request) -> Result<Response, Refusal> {
         Ok(match request {
             Request::Space => Response::Space(self.space()),
-            Request::Blocks(ids) => Response::Blocks(self.describe_blocks(&ids)?),
             _ if from.role != Role::Admin => return Err(Error::denied("only an administrator may do this").into()),
             Request::Fsck { id } => Response::Fsck(self.fsck(id).await?),
             Request::Drain(name) => {
@@ -47,18 +46,6 @@ impl Shared {
             space.free_bytes = space.free_bytes.saturating_add(datanode.gauges.free_bytes);
         }
         space
-    }
-
-    fn describe_blocks(&self, ids: &[BlockId]) -> Result<Vec<BlockInfo>, Error> {
-        if ids.len() > ITEMS_MAX {
-            return Err(Error::invalid(format!("ask about {ITEMS_MAX} blocks at most")));
-        }
-        let describe = |&id| {
-            let block = self.view().block(id)?;
-            let datanodes = block.copies.iter().map(|&(name, _)| name).collect();
-            Some(BlockInfo { id, bytes: block.bytes, checksum: block.checksum, copies_wanted: block.wanted, datanodes })
-        };
-        Ok(ids.iter().filter_map(describe).collect())
     }
 
     async fn set_draining(self: &Arc<Self>, name: NodeName, draining: bool) -> Result<(), Refusal> {

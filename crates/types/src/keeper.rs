@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 use crate::ticket::{ReadTicket, Signed};
 use crate::{BlockId, CopyId, FilesystemId, Incarnation, NodeName, Reign, TxnId};
 
-/// The most items in any one list of a report, of orders, or of an administrator's request.
+/// The most items in any one list of a report or of orders.
 pub const ITEMS_MAX: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -184,13 +184,11 @@ pub struct Checked {
     pub unlisted_bytes: u64,
 }
 
-/// Anyone may ask for `Space` and `Blocks`. The others are for administrators.
+/// Anyone may ask for `Space`. The others are for administrators.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
     /// Answered by `Space`.
     Space,
-    /// Where the copies of these blocks are; `Locate` gives a file's. Answered by `Blocks`, less any that are gone.
-    Blocks(Vec<BlockId>),
     /// Starts the fsck `id`, which the caller draws at random, unless it has been started, and waits a moment for
     /// it to end. Answered by `Fsck`; ask again until that is `finished`. A new coordinator starts it over.
     Fsck { id: u64 },
@@ -198,8 +196,8 @@ pub enum Request {
     Drain(NodeName),
     /// Takes a draining datanode back into service. Answered by `Done`.
     Undrain(NodeName),
-    /// Forgets a datanode that is stopped and has no copies left. With `force`, gives up those that it has, even
-    /// the last of a block. Answered by `Draining` until it is forgotten, and then by `Done`.
+    /// Forgets a datanode that is stopped, and gives up its copies without waiting for the grace; the last copy of a
+    /// block only with `force`. Answered by `Draining` until it is forgotten, and then by `Done`.
     Forget { datanode: NodeName, force: bool },
     /// Moves copies from the fullest datanodes until none is more than `within_percent` of its disk above the
     /// mean. The moving stops soon after the asking does. Answered by `Rebalancing`.
@@ -210,7 +208,6 @@ pub enum Request {
 pub enum Response {
     Done,
     Space(Space),
-    Blocks(Vec<BlockInfo>),
     Fsck(Fsck),
     /// Whether rows still list copies on the datanode, and how many bytes it last said it holds.
     Draining {
@@ -236,15 +233,6 @@ pub struct Space {
     /// On the disks of live datanodes.
     pub used_bytes: u64,
     pub free_bytes: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BlockInfo {
-    pub id: BlockId,
-    pub bytes: u32,
-    pub checksum: u32,
-    pub copies_wanted: u8,
-    pub datanodes: Vec<NodeName>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
