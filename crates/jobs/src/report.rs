@@ -40,7 +40,7 @@ pub struct JobStatus {
     /// Of all stages.
     pub tasks: u64,
     pub tasks_done: u64,
-    /// Those that have started, whatever became of them.
+    /// Those handed to workers, whatever became of them.
     pub attempts: u64,
     pub attempts_running: u64,
     pub stages: Vec<StageStatus>,

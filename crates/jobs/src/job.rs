@@ -1,0 +1,148 @@
+//! A job as the filesystem holds it. The scheduler keeps nothing on a disk of its own.
+//!
+//! ```text
+//! /.pactfs/jobs/
+//!     lease/TERM/               who schedules; a takeover renames it
+//!     named/NAME/               note: the newest job of that name, running or ended; below it, pages of its timeline
+//!     active/ID/                note: the `Job`, which only schedulers can read or change
+//!         work/                 the submitter's, and closed to other users
+//!             bundle            the files that the job ships
+//!             out/              $PACTFS_OUT
+//!             won/map-00017     made by the one attempt at that task that commits; note: its `Win`
+//!             published/        made by the transaction that renames `out`
+//! ```
+//!
+//! A job runs for as long as `active/ID` exists. Every attempt writes below it, and so has read it: once the job has
+//! ended no attempt can commit, and since an id is never used again, none ever will.
+
+use std::fmt;
+
+use pactfs_records::RunIndex;
+use pactfs_types::{FsPath, User};
+use serde::{Deserialize, Serialize};
+
+use crate::Stage;
+use crate::spec::Spec;
+
+const ROOT: &str = "/.pactfs/jobs";
+
+/// One scheduler's unbroken hold on the lease. Each takeover yields a larger one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Term(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct JobId(pub Term, pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AttemptId(pub Term, pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TaskId {
+    pub stage: Stage,
+    pub index: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Job {
+    pub id: JobId,
+    pub spec: Spec,
+    /// The submitter, with whose rights everything runs.
+    pub user: User,
+    /// The named snapshot that holds the input as it was at submission.
+    pub pin: String,
+    pub ships_files: bool,
+    pub submitted_ms: u64,
+}
+
+/// What a task's committed attempt did. The submitter could forge one, but would mislead only their own job.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Win {
+    pub input_bytes: u64,
+    pub output_bytes: u64,
+    /// Of a map whose output goes to reduces.
+    pub run: Option<RunIndex>,
+}
+
+pub fn leases() -> FsPath {
+    path(format_args!("lease"))
+}
+
+pub fn lease(term: Term) -> FsPath {
+    path(format_args!("lease/{}", term.0))
+}
+
+/// Made by a standby that cannot reach the holder, who removes it to show that it lives.
+pub fn challenge(term: Term) -> FsPath {
+    path(format_args!("lease/{}/challenge", term.0))
+}
+
+pub fn names() -> FsPath {
+    path(format_args!("named"))
+}
+
+pub fn active_jobs() -> FsPath {
+    path(format_args!("active"))
+}
+
+impl JobId {
+    pub fn folder(self) -> FsPath {
+        path(format_args!("active/{self}"))
+    }
+
+    pub fn work(self) -> FsPath {
+        path(format_args!("active/{self}/work"))
+    }
+
+    pub fn bundle(self) -> FsPath {
+        path(format_args!("active/{self}/work/bundle"))
+    }
+
+    pub fn out(self) -> FsPath {
+        path(format_args!("active/{self}/work/out"))
+    }
+
+    pub fn part(self, index: u32) -> FsPath {
+        path(format_args!("active/{self}/work/out/part-{index:05}"))
+    }
+
+    pub fn wins(self) -> FsPath {
+        path(format_args!("active/{self}/work/won"))
+    }
+
+    pub fn win(self, task: TaskId) -> FsPath {
+        path(format_args!("active/{self}/work/won/{}-{:05}", task.stage, task.index))
+    }
+
+    pub fn published(self) -> FsPath {
+        path(format_args!("active/{self}/work/published"))
+    }
+}
+
+impl TaskId {
+    /// The task whose [`JobId::win`] has this name.
+    pub fn of_win(name: &str) -> Option<Self> {
+        let (stage, index) = name.split_once('-')?;
+        let stage = Stage::ALL.into_iter().find(|known| known.to_string() == stage)?;
+        Some(Self { stage, index: index.parse().ok()? })
+    }
+}
+
+impl Stage {
+    pub(crate) const ALL: [Self; 3] = [Self::Setup, Self::Map, Self::Reduce];
+}
+
+impl fmt::Display for JobId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.0.0, self.1)
+    }
+}
+
+impl fmt::Display for AttemptId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.0.0, self.1)
+    }
+}
+
+fn path(below_root: fmt::Arguments) -> FsPath {
+    format!("{ROOT}/{below_root}").parse().expect("made of plain words and numbers")
+}

@@ -1,0 +1,182 @@
+//! What users, workers and standbys ask of the scheduler. Any request may be repeated.
+//!
+//! A worker always has one `Poll` waiting, so it hears of work at once, and reports the newest *state* of its attempts
+//! rather than events. After any error it enrols again with all that it holds, and that one path also serves a change
+//! of scheduler, a pause and a partition. No answer rests on these messages: the filesystem decides who won.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_records::Split;
+use pactfs_types::{Error, FsPath, NodeName, wire};
+use serde::{Deserialize, Serialize};
+
+use crate::job::{AttemptId, Job, JobId, TaskId, Term, Win};
+use crate::shuffle::ReduceInput;
+use crate::spec::Mistake;
+use crate::{AttemptReport, JobStatus, SchedulerStatus};
+
+/// The longest that the scheduler holds a request for want of news, so that silence soon means trouble.
+pub const HOLD_TIME: Duration = Duration::from_millis(300);
+/// A scheduler or a worker that is silent for this long is taken to be paused or cut off.
+pub const SILENCE_MAX: Duration = Duration::from_millis(1200);
+
+pub struct Scheduling;
+
+impl wire::Protocol for Scheduling {
+    type Request = Request;
+    type Response = Result<Response, Refusal>;
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// The body is the job's bundle, and `nonce` tells a repeat from a new submission. Answered by `Job`.
+    Submit { spec: String, nonce: u64 },
+    /// Answered by `Job`; with `hold`, only once the job ends or [`HOLD_TIME`] has passed.
+    Status { name: String, hold: bool },
+    /// Answered by `Job`, once it has ended.
+    Cancel { name: String },
+    /// Answered by `Jobs`.
+    List { after: Option<String> },
+    /// Answered by `Attempts`: those not yet saved, and the saved pages that follow `after`.
+    Attempts { name: String, after: Option<String> },
+    /// Answered by `Overview`.
+    Overview,
+
+    /// From a standby. Answered by `Done` after [`HOLD_TIME`].
+    Watch,
+
+    /// Answered by `Enrolled`.
+    Enrol(Enrol),
+    /// `received` counts this enrolment's orders so far. Answered by `Orders`, which follow those.
+    Poll { enrolment: Enrolment, received: u64 },
+    /// Answered by `Done`.
+    Report { enrolment: Enrolment, updates: Vec<Update> },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Response {
+    Done,
+    Job(JobStatus),
+    Jobs { jobs: Vec<JobStatus>, more: bool },
+    Attempts { attempts: Vec<(AttemptId, AttemptReport)>, next_after: Option<String> },
+    Overview(SchedulerStatus),
+    Enrolled(Enrolment),
+    Orders(Vec<Order>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Refusal {
+    /// Ask another scheduler. One that was deposed just now may have begun the request.
+    Standby,
+    /// Enrol again.
+    NotEnrolled,
+    Mistake(Mistake),
+    Failed(Error),
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Enrol {
+    pub worker: NodeName,
+    pub host: String,
+    pub slots: u32,
+    /// The latest that this worker has served, so that a deposed scheduler cannot win it back.
+    pub term_seen: Term,
+    pub held: Vec<Update>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Enrolment {
+    pub worker: NodeName,
+    pub term: Term,
+    pub number: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Order {
+    /// Precedes an enrolment's first `Run` for this job.
+    Learn(Arc<Job>),
+    Run(Assignment),
+    /// Another attempt has won, or the job has ended.
+    Stop(AttemptId),
+    Forget(JobId),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Attempt {
+    pub id: AttemptId,
+    pub job: JobId,
+    pub task: TaskId,
+    /// `PACTFS_ATTEMPT`.
+    pub number: u32,
+    pub duplicate: bool,
+    pub local: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Assignment {
+    pub attempt: Attempt,
+    pub input: Input,
+    /// Whether an earlier attempt may have committed unheard, which is worth a look before running the command.
+    pub maybe_won: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Input {
+    Nothing,
+    /// With no split, a file whose name alone is given.
+    File { path: FsPath, split: Option<Split> },
+    Shuffle(ReduceInput),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Update {
+    pub attempt: Attempt,
+    pub progress: Progress,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Progress {
+    /// For its input, or for a slot.
+    Waiting,
+    Running { asleep: bool },
+    /// Its commands have exited and its slot is free.
+    Committing,
+    /// It waited too long for a slot, and never ran.
+    Returned,
+    Ended(Arc<Ending>),
+}
+
+impl Progress {
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Returned | Self::Ended(_))
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Ending {
+    pub verdict: Verdict,
+    /// Since it got its slot.
+    pub duration: Duration,
+    pub cpu_ms: u64,
+    pub stderr: String,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Verdict {
+    Committed(Win),
+    /// Another attempt has committed this.
+    Beaten(Win),
+    Stopped,
+    /// By the task's own fault.
+    Failed(String),
+    Conflicted(String),
+    /// By trouble in the cluster or on the worker.
+    Interrupted(String),
+}

@@ -1,0 +1,405 @@
+//! The active scheduler's picture of jobs, workers and attempts, and its decisions. It does no I/O and reads no clock.
+//!
+//! Nothing here needs to be right for answers to be right. A lost or wrong picture runs a task twice, and the
+//! filesystem lets one attempt commit. The one thing it must not do is believe in a win that did not happen, and it
+//! learns of wins only from their commits.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_host::Instant;
+use pactfs_types::NodeName;
+use rustc_hash::FxHashMap;
+
+use super::fleet::{Fleet, Worker};
+use super::progress::{Chore, JobProgress, Phase, Share};
+use super::stragglers;
+use crate::job::{AttemptId, Job, JobId, TaskId, Term};
+use crate::protocol::{Assignment, Attempt, Ending, Enrol, Enrolment, Order, Progress, Update, Verdict};
+use crate::{AttemptOutcome, AttemptReport};
+
+pub(super) const TICK: Duration = Duration::from_millis(50);
+/// After a takeover, the time that workers have to say what they are running before it is given to others.
+const ENROLMENT_GRACE: Duration = Duration::from_millis(500);
+/// A gap between ticks this long means that we were paused ourselves, and that silence proves nothing.
+const OWN_PAUSE_MIN: Duration = Duration::from_millis(400);
+
+/// The two clocks: one for decisions, and one for the timeline.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Now {
+    pub instant: Instant,
+    pub wall_ms: u64,
+}
+
+pub(super) struct Board {
+    term: Term,
+    now: Now,
+    began: Instant,
+    last_tick: Instant,
+    /// Counts enrolments and attempts.
+    serial: u64,
+    pub fleet: Fleet,
+    pub jobs: BTreeMap<JobId, JobProgress>,
+    names: FxHashMap<String, JobId>,
+    users: FxHashMap<String, Share>,
+    /// Each is also in its worker's `attempts` and its task's `live`.
+    live: FxHashMap<AttemptId, Live>,
+    chores: Vec<(JobId, Chore)>,
+}
+
+struct Live {
+    attempt: Attempt,
+    worker: NodeName,
+    /// When it got its slot, or else when it was assigned.
+    since: Instant,
+    started: bool,
+    asleep_since: Option<Instant>,
+    /// Whether it counts in its worker's load and its owners' shares.
+    needs_slot: bool,
+    told_to_stop: bool,
+}
+
+/// Jobs.
+impl Board {
+    pub fn new(term: Term, now: Now) -> Self {
+        Self {
+            term,
+            now,
+            began: now.instant,
+            last_tick: now.instant,
+            serial: 0,
+            fleet: Fleet::default(),
+            jobs: BTreeMap::new(),
+            names: FxHashMap::default(),
+            users: FxHashMap::default(),
+            live: FxHashMap::default(),
+            chores: Vec::new(),
+        }
+    }
+
+    /// Applies `change` at the time `now`, fills whatever room there then is, and returns the chores that have come up.
+    pub fn step<T>(&mut self, now: Now, change: impl FnOnce(&mut Self) -> T) -> (T, Vec<(JobId, Chore)>) {
+        self.now = now;
+        let result = change(self);
+        while self.assign_one().is_some() {}
+        (result, std::mem::take(&mut self.chores))
+    }
+
+    pub fn admit(&mut self, job: Arc<Job>) {
+        self.names.insert(job.spec.name.clone(), job.id);
+        self.users.entry(job.user.name.clone()).or_default();
+        let inherited = job.id.0 != self.term;
+        self.jobs.insert(job.id, JobProgress::new(job, inherited));
+    }
+
+    pub fn named(&self, name: &str) -> Option<&JobProgress> {
+        self.jobs.get(self.names.get(name)?)
+    }
+
+    /// Changes a job, if it is still here.
+    pub fn change_job(&mut self, id: JobId, change: impl FnOnce(&mut JobProgress) -> Option<Chore>) {
+        self.chores.extend(self.jobs.get_mut(&id).and_then(change).map(|chore| (id, chore)));
+    }
+
+    /// Stops a job's attempts for good.
+    pub fn halt(&mut self, job: JobId) -> Option<&JobProgress> {
+        self.jobs.get_mut(&job)?.phase = Phase::Ending;
+        let attempts: Vec<_> = self.live.values().filter(|live| live.attempt.job == job).map(|l| l.attempt.id).collect();
+        for id in attempts {
+            self.stop(id);
+            self.close(id, AttemptOutcome::Superseded, "its job ended", None);
+        }
+        self.jobs.get(&job)
+    }
+
+    pub fn remove(&mut self, id: JobId) {
+        self.halt(id);
+        let Some(JobProgress { job, .. }) = self.jobs.remove(&id) else { return };
+        self.fleet.forget(id);
+        if self.names.get(&job.spec.name) == Some(&id) {
+            self.names.remove(&job.spec.name);
+        }
+        if self.jobs.values().all(|other| other.job.user.name != job.user.name) {
+            self.users.remove(&job.user.name);
+        }
+    }
+
+    pub fn running_attempts(&self, job: JobId) -> impl Iterator<Item = (AttemptId, AttemptReport)> {
+        let attempts = self.live.values().filter(move |live| live.attempt.job == job);
+        attempts.map(|live| (live.attempt.id, self.report(live, AttemptOutcome::Running, "", None)))
+    }
+}
+
+/// What workers say.
+impl Board {
+    pub fn enrol(&mut self, enrol: Enrol) -> Enrolment {
+        self.serial += 1;
+        let enrolment = Enrolment { worker: enrol.worker, term: self.term, number: self.serial };
+        let mut worker = Worker::new(enrolment, enrol.host, enrol.slots, self.now.instant);
+        if let Some(former) = self.fleet.workers.remove(&enrol.worker) {
+            (worker.load, worker.attempts) = (former.load, former.attempts);
+        }
+        let mut missing = worker.attempts.clone();
+        self.fleet.workers.insert(enrol.worker, worker);
+        for update in enrol.held {
+            missing.remove(&update.attempt.id);
+            // The order may have been lost with the former enrolment.
+            self.live.entry(update.attempt.id).and_modify(|live| live.told_to_stop = false);
+            self.update(enrol.worker, update);
+        }
+        missing.into_iter().for_each(|id| self.lose_attempt(id));
+        enrolment
+    }
+
+    /// The worker, if this is still its enrolment.
+    pub fn hear_from(&mut self, enrolment: Enrolment) -> Option<&mut Worker> {
+        let worker = self.fleet.enrolled(enrolment)?;
+        worker.heard = self.now.instant;
+        Some(worker)
+    }
+
+    /// Gives a worker's tasks to others. If it was only paused it will enrol again, and its attempts may still win.
+    pub fn lose_worker(&mut self, enrolment: Enrolment) {
+        let Some(worker) = self.fleet.enrolled(enrolment) else { return };
+        tracing::info!(worker = %enrolment.worker, attempts = worker.attempts.len(), "lost a worker");
+        worker.attempts.clone().into_iter().for_each(|id| self.lose_attempt(id));
+        self.fleet.workers.remove(&enrolment.worker);
+    }
+
+    fn lose_attempt(&mut self, id: AttemptId) {
+        let Attempt { job, task, .. } = self.live[&id].attempt;
+        self.close(id, AttemptOutcome::Interrupted, "its worker was lost", None);
+        self.change_job(job, |job| job.retry(task));
+    }
+
+    pub fn update(&mut self, worker: NodeName, Update { attempt, progress }: Update) {
+        let Attempt { id, job, task, .. } = attempt;
+        if !self.live.contains_key(&id) {
+            if self.jobs.get(&job).is_some_and(|job| job.phase != Phase::Ending && job.may_have(task)) {
+                self.open(attempt, worker);
+            } else {
+                return self.worker(worker).order(Order::Stop(id));
+            }
+        }
+        let (now, live) = (self.now.instant, self.live.get_mut(&id).expect("just opened"));
+        if live.worker != worker || (live.attempt.job, live.attempt.task) != (job, task) {
+            return;
+        }
+        match progress {
+            Progress::Waiting => {}
+            Progress::Running { asleep } => {
+                if !std::mem::replace(&mut live.started, true) {
+                    live.since = now;
+                }
+                live.asleep_since = asleep.then(|| live.asleep_since.unwrap_or(now));
+            }
+            Progress::Committing => {
+                live.asleep_since = None;
+                self.note_exit(id);
+            }
+            Progress::Returned => {
+                self.take(id);
+                self.worker(worker).note_return();
+                self.job(job).return_number(task, attempt.number);
+            }
+            Progress::Ended(ending) => self.end(attempt, worker, &ending),
+        }
+        if self.job(job).task(task).won {
+            self.job(job).task(task).live.clone().into_iter().for_each(|loser| self.stop(loser));
+        }
+        self.change_job(job, |job| job.retry(task).or_else(|| job.advance()));
+    }
+
+    fn end(&mut self, Attempt { id, job, task, .. }: Attempt, worker: NodeName, ending: &Ending) {
+        let (outcome, reason) = match &ending.verdict {
+            Verdict::Committed(_) => (AttemptOutcome::Committed, ""),
+            Verdict::Beaten(_) | Verdict::Stopped => (AttemptOutcome::Superseded, "another attempt won"),
+            Verdict::Failed(why) => (AttemptOutcome::Failed, &why[..]),
+            Verdict::Conflicted(why) | Verdict::Interrupted(why) => (AttemptOutcome::Interrupted, &why[..]),
+        };
+        self.note_exit(id);
+        self.close(id, outcome, reason, Some(ending));
+        match &ending.verdict {
+            Verdict::Committed(win) | Verdict::Beaten(win) => self.job(job).note_win(task, win),
+            Verdict::Interrupted(_) => {
+                let now = self.now.instant;
+                self.worker(worker).rest(now);
+            }
+            Verdict::Stopped | Verdict::Failed(_) | Verdict::Conflicted(_) => {}
+        }
+    }
+
+    fn note_exit(&mut self, id: AttemptId) {
+        if self.live[&id].needs_slot {
+            self.worker(self.live[&id].worker).note_exit();
+            self.release_slot(id);
+        }
+    }
+}
+
+/// Decisions.
+impl Board {
+    /// Call this every [`TICK`]. While the filesystem is not `flowing`, slow attempts are waiting for it, and a
+    /// duplicate would only wait beside them.
+    pub fn tick(&mut self, flowing: bool) {
+        let now = self.now.instant;
+        if now - std::mem::replace(&mut self.last_tick, now) > OWN_PAUSE_MIN {
+            return self.fleet.workers.values_mut().for_each(|worker| worker.heard = now);
+        }
+        self.fleet.tick(now).into_iter().for_each(|silent| self.lose_worker(silent));
+        if flowing {
+            self.duplicate_stragglers();
+        }
+    }
+
+    /// Gives one task to a worker: of the user with the fewest slots, and of that user's job with the fewest.
+    fn assign_one(&mut self) -> Option<()> {
+        let now = self.now.instant;
+        let in_grace = now - self.began < ENROLMENT_GRACE;
+        let wanting = self.jobs.values_mut().filter(|job| job.has_waiting_tasks() && !(job.inherited && in_grace));
+        let job = wanting.min_by_key(|job| (self.users[&job.job.user.name], job.share))?;
+        let roomiest = self.fleet.least_loaded(|worker| worker.has_room(now))?;
+        let task = job.next_task(&roomiest.host)?;
+        let better = match job.task(task).last_failure {
+            Some((failed_on, _)) => self.fleet.least_loaded(|worker| worker.name() != failed_on && worker.has_room(now)),
+            None if job.is_local(task, &roomiest.host) => None,
+            None => self.fleet.least_loaded(|worker| worker.has_free_slot(now) && job.is_local(task, &worker.host)),
+        };
+        let (job, worker) = (job.job.id, better.unwrap_or(roomiest).name());
+        self.assign(job, task, worker, false);
+        Some(())
+    }
+
+    fn duplicate_stragglers(&mut self) {
+        let now = self.now.instant;
+        // Free slots are filled before a step ends, so one that is still free is wanted by nobody.
+        let has_spare_slots = |board: &Self| board.fleet.workers.values().any(|worker| worker.has_free_slot(now));
+        let spare = has_spare_slots(self);
+        let overdue = self.live.values().filter(|live| self.is_overdue(live, spare));
+        let mut overdue: Vec<_> = overdue.map(|live| (live.since, live.attempt.job, live.attempt.task)).collect();
+        overdue.sort_unstable();
+        for (_, id, task) in overdue {
+            let job = self.job(id);
+            let (typical, failures_max) = (job.typical_time(task.stage), job.job.spec.max_attempts as usize);
+            if job.live_duplicates >= stragglers::duplicates_max(job.live_attempts)
+                || job.task(task).live.len() >= stragglers::attempts_max(typical)
+                || job.task(task).failures.len() >= failures_max
+                || job.task(task).won
+            {
+                continue;
+            }
+            let (rivals, spare) = (job.task(task).live.clone(), has_spare_slots(self));
+            if rivals.iter().all(|rival| self.is_overdue(&self.live[rival], spare)) {
+                // The fault may be the worker's, so another is preferred.
+                let is_other = |worker: &Worker| rivals.iter().all(|rival| self.live[rival].worker != worker.name());
+                let worker = (self.fleet.least_loaded(|worker| is_other(worker) && worker.has_room(now)))
+                    .or_else(|| self.fleet.least_loaded(|_| true));
+                self.assign(id, task, worker.expect("a live attempt has a worker").name(), true);
+            }
+        }
+    }
+
+    fn is_overdue(&self, live: &Live, slots_to_spare: bool) -> bool {
+        let (now, job, stage) = (self.now.instant, &self.jobs[&live.attempt.job], live.attempt.task.stage);
+        let asleep_for = live.asleep_since.map(|since| now - since);
+        job.job.spec.duplicates
+            && job.phase == Phase::Running(stage)
+            && stragglers::is_overdue(now - live.since, asleep_for, job.typical_time(stage), slots_to_spare)
+    }
+
+    fn assign(&mut self, id: JobId, task: TaskId, name: NodeName, duplicate: bool) {
+        self.serial += 1;
+        let job = self.jobs.get_mut(&id).expect("the caller found it");
+        let worker = self.fleet.workers.get_mut(&name).expect("the caller found it");
+        let (number, local) = (job.next_number(task), job.is_local(task, &worker.host));
+        let attempt = Attempt { id: AttemptId(self.term, self.serial), job: id, task, number, duplicate, local };
+        worker.teach(&job.job);
+        worker.order(Order::Run(Assignment { attempt, input: job.input(task), maybe_won: number > 0 || job.inherited }));
+        self.open(attempt, name);
+    }
+}
+
+/// The bookkeeping of live attempts.
+impl Board {
+    fn open(&mut self, attempt: Attempt, name: NodeName) {
+        let job = self.jobs.get_mut(&attempt.job).expect("the caller found it");
+        job.stop_waiting(attempt.task);
+        job.note_number(attempt.task, attempt.number);
+        job.task(attempt.task).live.push(attempt.id);
+        job.live_attempts += 1;
+        job.live_duplicates += u32::from(attempt.duplicate);
+        for share in [&mut job.share, self.users.get_mut(&job.job.user.name).expect("admitted with the job")] {
+            *share = Share { slots: share.slots + 1, last_served: self.serial };
+        }
+        let worker = self.worker(name);
+        worker.attempts.insert(attempt.id);
+        worker.load += 1;
+        let since = self.now.instant;
+        let live =
+            Live { attempt, worker: name, since, started: false, asleep_since: None, needs_slot: true, told_to_stop: false };
+        self.live.insert(attempt.id, live);
+    }
+
+    fn release_slot(&mut self, id: AttemptId) {
+        let live = self.live.get_mut(&id).expect("live");
+        if std::mem::take(&mut live.needs_slot) {
+            let job = self.jobs.get_mut(&live.attempt.job).expect("a job outlasts its attempts");
+            job.share.slots -= 1;
+            self.users.get_mut(&job.job.user.name).expect("admitted with the job").slots -= 1;
+            let worker = live.worker;
+            self.worker(worker).load -= 1;
+        }
+    }
+
+    fn take(&mut self, id: AttemptId) -> Live {
+        self.release_slot(id);
+        let live = self.live.remove(&id).expect("live");
+        self.worker(live.worker).attempts.remove(&id);
+        let job = self.job(live.attempt.job);
+        job.task(live.attempt.task).live.retain(|other| *other != id);
+        job.live_attempts -= 1;
+        job.live_duplicates -= u32::from(live.attempt.duplicate);
+        live
+    }
+
+    fn close(&mut self, id: AttemptId, outcome: AttemptOutcome, reason: &str, ending: Option<&Ending>) {
+        let live = self.take(id);
+        let report = self.report(&live, outcome, reason, ending);
+        self.job(live.attempt.job).record(id, report);
+    }
+
+    fn stop(&mut self, id: AttemptId) {
+        let live = self.live.get_mut(&id).expect("live");
+        if !std::mem::replace(&mut live.told_to_stop, true) {
+            let worker = live.worker;
+            self.worker(worker).order(Order::Stop(id));
+        }
+    }
+
+    fn report(&self, live: &Live, outcome: AttemptOutcome, reason: &str, ending: Option<&Ending>) -> AttemptReport {
+        let duration_ms = ending.map_or(self.now.instant - live.since, |ending| ending.duration).as_millis() as u64;
+        AttemptReport {
+            stage: live.attempt.task.stage,
+            task: live.attempt.task.index,
+            attempt: live.attempt.number,
+            worker: live.worker,
+            duplicate: live.attempt.duplicate,
+            local: live.attempt.local,
+            started_ms: self.now.wall_ms.saturating_sub(duration_ms),
+            duration_ms,
+            cpu_ms: ending.map_or(0, |ending| ending.cpu_ms),
+            outcome,
+            reason: reason.to_owned(),
+            stderr: ending.map(|ending| ending.stderr.clone()).unwrap_or_default(),
+        }
+    }
+
+    fn job(&mut self, id: JobId) -> &mut JobProgress {
+        self.jobs.get_mut(&id).expect("a job outlasts its attempts")
+    }
+
+    fn worker(&mut self, name: NodeName) -> &mut Worker {
+        self.fleet.workers.get_mut(&name).expect("a worker outlasts its attempts")
+    }
+}

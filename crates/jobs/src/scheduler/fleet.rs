@@ -1,0 +1,137 @@
+//! The enrolled workers: how much each can take, and the orders on their way to it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_host::Instant;
+use pactfs_types::NodeName;
+use rustc_hash::FxHashSet;
+use tokio::sync::Notify;
+
+use crate::job::{AttemptId, Job, JobId};
+use crate::protocol::{Enrolment, Order, SILENCE_MAX};
+
+/// A worker whose attempt was interrupted gets no more for this long, so that a broken one does not spin.
+const REST_TIME: Duration = Duration::from_millis(100);
+/// What is left of `Worker::recent_exits` after a tick.
+const EXITS_DECAY: f32 = 0.8;
+const ORDERS_AT_ONCE_MAX: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Fleet {
+    pub workers: BTreeMap<NodeName, Worker>,
+}
+
+pub(super) struct Worker {
+    pub enrolment: Enrolment,
+    pub host: String,
+    pub slots: u32,
+    /// Its attempts that have a slot or wait for one.
+    pub load: u32,
+    /// Those, and the ones that are committing.
+    pub attempts: FxHashSet<AttemptId>,
+    pub heard: Instant,
+    /// Notified of each order.
+    pub wake: Arc<Notify>,
+    /// About how many commands exited in the last quarter of a second.
+    recent_exits: f32,
+    rests_until: Instant,
+    known_jobs: FxHashSet<JobId>,
+    unconfirmed_orders: VecDeque<Order>,
+    confirmed_orders: u64,
+}
+
+impl Fleet {
+    pub fn enrolled(&mut self, enrolment: Enrolment) -> Option<&mut Worker> {
+        self.workers.get_mut(&enrolment.worker).filter(|worker| worker.enrolment == enrolment)
+    }
+
+    /// The least loaded of the workers that suit. A scan of a thousand takes microseconds.
+    pub fn least_loaded(&self, suits: impl Fn(&Worker) -> bool) -> Option<&Worker> {
+        let fullness = |worker: &&Worker| (u64::from(worker.load) << 20) / u64::from(worker.slots);
+        self.workers.values().filter(|worker| suits(worker)).min_by_key(fullness)
+    }
+
+    /// Returns the workers that have been silent for too long.
+    pub fn tick(&mut self, now: Instant) -> Vec<Enrolment> {
+        self.workers.values_mut().for_each(|worker| worker.recent_exits *= EXITS_DECAY);
+        self.workers.values().filter(|worker| now - worker.heard > SILENCE_MAX).map(|worker| worker.enrolment).collect()
+    }
+
+    pub fn forget(&mut self, job: JobId) {
+        for worker in self.workers.values_mut() {
+            if worker.known_jobs.remove(&job) {
+                worker.order(Order::Forget(job));
+            }
+        }
+    }
+}
+
+impl Worker {
+    pub fn new(enrolment: Enrolment, host: String, slots: u32, now: Instant) -> Self {
+        Self {
+            enrolment,
+            host,
+            slots: slots.clamp(1, 1 << 16),
+            load: 0,
+            attempts: FxHashSet::default(),
+            heard: now,
+            wake: Arc::default(),
+            recent_exits: 0.0,
+            rests_until: now,
+            known_jobs: FxHashSet::default(),
+            unconfirmed_orders: VecDeque::new(),
+            confirmed_orders: 0,
+        }
+    }
+
+    pub fn name(&self) -> NodeName {
+        self.enrolment.worker
+    }
+
+    pub fn has_free_slot(&self, now: Instant) -> bool {
+        self.load < self.slots && self.has_room(now)
+    }
+
+    /// A worker whose slots turn over quickly also holds attempts that wait with their input fetched, so that no slot
+    /// idles for a round trip. Behind long tasks it holds none, since another worker may come free first.
+    pub fn has_room(&self, now: Instant) -> bool {
+        let ahead = self.slots.min((self.recent_exits / 2.0) as u32);
+        // While commits are stalled, finished attempts pile up with their output in memory.
+        let committing_max = 4 * self.slots as usize + 8;
+        self.load < self.slots + ahead && self.attempts.len() - (self.load as usize) < committing_max && now >= self.rests_until
+    }
+
+    pub fn note_exit(&mut self) {
+        self.recent_exits += 1.0;
+    }
+
+    /// It returned an attempt, so its slots have stopped turning over.
+    pub fn note_return(&mut self) {
+        self.recent_exits = 0.0;
+    }
+
+    pub fn rest(&mut self, now: Instant) {
+        self.rests_until = now + REST_TIME;
+    }
+
+    pub fn teach(&mut self, job: &Arc<Job>) {
+        if self.known_jobs.insert(job.id) {
+            self.order(Order::Learn(job.clone()));
+        }
+    }
+
+    pub fn order(&mut self, order: Order) {
+        self.unconfirmed_orders.push_back(order);
+        self.wake.notify_one();
+    }
+
+    /// The orders after the first `received`, which are thereby confirmed.
+    pub fn orders_after(&mut self, received: u64) -> Vec<Order> {
+        let confirmed = received.saturating_sub(self.confirmed_orders).min(self.unconfirmed_orders.len() as u64);
+        self.unconfirmed_orders.drain(..confirmed as usize);
+        self.confirmed_orders += confirmed;
+        self.unconfirmed_orders.iter().take(ORDERS_AT_ONCE_MAX).cloned().collect()
+    }
+}

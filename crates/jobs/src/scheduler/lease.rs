@@ -1,0 +1,108 @@
+//! Which scheduler is active.
+//!
+//! The lease is the folder `lease/TERM`, and a takeover renames it. Each of a scheduler's transactions looks at its own
+//! term's folder first, so a deposed one commits nothing, whatever it believes. All the rest is about *when* to take
+//! over. A standby watches the holder directly and acts at once when that process dies. If it merely cannot reach the
+//! holder it leaves a challenge in the filesystem, which a working holder removes; so two schedulers that cannot see each
+//! other do not pass the lease to and fro, and nothing is written while all is well.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_client::Client;
+use pactfs_host::{Host, Network};
+use pactfs_net::{CallError, Channel};
+use pactfs_types::op::{Detail, Op, Removal};
+use pactfs_types::{Error, ErrorKind, NodeName, Result, Role, wire};
+
+use super::SchedulerConfig;
+use crate::job::{self, Term};
+use crate::protocol::{Request, SILENCE_MAX, Scheduling};
+
+/// How often the holder looks at its lease.
+pub(super) const CHECK_GAP: Duration = Duration::from_millis(100);
+const CHALLENGE_TIME: Duration = Duration::from_millis(600);
+
+pub(super) struct Candidate<'a> {
+    pub host: &'a Host,
+    pub network: &'a Arc<dyn Network>,
+    pub client: &'a Client,
+    pub config: &'a SchedulerConfig,
+}
+
+impl Candidate<'_> {
+    /// Stands by until the lease is ours.
+    pub async fn acquire(&self) -> Term {
+        loop {
+            match self.try_to_acquire().await {
+                Ok(term) => return term,
+                Err(error) => tracing::debug!(%error, "still standing by"),
+            }
+            self.host.sleep(CHECK_GAP).await;
+        }
+    }
+
+    async fn try_to_acquire(&self) -> Result<Term> {
+        let Some((term, holder)) = self.holder().await? else { return self.found().await };
+        let (next, mut takeover) = (Term(term.0 + 1), Vec::new());
+        if holder != self.config.name && !self.watch_die(holder).await {
+            self.client.mkdir(&job::challenge(term)).await.or_else(|error| ignore(ErrorKind::Exists, error))?;
+            self.host.sleep(CHALLENGE_TIME).await;
+            takeover.push(Op::Remove { path: job::challenge(term), what: Removal::EmptyFolder });
+        }
+        takeover.push(Op::Rename { from: job::lease(term), to: job::lease(next), replace: false });
+        takeover.push(Op::WriteNote { path: job::lease(next), note: wire::encode(&self.config.name) });
+        self.client.run(takeover).await.map(|_| next)
+    }
+
+    async fn holder(&self) -> Result<Option<(Term, NodeName)>> {
+        let leases = match self.client.list(&job::leases(), Detail::StatsAndNotes).await {
+            Err(error) => return ignore(ErrorKind::NotFound, error).map(|()| None),
+            Ok(leases) => leases,
+        };
+        let lease = leases.first().and_then(|l| Some((Term(l.name.parse().ok()?), wire::decode(l.note.as_ref()?).ok()?)));
+        lease.map(Some).ok_or_else(|| Error::corrupt(format!("{} holds no lease", job::leases())))
+    }
+
+    /// Makes the job system's folders in a new filesystem.
+    async fn found(&self) -> Result<Term> {
+        let term = Term(1);
+        let folder = |path, mode| Op::Mkdir { path, parents: false, mode: Some(mode) };
+        let step = vec![
+            Op::Mkdir { path: job::leases().parent().expect("below the root"), parents: true, mode: Some(0o755) },
+            folder(job::names(), 0o700),
+            folder(job::active_jobs(), 0o711),
+            // Publication reads the lease with the submitter's rights.
+            folder(job::leases(), 0o755),
+            folder(job::lease(term), 0o755),
+            Op::WriteNote { path: job::lease(term), note: wire::encode(&self.config.name) },
+        ];
+        self.client.run(step).await.map(|_| term)
+    }
+
+    /// Returns when the holder stops answering as the active scheduler: true if we saw its process end.
+    async fn watch_die(&self, holder: NodeName) -> bool {
+        let Some(address) = self.config.roster.schedulers.iter().find(|at| at.name == holder) else { return false };
+        let channel = Channel::<Scheduling>::new(self.host, self.network, &address.addr, Role::Scheduler);
+        loop {
+            match channel.call(&Request::Watch, SILENCE_MAX).await {
+                Ok(Ok(_)) => {}
+                Err(CallError::Closed) => return true,
+                _ => return false,
+            }
+        }
+    }
+}
+
+/// Whether the lease is still this term's. It also answers a challenge.
+pub(super) async fn check(client: &Client, term: Term) -> Result<bool> {
+    match client.list_page(&job::lease(term), None, Detail::Names).await {
+        Ok(challenges) if challenges.entries.is_empty() => Ok(true),
+        Ok(_) => client.remove(&job::challenge(term)).await.map(|()| true),
+        Err(error) => ignore(ErrorKind::NotFound, error).map(|()| false),
+    }
+}
+
+fn ignore(kind: ErrorKind, error: Error) -> Result<()> {
+    if error.kind == kind { Ok(()) } else { Err(error) }
+}

@@ -1,0 +1,276 @@
+//! The scheduler's transactions. `job.rs` shows what they act on.
+//!
+//! Each reads the lease, then looks at what has already been done, and only then writes. So each may be run again after
+//! an unknown outcome, by this scheduler or the next, and a crash between any two leaves a state that the next completes:
+//!
+//! | after | the filesystem holds | the next scheduler |
+//! |---|---|---|
+//! | `create` | the job, its name and its pin | plans it, reads its wins, runs the rest |
+//! | `publish` | the output, and `work/published` | retires it as published |
+//! | `retire` | the final status and the timeline | never sees it |
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use pactfs_client::{Client, Transaction};
+use pactfs_host::Host;
+use pactfs_types::config::COPIES_MIN;
+use pactfs_types::op::{Answer, AttributeChange, Detail, Entry, IfExists, NOTE_BYTES_MAX, Op, Removal, WriteAt};
+use pactfs_types::{Error, ErrorKind, FsPath, Result, wire};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::job::{self, AttemptId, Job, JobId, TaskId, Term, Win};
+use crate::spec::Spec;
+use crate::{AttemptReport, JobState, JobStatus};
+
+const RETRY_GAP: Duration = Duration::from_millis(100);
+const NAMES_AT_ONCE: u32 = 512;
+const PAGES_AT_ONCE: u32 = 16;
+
+pub(super) type Timeline = Vec<(AttemptId, AttemptReport)>;
+
+/// The note of `named/NAME`.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Named {
+    pub id: JobId,
+    /// Of the submitter, the spec and the shipped files.
+    pub digest: [u8; 32],
+    pub nonce: u64,
+    /// As at submission, until the job is retired.
+    pub status: JobStatus,
+}
+
+pub(super) struct Ledger {
+    pub host: Host,
+    pub client: Client,
+    pub term: Term,
+}
+
+/// Writing.
+impl Ledger {
+    /// Makes the job, unless its name is taken or `checked` is an error. Returns whichever job then has the name.
+    pub async fn create(&self, job: &Job, named: &Named, bundle: &Bytes, checked: &Result<()>) -> Result<Named> {
+        let name = &job::names().join(&job.spec.name)?;
+        self.transact(&self.client, |txn| async move {
+            let [holder] = self.look(&txn, [Op::ReadNote { path: name.clone() }]).await?;
+            let mut change = txn.change().await?;
+            if let Some(holder) = holder.map(note_in::<Named>).transpose()? {
+                let frees_name = matches!(holder.status.state, JobState::Failed | JobState::Cancelled);
+                if !frees_name || holder.nonce == named.nonce {
+                    return Ok(holder);
+                }
+                change.push(Op::Remove { path: name.clone(), what: Removal::Tree });
+            }
+            checked.clone()?;
+            let give = |path, copies| {
+                let (owner, group) = (Some(job.user.name.clone()), Some(job.user.primary_group().to_owned()));
+                Op::SetAttributes { path, change: AttributeChange { owner, group, copies, ..Default::default() } }
+            };
+            change.extend([
+                Op::CreateSnapshot { name: job.pin.clone() },
+                folder(name.clone(), 0o700),
+                Op::WriteNote { path: name.clone(), note: wire::encode(named) },
+                folder(job.id.folder(), 0o711),
+                Op::WriteNote { path: job.id.folder(), note: wire::encode(job) },
+                folder(job.id.work(), 0o700),
+                give(job.id.work(), None),
+                folder(job.id.out(), 0o755),
+                give(job.id.out(), None),
+                folder(job.id.wins(), 0o700),
+                give(job.id.wins(), Some(COPIES_MIN)),
+            ]);
+            if job.ships_files {
+                change.push(Op::Create { path: job.id.bundle(), if_exists: IfExists::Refuse, mode: Some(0o444) });
+                change.write(&job.id.bundle(), WriteAt::Offset(0), bundle.clone()).await?;
+            }
+            change.commit().await.map(|()| named.clone())
+        })
+        .await
+    }
+
+    /// Renames the output into place with the submitter's rights. Returns false if the job was cancelled first.
+    pub async fn publish(&self, submitter: &Client, job: &Job) -> Result<bool> {
+        self.transact(submitter, |txn| async move {
+            let looks = [stat(job.id.work()), stat(job.id.published()), stat(job.spec.output.clone())];
+            let [running, published, occupant] = self.look(&txn, looks).await?;
+            if running.is_some() && published.is_none() {
+                let mut step = make_way(&job.spec, occupant.is_some())?;
+                step.push(Op::Rename { from: job.id.out(), to: job.spec.output.clone(), replace: false });
+                step.push(folder(job.id.published(), 0o700));
+                txn.commit_with(step).await?;
+            }
+            Ok(running.is_some())
+        })
+        .await
+    }
+
+    /// Ends a job as `status` says, unless it has been published or retired, and returns how it did end. Its temporary
+    /// files and its pin go in the same commit.
+    pub async fn retire(&self, job: &Job, status: &JobStatus, unsaved: &Timeline) -> Result<Option<JobStatus>> {
+        let name = &job::names().join(&job.spec.name)?;
+        self.transact(&self.client, |txn| async move {
+            let looks = [stat(job.id.folder()), stat(job.id.published()), Op::ReadNote { path: name.clone() }];
+            let [running, published, named] = self.look(&txn, looks).await?;
+            let named = named.map(note_in::<Named>).transpose()?;
+            let Some(mut named) = named.filter(|named| named.id == job.id) else { return Ok(None) };
+            if running.is_some() {
+                named.status = status.clone();
+                if published.is_some() {
+                    (named.status.state, named.status.error) = (JobState::Published, None);
+                }
+                // An administrator may have deleted the pin already.
+                _ = txn.run_steps(vec![vec![Op::DeleteSnapshot { name: job.pin.clone() }]]).await?;
+                let mut step = pages(name, unsaved)?;
+                step.push(Op::WriteNote { path: name.clone(), note: wire::encode(&named) });
+                step.push(Op::Remove { path: job.id.folder(), what: Removal::Tree });
+                txn.commit_with(step).await?;
+            }
+            Ok(Some(named.status))
+        })
+        .await
+    }
+
+    /// Adds to a running job's timeline.
+    pub async fn save(&self, job: &Job, unsaved: &Timeline) -> Result<()> {
+        let mut step = vec![stat(job::lease(self.term)), stat(job.id.folder())];
+        step.extend(pages(&job::names().join(&job.spec.name)?, unsaved)?);
+        self.client.run(step).await.map(drop)
+    }
+
+    /// Runs `work` until it commits or is refused for good.
+    async fn transact<T, F>(&self, client: &Client, work: impl Fn(Transaction) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        persist(&self.host, || client.transact(&work)).await
+    }
+
+    /// Reads the lease, and answers each of `looks`: with nothing if its path is absent.
+    async fn look<const N: usize>(&self, txn: &Transaction, looks: [Op; N]) -> Result<[Option<Answer>; N]> {
+        let steps = std::iter::once(stat(job::lease(self.term))).chain(looks).map(|op| vec![op]);
+        let mut answers = txn.run_steps(steps.collect()).await?.into_iter().map(|result| match result {
+            Ok(mut answers) => Ok(answers.pop()),
+            Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(error),
+        });
+        if answers.next().transpose()?.flatten().is_none() {
+            // Our callers try again until the end of the term, which is about to be noticed, drops them.
+            return Err(Error::unavailable("this scheduler has been deposed"));
+        }
+        answers.collect::<Result<Vec<_>>>()?.try_into().map_err(|_| Error::unavailable("an answer is missing"))
+    }
+}
+
+/// Reading.
+impl Ledger {
+    pub async fn active_jobs(&self) -> Result<Vec<Job>> {
+        let entries = self.client.list(&job::active_jobs(), Detail::StatsAndNotes).await?;
+        let readable = |entry: &Entry| {
+            note_of(entry).inspect_err(|error| tracing::error!(job = entry.name, %error, "passing over a job")).ok()
+        };
+        Ok(entries.iter().filter_map(readable).collect())
+    }
+
+    pub async fn wins(&self, job: JobId) -> Result<Vec<(TaskId, Win)>> {
+        let entries = self.client.list(&job.wins(), Detail::StatsAndNotes).await?;
+        Ok(entries.iter().filter_map(|entry| Some((TaskId::of_win(&entry.name)?, note_of(entry).ok()?))).collect())
+    }
+
+    pub async fn named(&self, name: &str) -> Result<Named> {
+        let missing = || Error::not_found(format!("there is no job called {name:?}; see `pactfs job list`"));
+        pactfs_types::check_name(name).map_err(|_| missing())?;
+        match self.client.read_note(&job::names().join(name)?).await {
+            Err(error) if error.kind == ErrorKind::NotFound => Err(missing()),
+            note => decode(&note?),
+        }
+    }
+
+    /// Some of the names after `after`, and whether more may follow.
+    pub async fn names(&self, after: Option<String>) -> Result<(Vec<Named>, bool)> {
+        let (entries, more) = self.list(job::names(), after, NAMES_AT_ONCE).await?;
+        Ok((entries.iter().map(note_of).collect::<Result<_>>()?, more))
+    }
+
+    /// Some of a job's saved timeline, and where to go on from.
+    pub async fn timeline(&self, name: &str, after: Option<String>) -> Result<(Timeline, Option<String>)> {
+        let (mut entries, more) = self.list(job::names().join(name)?, after, PAGES_AT_ONCE).await?;
+        let pages: Vec<Timeline> = entries.iter().map(note_of).collect::<Result<_>>()?;
+        Ok((pages.concat(), entries.pop().filter(|_| more).map(|last| last.name)))
+    }
+
+    async fn list(&self, path: FsPath, after: Option<String>, limit: u32) -> Result<(Vec<Entry>, bool)> {
+        match self.client.run(vec![Op::List { path, after, limit, detail: Detail::StatsAndNotes }]).await?.pop() {
+            Some(Answer::Listing(listing)) => Ok((listing.entries, listing.more)),
+            _ => Err(Error::unavailable("an answer is missing")),
+        }
+    }
+}
+
+/// Tries out, in a transaction that it never commits, whether `submitter` could publish the output now.
+pub(super) async fn rehearse_publication(submitter: &Client, spec: &Spec) -> Result<()> {
+    let txn = submitter.begin().await?;
+    let mut step = make_way(spec, txn.exists(&spec.output).await?)?;
+    step.push(folder(spec.output.clone(), 0o755));
+    txn.run(step).await.map(drop)
+}
+
+fn make_way(spec: &Spec, occupied: bool) -> Result<Vec<Op>> {
+    let path = spec.output.clone();
+    match (occupied, spec.replace) {
+        (true, true) => Ok(vec![Op::Remove { path, what: Removal::Tree }]),
+        (true, false) => Err(Error::exists(format!("the output {path} exists; remove it, or set `replace = true`"))),
+        (false, _) => Ok(vec![Op::Mkdir { path: path.parent().expect("never the root"), parents: true, mode: None }]),
+    }
+}
+
+/// Repeats `work` through outages, however long, so that no job fails from a fault.
+pub(super) async fn persist<T, F: Future<Output = Result<T>>>(host: &Host, work: impl Fn() -> F) -> Result<T> {
+    loop {
+        match work().await {
+            Err(error) if error.kind.ends_transaction() && error.kind != ErrorKind::NoSpace => {
+                tracing::debug!(%error, "trying again");
+            }
+            settled => return settled,
+        }
+        host.sleep(RETRY_GAP).await;
+    }
+}
+
+/// The operations that save `timeline` below `name`. A page is named by what it holds, so saving it twice does no harm.
+fn pages(name: &FsPath, mut timeline: &[(AttemptId, AttemptReport)]) -> Result<Vec<Op>> {
+    let mut step = Vec::new();
+    while let Some((first, _)) = timeline.first() {
+        let mut bytes = 0;
+        let fits = |(_, report): &&(AttemptId, AttemptReport)| {
+            bytes += 128 + report.reason.len() + report.stderr.len();
+            bytes < NOTE_BYTES_MAX
+        };
+        let (page, rest) = timeline.split_at(timeline.iter().take_while(fits).count().max(1));
+        let note = wire::encode(page);
+        let path = name.join(&format!("{first}-{:.16}", blake3::hash(&note).to_hex().as_str()))?;
+        step.extend([Op::Mkdir { path: path.clone(), parents: true, mode: Some(0o700) }, Op::WriteNote { path, note }]);
+        timeline = rest;
+    }
+    Ok(step)
+}
+
+fn stat(path: FsPath) -> Op {
+    Op::Stat { path, follow: false }
+}
+
+fn folder(path: FsPath, mode: u16) -> Op {
+    Op::Mkdir { path, parents: false, mode: Some(mode) }
+}
+
+fn note_in<T: DeserializeOwned>(answer: Answer) -> Result<T> {
+    decode(if let Answer::Note(note) = &answer { note } else { &[] })
+}
+
+fn note_of<T: DeserializeOwned>(entry: &Entry) -> Result<T> {
+    decode(entry.note.as_deref().unwrap_or_default())
+}
+
+fn decode<T: DeserializeOwned>(note: &[u8]) -> Result<T> {
+    wire::decode(note).map_err(|why| Error::corrupt(format!("a record of the job system is unreadable: {why}")))
+}

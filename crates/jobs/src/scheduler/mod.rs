@@ -1,0 +1,91 @@
+//! The scheduler: a client of the filesystem that hands tasks to workers. One is active, and the others stand by.
+//!
+//! | file | owns |
+//! |---|---|
+//! | `lease` | who is active |
+//! | `ledger` | the transactions that make, publish and retire a job |
+//! | `plan` | cutting the input into tasks |
+//! | `board`, with `progress`, `fleet` and `stragglers` | all decisions, with no I/O |
+//! | `active`, `service` | one term: its timers, chores and answers |
+
+mod active;
+mod board;
+mod fleet;
+mod lease;
+mod ledger;
+mod plan;
+mod progress;
+mod service;
+mod stragglers;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::sync::Arc;
+
+use pactfs_client::{Client, Options};
+use pactfs_host::{Host, Listener, Network, Task};
+use pactfs_net::{Reply, serve};
+use pactfs_types::NodeName;
+use pactfs_types::config::Roster;
+use parking_lot::Mutex;
+
+use crate::protocol::{Refusal, Scheduling};
+use active::Active;
+use lease::Candidate;
+
+pub struct SchedulerConfig {
+    /// As in the roster.
+    pub name: NodeName,
+    pub roster: Roster,
+}
+
+impl SchedulerConfig {
+    pub fn new(name: NodeName, roster: Roster) -> Self {
+        Self { name, roster }
+    }
+}
+
+/// Runs until dropped.
+pub struct Scheduler {
+    _serving: Task,
+    _scheduling: Task,
+}
+
+impl Scheduler {
+    pub fn start(
+        host: Host,
+        network: Arc<dyn Network>,
+        listener: Box<dyn Listener>,
+        config: SchedulerConfig,
+    ) -> io::Result<Self> {
+        if config.roster.schedulers.iter().all(|scheduler| scheduler.name != config.name) {
+            return Err(io::Error::other(format!("no scheduler in the roster is called {}", config.name)));
+        }
+        let current: Arc<Mutex<Option<Arc<Active>>>> = Arc::default();
+        let served = current.clone();
+        let serving = serve::<Scheduling, _, _>(&host, listener, move |call| {
+            let active = served.lock().clone();
+            async move {
+                let Some(active) = active else { return Reply::new(Err(Refusal::Standby)) };
+                Reply::new(active.within_term(active.answer(call)).await.unwrap_or(Err(Refusal::Standby)))
+            }
+        });
+        let scheduling = host.clone().spawn(async move {
+            let client = Client::new(host.clone(), network.clone(), &config.roster, Options::default());
+            loop {
+                let term = Candidate { host: &host, network: &network, client: &client, config: &config }.acquire().await;
+                match Active::begin(&host, &client, config.name, term).await {
+                    Ok((active, _term_guard)) => {
+                        *current.lock() = Some(active.clone());
+                        active.serve_term().await;
+                        *current.lock() = None;
+                        tracing::warn!(term = term.0, "deposed; standing by");
+                    }
+                    Err(error) => tracing::warn!(%error, "cannot read the running jobs"),
+                }
+            }
+        });
+        Ok(Self { _serving: serving, _scheduling: scheduling })
+    }
+}

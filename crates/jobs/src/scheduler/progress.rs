@@ -1,0 +1,367 @@
+//! One job's way through its stages: which tasks are won, which wait, and what is to be done next.
+//!
+//! Workers may report on a job before it has been planned, as happens after a takeover. So the tables of tasks grow on
+//! demand, and what a predecessor left is merged into them.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_records::RunIndex;
+use pactfs_types::NodeName;
+use rustc_hash::FxHashMap;
+use tokio::sync::watch;
+
+use super::plan::{MapTask, TASKS_MAX};
+use crate::job::{AttemptId, Job, TaskId, Win};
+use crate::protocol::Input;
+use crate::shuffle::Routes;
+use crate::{AttemptOutcome, AttemptReport, Counters, JobState, JobStatus, Stage, StageStatus};
+
+/// Slow work on a job, which is done outside the board's lock.
+pub(super) enum Chore {
+    Route(Vec<RunIndex>),
+    Publish,
+    Fail(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Phase {
+    Planning,
+    Running(Stage),
+    Routing,
+    /// No attempt is wanted any more.
+    Ending,
+}
+
+pub(super) struct JobProgress {
+    pub job: Arc<Job>,
+    pub phase: Phase,
+    /// Whether an earlier scheduler ran part of it.
+    pub inherited: bool,
+    pub share: Share,
+    pub live_attempts: u32,
+    pub live_duplicates: u32,
+    pub counters: Counters,
+    /// The end of the timeline, which the filesystem does not hold yet.
+    pub unsaved: Vec<(AttemptId, AttemptReport)>,
+    /// The final status, once that is durable.
+    pub verdict: watch::Sender<Option<JobStatus>>,
+    attempts: u64,
+    stages: [StageTasks; 3],
+    maps: Vec<MapTask>,
+    routes: Option<Routes>,
+    queue: Queue,
+}
+
+/// A user's or a job's claim on the next slot. The least goes first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Share {
+    pub slots: u32,
+    /// Breaks ties in turn, so that nobody starves when there are more jobs than slots.
+    pub last_served: u64,
+}
+
+#[derive(Default)]
+struct StageTasks {
+    tasks: Vec<Task>,
+    won: u32,
+    /// The total time and the number of the commits that this scheduler has seen.
+    commit_times: (Duration, u32),
+}
+
+#[derive(Default)]
+pub(super) struct Task {
+    pub won: bool,
+    pub live: Vec<AttemptId>,
+    /// By id, since a report may be repeated.
+    pub failures: Vec<AttemptId>,
+    /// Where it last failed, and why.
+    pub last_failure: Option<(NodeName, String)>,
+    attempts: u32,
+    run: Option<RunIndex>,
+}
+
+/// The running stage's tasks that need an attempt.
+#[derive(Default)]
+struct Queue {
+    waiting: BTreeSet<u32>,
+    /// These two only order `waiting`, and may name tasks that have left it.
+    retries: VecDeque<u32>,
+    by_host: FxHashMap<Arc<str>, VecDeque<u32>>,
+}
+
+impl JobProgress {
+    pub fn new(job: Arc<Job>, inherited: bool) -> Self {
+        Self {
+            job,
+            phase: Phase::Planning,
+            inherited,
+            share: Share::default(),
+            live_attempts: 0,
+            live_duplicates: 0,
+            counters: Counters::default(),
+            unsaved: Vec::new(),
+            verdict: watch::Sender::new(None),
+            attempts: 0,
+            stages: Default::default(),
+            maps: Vec::new(),
+            routes: None,
+            queue: Queue::default(),
+        }
+    }
+
+    /// Whether this may be a task of the job. Before planning, nobody knows.
+    pub fn may_have(&self, task: TaskId) -> bool {
+        task.index < if self.phase == Phase::Planning { TASKS_MAX } else { self.task_count(task.stage) }
+    }
+
+    pub fn task(&mut self, task: TaskId) -> &mut Task {
+        let tasks = &mut self.stages[task.stage as usize].tasks;
+        if tasks.len() <= task.index as usize {
+            tasks.resize_with(task.index as usize + 1, Task::default);
+        }
+        &mut tasks[task.index as usize]
+    }
+
+    fn task_count(&self, stage: Stage) -> u32 {
+        match stage {
+            Stage::Setup => self.job.spec.setup.is_some().into(),
+            Stage::Map => self.maps.len() as u32,
+            Stage::Reduce => self.job.spec.reduce.as_ref().map_or(0, |reduce| reduce.tasks),
+        }
+    }
+
+    /// Takes the plan, and what earlier schedulers saw of the job.
+    pub fn install_plan(
+        &mut self,
+        maps: Vec<MapTask>,
+        wins: Vec<(TaskId, Win)>,
+        timeline: Vec<(AttemptId, AttemptReport)>,
+    ) -> Option<Chore> {
+        if self.phase != Phase::Planning {
+            return None;
+        }
+        (self.maps, self.phase) = (maps, Phase::Running(Stage::Setup));
+        for stage in Stage::ALL {
+            let count = self.task_count(stage) as usize;
+            let stage = &mut self.stages[stage as usize];
+            stage.tasks.resize_with(count, Task::default);
+            stage.won = stage.tasks.iter().filter(|task| task.won).count() as u32;
+        }
+        for (task, win) in wins {
+            if self.may_have(task) {
+                self.note_number(task, 0);
+                self.note_win(task, &win);
+            }
+        }
+        for (id, report) in timeline {
+            let task = TaskId { stage: report.stage, index: report.task };
+            if self.may_have(task) {
+                self.note_number(task, report.attempt);
+                self.tally(id, &report);
+            }
+        }
+        self.open(Stage::Setup)
+    }
+
+    pub fn install_routes(&mut self, routes: Routes) -> Option<Chore> {
+        self.routes = Some(routes);
+        (self.phase == Phase::Routing).then(|| self.open(Stage::Reduce)).flatten()
+    }
+
+    fn open(&mut self, stage: Stage) -> Option<Chore> {
+        (self.phase, self.queue) = (Phase::Running(stage), Queue::default());
+        for (index, task) in (0..).zip(&self.stages[stage as usize].tasks) {
+            if !task.won && task.live.is_empty() {
+                self.queue.waiting.insert(index);
+                for host in self.maps.get(index as usize).filter(|_| stage == Stage::Map).map_or(&[][..], |map| &map.hosts) {
+                    self.queue.by_host.entry(host.clone()).or_default().push_back(index);
+                }
+            }
+        }
+        self.advance()
+    }
+
+    /// Moves on if the running stage is complete.
+    pub fn advance(&mut self) -> Option<Chore> {
+        let Phase::Running(stage) = self.phase else { return None };
+        if self.stages[stage as usize].won < self.task_count(stage) {
+            return None;
+        }
+        match stage {
+            Stage::Setup => self.open(Stage::Map),
+            Stage::Map if self.job.spec.reduce.is_some() => {
+                self.phase = Phase::Routing;
+                let maps = &mut self.stages[Stage::Map as usize].tasks;
+                Some(Chore::Route(maps.iter_mut().map(|map| map.run.take().unwrap_or_default()).collect()))
+            }
+            Stage::Map | Stage::Reduce => {
+                self.phase = Phase::Ending;
+                Some(Chore::Publish)
+            }
+        }
+    }
+
+    pub fn has_waiting_tasks(&self) -> bool {
+        matches!(self.phase, Phase::Running(_)) && !self.queue.waiting.is_empty()
+    }
+
+    /// A retry if there is one, so that a doomed job fails early; or else a task with input on `host`; or else any.
+    pub fn next_task(&mut self, host: &str) -> Option<TaskId> {
+        let Phase::Running(stage) = self.phase else { return None };
+        let Queue { waiting, retries, by_host } = &mut self.queue;
+        let next_of = |queue: &mut VecDeque<u32>| std::iter::from_fn(|| queue.pop_front()).find(|i| waiting.contains(i));
+        let index = next_of(retries).or_else(|| next_of(by_host.get_mut(host)?)).or(waiting.first().copied())?;
+        Some(TaskId { stage, index })
+    }
+
+    pub fn stop_waiting(&mut self, task: TaskId) {
+        if self.phase == Phase::Running(task.stage) {
+            self.queue.waiting.remove(&task.index);
+        }
+    }
+
+    /// Sees to a task that may have been left with no attempt.
+    pub fn retry(&mut self, id: TaskId) -> Option<Chore> {
+        let (running, failures_max) = (self.phase == Phase::Running(id.stage), self.job.spec.max_attempts as usize);
+        let task = self.task(id);
+        if !running || task.won || !task.live.is_empty() {
+            return None;
+        }
+        if let Some((_, why)) = task.last_failure.clone().filter(|_| task.failures.len() >= failures_max) {
+            self.phase = Phase::Ending;
+            let times = if failures_max == 1 { "once".to_owned() } else { format!("{failures_max} times") };
+            return Some(Chore::Fail(format!("{} failed {times}; the last attempt {why}", self.describe(id))));
+        }
+        self.queue.waiting.insert(id.index);
+        self.queue.retries.push_back(id.index);
+        None
+    }
+
+    fn describe(&self, task: TaskId) -> String {
+        let name = format!("{} task {}", task.stage, task.index);
+        match self.input(task) {
+            Input::File { path, split: Some(split) } if split.end - split.start < split.file_bytes => {
+                format!("{name} (bytes {} to {} of {path})", split.start, split.end)
+            }
+            Input::File { path, .. } => format!("{name} ({path})"),
+            Input::Nothing | Input::Shuffle(_) => name,
+        }
+    }
+
+    /// Of a task of the running stage.
+    pub fn input(&self, task: TaskId) -> Input {
+        match task.stage {
+            Stage::Setup => Input::Nothing,
+            Stage::Map => {
+                let map = &self.maps[task.index as usize];
+                Input::File { path: map.path.clone(), split: map.split }
+            }
+            Stage::Reduce => Input::Shuffle(self.routes.as_ref().expect("routed before reducing").input(task.index)),
+        }
+    }
+
+    pub fn is_local(&self, task: TaskId, host: &str) -> bool {
+        task.stage == Stage::Map && self.maps[task.index as usize].hosts.iter().any(|near| **near == *host)
+    }
+
+    pub fn next_number(&mut self, task: TaskId) -> u32 {
+        self.task(task).attempts
+    }
+
+    /// An attempt with this number exists.
+    pub fn note_number(&mut self, task: TaskId, number: u32) {
+        let task = self.task(task);
+        let more = number.saturating_add(1).saturating_sub(task.attempts);
+        task.attempts += more;
+        self.attempts += u64::from(more);
+    }
+
+    /// The attempt with this number never ran, so the next may have it.
+    pub fn return_number(&mut self, task: TaskId, number: u32) {
+        let task = self.task(task);
+        if task.attempts.checked_sub(1) == Some(number) {
+            task.attempts -= 1;
+            self.attempts -= 1;
+        }
+    }
+
+    pub fn note_win(&mut self, id: TaskId, win: &Win) {
+        let task = self.task(id);
+        if std::mem::replace(&mut task.won, true) {
+            return;
+        }
+        task.run.clone_from(&win.run);
+        self.stages[id.stage as usize].won += 1;
+        self.stop_waiting(id);
+        let Counters { input_bytes, shuffle_bytes, output_bytes, .. } = &mut self.counters;
+        *input_bytes = input_bytes.saturating_add(if id.stage == Stage::Map { win.input_bytes } else { 0 });
+        let produced = if win.run.is_some() { shuffle_bytes } else { output_bytes };
+        *produced = produced.saturating_add(win.output_bytes);
+    }
+
+    /// Adds an attempt that has ended to the timeline.
+    pub fn record(&mut self, id: AttemptId, report: AttemptReport) {
+        if report.outcome == AttemptOutcome::Committed {
+            let (total, count) = &mut self.stages[report.stage as usize].commit_times;
+            (*total, *count) = (*total + Duration::from_millis(report.duration_ms), *count + 1);
+        }
+        self.tally(id, &report);
+        self.unsaved.push((id, report));
+    }
+
+    fn tally(&mut self, id: AttemptId, report: &AttemptReport) {
+        if report.outcome == AttemptOutcome::Failed {
+            let task = self.task(TaskId { stage: report.stage, index: report.task });
+            if task.failures.contains(&id) {
+                return;
+            }
+            task.failures.push(id);
+            let stderr = if report.stderr.is_empty() { "" } else { "; its stderr ended:\n" };
+            task.last_failure = Some((report.worker, format!("{}{stderr}{}", report.reason, last_lines(&report.stderr))));
+            self.counters.failed_attempts += 1;
+        }
+        self.counters.cpu_ms += report.cpu_ms;
+        self.counters.local_attempts += u64::from(report.local);
+        self.counters.duplicate_attempts += u64::from(report.duplicate);
+        self.counters.interrupted_attempts += u64::from(report.outcome == AttemptOutcome::Interrupted);
+    }
+
+    pub fn typical_time(&self, stage: Stage) -> Option<Duration> {
+        let (total, count) = self.stages[stage as usize].commit_times;
+        total.checked_div(count)
+    }
+
+    pub fn status(&self) -> JobStatus {
+        if let Some(verdict) = self.verdict.borrow().clone() {
+            return verdict;
+        }
+        let stage_status = |stage: Stage| StageStatus {
+            stage,
+            tasks: self.task_count(stage).into(),
+            tasks_done: self.stages[stage as usize].won.min(self.task_count(stage)).into(),
+        };
+        let stages: Vec<_> = Stage::ALL.into_iter().map(stage_status).filter(|stage| stage.tasks > 0).collect();
+        JobStatus {
+            name: self.job.spec.name.clone(),
+            user: self.job.user.name.clone(),
+            state: if self.attempts == 0 { JobState::Queued } else { JobState::Running },
+            output: self.job.spec.output.clone(),
+            tasks: stages.iter().map(|stage| stage.tasks).sum(),
+            tasks_done: stages.iter().map(|stage| stage.tasks_done).sum(),
+            attempts: self.attempts,
+            attempts_running: self.live_attempts.into(),
+            stages,
+            counters: self.counters,
+            submitted_ms: self.job.submitted_ms,
+            ended_ms: None,
+            error: None,
+        }
+    }
+}
+
+fn last_lines(text: &str) -> &str {
+    let text = text.trim_end();
+    text.rmatch_indices('\n').nth(19).map_or(text, |(newline, _)| &text[newline + 1..])
+}

@@ -1,0 +1,158 @@
+//! The active scheduler's answers, and who may have them.
+//!
+//! Any user sees every job's name, state and counts, as they share the slots. Only its submitter or an administrator
+//! may read why it failed and what it printed, or cancel it.
+
+use std::sync::Arc;
+
+use pactfs_net::{Call, Hangup};
+use pactfs_types::{Error, Role, User};
+
+use super::active::Active;
+use super::ledger::Named;
+use crate::protocol::{Enrol, Enrolment, HOLD_TIME, Refusal, Request, Response, Scheduling, Update};
+use crate::{JobState, JobStatus, SchedulerStatus, WorkerStatus};
+
+type Answer = Result<Response, Refusal>;
+
+impl Active {
+    pub(super) async fn answer(self: &Arc<Self>, Call { peer, request, body, connection }: Call<Scheduling>) -> Answer {
+        let refused = || Error::denied(format!("a {} may not ask that of the scheduler", peer.role.name()));
+        let user = || peer.user().ok_or_else(refused);
+        match (peer.role, request) {
+            (Role::Worker, Request::Enrol(enrol)) => self.enrol(enrol, connection),
+            (Role::Worker, Request::Poll { enrolment, received }) => self.poll(enrolment, received).await,
+            (Role::Worker, Request::Report { enrolment, updates }) => self.report(enrolment, updates),
+            (Role::Scheduler, Request::Watch) => {
+                self.host.sleep(HOLD_TIME).await;
+                if self.is_in_touch() { Ok(Response::Done) } else { Err(Refusal::Standby) }
+            }
+            (_, Request::Enrol(_) | Request::Poll { .. } | Request::Report { .. } | Request::Watch) => Err(refused().into()),
+            // A namenode's dashboard may ask too.
+            (_, Request::Overview) => Ok(Response::Overview(self.overview())),
+            (_, Request::Submit { spec, nonce }) => {
+                let named = self.submit(user()?, &spec, body, nonce).await?;
+                Ok(Response::Job(self.newest_status(named)))
+            }
+            (_, Request::Status { name, hold }) => Ok(Response::Job(shown_to(&user()?, self.status(&name, hold).await?))),
+            (_, Request::Cancel { name }) => self.cancel(&user()?, &name).await,
+            (_, Request::Attempts { name, after }) => self.attempts(&user()?, &name, after).await,
+            (_, Request::List { after }) => {
+                let (user, (names, more)) = (user()?, self.ledger.names(after).await?);
+                let jobs = names.into_iter().map(|named| shown_to(&user, self.newest_status(named)));
+                Ok(Response::Jobs { jobs: jobs.collect(), more })
+            }
+        }
+    }
+
+    fn enrol(self: &Arc<Self>, enrol: Enrol, connection: Hangup) -> Answer {
+        if enrol.term_seen > self.ledger.term {
+            return Err(Refusal::Standby);
+        }
+        tracing::info!(worker = %enrol.worker, slots = enrol.slots, attempts = enrol.held.len(), "a worker has enrolled");
+        let enrolment = self.step(|board| board.enrol(enrol));
+        self.spawn(|active| async move {
+            connection.closed().await;
+            active.step(|board| board.lose_worker(enrolment));
+        });
+        Ok(Response::Enrolled(enrolment))
+    }
+
+    async fn poll(self: &Arc<Self>, enrolment: Enrolment, received: u64) -> Answer {
+        let mut held = self.host.sleep(HOLD_TIME);
+        loop {
+            let news = self.step(|board| board.hear_from(enrolment).map(|w| (w.orders_after(received), w.wake.clone())));
+            let (orders, wake) = news.ok_or(Refusal::NotEnrolled)?;
+            if !orders.is_empty() {
+                return Ok(Response::Orders(orders));
+            }
+            tokio::select! {
+                biased;
+                () = wake.notified() => {}
+                () = &mut held => return Ok(Response::Orders(orders)),
+            }
+        }
+    }
+
+    fn report(self: &Arc<Self>, enrolment: Enrolment, updates: Vec<Update>) -> Answer {
+        self.step(|board| {
+            board.hear_from(enrolment).ok_or(Refusal::NotEnrolled)?;
+            updates.into_iter().for_each(|update| board.update(enrolment.worker, update));
+            Ok(Response::Done)
+        })
+    }
+
+    fn overview(&self) -> SchedulerStatus {
+        self.read(|board| SchedulerStatus {
+            scheduler: self.name,
+            workers: (board.fleet.workers.values())
+                .map(|w| WorkerStatus { name: w.name(), slots: w.slots, busy_slots: w.load.min(w.slots) })
+                .collect(),
+            jobs: board.jobs.values().map(|job| job.status()).filter(|job| !job.state.is_final()).collect(),
+        })
+    }
+
+    async fn status(&self, name: &str, hold: bool) -> Result<JobStatus, Error> {
+        if let Some(mut verdict) = self.read(|board| Some(board.named(name)?.verdict.subscribe())).filter(|_| hold) {
+            let ended = self.host.timeout(HOLD_TIME, async { verdict.wait_for(Option::is_some).await.ok()?.clone() });
+            if let Ok(Some(status)) = ended.await {
+                return Ok(status);
+            }
+        }
+        match self.read(|board| Some(board.named(name)?.status())) {
+            Some(status) => Ok(status),
+            None => Ok(self.ledger.named(name).await?.status),
+        }
+    }
+
+    fn newest_status(&self, named: Named) -> JobStatus {
+        self.read(|board| Some(board.jobs.get(&named.id)?.status())).unwrap_or(named.status)
+    }
+
+    async fn cancel(self: &Arc<Self>, user: &User, name: &str) -> Answer {
+        loop {
+            let Named { id, status, .. } = self.ledger.named(name).await?;
+            check_owner(user, &status)?;
+            if status.state.is_final() {
+                return Ok(Response::Job(status));
+            }
+            match self.read(|board| Some(board.jobs.get(&id)?.job.clone())) {
+                Some(job) => self.retire(&job, JobState::Cancelled, None).await?,
+                // It is just being submitted, or retired.
+                None => self.host.sleep(HOLD_TIME).await,
+            }
+        }
+    }
+
+    async fn attempts(&self, user: &User, name: &str, after: Option<String>) -> Answer {
+        let Named { id, status, .. } = self.ledger.named(name).await?;
+        check_owner(user, &status)?;
+        let mut attempts = Vec::new();
+        // Memory is read first, since attempts move from there to the filesystem.
+        if after.is_none() {
+            self.read(|board| {
+                attempts.extend(board.jobs.get(&id).into_iter().flat_map(|job| job.unsaved.clone()));
+                attempts.extend(board.running_attempts(id));
+            });
+        }
+        let (saved, next_after) = self.ledger.timeline(name, after).await?;
+        // Meanwhile the name may have passed to someone else's job.
+        check_owner(user, &self.ledger.named(name).await?.status)?;
+        attempts.extend(saved);
+        Ok(Response::Attempts { attempts, next_after })
+    }
+}
+
+fn check_owner(user: &User, job: &JobStatus) -> Result<(), Error> {
+    if user.superuser || user.name == job.user {
+        return Ok(());
+    }
+    Err(Error::denied(format!("the job {:?} is {}'s; ask them or an administrator", job.name, job.user)))
+}
+
+fn shown_to(user: &User, mut job: JobStatus) -> JobStatus {
+    if check_owner(user, &job).is_err() {
+        job.error = None;
+    }
+    job
+}

@@ -1,0 +1,327 @@
+//! A job's spec: the TOML that a user writes, checked into what the scheduler and workers act on.
+//!
+//! The submitter parses it to find the files to ship, and the scheduler parses the same text again, trusting nobody.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use pactfs_records::Partitioning;
+use pactfs_types::{FsPath, check_name};
+use serde::{Deserialize, Serialize};
+use toml::Spanned;
+
+pub const SPEC_BYTES_MAX: usize = 64 << 10;
+const REDUCE_TASKS_MAX: i64 = 10_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spec {
+    pub name: String,
+    /// Files, folders or globs.
+    pub input: Vec<FsPath>,
+    pub format: Format,
+    /// The block size, if none.
+    pub split_bytes: Option<u64>,
+    pub output: FsPath,
+    pub replace: bool,
+    pub max_attempts: u32,
+    pub timeout: Option<Duration>,
+    /// Whether a slow task may get a duplicate attempt.
+    pub duplicates: bool,
+    pub setup: Option<Program>,
+    pub map: Program,
+    /// Only with `reduce`.
+    pub combine: Option<Program>,
+    pub reduce: Option<Reduce>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Format {
+    #[default]
+    Lines,
+    Fastq,
+    FastqInterleaved,
+    /// One task for each file, with nothing on stdin.
+    Files,
+}
+
+impl Format {
+    /// What a map's stdin carries, if anything.
+    pub fn records(self) -> Option<pactfs_records::Format> {
+        match self {
+            Self::Lines => Some(pactfs_records::Format::Lines),
+            Self::Fastq => Some(pactfs_records::Format::Fastq),
+            Self::FastqInterleaved => Some(pactfs_records::Format::FastqInterleaved),
+            Self::Files => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Program {
+    pub command: String,
+    pub mount: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reduce {
+    pub program: Program,
+    pub tasks: u32,
+    pub partition: Partition,
+}
+
+impl Reduce {
+    pub fn partitioning(&self) -> Partitioning {
+        match self.partition {
+            Partition::Hash => Partitioning::Hash { parts: self.tasks },
+            Partition::Range => Partitioning::Range { parts: self.tasks },
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Partition {
+    #[default]
+    Hash,
+    Range,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mistake {
+    pub line: u32,
+    pub message: String,
+}
+
+/// The lines of whatever can be found wrong only later, by looking at a disk or at the filesystem.
+#[derive(Debug)]
+pub struct Lines {
+    pub name: u32,
+    /// One for each of `Spec::input`.
+    pub input: Vec<u32>,
+    pub output: u32,
+    /// The local files of all stages.
+    pub files: Vec<(String, u32)>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WrittenSpec {
+    name: Spanned<String>,
+    input: Spanned<Vec<Spanned<String>>>,
+    #[serde(default)]
+    format: Format,
+    split: Option<Spanned<toml::Value>>,
+    output: Spanned<String>,
+    #[serde(default)]
+    replace: bool,
+    max_attempts: Option<Spanned<i64>>,
+    timeout: Option<Spanned<String>>,
+    duplicates: Option<bool>,
+    setup: Option<WrittenStage>,
+    map: WrittenStage,
+    combine: Option<WrittenStage>,
+    reduce: Option<WrittenStage>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WrittenStage {
+    command: Spanned<String>,
+    #[serde(default)]
+    files: Vec<Spanned<String>>,
+    #[serde(default)]
+    mount: bool,
+    tasks: Option<Spanned<i64>>,
+    partition: Option<Spanned<Partition>>,
+}
+
+impl Spec {
+    pub fn parse(text: &str) -> Result<(Self, Lines), Mistake> {
+        let source = Source(text);
+        if text.len() > SPEC_BYTES_MAX {
+            let message = "the spec passes 64KiB here; match inputs with globs, and ship long scripts in `files`";
+            return Err(Mistake { line: source.line_at(SPEC_BYTES_MAX), message: message.to_owned() });
+        }
+        let written: WrittenSpec = toml::from_str(text).map_err(|error| Mistake {
+            line: source.line_at(error.span().map_or(0, |span| span.start)),
+            message: error.message().to_owned(),
+        })?;
+        Ok((source.check(&written)?, source.lines(&written)))
+    }
+}
+
+struct Source<'a>(&'a str);
+
+impl Source<'_> {
+    fn check(&self, written: &WrittenSpec) -> Result<Spec, Mistake> {
+        let name = written.name.get_ref();
+        if check_name(name).is_err() || name.contains(char::is_control) {
+            return self.mistake(&written.name, "a job's name has 1 to 255 bytes, and no / or control character");
+        }
+        if written.input.get_ref().is_empty() {
+            return self.mistake(&written.input, "`input` is empty; name a file, a folder or a glob");
+        }
+        let output = self.path(&written.output)?;
+        if output.is_root() {
+            return self.mistake(&written.output, "the output cannot be /; name a folder below it");
+        }
+        if let (Some(combine), None) = (&written.combine, &written.reduce) {
+            return self.mistake(&combine.command, "[combine] prepares lines for [reduce], which this job lacks");
+        }
+        Ok(Spec {
+            name: name.clone(),
+            input: written.input.get_ref().iter().map(|input| self.path(input)).collect::<Result<_, _>>()?,
+            format: written.format,
+            split_bytes: written.split.as_ref().map(|split| self.size(split)).transpose()?,
+            output,
+            replace: written.replace,
+            max_attempts: self.count("max_attempts", written.max_attempts.as_ref(), 1..=1000)?.unwrap_or(4),
+            timeout: written.timeout.as_ref().map(|timeout| self.duration(timeout)).transpose()?,
+            duplicates: written.duplicates.unwrap_or(true),
+            setup: written.setup.as_ref().map(|stage| self.plain_stage(stage)).transpose()?,
+            map: self.plain_stage(&written.map)?,
+            combine: written.combine.as_ref().map(|stage| self.plain_stage(stage)).transpose()?,
+            reduce: written.reduce.as_ref().map(|stage| self.reduce(stage)).transpose()?,
+        })
+    }
+
+    fn lines(&self, written: &WrittenSpec) -> Lines {
+        let stages = [written.setup.as_ref(), Some(&written.map), written.combine.as_ref(), written.reduce.as_ref()];
+        let files = stages.into_iter().flatten().flat_map(|stage| &stage.files);
+        Lines {
+            name: self.line(&written.name),
+            input: written.input.get_ref().iter().map(|input| self.line(input)).collect(),
+            output: self.line(&written.output),
+            files: files.map(|file| (file.get_ref().clone(), self.line(file))).collect(),
+        }
+    }
+
+    fn plain_stage(&self, stage: &WrittenStage) -> Result<Program, Mistake> {
+        match (&stage.tasks, &stage.partition) {
+            (Some(tasks), _) => self.mistake(tasks, "only [reduce] has `tasks`; `split` decides how many maps run"),
+            (_, Some(partition)) => self.mistake(partition, "only [reduce] has `partition`"),
+            (None, None) => self.program(stage),
+        }
+    }
+
+    fn reduce(&self, stage: &WrittenStage) -> Result<Reduce, Mistake> {
+        Ok(Reduce {
+            program: self.program(stage)?,
+            tasks: self.count("tasks", stage.tasks.as_ref(), 1..=REDUCE_TASKS_MAX)?.unwrap_or(1),
+            partition: stage.partition.as_ref().map(|partition| *partition.get_ref()).unwrap_or_default(),
+        })
+    }
+
+    fn program(&self, stage: &WrittenStage) -> Result<Program, Mistake> {
+        let command = stage.command.get_ref();
+        if command.trim().is_empty() || command.contains('\0') {
+            return self.mistake(&stage.command, "`command` must be something that bash can run");
+        }
+        Ok(Program { command: command.clone(), mount: stage.mount })
+    }
+
+    fn path(&self, text: &Spanned<String>) -> Result<FsPath, Mistake> {
+        text.get_ref().parse().or_else(|error| self.mistake(text, error))
+    }
+
+    fn count(&self, key: &str, value: Option<&Spanned<i64>>, range: RangeInclusive<i64>) -> Result<Option<u32>, Mistake> {
+        match value {
+            Some(value) if !range.contains(value.get_ref()) => {
+                self.mistake(value, format!("`{key}` must be between {} and {}", range.start(), range.end()))
+            }
+            _ => Ok(value.map(|value| *value.get_ref() as u32)),
+        }
+    }
+
+    fn size(&self, value: &Spanned<toml::Value>) -> Result<u64, Mistake> {
+        const UNITS: &[(&str, u64)] = &[
+            ("", 1),
+            ("B", 1),
+            ("KiB", 1 << 10),
+            ("MiB", 1 << 20),
+            ("GiB", 1 << 30),
+            ("TiB", 1 << 40),
+            ("KB", 1_000),
+            ("MB", 1_000_000),
+            ("GB", 1_000_000_000),
+        ];
+        let bytes = match value.get_ref() {
+            toml::Value::String(text) => positive_quantity(text, UNITS),
+            toml::Value::Integer(bytes) => u64::try_from(*bytes).ok().filter(|&bytes| bytes > 0),
+            _ => None,
+        };
+        bytes.map_or_else(|| self.mistake(value, r#"`split` must be a size such as "64KiB" or "1MiB""#), Ok)
+    }
+
+    fn duration(&self, text: &Spanned<String>) -> Result<Duration, Mistake> {
+        const UNITS: &[(&str, u64)] = &[("ms", 1), ("s", 1_000), ("m", 60_000), ("h", 3_600_000), ("d", 86_400_000)];
+        let time = positive_quantity(text.get_ref(), UNITS).map(Duration::from_millis);
+        time.map_or_else(|| self.mistake(text, r#"`timeout` must be a time such as "90s", "20m" or "6h""#), Ok)
+    }
+
+    fn mistake<T, R>(&self, at: &Spanned<T>, message: impl ToString) -> Result<R, Mistake> {
+        Err(Mistake { line: self.line(at), message: message.to_string() })
+    }
+
+    fn line<T>(&self, value: &Spanned<T>) -> u32 {
+        self.line_at(value.span().start)
+    }
+
+    fn line_at(&self, offset: usize) -> u32 {
+        1 + self.0.bytes().take(offset).filter(|&byte| byte == b'\n').count() as u32
+    }
+}
+
+/// A number and one of `units`, as a count of the smallest.
+fn positive_quantity(text: &str, units: &[(&str, u64)]) -> Option<u64> {
+    let (number, unit) = text.split_at(text.find(|c: char| !c.is_ascii_digit() && c != '.').unwrap_or(text.len()));
+    let (_, factor) = units.iter().find(|(name, _)| name.eq_ignore_ascii_case(unit.trim()))?;
+    let quantity = number.parse::<f64>().ok()? * *factor as f64;
+    (1.0..1e15).contains(&quantity).then_some(quantity as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HEAD: &str = "name = 'a'\ninput = ['/in']\noutput = '/out'\n";
+
+    #[track_caller]
+    fn check_mistake(text: &str, line: u32, says: &str) {
+        let mistake = Spec::parse(text).expect_err("a mistake");
+        assert!(mistake.line == line && mistake.message.contains(says), "{mistake:?}");
+    }
+
+    #[test]
+    fn a_full_spec_is_understood() {
+        let text = format!(
+            "{HEAD}format = 'fastq-interleaved'\nsplit = '1.5MiB'\ntimeout = '6h'\nreplace = true\n\
+             [map]\ncommand = './kmers'\nfiles = ['kmers']\n[reduce]\ncommand = 'cat'\ntasks = 20\npartition = 'range'"
+        );
+        let (spec, lines) = Spec::parse(&text).unwrap();
+        assert_eq!((spec.format, spec.split_bytes, spec.max_attempts), (Format::FastqInterleaved, Some(3 << 19), 4));
+        assert_eq!(spec.timeout, Some(Duration::from_secs(6 * 3600)));
+        assert_eq!(spec.reduce.map(|reduce| (reduce.tasks, reduce.partition)), Some((20, Partition::Range)));
+        assert_eq!(lines.files, [("kmers".to_owned(), 10)]);
+    }
+
+    #[test]
+    fn mistakes_name_their_line() {
+        let with_map = |top: &str, rest: &str| format!("{HEAD}{top}\n[map]\ncommand = 'cat'\n{rest}");
+        check_mistake(HEAD, 1, "missing field `map`");
+        check_mistake(&with_map("fromat = 'lines'", ""), 4, "unknown field `fromat`");
+        check_mistake(&with_map("format = 'bam'", ""), 4, "fastq-interleaved");
+        check_mistake(&with_map("split = 'big'", ""), 4, "a size such as");
+        check_mistake(&with_map("split = 0", ""), 4, "a size such as");
+        check_mistake(&with_map("timeout = '6'", ""), 4, "a time such as");
+        check_mistake(&with_map("max_attempts = 0", ""), 4, "between 1 and");
+        check_mistake(&with_map("split = ", ""), 4, "");
+        check_mistake(&with_map("", "tasks = 3"), 7, "only [reduce]");
+        check_mistake(&with_map("", "[reduce]\ncommand = 'cat'\ntasks = 0"), 9, "between 1 and");
+        check_mistake(&with_map("", "[reduce]\ncommand = ' '"), 8, "bash");
+        check_mistake(&with_map("", "[combine]\ncommand = 'cat'"), 8, "lacks");
+        check_mistake(&with_map("", "").replace("'/in'", "'/a',\n'b'"), 3, "absolute");
+        check_mistake(&with_map("", "").replace("'a'", "'a/b'"), 1, "name");
+    }
+}

@@ -1,0 +1,291 @@
+//! One attempt at a task: one transaction, shared with the task's processes, that ends by making the "won" record.
+//!
+//! Only the commands need a slot. Before that the attempt fetches the start of its input, and afterwards it uploads and
+//! commits, while the slot serves others. The transaction begins at no cost, and unless the task itself uses the
+//! filesystem its only request is its commit.
+//!
+//! Dropping an attempt at any point kills its processes and aborts its transaction, unless the commit has been sent.
+
+use std::ffi::OsString;
+use std::io::PipeReader;
+use std::os::unix::fs::chown;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use futures::FutureExt;
+use pactfs_client::{Staged, TRANSACTION_VARIABLE, Transaction};
+use pactfs_records::{Budget, Partitioning, RunIndex, Sorter};
+use pactfs_types::op::{IfExists, Op, WriteAt};
+use pactfs_types::{ErrorKind, FsPath, wire};
+use parking_lot::Mutex;
+use tokio::sync::SemaphorePermit;
+
+use super::premises::AttemptFolder;
+use super::setback::{Fallible, Setback};
+use super::streams::{Feed, SplitSource, StderrTail, on_thread, store_all, wide_pipe};
+use super::warden::{Exit, Launch};
+use super::{LocalJob, Shop};
+use crate::job::Win;
+use crate::protocol::{Assignment, Ending, Input, Progress, Verdict};
+use crate::spec::Program;
+use crate::{Stage, shuffle};
+
+/// An attempt that has waited this long for a slot goes back to the scheduler, which may know of a free one. A duplicate
+/// runs without one instead, or a cluster whose slots were all held by sleepers would wait for them.
+const SLOT_WAIT_MAX: Duration = Duration::from_millis(400);
+
+pub(super) struct Attempt {
+    shop: Arc<Shop>,
+    job: Arc<LocalJob>,
+    assignment: Assignment,
+    started: Mutex<Option<Instant>>,
+    cpu_ms: AtomicU64,
+    stderr: StderrTail,
+}
+
+/// What an attempt's commands run in.
+struct Setting<'a> {
+    txn: &'a Transaction,
+    folder: &'a AttemptFolder,
+    account: Option<u32>,
+}
+
+/// What an attempt's last command printed.
+enum Printed {
+    Nothing,
+    Part(Staged),
+    ForReduces(Sorter),
+}
+
+impl Attempt {
+    pub fn new(shop: Arc<Shop>, job: Arc<LocalJob>, assignment: Assignment) -> Self {
+        Self { shop, job, assignment, started: Mutex::new(None), cpu_ms: AtomicU64::new(0), stderr: StderrTail::default() }
+    }
+
+    /// Runs to an end, or until `stop` resolves, and reports that.
+    pub async fn run(self, stop: impl Future<Output = ()>) {
+        let verdict = tokio::select! {
+            biased;
+            verdict = self.reach_verdict() => verdict,
+            () = stop => Some(Verdict::Stopped),
+        };
+        self.report(verdict.map_or(Progress::Returned, |verdict| {
+            let duration = self.started.lock().map(|started| started.elapsed()).unwrap_or_default();
+            let (cpu_ms, stderr) = (self.cpu_ms.load(Ordering::Relaxed), self.stderr.text());
+            Progress::Ended(Arc::new(Ending { verdict, duration, cpu_ms, stderr }))
+        }));
+    }
+
+    async fn reach_verdict(&self) -> Option<Verdict> {
+        if self.assignment.maybe_won
+            && let Ok(Some(win)) = self.find_win().await
+        {
+            return Some(Verdict::Beaten(win));
+        }
+        let verdict = match self.try_to_win().await {
+            Ok(win) => return Some(Verdict::Committed(win)),
+            Err(Setback::NoSlot) => return None,
+            Err(Setback::Interrupted(why)) => return Some(Verdict::Interrupted(brief(why))),
+            Err(Setback::Conflicted(why)) => Verdict::Conflicted(brief(why)),
+            Err(Setback::Failed(why)) => Verdict::Failed(brief(why)),
+        };
+        // A loser may well fail, on finding the winner's files where it meant to put its own.
+        self.report(Progress::Committing);
+        Some(self.find_win().await.ok().flatten().map_or(verdict, Verdict::Beaten))
+    }
+
+    async fn find_win(&self) -> pactfs_types::Result<Option<Win>> {
+        match self.job.client.read_note(&self.win_path()).await {
+            Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
+            note => Ok(wire::decode(&note?).ok()),
+        }
+    }
+
+    async fn try_to_win(&self) -> Fallible<Win> {
+        let (txn, folder, feed) = tokio::try_join!(self.begin(), self.prepare_folder(), self.start_feed())?;
+        let (folder, account) = folder;
+        let sharing = txn.share(&folder.socket).map_err(|error| Setback::from(std::io::Error::other(error.message)))?;
+        if account.is_some() {
+            chown(&folder.socket, account, account)?;
+        }
+
+        let slot = self.take_slot().await?;
+        *self.started.lock() = Some(Instant::now());
+        self.report(Progress::Running { asleep: false });
+        let setting = Setting { txn: &txn, folder: &folder, account };
+        // When a transaction ends under a command, the command fails too, and is not to blame.
+        let ran = tokio::select! {
+            biased;
+            Err(error) = txn.ended() => Err(error.into()),
+            ran = self.run_commands(&setting, feed) => ran,
+            timeout = self.time_out() => Err(timeout),
+        };
+        drop((slot, sharing));
+        let (input_bytes, printed) = ran?;
+        self.report(Progress::Committing);
+        self.commit(&txn, input_bytes, printed).await
+    }
+
+    async fn begin(&self) -> Fallible<Transaction> {
+        Ok(self.job.client.begin().await?)
+    }
+
+    async fn prepare_folder(&self) -> Fallible<(AttemptFolder, Option<u32>)> {
+        let (job_folder, id) = (self.job.folder(&self.shop).await?, self.assignment.attempt.id);
+        Ok(self.shop.host.blocking(move || job_folder.attempt_folder(id).map(|made| (made, job_folder.account))).await?)
+    }
+
+    /// Input is read outside the attempt's transaction: it cannot change, so it belongs in no read set.
+    async fn start_feed(&self) -> Fallible<Feed> {
+        let (job, budget) = (self.job.clone(), self.budget());
+        let feed = match (self.assignment.input.clone(), job.job.spec.format.records()) {
+            (Input::File { path, split: Some(split) }, Some(format)) => {
+                Feed::start(move |runtime, stdin| {
+                    let pinned = job.client.at(&job.job.pin);
+                    split.copy_records(format, &mut SplitSource::new(runtime, &pinned, &path, split), stdin).map(drop)
+                })
+                .await
+            }
+            (Input::Shuffle(input), _) => {
+                Feed::start(move |runtime, stdin| input.merge_into(runtime, &job.client, job.job.id, &budget, stdin).map(drop))
+                    .await
+            }
+            (Input::Nothing | Input::File { .. }, _) => Feed::nothing(),
+        };
+        Ok(feed?)
+    }
+
+    async fn take_slot(&self) -> Fallible<Option<SemaphorePermit<'_>>> {
+        match self.shop.host.timeout(SLOT_WAIT_MAX, self.shop.slots.acquire()).await {
+            Ok(slot) => Ok(slot.ok()),
+            Err(_) if self.assignment.attempt.duplicate => Ok(None),
+            Err(_) => Err(Setback::NoSlot),
+        }
+    }
+
+    async fn time_out(&self) -> Setback {
+        let Some(timeout) = self.job.job.spec.timeout else { return std::future::pending().await };
+        self.shop.host.sleep(timeout).await;
+        Setback::Failed(format!("timed out after {timeout:?}"))
+    }
+
+    /// Returns how many bytes the task was fed, and what it printed.
+    async fn run_commands(&self, setting: &Setting<'_>, feed: Feed) -> Fallible<(u64, Printed)> {
+        let spec = &self.job.job.spec;
+        let store = |stdout| store_all(stdout, setting.txn.stager(None)).map(|staged| staged.map(Printed::Part));
+        let sort = |partitioning| {
+            let mut sorter = Sorter::new(partitioning, self.budget());
+            move |mut stdout: PipeReader| on_thread(move |_| sorter.read_from(&mut stdout).map(|()| sorter))
+        };
+        match (self.assignment.attempt.task.stage, &spec.setup, &spec.reduce) {
+            (Stage::Setup, Some(setup), _) => {
+                let log = |stdout| self.stderr.follow(stdout).map(|logged| logged.map(|()| Printed::Nothing));
+                self.run_command(setting, setup, feed, log).await
+            }
+            (Stage::Map, _, None) => self.run_command(setting, &spec.map, feed, store).await,
+            (Stage::Map, _, Some(reduce)) => {
+                let first_order = if spec.combine.is_some() { Partitioning::WHOLE } else { reduce.partitioning() };
+                let (input_bytes, mut sorter) = self.run_command(setting, &spec.map, feed, sort(first_order)).await?;
+                if let Some(combine) = spec.combine.as_ref().filter(|_| sorter.bytes() > 0) {
+                    let sorted = Feed::start(|_, stdin| sorter.finish(stdin).map(drop)).await?;
+                    (_, sorter) = self.run_command(setting, combine, sorted, sort(reduce.partitioning())).await?;
+                }
+                Ok((input_bytes, Printed::ForReduces(sorter)))
+            }
+            (Stage::Reduce, _, Some(reduce)) => self.run_command(setting, &reduce.program, feed, store).await,
+            (stage, ..) => Err(Setback::Failed(format!("belongs to a {stage} stage, which its job lacks"))),
+        }
+    }
+
+    async fn run_command<T, F: Future<Output = Fallible<T>>>(
+        &self,
+        setting: &Setting<'_>,
+        program: &Program,
+        feed: Feed,
+        take_stdout: impl FnOnce(PipeReader) -> F,
+    ) -> Fallible<(u64, T)> {
+        let ((stdout, stdout_end), (stderr, stderr_end)) = (wide_pipe()?, std::io::pipe()?);
+        let streams = [feed.stdin, stdout_end.into(), stderr_end.into()];
+        let asleep = |asleep| self.report(Progress::Running { asleep });
+        let command = async { Ok(self.shop.wardens.run(self.launch(setting, program), streams, asleep).await?) };
+        // A feed that fails looks to the command like the end of its input, so the exit alone proves nothing.
+        let ((exit, cpu_ms), fed, printed, ()) =
+            tokio::try_join!(command, feed.feeding, take_stdout(stdout), self.stderr.follow(stderr))?;
+        self.cpu_ms.fetch_add(cpu_ms, Ordering::Relaxed);
+        match exit {
+            Exit::Code(0) => Ok((fed, printed)),
+            Exit::Code(code) => Err(Setback::Failed(format!("exited with status {code}"))),
+            Exit::Signal(signal) => Err(Setback::Failed(format!("was killed by signal {signal}"))),
+            Exit::NotStarted(why) => Err(std::io::Error::other(format!("cannot start bash: {why}")).into()),
+        }
+    }
+
+    fn launch(&self, setting: &Setting, program: &Program) -> Launch {
+        let (premises, attempt, folder) = (&self.shop.premises, self.assignment.attempt, &setting.folder.folder.path);
+        let mut environment = premises.environment.clone();
+        let mut set = |name: &str, value: OsString| environment.push((name.into(), value));
+        set(TRANSACTION_VARIABLE, setting.folder.socket.clone().into());
+        set("PACTFS_JOB", self.job.job.spec.name.clone().into());
+        set("PACTFS_OUT", attempt.job.out().to_string().into());
+        set("PACTFS_TASK", attempt.task.index.to_string().into());
+        set("PACTFS_ATTEMPT", attempt.number.to_string().into());
+        if let Input::File { path, .. } = &self.assignment.input {
+            set("PACTFS_INPUT", path.to_string().into());
+        }
+        if setting.account.is_some() {
+            set("HOME", folder.into());
+            set("TMPDIR", folder.into());
+        }
+        let mut words: Vec<OsString> = Vec::new();
+        if program.mount {
+            words.extend([premises.pactfs.clone().into(), "run".into(), "--mount".into(), "--".into()]);
+        }
+        words.extend([premises.bash.clone().into(), "-o".into(), "pipefail".into(), "-c".into(), (&program.command).into()]);
+        Launch { program: words.remove(0), arguments: words, environment, folder: folder.into(), account: setting.account }
+    }
+
+    async fn commit(&self, txn: &Transaction, input_bytes: u64, printed: Printed) -> Fallible<Win> {
+        let create = |path| Op::Create { path, if_exists: IfExists::Refuse, mode: None };
+        let write = |path: &FsPath, staged: Staged| (staged.bytes > 0).then(|| staged.write_op(path, WriteAt::Offset(0)));
+        let (attempt, win_path) = (self.assignment.attempt, self.win_path());
+        // Whichever attempt comes second finds this name taken, or conflicts on having seen it free.
+        let mut step = vec![create(win_path.clone())];
+        let mut win = Win { input_bytes, ..Win::default() };
+        match printed {
+            Printed::Part(staged) if staged.bytes > 0 => {
+                let part = attempt.job.part(attempt.task.index);
+                win.output_bytes = staged.bytes;
+                step.push(create(part.clone()));
+                step.extend(write(&part, staged));
+            }
+            Printed::Part(_) | Printed::Nothing => {}
+            Printed::ForReduces(sorter) => {
+                let files = txn.files();
+                let (staged, index): (_, RunIndex) = on_thread(move |runtime| shuffle::store_run(runtime, &files, sorter)).await?;
+                (win.output_bytes, win.run) = (staged.bytes, Some(index));
+                step.extend(write(&win_path, staged));
+            }
+        }
+        step.push(Op::WriteNote { path: win_path, note: wire::encode(&win) });
+        txn.commit_with(step).await?;
+        Ok(win)
+    }
+
+    fn win_path(&self) -> FsPath {
+        self.assignment.attempt.job.win(self.assignment.attempt.task)
+    }
+
+    fn budget(&self) -> Budget {
+        Budget { memory_bytes: self.shop.sort_bytes, scratch: self.shop.premises.scratch() }
+    }
+
+    fn report(&self, progress: Progress) {
+        self.shop.holdings.report(self.assignment.attempt.id, progress);
+    }
+}
+
+/// Reasons may quote paths and data, and end up in notes.
+fn brief(reason: String) -> String {
+    reason.chars().take(1000).collect()
+}

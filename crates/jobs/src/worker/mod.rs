@@ -1,0 +1,218 @@
+//! The worker: runs the attempts that the scheduler hands it, each with its submitter's rights.
+//!
+//! Attempts need the filesystem but not the scheduler. They run on and commit while there is none, and the next one
+//! hears of them when the worker enrols.
+//!
+//! | file | owns |
+//! |---|---|
+//! | `attempt`, with `streams` and `setback` | one attempt, from its input to its commit |
+//! | `holdings` | what the scheduler must be told |
+//! | `premises` | local folders, and the accounts that keep users apart |
+//! | `warden`, `process` | starting processes, and making sure that they end |
+
+mod attempt;
+mod holdings;
+mod premises;
+mod process;
+mod setback;
+mod streams;
+mod warden;
+
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pactfs_client::{Client, Options};
+use pactfs_host::{Host, Network, Task};
+use pactfs_types::config::Roster;
+use pactfs_types::{Error, NodeName, User, wire};
+use rustc_hash::FxHashMap;
+use tokio::sync::{OnceCell, Semaphore};
+
+use crate::job::{Job, JobId, Term};
+use crate::link::SchedulerLink;
+use crate::protocol::{Enrol, Enrolment, Order, Request, Response, SILENCE_MAX};
+use attempt::Attempt;
+use holdings::Holdings;
+use premises::{JobFolder, Premises};
+use process::Wardens;
+use setback::Fallible;
+pub use warden::become_warden_if_asked;
+
+/// A submitter's session is kept for this long after their last job here, since opening one costs a commit.
+const SESSION_KEPT: Duration = Duration::from_secs(30);
+
+pub struct WorkerConfig {
+    pub name: NodeName,
+    pub roster: Roster,
+    /// For tasks' working folders and sorts. Keep no keys in it.
+    pub folder: PathBuf,
+    pub slots: u32,
+    /// The machine, as its datanodes name it.
+    pub host: String,
+    /// On a shared cluster: user and group ids that nothing else on this machine uses, other workers included. Each
+    /// submitter's tasks run under one of their own. The worker must then run as root.
+    pub task_accounts: Option<Range<u32>>,
+    /// The memory that one sort or merge may use before it turns to the disk.
+    pub sort_bytes: usize,
+}
+
+impl WorkerConfig {
+    pub fn new(name: NodeName, roster: Roster, folder: PathBuf, slots: u32, host: String) -> Self {
+        Self { name, roster, folder, slots, host, task_accounts: None, sort_bytes: 64 << 20 }
+    }
+}
+
+/// Runs until dropped. It listens on no port. Its program must call [`become_warden_if_asked`].
+pub struct Worker {
+    shop: Arc<Shop>,
+    _working: Task,
+}
+
+/// What all of a worker's attempts share.
+struct Shop {
+    host: Host,
+    slots: Semaphore,
+    sort_bytes: usize,
+    premises: Premises,
+    wardens: Wardens,
+    holdings: Holdings,
+}
+
+/// A job that has attempts on this worker.
+struct LocalJob {
+    job: Arc<Job>,
+    /// With the submitter's rights.
+    client: Client,
+    folder: OnceCell<Arc<JobFolder>>,
+}
+
+/// Takes the scheduler's orders.
+struct Foreman {
+    shop: Arc<Shop>,
+    client: Client,
+    jobs: FxHashMap<JobId, Arc<LocalJob>>,
+    /// Each with the last time at which it had a job.
+    submitters: FxHashMap<User, (Client, pactfs_host::Instant)>,
+}
+
+impl Worker {
+    pub fn start(host: Host, network: Arc<dyn Network>, config: WorkerConfig) -> io::Result<Self> {
+        if config.slots == 0 {
+            return Err(io::Error::other("a worker needs at least one slot"));
+        }
+        let shop = Arc::new(Shop {
+            host: host.clone(),
+            slots: Semaphore::new(config.slots as usize),
+            sort_bytes: config.sort_bytes,
+            premises: Premises::open(&host, &config)?,
+            wardens: Wardens::default(),
+            holdings: Holdings::default(),
+        });
+        let options = Options { near: Some(config.host.clone()), ..Options::default() };
+        let client = Client::new(host.clone(), network.clone(), &config.roster, options);
+        let link = SchedulerLink::new(&host, &network, &config.roster);
+        let foreman = Foreman { shop: shop.clone(), client, jobs: FxHashMap::default(), submitters: FxHashMap::default() };
+        Ok(Self { shop, _working: host.spawn(foreman.work(link, config)) })
+    }
+}
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        self.shop.holdings.stop_all();
+    }
+}
+
+impl Foreman {
+    async fn work(mut self, link: SchedulerLink, config: WorkerConfig) {
+        let (shop, mut term_seen) = (self.shop.clone(), Term::default());
+        loop {
+            let held = shop.holdings.all();
+            let (worker, host, slots) = (config.name, config.host.clone(), config.slots);
+            let request = Request::Enrol(Enrol { worker, host, slots, term_seen, held: held.clone() });
+            let Ok(Response::Enrolled(enrolment)) = link.call(&request, Bytes::new(), 4 * SILENCE_MAX).await else {
+                tracing::warn!("no scheduler will enrol this worker; trying on");
+                shop.host.sleep(SILENCE_MAX / 10).await;
+                continue;
+            };
+            tracing::info!(term = enrolment.term.0, "enrolled");
+            shop.holdings.confirm(&held);
+            term_seen = enrolment.term;
+            // Some may have ended unheard, and the others will be taught again.
+            self.jobs.clear();
+            tokio::select! {
+                () = self.take_orders(&link, enrolment) => {}
+                () = send_reports(&shop.holdings, &link, enrolment) => {}
+            }
+        }
+    }
+
+    async fn take_orders(&mut self, link: &SchedulerLink, enrolment: Enrolment) {
+        let mut received = 0;
+        while let Some(Response::Orders(orders)) = link.call_same(&Request::Poll { enrolment, received }).await {
+            received += orders.len() as u64;
+            if orders.is_empty() {
+                self.tidy();
+            }
+            orders.into_iter().for_each(|order| self.obey(order));
+        }
+    }
+
+    fn obey(&mut self, order: Order) {
+        match order {
+            Order::Learn(job) => {
+                self.tidy();
+                let acting = || (self.client.acting_for(job.user.clone()), self.shop.host.now());
+                let client = self.submitters.entry(job.user.clone()).or_insert_with(acting).0.clone();
+                self.jobs.insert(job.id, Arc::new(LocalJob { job, client, folder: OnceCell::new() }));
+            }
+            Order::Run(assignment) => {
+                let Some(job) = self.jobs.get(&assignment.attempt.job) else {
+                    return tracing::error!(job = %assignment.attempt.job, "told to run a task of an unknown job");
+                };
+                let stop = self.shop.holdings.hold(assignment.attempt);
+                self.shop.host.detach(Attempt::new(self.shop.clone(), job.clone(), assignment).run(stop));
+            }
+            Order::Stop(attempt) => self.shop.holdings.stop(attempt),
+            Order::Forget(job) => _ = self.jobs.remove(&job),
+        }
+    }
+
+    fn tidy(&mut self) {
+        let now = self.shop.host.now();
+        for job in self.jobs.values() {
+            self.submitters.get_mut(&job.job.user).expect("added with the job").1 = now;
+        }
+        self.submitters.retain(|_, (_, last_used)| now - *last_used < SESSION_KEPT);
+        self.shop.wardens.dismiss_unused();
+    }
+}
+
+async fn send_reports(holdings: &Holdings, link: &SchedulerLink, enrolment: Enrolment) {
+    loop {
+        let updates = holdings.news().await;
+        if link.call_same(&Request::Report { enrolment, updates: updates.clone() }).await.is_none() {
+            return;
+        }
+        holdings.confirm(&updates);
+    }
+}
+
+impl LocalJob {
+    /// Fetches and unpacks the job's files, the first time.
+    async fn folder(&self, shop: &Arc<Shop>) -> Fallible<Arc<JobFolder>> {
+        let unpack = || async {
+            let mut bundle = Default::default();
+            if self.job.ships_files {
+                let packed = self.client.read(&self.job.id.bundle()).await?;
+                bundle = wire::decode(&packed).map_err(|why| Error::invalid(format!("the job's files: {why}")))?;
+            }
+            let (host, shop, user) = (&shop.host, shop.clone(), self.job.user.name.clone());
+            Fallible::Ok(Arc::new(host.blocking(move || shop.premises.job_folder(&user, bundle)).await?))
+        };
+        self.folder.get_or_try_init(unpack).await.cloned()
+    }
+}

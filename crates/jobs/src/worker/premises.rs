@@ -1,0 +1,201 @@
+//! The worker's own disk, and the accounts and environment that commands run in.
+//!
+//! ```text
+//! FOLDER/accounts         the submitters seen so far, one a line; the line's number picks the account
+//! FOLDER/bin/pactfs       a link to this program, first on the tasks' PATH
+//! FOLDER/jobs/N/          one job; only its account may enter
+//!     files/              what it ships
+//!     ATTEMPT/            a working folder, with hard links to those files
+//!     ATTEMPT.txn         the socket of that attempt's transaction
+//! ```
+//!
+//! On a shared cluster the worker is root, so it writes only in folders that no task can change: a working folder is
+//! given away last.
+
+use std::ffi::OsString;
+use std::fs::{self, DirBuilder, Permissions};
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt, chown, symlink};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use pactfs_host::Host;
+use pactfs_types::{Error, check_name};
+use parking_lot::Mutex;
+
+use super::WorkerConfig;
+use crate::job::AttemptId;
+use crate::submission::Bundle;
+
+/// All that a task under another account inherits, since the rest may hold secrets.
+const HARMLESS_VARIABLES: [&str; 3] = ["LANG", "LC_ALL", "TZ"];
+
+pub(super) struct Premises {
+    host: Host,
+    folder: PathBuf,
+    pub bash: PathBuf,
+    pub pactfs: PathBuf,
+    pub environment: Vec<(OsString, OsString)>,
+    /// The ids to use, and who has the first few.
+    accounts: Option<(Range<u32>, Mutex<Vec<String>>)>,
+    job_folders_made: AtomicU64,
+}
+
+pub(super) struct JobFolder {
+    folder: Scratch,
+    pub account: Option<u32>,
+    /// The files below `files/`.
+    shipped: Vec<String>,
+}
+
+pub(super) struct AttemptFolder {
+    pub folder: Scratch,
+    pub socket: PathBuf,
+}
+
+/// A folder that is removed when this is dropped.
+pub(super) struct Scratch {
+    host: Host,
+    pub path: PathBuf,
+}
+
+impl Premises {
+    pub fn open(host: &Host, config: &WorkerConfig) -> io::Result<Self> {
+        fs::create_dir_all(&config.folder)?;
+        let folder = config.folder.canonicalize()?;
+        for name in ["bin", "jobs"] {
+            _ = fs::remove_dir_all(folder.join(name));
+            fs::create_dir_all(folder.join(name))?;
+            fs::set_permissions(folder.join(name), Permissions::from_mode(0o711))?;
+        }
+        let pactfs = folder.join("bin/pactfs");
+        symlink(std::env::current_exe()?, &pactfs)?;
+
+        let path = std::env::var_os("PATH").unwrap_or_else(|| "/usr/local/bin:/usr/bin:/bin".into());
+        let bash = std::env::split_paths(&path).map(|folder| folder.join("bash")).find(|bash| bash.is_file());
+        let bash = bash.ok_or_else(|| io::Error::other("tasks are run by bash, which is not on PATH"))?;
+        let task_path = std::env::join_paths([folder.join("bin")].into_iter().chain(std::env::split_paths(&path)));
+        let is_inherited = |name: &str| match config.task_accounts {
+            Some(_) => HARMLESS_VARIABLES.contains(&name),
+            None => name != "PATH" && !name.starts_with("PACTFS_"),
+        };
+        let mut environment: Vec<_> = std::env::vars_os().filter(|(name, _)| is_inherited(&name.to_string_lossy())).collect();
+        environment.push(("PATH".into(), task_path.map_err(io::Error::other)?));
+
+        let accounts = config.task_accounts.clone().map(|ids| load_accounts(&folder, ids)).transpose()?;
+        Ok(Self { host: host.clone(), folder, bash, pactfs, environment, accounts, job_folders_made: AtomicU64::new(0) })
+    }
+
+    /// For sorts and merges that do not fit in memory.
+    pub fn scratch(&self) -> PathBuf {
+        self.folder.join("jobs")
+    }
+
+    /// It blocks.
+    pub fn job_folder(&self, user: &str, bundle: Bundle) -> io::Result<JobFolder> {
+        let account = self.account_of(user)?;
+        let path = self.folder.join(format!("jobs/{}", self.job_folders_made.fetch_add(1, Ordering::Relaxed)));
+        let folder = Scratch::create(&self.host, path)?;
+        for (name, file) in &bundle {
+            // The submitter wrote these names.
+            name.split('/').try_for_each(check_name).map_err(io::Error::other)?;
+            let (path, mode) = (folder.path.join("files").join(name), if file.executable { 0o555 } else { 0o444 });
+            let created = DirBuilder::new().recursive(true).mode(0o700).create(path.parent().expect("just joined"));
+            let created = created.and_then(|()| fs::File::options().write(true).create_new(true).mode(mode).open(&path));
+            created.map_err(|why| blame_name(name, why))?.write_all(&file.content)?;
+            chown(&path, account, account)?;
+        }
+        if account.is_some() {
+            chown(&folder.path, None, account)?;
+            fs::set_permissions(&folder.path, Permissions::from_mode(0o710))?;
+        }
+        Ok(JobFolder { folder, account, shipped: bundle.into_keys().collect() })
+    }
+
+    /// A submitter keeps an account for good, so that nobody else inherits what their tasks left in `/tmp`.
+    fn account_of(&self, user: &str) -> io::Result<Option<u32>> {
+        let Some((ids, users)) = &self.accounts else { return Ok(None) };
+        let (mut users, user) = (users.lock(), user.escape_default().to_string());
+        let index = users.iter().position(|known| *known == user).unwrap_or(users.len());
+        let id = ids.clone().nth(index).ok_or_else(|| io::Error::other("out of task accounts; give this worker more"))?;
+        if index == users.len() {
+            // A crash here loses at most an account that nobody has used yet.
+            let mut file = fs::File::options().append(true).create(true).open(self.folder.join("accounts"))?;
+            file.write_all(format!("\n{user}").as_bytes())?;
+            file.sync_all()?;
+            users.push(user);
+        }
+        Ok(Some(id))
+    }
+}
+
+fn load_accounts(folder: &Path, ids: Range<u32>) -> io::Result<(Range<u32>, Mutex<Vec<String>>)> {
+    if !rustix::process::geteuid().is_root() || ids.start == 0 {
+        return Err(io::Error::other("task accounts need a worker that runs as root, and ids above 0"));
+    }
+    fs::set_permissions(folder, Permissions::from_mode(0o711))?;
+    let known = match fs::read_to_string(folder.join("accounts")) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
+        known => known?,
+    };
+    Ok((ids, Mutex::new(known.lines().skip(1).map(str::to_owned).collect())))
+}
+
+/// Names that cannot be on a disk together are the job's fault, and anything else is the worker's.
+fn blame_name(name: &str, error: io::Error) -> io::Error {
+    use io::ErrorKind::{AlreadyExists, InvalidFilename, NotADirectory};
+    match error.kind() {
+        AlreadyExists | InvalidFilename | NotADirectory => {
+            io::Error::other(Error::invalid(format!("cannot unpack {name}: {error}")))
+        }
+        _ => error,
+    }
+}
+
+impl JobFolder {
+    /// It blocks.
+    pub fn attempt_folder(&self, attempt: AttemptId) -> io::Result<AttemptFolder> {
+        let folder = Scratch::create(&self.folder.host, self.folder.path.join(attempt.to_string()))?;
+        let mut subfolders = Vec::new();
+        for name in &self.shipped {
+            for (slash, _) in name.match_indices('/') {
+                let subfolder = folder.path.join(&name[..slash]);
+                if !subfolders.contains(&subfolder) {
+                    fs::create_dir(&subfolder)?;
+                    subfolders.push(subfolder);
+                }
+            }
+            fs::hard_link(self.folder.path.join("files").join(name), folder.path.join(name))?;
+        }
+        if self.account.is_some() {
+            subfolders.iter().chain([&folder.path]).try_for_each(|path| chown(path, self.account, self.account))?;
+        }
+        Ok(AttemptFolder { socket: self.folder.path.join(format!("{attempt}.txn")), folder })
+    }
+}
+
+impl Scratch {
+    fn create(host: &Host, path: PathBuf) -> io::Result<Self> {
+        DirBuilder::new().mode(0o700).create(&path)?;
+        Ok(Self { host: host.clone(), path })
+    }
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        let path = std::mem::take(&mut self.path);
+        drop(self.host.blocking(move || {
+            let remove = || fs::remove_dir_all(&path).or_else(|error| if path.exists() { Err(error) } else { Ok(()) });
+            // The processes of a stopped attempt may write for a moment longer.
+            let removed = remove().or_else(|_| {
+                std::thread::sleep(Duration::from_millis(200));
+                remove()
+            });
+            if let Err(error) = removed {
+                tracing::warn!(%error, folder = %path.display(), "leaving a task's folder behind");
+            }
+        }));
+    }
+}
