@@ -131,7 +131,10 @@ pub struct Assignment {
 pub enum Input {
     Nothing,
     /// With no split, a file whose name alone is given.
-    File { path: FsPath, split: Option<Split> },
+    File {
+        path: FsPath,
+        split: Option<Split>,
+    },
     Shuffle(ReduceInput),
 }
 
@@ -145,7 +148,9 @@ pub struct Update {
 pub enum Progress {
     /// For its input, or for a slot.
     Waiting,
-    Running { asleep: bool },
+    Running {
+        asleep: bool,
+    },
     /// Its commands have exited and its slot is free.
     Committing,
     /// It waited too long for a slot, and never ran.

@@ -136,9 +136,12 @@ impl Read for RunReader<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.ready.is_empty() && !self.unread.is_empty() {
             let FileRange { path, offset, length } = self.next_range();
-            let bytes = self.runtime.block_on(self.files.read_range(&path, offset, length)).map_err(io::Error::other)?;
+            let bytes =
+                self.runtime.block_on(self.files.read_range(&path, offset, length)).map_err(io::Error::other)?;
             if bytes.is_empty() {
-                return Err(io::Error::other(pactfs_types::Error::corrupt(format!("{path} is shorter than its index"))));
+                return Err(io::Error::other(pactfs_types::Error::corrupt(format!(
+                    "{path} is shorter than its index"
+                ))));
             }
             self.accept(bytes);
         }

@@ -225,7 +225,12 @@ impl Source<'_> {
         text.get_ref().parse().or_else(|error| self.mistake(text, error))
     }
 
-    fn count(&self, key: &str, value: Option<&Spanned<i64>>, range: RangeInclusive<i64>) -> Result<Option<u32>, Mistake> {
+    fn count(
+        &self,
+        key: &str,
+        value: Option<&Spanned<i64>>,
+        range: RangeInclusive<i64>,
+    ) -> Result<Option<u32>, Mistake> {
         match value {
             Some(value) if !range.contains(value.get_ref()) => {
                 self.mistake(value, format!("`{key}` must be between {} and {}", range.start(), range.end()))

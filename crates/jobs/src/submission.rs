@@ -36,7 +36,8 @@ pub struct ShippedFile {
 impl Submission {
     pub fn load(spec_file: &Path) -> Result<Self> {
         let origin = spec_file.display().to_string();
-        let text = fs::read_to_string(spec_file).map_err(|why| Error::invalid(format!("cannot read {origin}: {why}")))?;
+        let text =
+            fs::read_to_string(spec_file).map_err(|why| Error::invalid(format!("cannot read {origin}: {why}")))?;
         Self::new(origin, text, spec_file.parent().unwrap_or(Path::new(".")))
     }
 
@@ -55,7 +56,8 @@ impl Submission {
         for (file, line) in lines.files {
             let path = folder.join(&file);
             let name = path.file_name().map(|name| name.to_string_lossy().into_owned());
-            let packed = name.ok_or_else(|| io::Error::other("it has no name")).and_then(|name| packer.add(&path, name));
+            let packed =
+                name.ok_or_else(|| io::Error::other("it has no name")).and_then(|name| packer.add(&path, name));
             packed.map_err(|why| explain(&origin, Mistake { line, message: format!("cannot ship {file}: {why}") }))?;
         }
         let bundle = if packer.bundle.is_empty() { Bytes::new() } else { wire::encode(&packer.bundle) };
@@ -91,9 +93,12 @@ impl Packer {
             self.bytes += metadata.len() + name.len() as u64;
         }
         if self.bytes > BUNDLE_BYTES_MAX {
-            return Err(io::Error::other("a job ships at most 60MiB; `pactfs put` it, and have the task `pactfs get` it"));
+            return Err(io::Error::other(
+                "a job ships at most 60MiB; `pactfs put` it, and have the task `pactfs get` it",
+            ));
         }
-        let file = ShippedFile { executable: metadata.permissions().mode() & 0o100 != 0, content: fs::read(path)?.into() };
+        let file =
+            ShippedFile { executable: metadata.permissions().mode() & 0o100 != 0, content: fs::read(path)?.into() };
         if self.bundle.get(&name).is_some_and(|other| *other != file) {
             return Err(io::Error::other(format!("a different file is also called {name}")));
         }

@@ -52,7 +52,12 @@ struct Contact {
 
 impl Active {
     /// Takes up the jobs that earlier schedulers left. The term lasts until the returned sender is dropped.
-    pub async fn begin(host: &Host, client: &Client, name: NodeName, term: Term) -> Result<(Arc<Self>, watch::Sender<()>)> {
+    pub async fn begin(
+        host: &Host,
+        client: &Client,
+        name: NodeName,
+        term: Term,
+    ) -> Result<(Arc<Self>, watch::Sender<()>)> {
         let ledger = Ledger { host: host.clone(), client: client.clone(), term };
         let inherited = ledger.active_jobs().await?;
         tracing::info!(term = term.0, jobs = inherited.len(), "now the active scheduler");
@@ -102,7 +107,8 @@ impl Active {
     pub fn step<T>(self: &Arc<Self>, change: impl FnOnce(&mut Board) -> T) -> T {
         let mut board = self.board.lock();
         let (result, chores) = board.step(now(&self.host), change);
-        let chores: Vec<_> = chores.into_iter().filter_map(|(id, c)| Some((board.jobs.get(&id)?.job.clone(), c))).collect();
+        let chores: Vec<_> =
+            chores.into_iter().filter_map(|(id, c)| Some((board.jobs.get(&id)?.job.clone(), c))).collect();
         drop(board);
         for (job, chore) in chores {
             self.spawn(|active| active.do_chore(job, chore));
@@ -148,7 +154,9 @@ impl Active {
             self.host.sleep(SAVE_GAP).await;
             let unsaved = self.read(|board| {
                 // While a job is planned, its saved timeline is being read and added up.
-                let due = |job: &&JobProgress| !job.unsaved.is_empty() && !matches!(job.phase, Phase::Planning | Phase::Ending);
+                let due = |job: &&JobProgress| {
+                    !job.unsaved.is_empty() && !matches!(job.phase, Phase::Planning | Phase::Ending)
+                };
                 Vec::from_iter(board.jobs.values().filter(due).map(|job| (job.job.clone(), job.unsaved.clone())))
             });
             let saves = unsaved.iter().map(|(job, unsaved)| async move {
@@ -161,7 +169,11 @@ impl Active {
     }
 
     fn submitter(&self, user: &User) -> Client {
-        self.submitters.lock().entry(user.clone()).or_insert_with(|| self.ledger.client.acting_for(user.clone())).clone()
+        self.submitters
+            .lock()
+            .entry(user.clone())
+            .or_insert_with(|| self.ledger.client.acting_for(user.clone()))
+            .clone()
     }
 }
 
@@ -170,7 +182,8 @@ impl Active {
     /// Makes a job, or joins the same one.
     pub async fn submit(self: &Arc<Self>, user: User, text: &str, bundle: Bytes, nonce: u64) -> Result<Named, Refusal> {
         let (spec, lines) = Spec::parse(text).map_err(Refusal::Mistake)?;
-        let digest = blake3::Hasher::new().update(&wire::encode(&(&user.name, &spec))).update(&bundle).finalize().into();
+        let digest =
+            blake3::Hasher::new().update(&wire::encode(&(&user.name, &spec))).update(&bundle).finalize().into();
         // The same job, if it has already published its output, fails this check and yet must be joined.
         let checked = self.check(&user, &spec, &lines).await;
         let id = JobId(self.ledger.term, self.jobs_made.fetch_add(1, Ordering::Relaxed));

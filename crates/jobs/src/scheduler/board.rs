@@ -105,7 +105,8 @@ impl Board {
     /// Stops a job's attempts for good.
     pub fn halt(&mut self, job: JobId) -> Option<&JobProgress> {
         self.jobs.get_mut(&job)?.phase = Phase::Ending;
-        let attempts: Vec<_> = self.live.values().filter(|live| live.attempt.job == job).map(|l| l.attempt.id).collect();
+        let attempts: Vec<_> =
+            self.live.values().filter(|live| live.attempt.job == job).map(|l| l.attempt.id).collect();
         for id in attempts {
             self.stop(id);
             self.close(id, AttemptOutcome::Superseded, "its job ended", None);
@@ -261,8 +262,8 @@ impl Board {
         let job = wanting.min_by_key(|job| (self.users[&job.job.user.name], job.share))?;
         let roomiest = self.fleet.least_loaded(|worker| worker.has_room(now))?;
         let task = job.next_task(&roomiest.host)?;
-        let better = match job.task(task).last_failure {
-            Some((failed_on, _)) => self.fleet.least_loaded(|worker| worker.name() != failed_on && worker.has_room(now)),
+        let better = match job.task(task).last_failure.as_ref().map(|(worker, _)| *worker) {
+            Some(failed_on) => self.fleet.least_loaded(|worker| worker.name() != failed_on && worker.has_room(now)),
             None if job.is_local(task, &roomiest.host) => None,
             None => self.fleet.least_loaded(|worker| worker.has_free_slot(now) && job.is_local(task, &worker.host)),
         };
@@ -315,7 +316,11 @@ impl Board {
         let (number, local) = (job.next_number(task), job.is_local(task, &worker.host));
         let attempt = Attempt { id: AttemptId(self.term, self.serial), job: id, task, number, duplicate, local };
         worker.teach(&job.job);
-        worker.order(Order::Run(Assignment { attempt, input: job.input(task), maybe_won: number > 0 || job.inherited }));
+        worker.order(Order::Run(Assignment {
+            attempt,
+            input: job.input(task),
+            maybe_won: number > 0 || job.inherited,
+        }));
         self.open(attempt, name);
     }
 }
@@ -336,8 +341,15 @@ impl Board {
         worker.attempts.insert(attempt.id);
         worker.load += 1;
         let since = self.now.instant;
-        let live =
-            Live { attempt, worker: name, since, started: false, asleep_since: None, needs_slot: true, told_to_stop: false };
+        let live = Live {
+            attempt,
+            worker: name,
+            since,
+            started: false,
+            asleep_since: None,
+            needs_slot: true,
+            told_to_stop: false,
+        };
         self.live.insert(attempt.id, live);
     }
 

@@ -100,7 +100,9 @@ impl Worker {
         let ahead = self.slots.min((self.recent_exits / 2.0) as u32);
         // While commits are stalled, finished attempts pile up with their output in memory.
         let committing_max = 4 * self.slots as usize + 8;
-        self.load < self.slots + ahead && self.attempts.len() - (self.load as usize) < committing_max && now >= self.rests_until
+        self.load < self.slots + ahead
+            && self.attempts.len() - (self.load as usize) < committing_max
+            && now >= self.rests_until
     }
 
     pub fn note_exit(&mut self) {

@@ -60,7 +60,8 @@ impl Candidate<'_> {
             Err(error) => return ignore(ErrorKind::NotFound, error).map(|()| None),
             Ok(leases) => leases,
         };
-        let lease = leases.first().and_then(|l| Some((Term(l.name.parse().ok()?), wire::decode(l.note.as_ref()?).ok()?)));
+        let lease =
+            leases.first().and_then(|l| Some((Term(l.name.parse().ok()?), wire::decode(l.note.as_ref()?).ok()?)));
         lease.map(Some).ok_or_else(|| Error::corrupt(format!("{} holds no lease", job::leases())))
     }
 

@@ -74,7 +74,8 @@ impl Scheduler {
         let scheduling = host.clone().spawn(async move {
             let client = Client::new(host.clone(), network.clone(), &config.roster, Options::default());
             loop {
-                let term = Candidate { host: &host, network: &network, client: &client, config: &config }.acquire().await;
+                let term =
+                    Candidate { host: &host, network: &network, client: &client, config: &config }.acquire().await;
                 match Active::begin(&host, &client, config.name, term).await {
                     Ok((active, _term_guard)) => {
                         *current.lock() = Some(active.clone());

@@ -77,7 +77,8 @@ async fn find_hosts(client: &Client, pinned: &Files, tasks: &mut [MapTask]) -> R
     }
     for tasks in tasks.chunks_mut(BATCH) {
         let middle = |task: &MapTask| task.split.map_or(0, |split| split.start.midpoint(split.end));
-        let steps = tasks.iter().map(|task| vec![Op::Locate { path: task.path.clone(), offset: middle(task), length: 1 }]);
+        let steps =
+            tasks.iter().map(|task| vec![Op::Locate { path: task.path.clone(), offset: middle(task), length: 1 }]);
         for (answers, task) in pinned.run_steps(steps.collect()).await?.into_iter().zip(tasks) {
             if let [Answer::Located(located)] = &answers?[..] {
                 let holders = located.blocks.iter().flat_map(|block| &block.datanodes);
@@ -113,7 +114,8 @@ pub(super) async fn expand(files: &Files, input: &FsPath) -> Result<Found> {
 async fn match_glob(files: &Files, glob: &FsPath) -> Result<Vec<(FsPath, Stat)>> {
     let mut matches = vec![(FsPath::root(), files.stat(&FsPath::root()).await?)];
     for part in glob.names() {
-        let pattern = Pattern::new(part).map_err(|why| Error::invalid(format!("{glob} is a mistaken glob: {}", why.msg)))?;
+        let pattern =
+            Pattern::new(part).map_err(|why| Error::invalid(format!("{glob} is a mistaken glob: {}", why.msg)))?;
         let mut folders = std::mem::take(&mut matches);
         while let Some((folder, folder_stat)) = folders.pop() {
             if folder_stat.kind != Kind::Dir {

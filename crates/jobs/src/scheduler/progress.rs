@@ -175,7 +175,9 @@ impl JobProgress {
         for (index, task) in (0..).zip(&self.stages[stage as usize].tasks) {
             if !task.won && task.live.is_empty() {
                 self.queue.waiting.insert(index);
-                for host in self.maps.get(index as usize).filter(|_| stage == Stage::Map).map_or(&[][..], |map| &map.hosts) {
+                for host in
+                    self.maps.get(index as usize).filter(|_| stage == Stage::Map).map_or(&[][..], |map| &map.hosts)
+                {
                     self.queue.by_host.entry(host.clone()).or_default().push_back(index);
                 }
             }
@@ -211,7 +213,8 @@ impl JobProgress {
     pub fn next_task(&mut self, host: &str) -> Option<TaskId> {
         let Phase::Running(stage) = self.phase else { return None };
         let Queue { waiting, retries, by_host } = &mut self.queue;
-        let next_of = |queue: &mut VecDeque<u32>| std::iter::from_fn(|| queue.pop_front()).find(|i| waiting.contains(i));
+        let next_of =
+            |queue: &mut VecDeque<u32>| std::iter::from_fn(|| queue.pop_front()).find(|i| waiting.contains(i));
         let index = next_of(retries).or_else(|| next_of(by_host.get_mut(host)?)).or(waiting.first().copied())?;
         Some(TaskId { stage, index })
     }
@@ -319,7 +322,8 @@ impl JobProgress {
             }
             task.failures.push(id);
             let stderr = if report.stderr.is_empty() { "" } else { "; its stderr ended:\n" };
-            task.last_failure = Some((report.worker, format!("{}{stderr}{}", report.reason, last_lines(&report.stderr))));
+            task.last_failure =
+                Some((report.worker, format!("{}{stderr}{}", report.reason, last_lines(&report.stderr))));
             self.counters.failed_attempts += 1;
         }
         self.counters.cpu_ms += report.cpu_ms;

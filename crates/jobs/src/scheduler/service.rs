@@ -27,14 +27,18 @@ impl Active {
                 self.host.sleep(HOLD_TIME).await;
                 if self.is_in_touch() { Ok(Response::Done) } else { Err(Refusal::Standby) }
             }
-            (_, Request::Enrol(_) | Request::Poll { .. } | Request::Report { .. } | Request::Watch) => Err(refused().into()),
+            (_, Request::Enrol(_) | Request::Poll { .. } | Request::Report { .. } | Request::Watch) => {
+                Err(refused().into())
+            }
             // A namenode's dashboard may ask too.
             (_, Request::Overview) => Ok(Response::Overview(self.overview())),
             (_, Request::Submit { spec, nonce }) => {
                 let named = self.submit(user()?, &spec, body, nonce).await?;
                 Ok(Response::Job(self.newest_status(named)))
             }
-            (_, Request::Status { name, hold }) => Ok(Response::Job(shown_to(&user()?, self.status(&name, hold).await?))),
+            (_, Request::Status { name, hold }) => {
+                Ok(Response::Job(shown_to(&user()?, self.status(&name, hold).await?)))
+            }
             (_, Request::Cancel { name }) => self.cancel(&user()?, &name).await,
             (_, Request::Attempts { name, after }) => self.attempts(&user()?, &name, after).await,
             (_, Request::List { after }) => {
@@ -61,7 +65,8 @@ impl Active {
     async fn poll(self: &Arc<Self>, enrolment: Enrolment, received: u64) -> Answer {
         let mut held = self.host.sleep(HOLD_TIME);
         loop {
-            let news = self.step(|board| board.hear_from(enrolment).map(|w| (w.orders_after(received), w.wake.clone())));
+            let news =
+                self.step(|board| board.hear_from(enrolment).map(|w| (w.orders_after(received), w.wake.clone())));
             let (orders, wake) = news.ok_or(Refusal::NotEnrolled)?;
             if !orders.is_empty() {
                 return Ok(Response::Orders(orders));

@@ -1,0 +1,270 @@
+//! The board's decisions, scripted with a clock that we turn by hand.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_types::{NodeName, User};
+use rustc_hash::FxHashMap;
+
+use super::board::{Board, Now, TICK};
+use super::plan::MapTask;
+use super::progress::Chore;
+use crate::Stage;
+use crate::job::{AttemptId, Job, JobId, TaskId, Term, Win};
+use crate::protocol::{Attempt, Ending, Enrol, Enrolment, Order, Progress, Update, Verdict};
+use crate::spec::Spec;
+
+const TERM: Term = Term(2);
+
+struct Script {
+    board: Board,
+    now: Now,
+    chores: Vec<Chore>,
+    /// Those that still poll, and how many orders each has had.
+    workers: Vec<(Enrolment, u64)>,
+    holders: FxHashMap<AttemptId, NodeName>,
+    stopped: Vec<AttemptId>,
+}
+
+impl Script {
+    fn new(slots: &[u32]) -> Self {
+        let (board, now) = (Board::new(TERM, Now::default()), Now::default());
+        let mut script =
+            Self { board, now, chores: vec![], workers: vec![], holders: Default::default(), stopped: vec![] };
+        for (number, &slots) in slots.iter().enumerate() {
+            script.enrol(&format!("w{number}"), slots, Vec::new());
+        }
+        script
+    }
+
+    fn step<T>(&mut self, change: impl FnOnce(&mut Board) -> T) -> T {
+        let (result, chores) = self.board.step(self.now, change);
+        self.chores.extend(chores.into_iter().map(|(_, chore)| chore));
+        result
+    }
+
+    fn enrol(&mut self, name: &str, slots: u32, held: Vec<Update>) {
+        let worker = name.parse().unwrap();
+        self.holders.extend(held.iter().map(|update| (update.attempt.id, worker)));
+        let enrolment =
+            self.step(|board| board.enrol(Enrol { worker, host: name.into(), slots, term_seen: TERM, held }));
+        self.workers.push((enrolment, 0));
+    }
+
+    fn admit(&mut self, id: JobId, user: &str) {
+        let text = format!("name = '{id}'\ninput = ['/in']\noutput = '/out'\nmax_attempts = 2\n[map]\ncommand = 'cat'");
+        let (spec, user) =
+            (Spec::parse(&text).unwrap().0, User { name: user.into(), groups: vec![], superuser: false });
+        let job = Job { id, spec, user, pin: String::new(), ships_files: false, submitted_ms: 0 };
+        self.step(|board| board.admit(Arc::new(job)));
+    }
+
+    /// Map `n` has its input on `w{n % 2}`.
+    fn plan(&mut self, id: JobId, maps: u32, won: &[u32]) {
+        let map = |n| MapTask {
+            path: format!("/in/{n}").parse().unwrap(),
+            split: None,
+            hosts: vec![format!("w{}", n % 2).into()],
+        };
+        let wins = won.iter().map(|&index| (TaskId { stage: Stage::Map, index }, Win::default())).collect();
+        self.step(|board| board.change_job(id, |job| job.install_plan((0..maps).map(map).collect(), wins, vec![])));
+    }
+
+    fn submit(&mut self, number: u64, user: &str, maps: u32) {
+        self.admit(JobId(TERM, number), user);
+        self.plan(JobId(TERM, number), maps, &[]);
+    }
+
+    /// The attempts handed out since the last call.
+    fn poll(&mut self) -> Vec<Attempt> {
+        let mut attempts = Vec::new();
+        for (enrolment, received) in &mut self.workers {
+            let orders =
+                self.board.step(self.now, |board| Some(board.hear_from(*enrolment)?.orders_after(*received))).0;
+            for order in orders.into_iter().flatten() {
+                *received += 1;
+                match order {
+                    Order::Run(assignment) => {
+                        self.holders.insert(assignment.attempt.id, enrolment.worker);
+                        attempts.push(assignment.attempt);
+                    }
+                    Order::Stop(id) => self.stopped.push(id),
+                    Order::Learn(_) | Order::Forget(_) => {}
+                }
+            }
+        }
+        attempts
+    }
+
+    fn pass(&mut self, milliseconds: u32, flowing: bool) -> Vec<Attempt> {
+        let tick = |_| {
+            self.now.instant = self.now.instant + TICK;
+            self.step(|board| board.tick(flowing));
+            self.poll()
+        };
+        (0..milliseconds / TICK.as_millis() as u32).flat_map(tick).collect()
+    }
+
+    fn report(&mut self, attempt: Attempt, progress: Progress) {
+        let worker = self.holders[&attempt.id];
+        self.step(|board| board.update(worker, Update { attempt, progress }));
+    }
+
+    fn end(&mut self, attempt: Attempt, verdict: Verdict) {
+        let ending = Ending { verdict, duration: Duration::from_millis(50), cpu_ms: 0, stderr: "oh no\n".into() };
+        self.report(attempt, Progress::Ended(Arc::new(ending)));
+    }
+
+    fn commit(&mut self, attempt: Attempt) {
+        self.end(attempt, Verdict::Committed(Win::default()));
+    }
+}
+
+fn tasks(attempts: &[Attempt]) -> Vec<(u32, u32)> {
+    attempts.iter().map(|attempt| (attempt.task.index, attempt.number)).collect()
+}
+
+#[test]
+fn slots_are_shared_between_users_and_then_between_their_jobs() {
+    let mut script = Script::new(&[]);
+    for (job, user) in ["ann", "ann", "ann", "bob"].into_iter().enumerate() {
+        script.submit(job as u64, user, 100);
+    }
+    script.enrol("w0", 12, vec![]);
+    let running = script.poll();
+    assert_eq!([0, 1, 2, 3].map(|job| running.iter().filter(|attempt| attempt.job.1 == job).count()), [2, 2, 2, 6]);
+
+    script.submit(4, "cat", 3);
+    script.commit(running[0]);
+    assert_eq!(script.poll()[0].job.1, 4, "the newcomer gets the next slot");
+}
+
+#[test]
+fn with_more_jobs_than_slots_they_take_turns() {
+    let mut script = Script::new(&[1]);
+    (0..3).for_each(|job| script.submit(job, "ann", 100));
+    let mut order = Vec::new();
+    let mut running = script.poll();
+    while order.len() < 6 {
+        order.push(running[0].job.1);
+        script.commit(running[0]);
+        running = script.pass(1000, true);
+    }
+    assert_eq!(order, [0, 1, 2, 0, 1, 2]);
+}
+
+#[test]
+fn maps_go_to_their_input() {
+    let mut script = Script::new(&[4, 4]);
+    script.submit(0, "ann", 8);
+    assert_eq!(script.poll().iter().filter(|attempt| attempt.local).count(), 8);
+}
+
+#[test]
+fn only_a_worker_whose_slots_turn_over_holds_more_than_it_can_run() {
+    let mut script = Script::new(&[2]);
+    script.submit(0, "ann", 100);
+    let mut held = script.poll();
+    assert_eq!(held.len(), 2);
+    for _ in 0..10 {
+        script.commit(held.remove(0));
+        held.extend(script.poll());
+    }
+    assert_eq!(held.len(), 4);
+
+    script.report(held[3], Progress::Returned);
+    assert!(script.poll().is_empty());
+    script.enrol("w1", 1, vec![]);
+    assert_eq!(tasks(&script.poll()), tasks(&held[3..]), "an attempt that never ran keeps its number");
+}
+
+#[test]
+fn only_a_tasks_own_failures_fail_the_job_and_each_counts_once() {
+    let mut script = Script::new(&[1, 1]);
+    script.submit(0, "ann", 1);
+    for _ in 0..5 {
+        let attempt = script.poll()[0];
+        script.end(attempt, Verdict::Conflicted(String::new()));
+    }
+    let first = script.poll()[0];
+    script.end(first, Verdict::Failed("exited with status 1".into()));
+    script.end(first, Verdict::Failed("exited with status 1".into()));
+    assert!(script.chores.is_empty());
+
+    let second = script.poll()[0];
+    assert_ne!(script.holders[&first.id], script.holders[&second.id], "the worker may be to blame");
+    script.end(second, Verdict::Failed("exited with status 7".into()));
+    let [Chore::Fail(why)] = &script.chores[..] else { panic!("the job did not fail") };
+    assert!(why.contains("/in/0") && why.contains("status 7") && why.ends_with("oh no"), "{why}");
+}
+
+#[test]
+fn a_sleeper_gets_a_duplicate_soon_and_the_loser_is_stopped() {
+    let mut script = Script::new(&[1]);
+    script.submit(0, "ann", 1);
+    let sleeper = script.poll()[0];
+    script.report(sleeper, Progress::Running { asleep: true });
+    assert!(script.pass(5000, false).is_empty(), "it may be waiting for the filesystem");
+    let duplicates = script.pass(100, true);
+    assert_eq!(tasks(&duplicates), [(0, 1)]);
+
+    script.commit(duplicates[0]);
+    script.poll();
+    assert_eq!(script.stopped, [sleeper.id]);
+    assert!(matches!(script.chores[..], [Chore::Publish]));
+}
+
+#[test]
+fn long_tasks_are_not_all_duplicated() {
+    for (asleep, duplicates) in [(false, 0), (true, 4)] {
+        let mut script = Script::new(&[40, 40]);
+        script.submit(0, "ann", 40);
+        script.poll().into_iter().for_each(|attempt| script.report(attempt, Progress::Running { asleep }));
+        assert_eq!(script.pass(60_000, true).len(), duplicates);
+    }
+}
+
+#[test]
+fn a_silent_workers_tasks_go_to_others_but_its_attempts_may_still_win() {
+    let mut script = Script::new(&[1, 1]);
+    script.submit(0, "ann", 1);
+    let paused = script.poll()[0];
+    script.workers.remove(0);
+    let second = script.pass(2000, true);
+    assert_eq!(tasks(&second), [(0, 1)]);
+
+    script.enrol("w0", 1, vec![Update { attempt: paused, progress: Progress::Committing }]);
+    script.commit(paused);
+    script.poll();
+    assert_eq!(script.stopped, [second[0].id]);
+}
+
+#[test]
+fn a_scheduler_that_was_paused_does_not_blame_its_workers() {
+    let mut script = Script::new(&[1]);
+    script.now.instant = script.now.instant + Duration::from_secs(10);
+    script.step(|board| board.tick(true));
+    assert_eq!(script.board.fleet.workers.len(), 1);
+}
+
+#[test]
+fn a_new_scheduler_runs_only_what_is_neither_won_nor_running() {
+    let (mut script, job) = (Script::new(&[]), JobId(Term(1), 0));
+    let attempt = |index| {
+        let (id, task) = (AttemptId(Term(1), u64::from(index)), TaskId { stage: Stage::Map, index });
+        Attempt { id, job, task, number: 0, duplicate: false, local: false }
+    };
+    let running = |index| vec![Update { attempt: attempt(index), progress: Progress::Running { asleep: false } }];
+    script.admit(job, "ann");
+    script.enrol("w0", 4, running(1));
+    script.commit(attempt(1));
+    script.plan(job, 4, &[0]);
+    assert!(script.pass(200, true).is_empty(), "other workers have yet to speak");
+    script.enrol("w1", 4, running(2));
+    let rest = script.pass(1000, true);
+    assert_eq!(tasks(&rest), [(3, 0)]);
+
+    script.commit(attempt(2));
+    script.commit(rest[0]);
+    assert!(matches!(script.chores[..], [Chore::Publish]));
+}

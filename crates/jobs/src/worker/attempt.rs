@@ -60,7 +60,14 @@ enum Printed {
 
 impl Attempt {
     pub fn new(shop: Arc<Shop>, job: Arc<LocalJob>, assignment: Assignment) -> Self {
-        Self { shop, job, assignment, started: Mutex::new(None), cpu_ms: AtomicU64::new(0), stderr: StderrTail::default() }
+        Self {
+            shop,
+            job,
+            assignment,
+            started: Mutex::new(None),
+            cpu_ms: AtomicU64::new(0),
+            stderr: StderrTail::default(),
+        }
     }
 
     /// Runs to an end, or until `stop` resolves, and reports that.
@@ -133,7 +140,11 @@ impl Attempt {
 
     async fn prepare_folder(&self) -> Fallible<(AttemptFolder, Option<u32>)> {
         let (job_folder, id) = (self.job.folder(&self.shop).await?, self.assignment.attempt.id);
-        Ok(self.shop.host.blocking(move || job_folder.attempt_folder(id).map(|made| (made, job_folder.account))).await?)
+        Ok(self
+            .shop
+            .host
+            .blocking(move || job_folder.attempt_folder(id).map(|made| (made, job_folder.account)))
+            .await?)
     }
 
     /// Input is read outside the attempt's transaction: it cannot change, so it belongs in no read set.
@@ -148,8 +159,10 @@ impl Attempt {
                 .await
             }
             (Input::Shuffle(input), _) => {
-                Feed::start(move |runtime, stdin| input.merge_into(runtime, &job.client, job.job.id, &budget, stdin).map(drop))
-                    .await
+                Feed::start(move |runtime, stdin| {
+                    input.merge_into(runtime, &job.client, job.job.id, &budget, stdin).map(drop)
+                })
+                .await
             }
             (Input::Nothing | Input::File { .. }, _) => Feed::nothing(),
         };
@@ -241,13 +254,26 @@ impl Attempt {
         if program.mount {
             words.extend([premises.pactfs.clone().into(), "run".into(), "--mount".into(), "--".into()]);
         }
-        words.extend([premises.bash.clone().into(), "-o".into(), "pipefail".into(), "-c".into(), (&program.command).into()]);
-        Launch { program: words.remove(0), arguments: words, environment, folder: folder.into(), account: setting.account }
+        words.extend([
+            premises.bash.clone().into(),
+            "-o".into(),
+            "pipefail".into(),
+            "-c".into(),
+            (&program.command).into(),
+        ]);
+        Launch {
+            program: words.remove(0),
+            arguments: words,
+            environment,
+            folder: folder.into(),
+            account: setting.account,
+        }
     }
 
     async fn commit(&self, txn: &Transaction, input_bytes: u64, printed: Printed) -> Fallible<Win> {
         let create = |path| Op::Create { path, if_exists: IfExists::Refuse, mode: None };
-        let write = |path: &FsPath, staged: Staged| (staged.bytes > 0).then(|| staged.write_op(path, WriteAt::Offset(0)));
+        let write =
+            |path: &FsPath, staged: Staged| (staged.bytes > 0).then(|| staged.write_op(path, WriteAt::Offset(0)));
         let (attempt, win_path) = (self.assignment.attempt, self.win_path());
         // Whichever attempt comes second finds this name taken, or conflicts on having seen it free.
         let mut step = vec![create(win_path.clone())];
@@ -262,7 +288,8 @@ impl Attempt {
             Printed::Part(_) | Printed::Nothing => {}
             Printed::ForReduces(sorter) => {
                 let files = txn.files();
-                let (staged, index): (_, RunIndex) = on_thread(move |runtime| shuffle::store_run(runtime, &files, sorter)).await?;
+                let (staged, index): (_, RunIndex) =
+                    on_thread(move |runtime| shuffle::store_run(runtime, &files, sorter)).await?;
                 (win.output_bytes, win.run) = (staged.bytes, Some(index));
                 step.extend(write(&win_path, staged));
             }

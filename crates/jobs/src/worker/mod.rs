@@ -115,7 +115,8 @@ impl Worker {
         let options = Options { near: Some(config.host.clone()), ..Options::default() };
         let client = Client::new(host.clone(), network.clone(), &config.roster, options);
         let link = SchedulerLink::new(&host, &network, &config.roster);
-        let foreman = Foreman { shop: shop.clone(), client, jobs: FxHashMap::default(), submitters: FxHashMap::default() };
+        let foreman =
+            Foreman { shop: shop.clone(), client, jobs: FxHashMap::default(), submitters: FxHashMap::default() };
         Ok(Self { shop, _working: host.spawn(foreman.work(link, config)) })
     }
 }

@@ -81,11 +81,20 @@ impl Premises {
             Some(_) => HARMLESS_VARIABLES.contains(&name),
             None => name != "PATH" && !name.starts_with("PACTFS_"),
         };
-        let mut environment: Vec<_> = std::env::vars_os().filter(|(name, _)| is_inherited(&name.to_string_lossy())).collect();
+        let mut environment: Vec<_> =
+            std::env::vars_os().filter(|(name, _)| is_inherited(&name.to_string_lossy())).collect();
         environment.push(("PATH".into(), task_path.map_err(io::Error::other)?));
 
         let accounts = config.task_accounts.clone().map(|ids| load_accounts(&folder, ids)).transpose()?;
-        Ok(Self { host: host.clone(), folder, bash, pactfs, environment, accounts, job_folders_made: AtomicU64::new(0) })
+        Ok(Self {
+            host: host.clone(),
+            folder,
+            bash,
+            pactfs,
+            environment,
+            accounts,
+            job_folders_made: AtomicU64::new(0),
+        })
     }
 
     /// For sorts and merges that do not fit in memory.
@@ -103,7 +112,8 @@ impl Premises {
             name.split('/').try_for_each(check_name).map_err(io::Error::other)?;
             let (path, mode) = (folder.path.join("files").join(name), if file.executable { 0o555 } else { 0o444 });
             let created = DirBuilder::new().recursive(true).mode(0o700).create(path.parent().expect("just joined"));
-            let created = created.and_then(|()| fs::File::options().write(true).create_new(true).mode(mode).open(&path));
+            let created =
+                created.and_then(|()| fs::File::options().write(true).create_new(true).mode(mode).open(&path));
             created.map_err(|why| blame_name(name, why))?.write_all(&file.content)?;
             chown(&path, account, account)?;
         }
@@ -119,7 +129,8 @@ impl Premises {
         let Some((ids, users)) = &self.accounts else { return Ok(None) };
         let (mut users, user) = (users.lock(), user.escape_default().to_string());
         let index = users.iter().position(|known| *known == user).unwrap_or(users.len());
-        let id = ids.clone().nth(index).ok_or_else(|| io::Error::other("out of task accounts; give this worker more"))?;
+        let id =
+            ids.clone().nth(index).ok_or_else(|| io::Error::other("out of task accounts; give this worker more"))?;
         if index == users.len() {
             // A crash here loses at most an account that nobody has used yet.
             let mut file = fs::File::options().append(true).create(true).open(self.folder.join("accounts"))?;
