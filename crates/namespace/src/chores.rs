@@ -37,9 +37,15 @@ pub(crate) fn chore_key(number: u64) -> Key {
     Key::new(Table::Chore).with(number)
 }
 
+impl crate::Counters {
+    pub fn has_chores(&self) -> bool {
+        self.chores_done < self.chores_queued
+    }
+}
+
 impl Draft {
     pub fn has_chores(&self) -> bool {
-        self.counters.chores_done < self.counters.chores_queued
+        self.counters.has_chores()
     }
 
     /// Takes removed trees and files apart, and carries changes of copies to blocks. It deals with about `budget`

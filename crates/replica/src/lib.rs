@@ -23,6 +23,12 @@ pub struct Config {
 #[error("this namenode is no longer the coordinator")]
 pub struct Deposed;
 
+impl From<Deposed> for pactfs_types::coordinator::Refusal {
+    fn from(_: Deposed) -> Self {
+        Self::NotCoordinator
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ReplicaStatus {
     pub coordinator: Option<NodeName>,
@@ -87,6 +93,14 @@ impl Leadership {
 
     /// Resolves once it is known that no later coordinator had taken over when this was first polled.
     pub async fn confirm(&self) -> Result<(), Deposed> {
+        todo!()
+    }
+
+    pub fn is_deposed(&self) -> bool {
+        todo!()
+    }
+
+    pub fn is_writable(&self) -> bool {
         todo!()
     }
 

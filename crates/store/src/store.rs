@@ -108,6 +108,12 @@ impl Store {
         view.layers.last().expect("a store has a layer for new batches").apply(position, batch);
     }
 
+    /// Waits out any [`Store::apply`] in progress. Readers at `NEWEST` see a batch's rows appear one by one; after
+    /// this, they see all of any batch of which they had seen a part.
+    pub fn finish_applying(&self) {
+        drop(self.0.writer.lock());
+    }
+
     pub fn applied(&self) -> Position {
         self.0.view.load().position()
     }

@@ -16,6 +16,7 @@ use pactfs_cluster::{NodeConfig, Secrets};
 use pactfs_datanode::Datanode;
 use pactfs_host::{Host, Listener, LocalDisk, Network};
 use pactfs_jobs::{Scheduler, SchedulerConfig, Worker, WorkerConfig};
+use pactfs_namenode::{Namenode, PeerSide};
 use pactfs_net::TlsNetwork;
 use pactfs_replica::Arbiter;
 use pactfs_store::Store;
@@ -226,8 +227,9 @@ impl Node {
         let network = Arc::new(TlsNetwork::on_tokio(&self.config.credentials, peer_runtime.clone())?);
         let next_port = split_addr(&self.listen_addr).map(|(host, port)| format!("{host}:{}", u32::from(port) + 1));
         let listener = listen(&*network, peer_listen.or(next_port.as_deref()).unwrap_or_default())?;
-        drop((master_key, disk, store, listener));
-        bail!("this build has no namenode")
+        let peers = PeerSide { host: Host::on_tokio(peer_runtime.clone()), network, listener };
+        let config = pactfs_namenode::Config::new(self.config.roster.clone(), master_key, self.config.layout);
+        Ok(Box::new(Namenode::start(Host::current(), self.listen()?, peers, disk, store, config)?))
     }
 
     fn start_datanode(&self, flags: &DatanodeFlags) -> Result<Running> {

@@ -1,0 +1,44 @@
+use std::time::Duration;
+
+use pactfs_types::config::{Layout, Roster};
+use pactfs_types::coordinator::LEASE_MS;
+use pactfs_types::ticket::Key;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The namenodes' master key, from which those of tickets and receipts derive.
+    pub key: Key,
+    pub layout: Layout,
+    pub replica: pactfs_replica::Config,
+    pub keeper: pactfs_keeper::Config,
+    pub lease: Duration,
+    /// How long an outcome is kept, at least, after its transaction has ended.
+    pub outcome_retention: Duration,
+    /// Applies to a user's sessions too.
+    pub user_transactions_max: usize,
+    /// A batch takes no more changes once it has this many bytes.
+    pub batch_bytes: usize,
+    pub batches_in_flight_max: usize,
+    /// How often old versions are dropped and removed trees taken apart.
+    pub upkeep_pause: Duration,
+    /// How many rows one round of upkeep may put in a batch, and so how long it can delay a commit.
+    pub upkeep_rows: usize,
+}
+
+impl Config {
+    pub fn new(roster: Roster, key: Key, layout: Layout) -> Self {
+        Self {
+            key,
+            layout,
+            replica: pactfs_replica::Config { roster, ..Default::default() },
+            keeper: pactfs_keeper::Config::default(),
+            lease: Duration::from_millis(LEASE_MS),
+            outcome_retention: Duration::from_secs(3600),
+            user_transactions_max: 20_000,
+            batch_bytes: 1 << 20,
+            batches_in_flight_max: 2,
+            upkeep_pause: Duration::from_millis(100),
+            upkeep_rows: 1024,
+        }
+    }
+}

@@ -1,0 +1,273 @@
+//! One reign's service: taking over, and routing each request to the part that owns it.
+
+use std::sync::{Arc, Weak};
+
+use pactfs_host::{BoxFuture, Host, Instant, Task};
+use pactfs_keeper::Keeper;
+use pactfs_namespace::{Draft, View};
+use pactfs_net::Call;
+use pactfs_replica::{Deposed, Leadership};
+use pactfs_store::Store;
+use pactfs_types::config::check_copies;
+use pactfs_types::coordinator::{self as protocol, ALLOCATION_MAX, Outcome, Refusal, Request, Response, Status};
+use pactfs_types::ticket::{Bearer, Key, Validity, WriteTicket};
+use pactfs_types::{BlockId, Error, FilesystemId, Identity, NodeName, Position, TxnId, User};
+
+use crate::ledger::{self, ServedTime};
+use crate::pins::Pins;
+use crate::pipeline::Pipeline;
+use crate::sessions::Sessions;
+use crate::{Config, require_admin};
+
+pub(crate) struct Coordinator {
+    pub host: Host,
+    pub config: Arc<Config>,
+    pub store: Store,
+    pub leadership: Leadership,
+    pub pipeline: Pipeline,
+    pub pins: Pins,
+    pub sessions: Sessions,
+    pub keeper: Keeper,
+    pub ticket_key: Key,
+    /// Where losers wait for their turn, so that only one at a time holds up the pipeline.
+    pub turn: tokio::sync::Mutex<()>,
+    took_over: Instant,
+    served_before: ServedTime,
+}
+
+impl Coordinator {
+    /// Returns the coordinator, and the tasks that must run for as long as it reigns.
+    pub async fn take_over(
+        host: &Host,
+        store: &Store,
+        leadership: Leadership,
+        config: Arc<Config>,
+    ) -> Result<(Arc<Self>, Vec<Task>), Deposed> {
+        let (pins, inheritance) = Pins::inherit(store);
+        let (pipeline, batcher) = Pipeline::start(host, store, leadership.clone(), pins.clone(), config.clone());
+        let filesystem = match View::newest(store).filesystem() {
+            Some(filesystem) => filesystem,
+            None => {
+                let (id, copies) = (FilesystemId(host.random()), config.layout.copies);
+                pipeline.submit(move |draft| draft.format(id, copies)).await?
+            }
+        };
+
+        let (sessions, inheritance) = (Sessions::default(), Arc::new(inheritance));
+        for (id, row) in ledger::open_sessions(View::newest(store)) {
+            sessions.add(id, row, Some(inheritance.clone()));
+        }
+
+        let took_over = host.now();
+        let setup = pactfs_keeper::Setup {
+            store: store.clone(),
+            key: config.key.clone(),
+            reign: leadership.reign(),
+            filesystem,
+            layout: config.layout,
+        };
+        let coordinator = Arc::new_cyclic(|coordinator| {
+            let for_keeper = ForKeeper {
+                coordinator: coordinator.clone(),
+                pipeline: pipeline.clone(),
+                host: host.clone(),
+                took_over,
+            };
+            Self {
+                host: host.clone(),
+                store: store.clone(),
+                keeper: Keeper::start(host.clone(), setup, Arc::new(for_keeper), config.keeper.clone()),
+                ticket_key: config.key.for_tickets(),
+                served_before: ledger::served_time(View::newest(store)),
+                turn: tokio::sync::Mutex::new(()),
+                config,
+                leadership,
+                pipeline,
+                pins,
+                sessions,
+                took_over,
+            }
+        });
+        let mut tasks = coordinator.start_upkeep();
+        tasks.push(batcher);
+        Ok((coordinator, tasks))
+    }
+
+    pub async fn answer(self: Arc<Self>, call: Call<protocol::Coordinator>) -> Result<Response, Refusal> {
+        let peer = &*call.peer;
+        match call.request {
+            Request::Query { as_user, at, steps } => self.query(peer, rights_of(peer, as_user)?, at, steps).await,
+            Request::OpenSession { as_user } => self.open_session(peer, as_user).await,
+            Request::Renew(renewal) => self.renew(peer, renewal).await,
+            Request::CloseSession { session } => {
+                self.sessions.get_own(session, peer)?;
+                self.end_session(session).await.map(|()| Response::Done)
+            }
+            Request::Execute(request) => self.execute(peer, request).await.map(Response::Executed),
+            Request::Allocate { txn, first, count, copies, near, avoid } => {
+                let indexes = first..first.saturating_add(count.min(ALLOCATION_MAX));
+                self.allocate(peer, txn, indexes, copies, near.as_deref(), &avoid).await
+            }
+            Request::Abort { txn } => {
+                let user = rights_of(peer, None)?;
+                if self.sessions.get(txn.session).is_some_and(|owner| !user.superuser && owner.user.name != user.name) {
+                    return Err(Error::denied(format!("transaction {txn} is another user's")).into());
+                }
+                self.abort(txn).await.map(Response::Outcome)
+            }
+            Request::Outcome { txn } => {
+                rights_of(peer, None)?;
+                let outcome = self.pipeline.submit(move |draft| ledger::outcome(draft.view(), txn)).await?;
+                Ok(Response::Outcome(outcome.ok_or_else(|| forgotten(txn))?))
+            }
+            Request::Transactions => Ok(Response::Transactions(self.transactions_seen_by(&rights_of(peer, None)?))),
+            Request::Datanodes => Ok(Response::Datanodes(self.keeper.datanodes())),
+            Request::Report(report) => {
+                let hangup = async move { call.connection.closed().await };
+                Ok(Response::Orders(Box::new(self.keeper.report(peer, *report, hangup).await?)))
+            }
+            Request::Keeper(request) => self.keeper.serve(peer, request).await.map(Response::Keeper),
+            Request::CompareReplicas => {
+                require_admin(peer)?;
+                let agree = self.leadership.compare_replicas().await;
+                agree.map(Response::ReplicasAgree).map_err(|error| Refusal::Busy(error.message))
+            }
+            Request::AwaitReign { .. } | Request::Status | Request::DeclareLost { .. } => {
+                unreachable!("every namenode answers these itself")
+            }
+        }
+    }
+
+    /// Runs `change` in the sequencer; see [`Pipeline::submit`]. Refuses if it could only pile up.
+    pub fn change<T, F>(self: &Arc<Self>, change: F) -> impl Future<Output = Result<T, Refusal>> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce(&Self, &mut Draft) -> T + Send + 'static,
+    {
+        let this = self.clone();
+        let submitted = self.check_writable().map(|()| self.pipeline.submit(move |draft| change(&this, draft)));
+        async move { Ok(submitted?.await?) }
+    }
+
+    pub fn check_writable(&self) -> Result<(), Refusal> {
+        if self.leadership.is_deposed() {
+            Err(Refusal::NotCoordinator)
+        } else if !self.leadership.is_writable() {
+            Err(Refusal::Busy("too few name-replicas can write".into()))
+        } else if self.pipeline.is_overloaded() {
+            Err(Refusal::Busy("the coordinator has too many commits waiting".into()))
+        } else {
+            Ok(())
+        }
+    }
+
+    async fn allocate(
+        self: &Arc<Self>,
+        peer: &Identity,
+        txn: TxnId,
+        indexes: std::ops::Range<u32>,
+        copies: u8,
+        near: Option<&str>,
+        avoid: &[NodeName],
+    ) -> Result<Response, Refusal> {
+        check_copies(copies)?;
+        let session = self.sessions.get_own(txn.session, peer)?;
+        if !session.is_some_and(|session| session.allows(txn.seq)) || self.has_outcome(txn) {
+            // Its end may still be on its way to the members.
+            self.change(|_, _| ()).await?;
+            return Err(expired(txn).into());
+        }
+        let (bearer, validity) = (Bearer::of(peer), self.validity());
+        let tickets = indexes.map(|index| {
+            let datanodes = self.keeper.place(copies, near, avoid)?;
+            Ok(self.ticket_key.sign(WriteTicket { block: BlockId { txn, index }, datanodes, bearer, validity }))
+        });
+        tickets.collect::<Result<_, _>>().map(Response::Tickets)
+    }
+
+    pub fn add_figures(&self, status: &mut Status) {
+        let census = self.keeper.census();
+        status.reign = self.leadership.reign();
+        status.open_transactions = self.sessions.open_transactions() as u64;
+        status.datanodes_live = census.live;
+        status.datanodes_dead = census.dead;
+        status.under_replicated_blocks = census.under_replicated_blocks;
+    }
+
+    /// Whether a decided batch has recorded the end of `txn`.
+    pub fn has_outcome(&self, txn: TxnId) -> bool {
+        ledger::recorded(View::newest(&self.store), txn).is_some()
+    }
+
+    /// Tells the keeper of an end that has been decided, so that it settles the transaction's blocks at once.
+    pub fn announce_end(&self, txn: TxnId, outcome: Outcome) {
+        if outcome == Outcome::Aborted {
+            self.keeper.revoke(txn);
+        }
+        self.keeper.transaction_ended(txn);
+    }
+
+    /// Of a ticket issued now.
+    pub fn validity(&self) -> Validity {
+        Validity { reign: self.leadership.reign(), issued_ms: reign_ms(&self.host, self.took_over) }
+    }
+
+    pub fn served_time(&self) -> ServedTime {
+        ServedTime(self.served_before.0 + reign_ms(&self.host, self.took_over))
+    }
+}
+
+fn reign_ms(host: &Host, took_over: Instant) -> u64 {
+    (host.now() - took_over).as_millis() as u64
+}
+
+/// The rights with which `peer` acts: its own, or another user's if its role allows that.
+pub(crate) fn rights_of(peer: &Identity, as_user: Option<User>) -> Result<User, Error> {
+    let user = match as_user {
+        Some(user) => peer.role.may_act_for_users().then_some(user),
+        None => peer.user(),
+    };
+    user.ok_or_else(|| Error::denied(format!("{} {} may not do this", peer.role.name(), peer.name)))
+}
+
+pub(crate) fn expired(txn: TxnId) -> Error {
+    Error::expired(format!("transaction {txn} was aborted, or its client was silent for too long; run it again"))
+}
+
+pub(crate) fn forgotten(txn: TxnId) -> Error {
+    Error::unknown(format!("transaction {txn} never was, or ended too long ago for its outcome to be known"))
+}
+
+struct ForKeeper {
+    coordinator: Weak<Coordinator>,
+    pipeline: Pipeline,
+    host: Host,
+    took_over: Instant,
+}
+
+impl pactfs_keeper::Coordinator for ForKeeper {
+    fn sequence(&self, change: Box<dyn FnOnce(&mut Draft) + Send>) -> BoxFuture<'static, Result<(), Refusal>> {
+        let submitted = self.pipeline.submit(change);
+        Box::pin(async move { Ok(submitted.await?) })
+    }
+
+    fn has_ended(&self, txn: TxnId) -> bool {
+        let Some(this) = self.coordinator.upgrade() else { return false };
+        // "No" is always safe, and for a session that is open it needs no row decoded.
+        if this.sessions.get(txn.session).is_some_and(|session| session.allows(txn.seq)) && !this.has_outcome(txn) {
+            return false;
+        }
+        let ended = ledger::has_ended(View::newest(&this.store), txn);
+        // The keeper looks for the transaction's blocks next, and frees those that it does not find.
+        this.store.finish_applying();
+        ended && !this.leadership.is_deposed()
+    }
+
+    fn oldest_snapshot(&self) -> Position {
+        self.coordinator.upgrade().map_or(Position(0), |this| this.sessions.oldest_snapshot(this.store.applied()))
+    }
+
+    fn now_ms(&self) -> u64 {
+        reign_ms(&self.host, self.took_over)
+    }
+}

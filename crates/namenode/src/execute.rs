@@ -1,0 +1,326 @@
+//! A transaction's requests, from its first to its commit.
+//!
+//! Whether a transaction commits is settled in one place: [`Coordinator::decide`], inside the sequencer, which first
+//! looks whether the ledger already has its end. So any request may come twice, late, or to a new coordinator.
+//! And no client hears that its transaction will never commit until a decided batch says so.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use pactfs_namespace::{Draft, Transaction};
+use pactfs_types::config::COPIES_MAX;
+use pactfs_types::coordinator::{Execute, Executed, Grant, Outcome, Refusal, Start};
+use pactfs_types::op::{Step, StepResult};
+use pactfs_types::ticket::{Receipt, Signed};
+use pactfs_types::{BlockId, Error, ErrorKind, Identity, TxnId};
+use tokio::sync::OwnedMutexGuard;
+
+use crate::coordinator::{Coordinator, expired, forgotten};
+use crate::ledger;
+use crate::pins::Pin;
+use crate::sessions::{OpenTxn, Session, Snapshot};
+use crate::steps::{is_brief, run_all};
+
+/// How often a transaction that we may run again loses before it gets a turn alone.
+const LOSSES_BEFORE_TURN: u32 = 3;
+/// How often one that is too large for a turn is run again, before its client is told of the conflict.
+const LOSSES_MAX: u32 = 8;
+/// 256 TiB in blocks of 64 MiB.
+const BLOCKS_MAX: usize = 1 << 22;
+
+/// What a transaction's requests have built at this coordinator.
+#[derive(Default)]
+pub(crate) struct Progress {
+    /// The number of the next request.
+    next: u32,
+    last_answer: Option<Executed>,
+    transaction: Option<Transaction>,
+    /// By block index; the last from each datanode.
+    receipts: BTreeMap<u32, Vec<Signed<Receipt>>>,
+}
+
+impl Progress {
+    fn keep(&mut self, txn: TxnId, receipts: Vec<Signed<Receipt>>) {
+        for receipt in receipts.into_iter().filter(|receipt| receipt.claim.copy.block.txn == txn) {
+            if self.receipts.len() >= BLOCKS_MAX {
+                return;
+            }
+            let kept = self.receipts.entry(receipt.claim.copy.block.index).or_default();
+            kept.retain(|earlier| earlier.claim.datanode != receipt.claim.datanode);
+            if kept.len() >= 2 * usize::from(COPIES_MAX) {
+                kept.remove(0);
+            }
+            kept.push(receipt);
+        }
+    }
+
+    fn answered(&mut self, answer: Executed) -> Executed {
+        self.next += 1;
+        self.last_answer.insert(answer).clone()
+    }
+}
+
+enum Verdict {
+    Committed,
+    Aborted(Error),
+    /// It conflicted, and is still open.
+    Lost,
+    /// These blocks lack receipts. It is still open.
+    NeedCopies(Vec<u32>),
+    /// An earlier request ended it, with this outcome if that is still known.
+    EndedBefore(Option<Outcome>),
+}
+
+impl Coordinator {
+    pub(crate) async fn execute(self: &Arc<Self>, peer: &Identity, request: Execute) -> Result<Executed, Refusal> {
+        let Some(session) = self.sessions.get_own(request.txn.session, peer)? else {
+            return self.refuse(request.txn, expired(request.txn)).await;
+        };
+        if request.commit && !request.steps.iter().flatten().all(|op| op.only_reads()) {
+            // Better refused now than after its steps have run, when a repeat could not be told from a new request.
+            self.check_writable()?;
+        }
+        let (open, unseen) = match self.find_or_begin(&session, request.txn, &request.start) {
+            Ok(found) => found,
+            Err(error) => return self.refuse(request.txn, error).await,
+        };
+        let mut executed = self.continue_with(open, request, unseen).await?;
+        if let Executed::Open { results, .. }
+        | Executed::NeedCopies { results, .. }
+        | Executed::Committed { results: Some(results) } = &mut executed
+        {
+            self.add_tickets(peer, results);
+        }
+        Ok(executed)
+    }
+
+    /// Returns the transaction, and whether it has just begun on the newest snapshot, so that nobody has seen that.
+    fn find_or_begin(&self, session: &Arc<Session>, txn: TxnId, start: &Start) -> Result<(Arc<OpenTxn>, bool), Error> {
+        let name = match start {
+            Start::Granted(grant) => {
+                let resumed = (grant.claim.txn == txn).then(|| session.resume(grant, self)).flatten();
+                return resumed.map(|open| (open, false)).ok_or_else(|| expired(txn));
+            }
+            Start::Named(name) => Some(name.as_str()),
+            Start::Fresh => None,
+        };
+        if let Some(open) = session.txn(txn.seq) {
+            return Ok((open, false));
+        }
+        if session.transactions_of_user() >= self.config.user_transactions_max {
+            let (user, most) = (&session.user.name, self.config.user_transactions_max);
+            return Err(Error::unavailable(format!("{user} has {most} transactions open, the most allowed; end some")));
+        }
+        let snapshot = self.grant(txn, self.pin(name)?, name.is_some());
+        let open = (!self.has_outcome(txn)).then(|| session.begin(snapshot, self.host.now())).flatten();
+        open.map(|open| (open, name.is_none())).ok_or_else(|| expired(txn))
+    }
+
+    fn grant(&self, txn: TxnId, pin: Pin, read_only: bool) -> Snapshot {
+        Snapshot { grant: self.config.key.sign(Grant { txn, snapshot: pin.position(), read_only }), _pin: pin }
+    }
+
+    async fn continue_with(
+        self: &Arc<Self>,
+        open: Arc<OpenTxn>,
+        request: Execute,
+        unseen: bool,
+    ) -> Result<Executed, Refusal> {
+        let mut progress = open.progress.clone().lock_owned().await;
+        if request.number != progress.next {
+            return match &progress.last_answer {
+                Some(answer) if request.number == progress.next - 1 => Ok(answer.clone()),
+                _ if request.number > progress.next => Ok(Executed::Replay { from: progress.next }),
+                _ => Ok(Executed::Replay { from: progress.next - 1 }),
+            };
+        }
+        let grant = open.grant();
+        let transaction = match progress.transaction.take() {
+            Some(transaction) => transaction,
+            None if progress.next == 0 => {
+                self.new_transaction(open.id, open.session.user.clone(), grant.claim.snapshot)
+            }
+            // An earlier copy of this request took it to its end, or was cut off on the way.
+            None => return self.refuse(open.id, expired(open.id)).await,
+        };
+        progress.keep(open.id, request.receipts);
+        let steps: Arc<[Step]> = request.steps.into();
+        let (transaction, results) = self.run_steps(transaction, steps.clone(), grant.claim.read_only).await;
+        let writes = transaction.has_writes();
+        progress.transaction = Some(transaction);
+        let failed = results.iter().any(Result::is_err);
+        if request.commit && (writes || failed) {
+            return self.commit(open, progress, results, unseen.then_some(steps)).await;
+        }
+
+        // Later requests read the same snapshot, which stays whole in our store for as long as we are not deposed.
+        if !matches!(request.start, Start::Granted(_)) {
+            self.leadership.confirm().await?;
+        } else if self.leadership.is_deposed() {
+            return Err(Refusal::NotCoordinator);
+        }
+        if request.commit {
+            return self.commit_unchanged(&open, &mut progress, results, &steps).await;
+        }
+        Ok(progress.answered(Executed::Open { grant, results }))
+    }
+
+    /// Commits a transaction that changed nothing.
+    async fn commit_unchanged(
+        self: &Arc<Self>,
+        open: &OpenTxn,
+        progress: &mut Progress,
+        results: Vec<StepResult>,
+        steps: &[Step],
+    ) -> Result<Executed, Refusal> {
+        let txn = open.id;
+        let recorded = self.change(move |this, draft| this.end(draft, txn, true));
+        // Nothing rests on this record, so nobody waits for it. Unless the steps could have written: on a later
+        // snapshot, a stale copy of the request might.
+        if !steps.iter().flatten().all(|op| op.only_reads()) {
+            let outcome = recorded.await?;
+            if outcome != Some(Outcome::Committed) {
+                return answer_for(txn, outcome, expired(txn));
+            }
+        }
+        Ok(progress.answered(Executed::Committed { results: Some(results) }))
+    }
+
+    /// `again` holds the transaction's only steps, if we may run them again on a newer snapshot after a conflict.
+    async fn commit(
+        self: &Arc<Self>,
+        open: Arc<OpenTxn>,
+        mut progress: OwnedMutexGuard<Progress>,
+        mut results: Vec<StepResult>,
+        again: Option<Arc<[Step]>>,
+    ) -> Result<Executed, Refusal> {
+        let mut losses = 0;
+        let verdict = loop {
+            let (this, txn) = (self.clone(), open.clone());
+            let turn = again.clone().filter(|steps| losses >= LOSSES_BEFORE_TURN && is_brief(steps));
+            let may_lose = again.is_some() && losses < LOSSES_MAX;
+            let alone = turn.is_some();
+            let decide = move |draft: &mut Draft| {
+                if let Some(steps) = turn {
+                    results = run_all(progress.transaction.insert(this.start_over(&txn)), &steps, false);
+                }
+                let verdict = this.decide(draft, &txn, &progress, &results, may_lose);
+                (verdict, progress, results)
+            };
+            let verdict;
+            (verdict, progress, results) = if alone {
+                let _turn = self.turn.lock().await;
+                self.pipeline.submit_alone(decide).await?
+            } else {
+                self.pipeline.submit(decide).await?
+            };
+            let (Verdict::Lost, Some(steps)) = (&verdict, &again) else { break verdict };
+            losses += 1;
+            let transaction;
+            (transaction, results) = self.run_steps(self.start_over(&open), steps.clone(), false).await;
+            progress.transaction = Some(transaction);
+        };
+
+        let ended = |progress: &mut Progress, outcome| {
+            progress.transaction = None;
+            if !progress.receipts.is_empty() {
+                self.announce_end(open.id, outcome);
+            }
+        };
+        match verdict {
+            Verdict::Committed => {
+                ended(&mut progress, Outcome::Committed);
+                Ok(progress.answered(Executed::Committed { results: Some(results) }))
+            }
+            Verdict::Aborted(error) => {
+                ended(&mut progress, Outcome::Aborted);
+                Err(error.into())
+            }
+            Verdict::NeedCopies(block_indexes) => {
+                Ok(progress.answered(Executed::NeedCopies { grant: open.grant(), results, block_indexes }))
+            }
+            Verdict::EndedBefore(outcome) => answer_for(open.id, outcome, expired(open.id)),
+            Verdict::Lost => unreachable!("only a transaction that can run again may lose"),
+        }
+    }
+
+    /// Moves a transaction whose client has seen nothing to the newest snapshot.
+    fn start_over(&self, open: &OpenTxn) -> Transaction {
+        let pin = self.pins.newest();
+        let transaction = self.new_transaction(open.id, open.session.user.clone(), pin.position());
+        *open.snapshot.lock() = self.grant(open.id, pin, false);
+        transaction
+    }
+
+    fn decide(
+        &self,
+        draft: &mut Draft,
+        open: &OpenTxn,
+        progress: &Progress,
+        results: &[StepResult],
+        may_lose: bool,
+    ) -> Verdict {
+        let txn = open.id;
+        if !open.session.allows(txn.seq) || ledger::recorded(draft.view(), txn).is_some() {
+            open.session.release(txn.seq);
+            return Verdict::EndedBefore(ledger::outcome(draft.view(), txn));
+        }
+        let transaction = progress.transaction.as_ref().expect("its steps have run");
+        let committed = match results.iter().find_map(|result| result.as_ref().err()) {
+            Some(failure) => Err(failure.clone()),
+            None if !transaction.has_writes() => Ok(()),
+            None => {
+                let (mut blocks, mut lacking) = (Vec::new(), Vec::new());
+                for index in transaction.blocks_named().into_iter().map(|named| named.index) {
+                    let receipts = progress.receipts.get(&index).into_iter().flatten();
+                    match self.keeper.judge_receipts(BlockId { txn, index }, receipts) {
+                        Some(block) => blocks.push(block),
+                        None => lacking.push(index),
+                    }
+                }
+                if !lacking.is_empty() {
+                    return Verdict::NeedCopies(lacking);
+                }
+                draft.commit(transaction, &blocks)
+            }
+        };
+        if may_lose && committed.as_ref().is_err_and(|error| error.kind == ErrorKind::Conflict) {
+            return Verdict::Lost;
+        }
+        ledger::record(draft, txn, committed.is_ok(), self.served_time());
+        open.session.release(txn.seq);
+        committed.map_or_else(Verdict::Aborted, |()| Verdict::Committed)
+    }
+
+    /// Ends a transaction without changing any file, unless it has ended. Returns its outcome, if that is known.
+    fn end(&self, draft: &mut Draft, txn: TxnId, committed: bool) -> Option<Outcome> {
+        if let Some(session) = self.sessions.get(txn.session) {
+            session.release(txn.seq);
+            if session.allows(txn.seq) && ledger::recorded(draft.view(), txn).is_none() {
+                ledger::record(draft, txn, committed, self.served_time());
+            }
+        }
+        ledger::outcome(draft.view(), txn)
+    }
+
+    pub(crate) async fn abort(self: &Arc<Self>, txn: TxnId) -> Result<Outcome, Refusal> {
+        let outcome =
+            self.change(move |this, draft| this.end(draft, txn, false)).await?.ok_or_else(|| forgotten(txn))?;
+        self.announce_end(txn, outcome);
+        Ok(outcome)
+    }
+
+    /// Aborts a transaction that cannot go on, and says why; unless it turns out to have committed.
+    async fn refuse(self: &Arc<Self>, txn: TxnId, why: Error) -> Result<Executed, Refusal> {
+        answer_for(txn, Some(self.abort(txn).await?), why)
+    }
+}
+
+/// The answer to a request for a transaction that has ended.
+fn answer_for(txn: TxnId, outcome: Option<Outcome>, why_aborted: Error) -> Result<Executed, Refusal> {
+    match outcome {
+        Some(Outcome::Committed) => Ok(Executed::Committed { results: None }),
+        Some(Outcome::Aborted) => Err(why_aborted.into()),
+        Some(Outcome::Open) | None => Err(forgotten(txn).into()),
+    }
+}

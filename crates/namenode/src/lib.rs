@@ -1,0 +1,170 @@
+//! The namenode: a name-replica that, for as long as it is the coordinator, also serves clients and datanodes.
+//!
+//! Everything that a coordinator holds in memory lasts one reign. What must outlast it is either in replicated rows
+//! (sessions, outcomes, named pins) or comes back from clients (open transactions and their snapshots), so taking
+//! over costs nothing in proportion to the namespace.
+//!
+//! A commit passes through `execute` (run the steps, validate), `pipeline` (batch, replicate) and `ledger` (record
+//! the outcome), in that order.
+
+mod config;
+mod coordinator;
+mod execute;
+mod ledger;
+mod pins;
+mod pipeline;
+mod pruning;
+mod sessions;
+mod steps;
+mod upkeep;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_host::{Disk, Host, Listener, Network, Task};
+use pactfs_net::{Call, Reply, serve};
+use pactfs_replica::Replica;
+use pactfs_store::Store;
+use pactfs_types::coordinator::{self as protocol, Refusal, Request, Response, Status};
+use pactfs_types::{Error, Identity, NodeName, Reign, Role};
+use parking_lot::RwLock;
+use tokio::sync::Notify;
+
+pub use crate::config::Config;
+use crate::coordinator::Coordinator;
+
+const AWAIT_REIGN_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// Where a name-replica meets its peers. Give it threads of its own, so that heartbeats never queue behind clients.
+pub struct PeerSide {
+    pub host: Host,
+    pub network: Arc<dyn Network>,
+    pub listener: Box<dyn Listener>,
+}
+
+/// Runs until dropped.
+pub struct Namenode {
+    _reigns: Task,
+    _server: Task,
+}
+
+struct Node {
+    name: NodeName,
+    host: Host,
+    store: Store,
+    replica: Replica,
+    config: Arc<Config>,
+    coordinator: RwLock<Option<Arc<Coordinator>>>,
+    took_over: Notify,
+}
+
+impl Namenode {
+    /// Blocks while it reads the log. `listener` is for clients and datanodes.
+    pub fn start(
+        host: Host,
+        listener: Box<dyn Listener>,
+        peers: PeerSide,
+        disk: Arc<dyn Disk>,
+        store: Store,
+        config: Config,
+    ) -> io::Result<Self> {
+        let name = peers.network.identity().name.parse().map_err(io::Error::other)?;
+        let replica =
+            Replica::start(peers.host, peers.network, peers.listener, disk, store.clone(), config.replica.clone())?;
+        let node = Arc::new(Node {
+            name,
+            host: host.clone(),
+            store,
+            replica,
+            config: Arc::new(config),
+            coordinator: RwLock::new(None),
+            took_over: Notify::new(),
+        });
+        let reigns = host.spawn(node.clone().reign_whenever_elected());
+        let server = serve(&host, listener, move |call: Call<protocol::Coordinator>| {
+            let node = node.clone();
+            async move { Reply::new(node.answer(call).await) }
+        });
+        Ok(Self { _reigns: reigns, _server: server })
+    }
+}
+
+impl Node {
+    async fn reign_whenever_elected(self: Arc<Self>) {
+        loop {
+            let leadership = self.replica.next_leadership().await;
+            let taking_over = Coordinator::take_over(&self.host, &self.store, leadership.clone(), self.config.clone());
+            let Ok((coordinator, _upkeep)) = taking_over.await else { continue };
+            tracing::info!(reign = %leadership.reign(), position = %self.store.applied(), "serving as coordinator");
+            *self.coordinator.write() = Some(coordinator);
+            self.took_over.notify_waiters();
+            leadership.deposed().await;
+            tracing::info!(reign = %leadership.reign(), "deposed");
+            *self.coordinator.write() = None;
+        }
+    }
+
+    fn coordinator(&self) -> Option<Arc<Coordinator>> {
+        self.coordinator.read().clone().filter(|coordinator| !coordinator.leadership.is_deposed())
+    }
+
+    async fn answer(&self, call: Call<protocol::Coordinator>) -> Result<Response, Refusal> {
+        match call.request {
+            Request::AwaitReign { after, wait_ms } => {
+                let wait = Duration::from_millis(wait_ms.into()).min(AWAIT_REIGN_TIME_MAX);
+                let reign = self.host.timeout(wait, self.reign_after(after)).await;
+                reign.map(Response::Reigning).map_err(|_| Refusal::NotCoordinator)
+            }
+            Request::Status => Ok(Response::Status(self.status())),
+            Request::DeclareLost { namenode } => {
+                require_admin(&call.peer)?;
+                self.replica.declare_lost(namenode)?;
+                Ok(Response::Done)
+            }
+            _ => self.coordinator().ok_or(Refusal::NotCoordinator)?.answer(call).await,
+        }
+    }
+
+    async fn reign_after(&self, after: Reign) -> Reign {
+        loop {
+            let took_over = self.took_over.notified();
+            match self.coordinator().map(|coordinator| coordinator.leadership.reign()) {
+                Some(reign) if reign > after => return reign,
+                _ => took_over.await,
+            }
+        }
+    }
+
+    fn status(&self) -> Status {
+        let replica = self.replica.status();
+        let mut status = Status {
+            from: self.name,
+            coordinator: replica.coordinator,
+            members: replica.members,
+            arbiter: replica.arbiter,
+            writable: false,
+            advice: replica.advice,
+            layout: self.config.layout,
+            reign: Reign::default(),
+            position: self.store.applied(),
+            in_doubt_batches: replica.in_doubt_batches,
+            open_transactions: 0,
+            datanodes_live: 0,
+            datanodes_dead: 0,
+            under_replicated_blocks: 0,
+        };
+        if let Some(coordinator) = self.coordinator() {
+            status.writable = replica.writable;
+            coordinator.add_figures(&mut status);
+        }
+        status
+    }
+}
+
+fn require_admin(peer: &Identity) -> Result<(), Error> {
+    match peer.role {
+        Role::Admin => Ok(()),
+        _ => Err(Error::denied(format!("only an administrator may do this, and {} is not one", peer.name))),
+    }
+}

@@ -1,0 +1,206 @@
+//! The queue in front of the sequencer, and the batches behind it.
+//!
+//! Every change to a row is a short closure that runs on the open batch, one at a time, in the order of submission.
+//! None waits for anything. While earlier batches are on their way to the members' disks the open one fills, so
+//! batches grow with the load and a lone commit waits for nobody.
+//!
+//! A closure may have read a batch that is never decided, or may run on a coordinator that has been deposed without
+//! knowing it. So its result is released only once its batch is decided or, if that was empty, once all earlier ones
+//! are and the reign has been confirmed.
+
+use std::mem;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::stream::{FuturesOrdered, StreamExt};
+use pactfs_host::{BoxFuture, Host, Task};
+use pactfs_namespace::{Draft, Sequencer};
+use pactfs_replica::{Deposed, Leadership};
+use pactfs_store::Store;
+use pactfs_types::Position;
+use tokio::sync::mpsc;
+
+use crate::Config;
+use crate::pins::{Pin, Pins};
+
+/// Past this many queued changes, requests that would add more are told to come back.
+const BACKLOG_MAX: usize = 100_000;
+
+/// Hands a change's result to whoever submitted it. Dropping it instead tells them that we were deposed.
+type Release = Box<dyn FnOnce() + Send>;
+
+struct Change {
+    apply: Box<dyn FnOnce(&mut Draft) -> Release + Send>,
+    alone: bool,
+}
+
+#[derive(Clone)]
+pub(crate) struct Pipeline {
+    changes: mpsc::UnboundedSender<Change>,
+    backlog: Arc<AtomicUsize>,
+}
+
+impl Pipeline {
+    pub fn start(host: &Host, store: &Store, leadership: Leadership, pins: Pins, config: Arc<Config>) -> (Self, Task) {
+        let (changes, queue) = mpsc::unbounded_channel();
+        let backlog = Arc::new(AtomicUsize::new(0));
+        let mut batcher = Batcher {
+            host: host.clone(),
+            leadership,
+            config,
+            sequencer: Sequencer::new(store.clone()),
+            backlog: backlog.clone(),
+            releases: Vec::new(),
+            in_flight: FuturesOrdered::new(),
+            appended: store.applied(),
+            pins,
+            named_pins: (0, Vec::new()),
+        };
+        batcher.pin_named_snapshots();
+        (Self { changes, backlog }, host.spawn(async move { _ = batcher.run(queue).await }))
+    }
+
+    /// Queues `change` now. It runs even if the returned future is dropped.
+    pub fn submit<T, F>(&self, change: F) -> impl Future<Output = Result<T, Deposed>> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce(&mut Draft) -> T + Send + 'static,
+    {
+        self.queue(change, false)
+    }
+
+    /// Like [`Self::submit`], but `change` runs when the store holds all changes before it. It holds up everyone
+    /// else for one round of commit, and is how a transaction that keeps losing gets its turn.
+    pub fn submit_alone<T, F>(&self, change: F) -> impl Future<Output = Result<T, Deposed>> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce(&mut Draft) -> T + Send + 'static,
+    {
+        self.queue(change, true)
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.backlog.load(Ordering::Relaxed) > BACKLOG_MAX
+    }
+
+    fn queue<T, F>(&self, change: F, alone: bool) -> impl Future<Output = Result<T, Deposed>> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce(&mut Draft) -> T + Send + 'static,
+    {
+        let (release, released) = oneshot::channel();
+        let apply = Box::new(move |draft: &mut Draft| -> Release {
+            let result = change(draft);
+            Box::new(move || _ = release.send(result))
+        });
+        self.backlog.fetch_add(1, Ordering::Relaxed);
+        _ = self.changes.send(Change { apply, alone });
+        released.map(|result| result.map_err(|_| Deposed))
+    }
+}
+
+struct Batcher {
+    host: Host,
+    leadership: Leadership,
+    config: Arc<Config>,
+    sequencer: Sequencer,
+    backlog: Arc<AtomicUsize>,
+    /// Of the changes in the open batch.
+    releases: Vec<Release>,
+    in_flight: FuturesOrdered<BoxFuture<'static, Result<Decided, Deposed>>>,
+    appended: Position,
+    pins: Pins,
+    /// The draft's count of changes to named snapshots, and their pins as of that count.
+    named_pins: (u64, Vec<Pin>),
+}
+
+struct Decided {
+    position: Position,
+    releases: Vec<Release>,
+    /// Named snapshots as they were before this batch. Readers could find them until now.
+    _outlived: Vec<Pin>,
+}
+
+impl Batcher {
+    async fn run(&mut self, mut queue: mpsc::UnboundedReceiver<Change>) -> Result<(), Deposed> {
+        loop {
+            let has_room = self.draft().bytes() < self.config.batch_bytes;
+            tokio::select! {
+                biased;
+                Some(decided) = self.in_flight.next() => self.settle(decided?),
+                change = queue.recv(), if has_room => self.apply(change.ok_or(Deposed)?).await?,
+            }
+            // Taking only what is queued already keeps a steady stream of changes from holding the batch open.
+            for _ in 0..queue.len() {
+                if self.draft().bytes() >= self.config.batch_bytes {
+                    break;
+                }
+                let Ok(change) = queue.try_recv() else { break };
+                self.apply(change).await?;
+            }
+            if self.in_flight.len() < self.config.batches_in_flight_max {
+                self.seal();
+            }
+        }
+    }
+
+    fn draft(&mut self) -> &mut Draft {
+        self.sequencer.draft(self.host.wall_clock().as_nanos() as i64)
+    }
+
+    async fn apply(&mut self, change: Change) -> Result<(), Deposed> {
+        if change.alone {
+            self.seal();
+            while let Some(decided) = self.in_flight.next().await {
+                self.settle(decided?);
+            }
+        }
+        // From then on the store may take a successor's batches, which the sequencer must not read.
+        if self.leadership.is_deposed() {
+            return Err(Deposed);
+        }
+        self.backlog.fetch_sub(1, Ordering::Relaxed);
+        let release = (change.apply)(self.draft());
+        self.releases.push(release);
+        Ok(())
+    }
+
+    fn seal(&mut self) {
+        if self.releases.is_empty() {
+            return;
+        }
+        let (releases, leadership) = (mem::take(&mut self.releases), self.leadership.clone());
+        let changed = self.draft().named_pin_changes() != self.named_pins.0;
+        let outlived = if changed { self.pin_named_snapshots() } else { Vec::new() };
+        let Some((position, batch)) = self.sequencer.seal() else {
+            let appended = self.appended;
+            return self.host.detach(async move {
+                if leadership.decided(appended).await.is_ok() && leadership.confirm().await.is_ok() {
+                    releases.into_iter().for_each(|release| release());
+                }
+            });
+        };
+        self.appended = leadership.append(batch);
+        assert!(self.appended == position || leadership.is_deposed(), "batch {position} went to {}", self.appended);
+        self.in_flight.push_back(Box::pin(async move {
+            leadership.decided(position).await.map(|()| Decided { position, releases, _outlived: outlived })
+        }));
+    }
+
+    fn settle(&mut self, decided: Decided) {
+        self.sequencer.decided(decided.position);
+        decided.releases.into_iter().for_each(|release| release());
+    }
+
+    /// Pins the named snapshots that the open batch leaves, and returns the pins that they replace. A new one is
+    /// still pinned by the transaction that names it, whose result has not been released.
+    fn pin_named_snapshots(&mut self) -> Vec<Pin> {
+        let pins = self.pins.clone();
+        let draft = self.draft();
+        let named = draft.view().named_pins().map(|named| pins.share(named.position).expect("it is pinned"));
+        let now = (draft.named_pin_changes(), named.collect());
+        mem::replace(&mut self.named_pins, now).1
+    }
+}
