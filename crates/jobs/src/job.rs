@@ -18,13 +18,12 @@
 use std::fmt;
 
 use pactfs_records::RunIndex;
+use pactfs_types::op::SYSTEM_FOLDER;
 use pactfs_types::{FsPath, User};
 use serde::{Deserialize, Serialize};
 
 use crate::Stage;
 use crate::spec::Spec;
-
-const ROOT: &str = "/.pactfs/jobs";
 
 /// One scheduler's unbroken hold on the lease. Each takeover yields a larger one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -55,7 +54,7 @@ pub struct Job {
 }
 
 /// What a task's committed attempt did. The submitter could forge one, but would mislead only their own job.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Win {
     pub input_bytes: u64,
     pub output_bytes: u64,
@@ -144,5 +143,5 @@ impl fmt::Display for AttemptId {
 }
 
 fn path(below_root: fmt::Arguments) -> FsPath {
-    format!("{ROOT}/{below_root}").parse().expect("made of plain words and numbers")
+    format!("/{SYSTEM_FOLDER}/jobs/{below_root}").parse().expect("made of plain words and numbers")
 }

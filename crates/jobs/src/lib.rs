@@ -19,6 +19,7 @@ mod scheduler;
 mod shuffle;
 mod spec;
 mod submission;
+mod waypoint;
 mod worker;
 
 pub use job_client::JobClient;

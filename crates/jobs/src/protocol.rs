@@ -144,7 +144,7 @@ pub struct Update {
     pub progress: Progress,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Progress {
     /// For its input, or for a slot.
     Waiting,
@@ -164,7 +164,7 @@ impl Progress {
     }
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ending {
     pub verdict: Verdict,
     /// Since it got its slot.
@@ -173,7 +173,7 @@ pub struct Ending {
     pub stderr: String,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub enum Verdict {
     Committed(Win),
     /// Another attempt has committed this.

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::net::UnixStream;
 use tokio::sync::{OnceCell, Semaphore};
 
-use super::protocol::{Action, Connection, Description, Request, Response, take};
+use super::protocol::{Action, Connection, Description, Request, Response, ShortPath, take};
 use crate::FileRange;
 use crate::backend::Edit;
 use crate::cluster::unexpected;
@@ -107,7 +107,7 @@ impl Owner {
         let idle = self.idle.lock().pop();
         let mut connection = match idle {
             Some(connection) => connection,
-            None => Connection::new(UnixStream::connect(&self.socket).await?),
+            None => Connection::new(UnixStream::connect(&ShortPath::of(&self.socket)?.path).await?),
         };
         connection.send(request, body).await?;
         let answer = connection.receive(ROUND_BYTES_MAX as usize).await?;

@@ -2,7 +2,11 @@
 //!
 //! A frame is three little-endian `u32`s (version, length of message, length of body), the message, and the body.
 
+use std::fs::File;
 use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
 
 use bytes::{BufMut, Bytes, BytesMut};
 use pactfs_types::op::{Piece, Step, StepResult};
@@ -96,6 +100,27 @@ impl Connection {
             }
         }
         Ok(buffer.into_inner().freeze())
+    }
+}
+
+/// A name for a socket that fits in a socket address, which holds about 100 bytes, however deep its folder is.
+pub struct ShortPath {
+    pub path: PathBuf,
+    _folder: Option<File>,
+}
+
+impl ShortPath {
+    pub fn of(socket: &Path) -> io::Result<Self> {
+        match socket.parent().zip(socket.file_name()) {
+            Some((folder, name)) if socket.as_os_str().len() > 100 => {
+                let folder = File::options().read(true).custom_flags(libc::O_PATH).open(folder)?;
+                Ok(Self {
+                    path: Path::new(&format!("/proc/self/fd/{}", folder.as_raw_fd())).join(name),
+                    _folder: Some(folder),
+                })
+            }
+            _ => Ok(Self { path: socket.to_owned(), _folder: None }),
+        }
     }
 }
 

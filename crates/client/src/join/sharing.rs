@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::net::UnixListener;
 use tokio::task::JoinSet;
 
-use super::protocol::{Action, Connection, Description, Request, Response, take};
+use super::protocol::{Action, Connection, Description, Request, Response, ShortPath, take};
 use crate::Transaction;
 use crate::backend::Edit;
 use crate::change::HELD_BYTES_MAX;
@@ -36,7 +36,8 @@ pub struct Sharing {
 
 impl Sharing {
     pub(crate) fn start(txn: Transaction, socket: &Path) -> Result<Self> {
-        let listener = UnixListener::bind(socket)
+        let listener = ShortPath::of(socket)
+            .and_then(|short| UnixListener::bind(&short.path))
             .map_err(|error| Error::invalid(format!("cannot make the socket {}: {error}", socket.display())))?;
         let shared = Arc::new(Shared { txn, snapshots: Mutex::default(), activity: Mutex::default() });
         Ok(Self {

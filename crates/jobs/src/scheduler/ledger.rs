@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::job::{self, AttemptId, Job, JobId, TaskId, Term, Win};
 use crate::spec::Spec;
+use crate::waypoint::waypoint;
 use crate::{AttemptReport, JobState, JobStatus};
 
 const RETRY_GAP: Duration = Duration::from_millis(100);
@@ -84,7 +85,10 @@ impl Ledger {
                 change.push(Op::Create { path: job.id.bundle(), if_exists: IfExists::Refuse, mode: Some(0o444) });
                 change.write(&job.id.bundle(), WriteAt::Offset(0), bundle.clone()).await?;
             }
-            change.commit().await.map(|()| named.clone())
+            waypoint("submitting").await;
+            change.commit().await?;
+            waypoint("submitted").await;
+            Ok(named.clone())
         })
         .await
     }
@@ -98,7 +102,9 @@ impl Ledger {
                 let mut step = make_way(&job.spec, occupant.is_some())?;
                 step.push(Op::Rename { from: job.id.out(), to: job.spec.output.clone(), replace: false });
                 step.push(folder(job.id.published(), 0o700));
+                waypoint("publishing").await;
                 txn.commit_with(step).await?;
+                waypoint("published").await;
             }
             Ok(running.is_some())
         })
@@ -124,6 +130,7 @@ impl Ledger {
                 let mut step = pages(name, unsaved)?;
                 step.push(Op::WriteNote { path: name.clone(), note: wire::encode(&named) });
                 step.push(Op::Remove { path: job.id.folder(), what: Removal::Tree });
+                waypoint("retiring").await;
                 txn.commit_with(step).await?;
             }
             Ok(Some(named.status))

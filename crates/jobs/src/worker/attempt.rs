@@ -14,8 +14,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
-use pactfs_client::{Staged, TRANSACTION_VARIABLE, Transaction};
-use pactfs_records::{Budget, Partitioning, RunIndex, Sorter};
+use pactfs_client::{Sharing, Staged, TRANSACTION_VARIABLE, Transaction};
+use pactfs_records::{Budget, Partitioning, Sorter};
 use pactfs_types::op::{IfExists, Op, WriteAt};
 use pactfs_types::{ErrorKind, FsPath, wire};
 use parking_lot::Mutex;
@@ -29,6 +29,7 @@ use super::{LocalJob, Shop};
 use crate::job::Win;
 use crate::protocol::{Assignment, Ending, Input, Progress, Verdict};
 use crate::spec::Program;
+use crate::waypoint::waypoint;
 use crate::{Stage, shuffle};
 
 /// An attempt that has waited this long for a slot goes back to the scheduler, which may know of a free one. A duplicate
@@ -47,6 +48,7 @@ pub(super) struct Attempt {
 /// What an attempt's commands run in.
 struct Setting<'a> {
     txn: &'a Transaction,
+    sharing: &'a Sharing,
     folder: &'a AttemptFolder,
     account: Option<u32>,
 }
@@ -120,7 +122,7 @@ impl Attempt {
         let slot = self.take_slot().await?;
         *self.started.lock() = Some(Instant::now());
         self.report(Progress::Running { asleep: false });
-        let setting = Setting { txn: &txn, folder: &folder, account };
+        let setting = Setting { txn: &txn, sharing: &sharing, folder: &folder, account };
         // When a transaction ends under a command, the command fails too, and is not to blame.
         let ran = tokio::select! {
             biased;
@@ -220,7 +222,8 @@ impl Attempt {
     ) -> Fallible<(u64, T)> {
         let ((stdout, stdout_end), (stderr, stderr_end)) = (wide_pipe()?, std::io::pipe()?);
         let streams = [feed.stdin, stdout_end.into(), stderr_end.into()];
-        let asleep = |asleep| self.report(Progress::Running { asleep });
+        // A command that waits for the filesystem is not at fault, and its duplicate would wait too.
+        let asleep = |asleep| self.report(Progress::Running { asleep: asleep && !setting.sharing.is_busy() });
         let command = async { Ok(self.shop.wardens.run(self.launch(setting, program), streams, asleep).await?) };
         // A feed that fails looks to the command like the end of its input, so the exit alone proves nothing.
         let ((exit, cpu_ms), fed, printed, ()) =
@@ -288,14 +291,15 @@ impl Attempt {
             Printed::Part(_) | Printed::Nothing => {}
             Printed::ForReduces(sorter) => {
                 let files = txn.files();
-                let (staged, index): (_, RunIndex) =
-                    on_thread(move |runtime| shuffle::store_run(runtime, &files, sorter)).await?;
+                let (staged, index) = on_thread(move |runtime| shuffle::store_run(runtime, &files, sorter)).await?;
                 (win.output_bytes, win.run) = (staged.bytes, Some(index));
                 step.extend(write(&win_path, staged));
             }
         }
         step.push(Op::WriteNote { path: win_path, note: wire::encode(&win) });
+        waypoint("task-committing").await;
         txn.commit_with(step).await?;
+        waypoint("task-committed").await;
         Ok(win)
     }
 

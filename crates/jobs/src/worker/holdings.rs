@@ -40,7 +40,7 @@ impl Holdings {
 
     pub fn report(&self, id: AttemptId, progress: Progress) {
         let mut table = self.table.lock();
-        if let Some(held) = table.held.get_mut(&id) {
+        if let Some(held) = table.held.get_mut(&id).filter(|held| held.update.progress != progress) {
             held.update.progress = progress;
             table.unreported.insert(id);
             self.changed.notify_one();

@@ -122,10 +122,10 @@ fn spawn(launch: Launch, streams: Vec<OwnedFd>) -> io::Result<Pid> {
     Ok(Pid::from_child(&command.spawn()?))
 }
 
-/// Waits for `command` to exit, telling the worker when it falls asleep or wakes.
+/// Waits for `command` to exit, telling the worker now and then whether it is asleep.
 fn watch(command: Pid, worker: &mut UnixStream) -> io::Result<Exit> {
     let exited = rustix::process::pidfd_open(command, PidfdFlags::empty())?;
-    let (started, mut asleep, mut cpu_before) = (Instant::now(), false, Duration::ZERO);
+    let (started, mut cpu_before) = (Instant::now(), Duration::ZERO);
     loop {
         let gap = (started.elapsed() / 4).clamp(LOOK_GAP_MIN, LOOK_GAP_MAX);
         let mut ready = [PollFd::new(&exited, PollFlags::IN), PollFd::new(&*worker, PollFlags::IN)];
@@ -141,11 +141,8 @@ fn watch(command: Pid, worker: &mut UnixStream) -> io::Result<Exit> {
             }
         }
         let (cpu, runnable) = activity();
-        let sleeps = !runnable && cpu.saturating_sub(cpu_before) <= gap / 10;
-        if sleeps != asleep {
-            worker.write_all(&frame(&News::Asleep(sleeps)))?;
-        }
-        (asleep, cpu_before) = (sleeps, cpu);
+        worker.write_all(&frame(&News::Asleep(!runnable && cpu.saturating_sub(cpu_before) <= gap / 10)))?;
+        cpu_before = cpu;
     }
 }
 
