@@ -1,8 +1,7 @@
-//! Committing a transaction into the open batch: first everything that can fail, and then writes that cannot.
+//! Committing a transaction into the open batch: validate, work out its edits against the newest rows, and write.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::iter;
 use std::ops::Range;
 
 use pactfs_types::config::{BLOCK_BYTES_MIN, COPIES_MIN};
@@ -11,25 +10,35 @@ use pactfs_types::{BlockId, Error, InodeId, Result};
 
 use crate::blocks::{NewBlock, References};
 use crate::chores::Chore;
-use crate::extents::ExtentRow;
+use crate::extents::{ExtentRow, StoredExtent};
 use crate::key::{Key, Table};
 use crate::rows::{Activity, Entry, Inode, add, size_key};
 use crate::sequencer::Draft;
 use crate::transaction::{Content, Patch, Touch, Transaction};
 
+/// The most that one commit adds to [`Draft::bytes`]. A batch must be sealed while it has room for this much.
+pub const COMMIT_BYTES_MAX: usize = 24 << 20;
 /// The list of them is one answer, and every pin slows pruning.
 const NAMED_PINS_MAX: u64 = 20_000;
 /// A file is queued for compaction each time it gains this many fragments.
 const FRAGMENTS_MAX: u32 = 32;
+/// The most extents that one commit may overwrite or truncate away. Every other commit waits for that work.
+const EXTENTS_REPLACED_MAX: usize = 200_000;
 
-/// A file's edits, worked out against its newest size.
+/// A transaction's own blocks, by index.
+type NewBlocks<'b> = BTreeMap<u32, &'b NewBlock>;
+
+/// A file's edits, worked out against its newest rows.
 struct FileChange<'t> {
     old_size: u64,
     patch: Cow<'t, Patch>,
+    /// The ranges whose old bytes go, and the extents that meet them.
+    holes: Vec<Range<u64>>,
+    replaced: Vec<StoredExtent>,
 }
 
 impl Draft {
-    /// Commits a transaction, unless something that it read has changed. If this fails it has written nothing.
+    /// Commits a transaction, unless something that it read has changed. If this fails the batch is as it was.
     ///
     /// `blocks` must include those that [`Transaction::blocks_named`] lists; the copies of any that turn out unused
     /// are doomed. The caller has checked their receipts, and that the transaction is open and has never committed.
@@ -37,17 +46,31 @@ impl Draft {
         if transaction.has_writes() {
             transaction.validate(self)?;
         }
-        let blocks: BTreeMap<u32, &NewBlock> = blocks.iter().map(|block| (block.index, block)).collect();
+        let blocks: NewBlocks<'_> = blocks.iter().map(|block| (block.index, block)).collect();
         let mut files = BTreeMap::new();
+        let mut allowance = EXTENTS_REPLACED_MAX;
         for (file, content) in transaction.contents() {
-            files.insert(file, self.prepare_file(transaction, file, content, &blocks)?);
+            let change = self.prepare_file(transaction, file, content, allowance)?;
+            self.check_blocks(transaction, &change.patch, &blocks)?;
+            allowance -= change.replaced.len();
+            files.insert(file, change);
         }
         let named_pins = self.count_named_pins(transaction)?;
 
+        if !self.change_within(COMMIT_BYTES_MAX, |draft| draft.apply(transaction, &files, &blocks)) {
+            let (id, limit) = (transaction.id(), COMMIT_BYTES_MAX >> 20);
+            return Err(Error::no_space(format!(
+                "transaction {id} changes more than {limit} MiB of metadata; split the work into several transactions"
+            )));
+        }
         if let Some(count) = named_pins {
             self.counters.named_pins = count;
             self.named_pin_changes += 1;
         }
+        Ok(())
+    }
+
+    fn apply(&mut self, transaction: &Transaction, files: &BTreeMap<InodeId, FileChange<'_>>, blocks: &NewBlocks<'_>) {
         for (key, value) in &transaction.writes.rows.rows {
             self.write(key.clone(), value.clone());
         }
@@ -62,7 +85,6 @@ impl Draft {
         for file in self.settle(references) {
             self.queue_fragmented(file);
         }
-        Ok(())
     }
 
     fn prepare_file<'t>(
@@ -70,16 +92,34 @@ impl Draft {
         transaction: &Transaction,
         file: InodeId,
         content: &'t Content,
-        blocks: &BTreeMap<u32, &NewBlock>,
+        allowance: usize,
     ) -> Result<FileChange<'t>> {
         let id = transaction.id();
         let old_size = if transaction.made(file) { 0 } else { self.view().size(file) };
         let patch = content.patch_over(old_size).map_err(|_| {
             Error::conflict(format!("a file grew too large for what transaction {id} appends; nothing was changed"))
         })?;
+        let holes = patch.hides(old_size);
+        let mut replaced: Vec<StoredExtent> = Vec::new();
+        for stored in holes.iter().flat_map(|hole| self.view().stored_extents(file, hole.clone())) {
+            if replaced.last().is_none_or(|last| last.row != stored.row) {
+                replaced.push(stored);
+            }
+            if replaced.len() > allowance {
+                return Err(Error::no_space(format!(
+                    "transaction {id} overwrites or truncates more than {EXTENTS_REPLACED_MAX} extents; \
+                     remove the file instead, or change it in several transactions"
+                )));
+            }
+        }
+        Ok(FileChange { old_size, patch, holes, replaced })
+    }
+
+    /// No extent may point at bytes that are not stored.
+    fn check_blocks(&self, transaction: &Transaction, patch: &Patch, blocks: &NewBlocks<'_>) -> Result<()> {
         for extent in patch.extents() {
             let block = extent.block;
-            if block.txn != id {
+            if block.txn != transaction.id() {
                 // A clone. Its pin has kept the block, but data must not rest on that alone.
                 self.view().block(block).ok_or_else(|| transaction.snapshot_lost())?;
                 continue;
@@ -93,7 +133,7 @@ impl Draft {
                 _ => return Err(Error::invalid(format!("block {block} lacks receipts from {COPIES_MIN} datanodes"))),
             }
         }
-        Ok(FileChange { old_size, patch })
+        Ok(())
     }
 
     /// How many there will be, if the transaction changes any.
@@ -110,18 +150,8 @@ impl Draft {
 
     /// Returns how many fragments it made.
     fn apply_file(&mut self, file: InodeId, change: &FileChange<'_>, references: &mut References) -> u32 {
-        let FileChange { old_size, patch } = change;
-        let kept = patch.cut().map_or(*old_size, |cut| cut.min(*old_size));
-        let mut holes: Vec<Range<u64>> = Vec::new();
-        let overwritten = patch.extents().map(|extent| extent.offset..extent.end().min(kept));
-        for range in overwritten.chain(iter::once(kept..*old_size)) {
-            match holes.last_mut() {
-                _ if range.is_empty() => {}
-                Some(last) if last.end == range.start => last.end = range.end,
-                _ => holes.push(range),
-            }
-        }
-        let mut fragments = holes.into_iter().map(|hole| self.punch(file, hole, references)).sum();
+        let FileChange { old_size, patch, holes, replaced } = change;
+        let mut fragments = self.punch(file, replaced, holes, references);
         let inode: Inode = self.view().get(&Inode::key(file)).expect("validation found a path to the file");
         for extent in patch.extents() {
             self.add_extent(file, ExtentRow { extent, copies: inode.copies, version: self.position() }, references);

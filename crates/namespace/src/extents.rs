@@ -2,6 +2,7 @@
 //!
 //! Rows are keyed by where an extent *ends*, so one forward scan finds every extent that meets a range.
 
+use std::iter;
 use std::ops::Range;
 
 use pactfs_store::Superseded;
@@ -36,11 +37,6 @@ impl Extent {
             block: self.block,
             block_offset: self.block_offset + (offset - self.offset) as u32,
         })
-    }
-
-    /// The parts that lie before and after `range`.
-    pub(crate) fn outside(self, range: &Range<u64>) -> impl Iterator<Item = Self> + use<> {
-        [self.cut_to(0..range.start), self.cut_to(range.end..u64::MAX)].into_iter().flatten()
     }
 
     /// Whether `next` is stored right after this, wherever it lies in the file.
@@ -129,12 +125,24 @@ impl Draft {
         self.remove(ExtentRow::key(file, stored.row.extent.end()));
     }
 
-    /// Makes `range` a hole. Returns how many extents it left cut at its edges.
-    pub(crate) fn punch(&mut self, file: InodeId, range: Range<u64>, references: &mut References) -> u32 {
+    /// Removes what lies in `holes`, which are in order and apart, from extents that they meet. Returns how many
+    /// remnants that leaves.
+    pub(crate) fn punch(
+        &mut self,
+        file: InodeId,
+        extents: &[StoredExtent],
+        holes: &[Range<u64>],
+        references: &mut References,
+    ) -> u32 {
         let mut remnants = 0;
-        for stored in self.view().stored_extents(file, range.clone()).collect::<Vec<_>>() {
+        for &stored in extents {
             self.remove_extent(file, stored, references);
-            for extent in stored.row.extent.outside(&range) {
+            let whole = stored.row.extent;
+            let later = &holes[holes.partition_point(|hole| hole.end <= whole.offset)..];
+            let met = &later[..later.partition_point(|hole| hole.start < whole.end())];
+            let starts = iter::once(0).chain(met.iter().map(|hole| hole.end));
+            let ends = met.iter().map(|hole| hole.start).chain([u64::MAX]);
+            for extent in starts.zip(ends).filter_map(|(start, end)| whole.cut_to(start..end)) {
                 self.add_extent(file, ExtentRow { extent, ..stored.row }, references);
                 remnants += 1;
             }

@@ -17,7 +17,7 @@ use serde::Serialize;
 
 use crate::key::{Key, Table};
 use crate::rows::{Counters, Inode};
-use crate::view::{Layer, View};
+use crate::view::{Layer, Undo, View};
 
 /// Owns the root folder, and is the name of a cluster's first administrator.
 const ROOT_OWNER: &str = "admin";
@@ -39,6 +39,7 @@ impl Sequencer {
             layers: vec![Layer::new(applied.next())],
             forgotten: vec![BTreeSet::new()],
             bytes: 0,
+            undo: None,
             recent: RecentWrites::new(applied),
             counters,
             now_ns: 0,
@@ -97,6 +98,8 @@ pub struct Draft {
     /// For each layer, the versions that its batch drops.
     forgotten: Vec<BTreeSet<(Key, Position)>>,
     bytes: usize,
+    /// While a change may yet be taken back: what each of its writes replaced in the open batch.
+    undo: Option<Undo>,
     recent: RecentWrites,
     pub(crate) counters: Counters,
     pub(crate) now_ns: i64,
@@ -159,9 +162,25 @@ impl Draft {
         let key_bytes = key.len() + MUTATION_OVERHEAD_BYTES;
         self.bytes += key_bytes + size(&value);
         let open = self.layers.last_mut().expect("a batch is always open");
-        if let Some(replaced) = open.rows.insert(key, value) {
-            self.bytes -= key_bytes + size(&replaced);
+        let replaced = open.rows.insert(key.clone(), value);
+        self.bytes -= replaced.as_ref().map_or(0, |replaced| key_bytes + size(replaced));
+        if let Some(undo) = &mut self.undo {
+            undo.push((key, replaced));
         }
+    }
+
+    /// Makes a change, but takes it back and returns false if it grew the batch by more than `limit` bytes.
+    pub(crate) fn change_within(&mut self, limit: usize, change: impl FnOnce(&mut Self)) -> bool {
+        let (bytes, counters) = (self.bytes, self.counters);
+        self.undo = Some(Vec::with_capacity(8));
+        change(self);
+        let undo = self.undo.take().expect("such changes do not nest");
+        let fits = self.bytes <= bytes + limit;
+        if !fits {
+            self.layers.last_mut().expect("a batch is always open").restore(undo);
+            (self.bytes, self.counters) = (bytes, counters);
+        }
+        fits
     }
 
     /// Orders a superseded version dropped. Returns false if a batch in flight, or this one, already does.

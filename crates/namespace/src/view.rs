@@ -20,9 +20,26 @@ pub(crate) struct Layer {
     pub rows: BTreeMap<Key, Option<Bytes>>,
 }
 
+/// For each write to a layer in turn, the change that it replaced there, if any.
+pub(crate) type Undo = Vec<(Key, Option<Option<Bytes>>)>;
+
 impl Layer {
     pub fn new(position: Position) -> Self {
         Self { position, rows: BTreeMap::new() }
+    }
+
+    pub fn restore(&mut self, undo: Undo) {
+        for (key, before) in undo.into_iter().rev() {
+            set(&mut self.rows, key, before);
+        }
+    }
+}
+
+/// Inserts or removes, and returns what was there.
+pub(crate) fn set<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: Option<V>) -> Option<V> {
+    match value {
+        Some(value) => map.insert(key, value),
+        None => map.remove(&key),
     }
 }
 

@@ -6,6 +6,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::iter;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
 
@@ -63,7 +64,21 @@ impl Patch {
         self.size
     }
 
-    pub fn cut(&self) -> Option<u64> {
+    /// The ranges of a file of `base_size` that this overwrites or cuts off, in order and apart.
+    pub fn hides(&self, base_size: u64) -> Vec<Range<u64>> {
+        let kept = self.cut.map_or(base_size, |cut| cut.min(base_size));
+        let overwritten = self.extents().map(|extent| extent.offset..extent.end().min(kept));
+        let mut ranges: Vec<Range<u64>> = Vec::new();
+        for range in overwritten.chain(iter::once(kept..base_size)).filter(|range| !range.is_empty()) {
+            match ranges.last_mut() {
+                Some(last) if last.end == range.start => last.end = range.end,
+                _ => ranges.push(range),
+            }
+        }
+        ranges
+    }
+
+    pub(super) fn cut(&self) -> Option<u64> {
         self.cut
     }
 
@@ -140,7 +155,8 @@ impl Patch {
     fn punch(&mut self, range: Range<u64>) {
         for extent in self.meeting(range.clone()).collect::<Vec<_>>() {
             self.extents.remove(&extent.end());
-            self.extents.extend(extent.outside(&range).map(|remnant| (remnant.end(), remnant)));
+            let remnants = [0..range.start, range.end..u64::MAX].into_iter().filter_map(|side| extent.cut_to(side));
+            self.extents.extend(remnants.map(|remnant| (remnant.end(), remnant)));
         }
     }
 }

@@ -26,7 +26,8 @@ use serde::de::DeserializeOwned;
 pub(crate) use self::content::{Content, Patch};
 use self::reads::{READS_MAX, Reads};
 pub(crate) use self::writes::Touch;
-use self::writes::{WRITE_BYTES_MAX, Writes};
+use self::writes::Writes;
+use crate::commit::COMMIT_BYTES_MAX;
 use crate::key::Key;
 use crate::rows::Inode;
 use crate::sequencer::Draft;
@@ -34,6 +35,8 @@ use crate::view::{View, decode};
 
 /// About the most that the answers to one step may take, so that they fit in a frame.
 const ANSWER_BYTES_MAX: usize = 32 << 20;
+/// Lower indexes are the root's and the list of named pins', which even a transaction with the id 0-0 did not make.
+const FIRST_INODE_INDEX: u32 = 2;
 
 pub struct Transaction {
     store: Store,
@@ -137,7 +140,7 @@ impl Transaction {
 
     fn check_size(&self) -> Result<()> {
         let excess = if self.writes.is_too_large() {
-            format!("changes more than {} MiB of metadata", WRITE_BYTES_MAX >> 20)
+            format!("changes more than {} MiB of metadata", COMMIT_BYTES_MAX >> 20)
         } else if self.reads.overflowed() {
             format!("has read more than {READS_MAX} names and ranges, and so cannot write")
         } else {
@@ -212,6 +215,3 @@ impl Transaction {
         Error::expired(format!("the snapshot of transaction {} is no longer kept; run it again", self.id))
     }
 }
-
-/// Lower indexes are the root's and the list of named pins', so no inode of any transaction can be taken for those.
-const FIRST_INODE_INDEX: u32 = 2;

@@ -9,6 +9,8 @@ use super::resolve::{Place, READ, SEARCH, STICKY, WRITE, Walk, is_a_folder, not_
 use super::{FIRST_INODE_INDEX, Transaction};
 use crate::rows::{Entry, Inode, note_key};
 
+const CLONE_PAGE_ENTRIES: usize = 1024;
+
 impl Transaction {
     pub(super) fn mkdir(&mut self, path: &FsPath, parents: bool, mode: Option<u16>) -> Result<()> {
         let place = self.resolve(path, if parents { Walk::MakingFolders } else { Walk::ToName })?;
@@ -223,5 +225,3 @@ impl Transaction {
         }
     }
 }
-
-const CLONE_PAGE_ENTRIES: usize = 1024;

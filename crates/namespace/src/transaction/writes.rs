@@ -8,17 +8,16 @@ use pactfs_types::op::Kind;
 use pactfs_types::{InodeId, Position};
 
 use super::content::{Content, Edit, TooLarge};
+use crate::commit::COMMIT_BYTES_MAX;
 use crate::key::Key;
 use crate::rows::Entry;
 use crate::sequencer::MUTATION_OVERHEAD_BYTES;
-use crate::view::Layer;
+use crate::view::{Layer, Undo, set};
 
-/// The most that a transaction's changes may add to a batch, as estimated here.
-pub(super) const WRITE_BYTES_MAX: usize = 48 << 20;
 /// An extent, its block's row and that block's index rows.
 const EDIT_BYTES: usize = 256;
-/// An inode's activity and size rows.
-const TOUCH_BYTES: usize = 64;
+/// An inode's activity or size row.
+const TOUCH_BYTES: usize = 32;
 
 /// Changes to an inode's hot fields. They are merged at commit, and so never conflict.
 #[derive(Clone, Copy, Debug)]
@@ -46,7 +45,7 @@ pub(crate) struct Writes {
 /// What the running step has replaced.
 #[derive(Default)]
 struct StepUndo {
-    rows: Vec<(Key, Option<Option<Bytes>>)>,
+    rows: Undo,
     touches: Vec<(InodeId, Option<Touch>)>,
     edit_counts: BTreeMap<InodeId, usize>,
     bytes: usize,
@@ -71,8 +70,9 @@ impl Writes {
         self.rows.rows.is_empty() && self.touches.is_empty()
     }
 
+    /// An estimate, so that the user hears early. The commit measures.
     pub(super) fn is_too_large(&self) -> bool {
-        self.bytes > WRITE_BYTES_MAX
+        self.bytes > COMMIT_BYTES_MAX
     }
 
     /// Writes a row, or removes it with `None`.
@@ -129,9 +129,7 @@ impl Writes {
 
     pub(super) fn undo_step(&mut self) {
         let step = std::mem::take(&mut self.step);
-        for (key, before) in step.rows.into_iter().rev() {
-            set(&mut self.rows.rows, key, before);
-        }
+        self.rows.restore(step.rows);
         for (inode, before) in step.touches.into_iter().rev() {
             set(&mut self.touches, inode, before);
         }
@@ -143,13 +141,5 @@ impl Writes {
         }
         self.bytes = step.bytes;
         self.keep_step();
-    }
-}
-
-/// Inserts or removes, and returns what was there.
-fn set<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: Option<V>) -> Option<V> {
-    match value {
-        Some(value) => map.insert(key, value),
-        None => map.remove(&key),
     }
 }

@@ -1,7 +1,7 @@
 //! Hostile and mistaken requests earn a clear refusal, and change nothing.
 
-use pactfs_namespace::NewBlock;
-use pactfs_types::ErrorKind::Invalid;
+use pactfs_namespace::{Copies, NewBlock};
+use pactfs_types::ErrorKind::{Invalid, NoSpace};
 use pactfs_types::FsPath;
 use pactfs_types::op::{Detail, NOTE_BYTES_MAX, Op, Piece, WriteAt};
 
@@ -133,4 +133,39 @@ fn a_transaction_that_has_read_too_much_reads_on_but_cannot_write() {
     fs.run(&mut txn, &parse("ls /")).unwrap();
     assert_eq!(fs.run(&mut txn, &parse("create /late")), Err(Invalid));
     assert_eq!(fs.commit(&txn).unwrap_err().kind, Invalid);
+}
+
+#[test]
+fn a_file_too_fragmented_to_truncate_in_one_commit_can_still_be_removed() {
+    let mut script = Script::new();
+    let fs = &mut script.play("now create /f").fs;
+    for _ in 0..3 {
+        let mut txn = fs.begin("admin");
+        let pieces = vec![Piece { block_index: 0, offset: 0, bytes: 1 }; 70_000];
+        txn.run(&[Op::Write { path: path("/f"), at: WriteAt::End, pieces }]).unwrap();
+        fs.draft().commit(&txn, &[NewBlock { index: 0, bytes: 1, checksum: 0, copies: copies(2) }]).unwrap();
+    }
+    script.play("now truncate /f 0 => no_space \n now rm /f");
+}
+
+#[test]
+fn a_commit_that_would_overfill_a_batch_is_taken_back() {
+    let mut fs = Filesystem::new();
+    let mut small = fs.begin("admin");
+    fs.run(&mut small, &parse("put /kept abc")).unwrap();
+    fs.commit(&small).unwrap();
+    let (bytes, counters) = (fs.draft().bytes(), fs.draft().counters());
+
+    // The estimate made while it runs cannot know that each block will have eight copies on long-named datanodes.
+    let mut large = fs.begin("admin");
+    fs.run(&mut large, &parse("create /f")).unwrap();
+    let pieces = (0..50_000).map(|block_index| Piece { block_index, offset: 0, bytes: 1 }).collect();
+    large.run(&[Op::Write { path: path("/f"), at: WriteAt::End, pieces }]).unwrap();
+    let copies: Copies = (0..8).map(|node| (format!("{node:020}").parse().unwrap(), u32::MAX)).collect();
+    let blocks =
+        Vec::from_iter((0..50_000).map(|index| NewBlock { index, bytes: 1, checksum: 0, copies: copies.clone() }));
+    assert_eq!(fs.draft().commit(&large, &blocks).unwrap_err().kind, NoSpace);
+    assert_eq!((fs.draft().bytes(), fs.draft().counters()), (bytes, counters));
+    fs.decide_all();
+    assert!(fs.stat("/kept").is_ok() && fs.stat("/f").is_err());
 }

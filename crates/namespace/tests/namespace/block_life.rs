@@ -81,7 +81,7 @@ fn a_block_wants_the_most_copies_that_any_of_its_files_does() {
         let (id, block) = only_block(script.play(&format!("now {change}")));
         let view = script.fs.view();
         assert_eq!(block.wanted, wanted);
-        assert_eq!(view.short_blocks(None).next(), (wanted > 3).then_some((3, id)));
+        assert_eq!(view.short_blocks(0..8, None).next().map(|(short, _)| short), (wanted > 3).then_some((3, id)));
         assert_eq!(view.surplus_blocks(None).next(), (wanted < 3).then_some(id));
     }
 }

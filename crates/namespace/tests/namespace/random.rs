@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 
 use pactfs_namespace::{Counters, Key, Run, Table, Transaction};
 use pactfs_store::Superseded;
-use pactfs_types::op::{Detail, Kind, Op};
+use pactfs_types::op::{Detail, Kind, Op, WriteAt};
 use pactfs_types::{ErrorKind, Position};
 use rand::prelude::*;
 
 use crate::harness::{Action, BLOCK_BYTES, Filesystem, Outcome, Seen};
 use crate::model::Model;
-use crate::script::parse;
+use crate::script::{Script, parse};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Workload {
@@ -264,4 +264,45 @@ fn edits_of_shared_files_are_serializable_in_commit_order() {
 #[test]
 fn changes_of_permissions_are_serializable_in_commit_order() {
     check(Workload::Users);
+}
+
+/// The other tests here would pass if everything conflicted. Every byte written here is new, so a range has changed
+/// exactly if it reads differently.
+#[test]
+fn a_read_conflicts_exactly_if_it_would_now_read_differently() {
+    for seed in 0..200 {
+        let (mut rng, mut script) = (StdRng::seed_from_u64(seed), Script::new());
+        let fs = &mut script.play("now create /f").fs;
+        let mut readers = Vec::new();
+        for byte in 1..=40 {
+            let (path, data) = ("/f".parse().unwrap(), vec![byte; rng.random_range(1..6)]);
+            let edit = match rng.random_range(0..8) {
+                0 => Action::Op(Op::Truncate { path, size: rng.random_range(30..60) }),
+                1 => Action::Write { path, at: WriteAt::End, data },
+                _ => Action::Write { path, at: WriteAt::Offset(rng.random_range(0..60)), data },
+            };
+            let mut writer = fs.begin("admin");
+            fs.run(&mut writer, &[edit]).unwrap();
+            fs.commit(&writer).unwrap();
+            fs.decide_all();
+
+            let mut reader = fs.begin("admin");
+            let read = parse(&format!("read /f {} {}", rng.random_range(0..60), rng.random_range(1..8)));
+            let seen = fs.run(&mut reader, &read);
+            fs.run(&mut reader, &parse(&format!("create /{byte}"))).unwrap();
+            readers.push((reader, read, seen));
+
+            let file = fs.inode("/f");
+            if let Some(run) = fs.view().plan_compaction(file, 0, BLOCK_BYTES).run {
+                assert!(fs.compact(&run, readers[0].0.snapshot()));
+            }
+            if readers.len() > 5 {
+                let (reader, read, seen) = readers.remove(0);
+                let mut fresh = fs.begin("admin");
+                let met_the_end = matches!(seen.as_deref(), Ok([Seen::Bytes { end_of_file: true, .. }]));
+                let unchanged = fs.run(&mut fresh, &read) == seen;
+                assert!(fs.commit(&reader).is_ok() == unchanged || (met_the_end && unchanged), "seed {seed}: {read:?}");
+            }
+        }
+    }
 }
