@@ -62,6 +62,7 @@ fn main() -> io::Result<()> {
     let store = open(&folder)?;
     println!("reopen after kill -9: {:.1?}, at batch {}", started.elapsed(), store.applied());
     read(&store, files);
+    copy(&store, &scratch.join("copy"), files)?;
     drain_queue(&store, "beside the files")?;
     println!("reader's peak memory: {}", peak_memory()?);
     drop(store);
@@ -189,6 +190,22 @@ fn rate(name: &str, units_per_step: u64, step: impl Fn(&mut SmallRng) + Sync) {
         threads.into_iter().map(|thread| thread.join().expect("a reader panicked")).sum()
     });
     println!("{name}: {} a second on {READ_THREADS} threads", steps * units_per_step / SECONDS);
+}
+
+/// What fsck and a replica that catches up from nothing would do, without the network.
+fn copy(store: &Store, folder: &Path, files: u64) -> io::Result<()> {
+    let (checkpoint, started) = (store.checkpoint(), Instant::now());
+    checkpoint.digest();
+    println!("digest: {:.1?}", started.elapsed());
+    let started = Instant::now();
+    let mut import = Store::open(folder)?.import(checkpoint.position())?;
+    while let Some(start) = import.wanted() {
+        import.add(&checkpoint.page(start, 1 << 20))?;
+    }
+    import.finish()?;
+    let disk_bytes: u64 = list(folder)?.iter().map(|(_, bytes)| bytes).sum();
+    println!("export and import: {:.1?}, to {} bytes a file", started.elapsed(), disk_bytes / files);
+    fs::remove_dir_all(folder)
 }
 
 /// Passes a million rows through a queue, and times a look at its head after each flush.

@@ -6,6 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use pactfs_types::Position;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
@@ -142,7 +143,7 @@ impl Base {
         self.or_stop(self.snapshot.get(stored)).map(|value| self.or_stop(layout::decode_version(&value)))
     }
 
-    fn versions(&self, span: Span) -> impl Iterator<Item = (bytes::Bytes, Version)> + use<'_> {
+    fn versions(&self, span: Span) -> impl Iterator<Item = (Bytes, Version)> + use<'_> {
         (!span.is_empty()).then(|| self.snapshot.scan(&span)).into_iter().flatten().map(|entry| {
             let (stored, value) = self.or_stop(entry);
             (stored, self.or_stop(layout::decode_version(&value)))

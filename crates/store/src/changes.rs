@@ -6,7 +6,6 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use pactfs_types::Position;
 use smallvec::SmallVec;
 
@@ -31,7 +30,7 @@ pub(crate) struct Changes {
 
 impl Changes {
     /// Returns whether this may have superseded a version.
-    pub fn write(&mut self, position: Position, write: Write, value: Option<Bytes>) -> bool {
+    pub fn write(&mut self, position: Position, write: Write, value: Option<&[u8]>) -> bool {
         let mut ended_one = self.first_write.is_none();
         self.first_write.get_or_insert((position, write));
         if let Some(current) = self.versions.last_mut().filter(|version| version.is_current()) {
@@ -43,7 +42,7 @@ impl Changes {
             }
         }
         let end = if write == Write::Put { End::Open } else { End::Timeless };
-        self.versions.extend(value.map(|value| Version { from: position, end, value }));
+        self.versions.extend(value.map(|value| Version { from: position, end, value: value.into() }));
         ended_one && write == Write::Put
     }
 

@@ -132,8 +132,8 @@ impl Checkpoint {
         let scan =
             |start| self.view.scan(Span::new::<Bytes>((start, Bound::Unbounded), false), Position::NEWEST, usize::MAX);
         let superseded = self.view.superseded(superseded_after, Position::NEWEST);
-        let superseded =
-            superseded.map(|old| (old.key, Version { from: old.from, end: End::Until(old.until), value: old.value }));
+        let superseded = superseded
+            .map(|old| (old.key, Version { from: old.from, end: End::Until(old.until), value: old.value[..].into() }));
         current_start.map(scan).into_iter().flatten().chain(superseded)
     }
 }

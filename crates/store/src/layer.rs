@@ -7,6 +7,7 @@
 use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use bytes::Bytes;
 use pactfs_types::Position;
 use pactfs_types::batch::{Batch, Mutation};
 use parking_lot::RwLock;
@@ -68,9 +69,9 @@ impl Layer {
             let mut shard = self.shard(key).write();
             let changes = shard.entry(Key::from_slice(key)).or_default();
             let held = !changes.versions().is_empty();
-            let mut write = |write, value: &Option<bytes::Bytes>| {
+            let mut write = |write, value: &Option<Bytes>| {
                 bytes += value.as_ref().map_or(0, |value| value.len());
-                if changes.write(position, write, value.clone()) {
+                if changes.write(position, write, value.as_deref()) {
                     puts.push(key);
                 }
             };

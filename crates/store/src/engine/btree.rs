@@ -3,6 +3,7 @@
 //! A successor is built under another name and renamed into place, so the file `rows` is always a whole database.
 
 use std::io;
+use std::ops::Bound;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -155,12 +156,20 @@ fn commit(database: &Database, edits: &[Edit]) -> Result<(), redb::Error> {
     // before the header that points to them, which our checksums depend on.
     transaction.set_quick_repair(true);
     let mut table = transaction.open_table(TABLE)?;
-    for Edit { key, value } in edits {
+    let last = table.last()?.map(|(key, _)| key.value().to_vec());
+    let (within, beyond) = edits.split_at(edits.partition_point(|edit| Some(&edit.key) <= last.as_ref()));
+    for Edit { key, value } in within {
         match value {
             Some(value) => table.insert(&key[..], &value[..])?,
             None => table.remove(&key[..])?,
         };
     }
+    // Nearly all of an import goes this way, which descends the tree only once.
+    let mut end = table.upper_bound_mut(Bound::<&[u8]>::Unbounded)?;
+    for (key, value) in beyond.iter().filter_map(|edit| Some((&edit.key, edit.value.as_ref()?))) {
+        end.insert_before(&key[..], &value[..])?;
+    }
+    end.close()?;
     drop(table);
     Ok(transaction.commit()?)
 }
