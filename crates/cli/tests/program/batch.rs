@@ -1,0 +1,77 @@
+//! `pactfs batch`.
+
+use serde_json::{Value, json};
+
+use crate::support::{Cluster, base64, finish};
+
+#[test]
+fn every_op_does_what_it_says() {
+    let cluster = Cluster::new();
+    let mut batch = cluster.batch();
+    for (top, txn) in [("/alone", Value::Null), ("/labelled", json!("t"))] {
+        let txid = txn.is_string().then(|| batch.ok(json!({"op": "begin", "txn": txn}))["txid"].clone());
+        let [d, f, g] = ["d", "d/f", "d/g"].map(|name| format!("{top}/{name}"));
+        batch.ok(json!({"op": "mkdir", "txn": txn, "path": d, "parents": true}));
+        batch.ok(json!({"op": "create", "txn": txn, "path": f}));
+        batch.refused("exists", json!({"op": "create", "txn": txn, "path": f}));
+        batch.ok(json!({"op": "write", "txn": txn, "path": f, "offset": 2, "data": base64("abc")}));
+        batch.ok(json!({"op": "truncate", "txn": txn, "path": f, "size": 4}));
+        batch.ok(json!({"op": "append", "txn": txn, "path": f, "data": base64("z")}));
+        batch.ok(json!({"op": "flush", "txn": txn}));
+        batch.ok(json!({"op": "rename", "txn": txn, "from": f, "to": g}));
+        batch.ok(json!({"op": "clone", "txn": txn, "from": g, "to": f}));
+        assert_eq!(
+            batch.ok(json!({"op": "read", "txn": txn, "path": f, "offset": 1, "length": 99}))["data"],
+            base64("\0abz")
+        );
+        assert_eq!(batch.ok(json!({"op": "list", "txn": txn, "path": d}))["names"], json!(["f", "g"]));
+        assert_eq!(batch.ok(json!({"op": "stat", "txn": txn, "path": d}))["type"], "dir");
+        batch.refused("not_empty", json!({"op": "remove", "txn": txn, "path": d}));
+        batch.ok(json!({"op": "remove", "txn": txn, "path": d, "recursive": true}));
+        batch.refused("not_found", json!({"op": "write", "txn": txn, "path": f, "offset": 0, "data": ""}));
+        if let Some(txid) = txid {
+            assert_eq!(batch.ok(json!({"op": "outcome", "txid": txid}))["state"], "open");
+            batch.ok(json!({"op": "commit", "txn": txn}));
+            assert_eq!(batch.ok(json!({"op": "outcome", "txid": txid}))["state"], "committed");
+        }
+    }
+    assert_eq!(cluster.sh("pactfs ls -R /"), "alone\nlabelled\n");
+}
+
+#[test]
+fn a_label_runs_in_order_and_can_be_used_again_without_waiting() {
+    let cluster = Cluster::new();
+    let mut input = String::new();
+    for round in ["a", "b", "c"] {
+        for label in 0..200 {
+            let end = if round == "b" { "abort" } else { "commit" };
+            for op in ["begin", "append", end] {
+                let request =
+                    json!({"op": op, "txn": label.to_string(), "path": format!("/{label}"), "data": base64(round)});
+                input += &format!("{request}\n");
+            }
+        }
+    }
+    let replies = String::from_utf8(finish(&mut cluster.command(["batch"]), input.as_bytes()).succeeded()).unwrap();
+    assert_eq!(replies.lines().filter(|reply| reply.contains(r#""ok":true"#)).count(), 1800, "{replies}");
+    assert_eq!(cluster.sh("pactfs cat $(seq -f /%g 0 199)"), "ac".repeat(200));
+}
+
+#[test]
+fn a_conflict_frees_the_label_and_the_end_of_input_aborts() {
+    let cluster = Cluster::new();
+    let mut batch = cluster.batch();
+    batch.ok(json!({"op": "begin", "txn": "t"}));
+    batch.refused("invalid", json!({"op": "begin", "txn": "t"}));
+    batch.ok(json!({"op": "list", "txn": "t", "path": "/"}));
+    batch.ok(json!({"op": "create", "txn": "t", "path": "/loser"}));
+    batch.ok(json!({"op": "create", "path": "/rival"}));
+    batch.refused("conflict", json!({"op": "commit", "txn": "t"}));
+    batch.refused("invalid", json!({"op": "create", "txn": "t", "path": "/stray"}));
+
+    let txid = batch.ok(json!({"op": "begin", "txn": "t"}))["txid"].clone();
+    batch.ok(json!({"op": "create", "txn": "t", "path": "/unfinished"}));
+    batch.finish();
+    assert_eq!(cluster.json(&format!("txn outcome {txid}"))["state"], "aborted");
+    assert_eq!(cluster.sh("pactfs ls /"), "rival\n");
+}

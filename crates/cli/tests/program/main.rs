@@ -1,0 +1,9 @@
+//! Drives the real program and its real processes. One binary, with a module for each topic, keeps linking cheap.
+
+mod bad_input;
+mod batch;
+mod files;
+mod local_cluster;
+mod operations;
+mod run;
+mod support;

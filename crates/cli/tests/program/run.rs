@@ -1,0 +1,61 @@
+//! `pactfs run`, and the commands that join its transaction.
+
+use crate::support::Cluster;
+
+#[test]
+fn a_script_commits_wholly_or_not_at_all() {
+    let cluster = Cluster::new();
+    let script =
+        "pactfs mkdir /d; for n in 1 2 3; do echo $n | pactfs put - /d/$n & done; wait; pactfs cat /d/1 /d/2 /d/3";
+    let failed = cluster.try_sh(&format!("pactfs run -- sh -c '{script}; exit 7'"));
+    assert_eq!(failed.stdout, b"1\n2\n3\n");
+    failed.failed(1, "changed nothing");
+    assert_eq!(cluster.sh("pactfs ls /"), "");
+    cluster.sh(&format!("pactfs run -- sh -c '{script}'"));
+    assert_eq!(cluster.sh("pactfs ls /d"), "1\n2\n3\n");
+}
+
+#[test]
+fn a_joined_command_needs_no_configuration() {
+    let cluster = Cluster::new();
+    cluster.sh(r#"echo '{"op": "mkdir", "path": "/batch"}' > request
+        pactfs run -- env -u PACTFS_CLUSTER sh -c 'pactfs mkdir /command && pactfs batch < request'"#);
+    assert_eq!(cluster.sh("pactfs ls /"), "batch\ncommand\n");
+}
+
+#[test]
+fn a_joined_command_that_is_killed_or_fails_leaves_nothing() {
+    let cluster = Cluster::new();
+    cluster.put("/kept", b"before");
+    // The pipe is small, so once `head` has ended `put` has stored nearly all of those bytes.
+    cluster.sh("mkfifo pipe; mkdir tree; touch tree/file
+        pactfs run -- bash -c '
+            pactfs put - /kept < pipe & exec 3> pipe; head -c 5000000 /dev/zero >&3; kill -9 $!; wait
+            ! pactfs mkdir /first /kept/under && ! pactfs put -r tree /kept && pactfs mkdir /last'");
+    assert_eq!(cluster.sh("pactfs ls /; pactfs cat /kept"), "kept\nlast\nbefore");
+}
+
+#[test]
+fn a_conflict_fails_unless_retries_are_allowed() {
+    let cluster = Cluster::new();
+    let with_a_rival = |flags: &str| {
+        cluster.try_sh(&format!(
+            "echo mine | pactfs put - /source
+            pactfs run {flags} -- sh -c 'pactfs cat /source | pactfs put - /result
+                if mkdir rival 2> /dev/null; then echo theirs | PACTFS_TXN= pactfs put - /source; fi'"
+        ))
+    };
+    with_a_rival("").failed(1, "/source");
+    assert_eq!(cluster.sh("rmdir rival; pactfs ls /"), "source\n");
+    with_a_rival("--retries 1").succeeded();
+    assert_eq!(cluster.cat("/result"), b"theirs\n");
+}
+
+#[test]
+fn a_signal_or_a_missing_program_aborts() {
+    let cluster = Cluster::new();
+    cluster.try_sh("pactfs run -- sh -c 'pactfs mkdir /d; kill $PPID; exec sleep 100'").failed(1, "signal");
+    cluster.try_sh("pactfs run -- no-such-program").failed(1, "no-such-program");
+    cluster.try_sh("pactfs run -- pactfs run -- pactfs mkdir /d").failed(1, "do not nest");
+    assert_eq!(cluster.sh("pactfs ls /"), "");
+}
