@@ -53,6 +53,12 @@ pub enum Command {
     User(setup::User),
     #[command(flatten)]
     Serve(node::Serve),
+    /// Measure, and check every answer; on a cluster of its own, unless --cluster is given
+    #[command(after_help = "Example:\n  pactfs bench night --troubled --scale 0.1")]
+    Bench(pactfs_bench::Bench),
+    /// The programs that the benchmarks' tasks run
+    #[command(subcommand, hide = true)]
+    BenchTask(pactfs_bench::Program),
     /// Print the script that completes commands in a shell
     #[command(after_help = "Example:\n  source <(pactfs completions bash)")]
     Completions {
@@ -84,6 +90,11 @@ impl Command {
             Self::Node(node) => node.run(context),
             Self::User(user) => user.run(context),
             Self::Serve(serve) => serve.run(context),
+            Self::Bench(bench) => {
+                let report = bench.run(context.cluster_given_as_flag())?;
+                output::print(&if context.json { format!("{}\n", report.to_json()) } else { report.to_string() })
+            }
+            Self::BenchTask(program) => program.run(),
             Self::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut Arguments::command(), "pactfs", &mut script);

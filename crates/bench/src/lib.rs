@@ -1,0 +1,89 @@
+//! `pactfs bench`. Every benchmark makes new data from a seed, uses only the public client, and checks every answer.
+
+mod digest;
+mod meta;
+mod night;
+mod place;
+mod programs;
+mod report;
+mod sort;
+mod storm;
+mod stream;
+mod testbed;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+
+pub use crate::programs::Program;
+pub use crate::report::Report;
+use crate::testbed::Testbed;
+
+#[derive(Args, Debug)]
+pub struct Bench {
+    #[command(subcommand)]
+    name: Name,
+    /// Makes the data, and picks the faults [default: a new one]
+    #[arg(long, global = true)]
+    seed: Option<u64>,
+    /// Multiplies the amount of work
+    #[arg(long, global = true, default_value_t = 1.0)]
+    scale: f64,
+    /// Where to put the benchmark's own cluster, which is then stopped but not removed [default: a temporary folder]
+    #[arg(long, global = true)]
+    dir: Option<PathBuf>,
+    /// The block size of the benchmark's own cluster, in KiB
+    #[arg(long, global = true, default_value_t = 1024)]
+    block_kib: u32,
+}
+
+#[derive(Subcommand, Debug)]
+enum Name {
+    /// The main job: 40 jobs run 6,000 tasks over 5 GiB, while analysts work
+    #[command(after_help = "Example:\n  pactfs bench night --troubled --seed 7 --json")]
+    Night(night::Options),
+    /// 6,000 tasks at once each write two files and rename their folder, and 40 jobs publish
+    #[command(after_help = "Example:\n  pactfs bench storm --troubled")]
+    Storm {
+        /// Kills the coordinator halfway
+        #[arg(long)]
+        troubled: bool,
+    },
+    /// Creates, stats and renames by 512 callers, in one hot folder and spread over 512
+    #[command(after_help = "Example:\n  pactfs bench meta")]
+    Meta,
+    /// 8 clients write 2 GiB and read it back; then 4 KiB random writes
+    #[command(after_help = "Example:\n  pactfs bench stream --block-kib 65536")]
+    Stream,
+    /// Sorts 2 GB of 100-byte records
+    #[command(after_help = "Example:\n  pactfs bench sort --scale 0.5")]
+    Sort,
+}
+
+impl Bench {
+    /// Runs on the cluster of the client file `cluster`, or else on one of its own. A wrong answer is an error.
+    pub fn run(self, cluster: Option<PathBuf>) -> Result<Report> {
+        anyhow::ensure!(self.scale > 0.0 && self.scale <= 1000.0, "--scale must be above 0, and at most 1000");
+        let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
+        eprintln!("seed {seed}");
+        let testbed = || Testbed::open(cluster, self.dir.clone(), self.block_kib.saturating_mul(1024));
+        let work = async {
+            match self.name {
+                Name::Night(options) => night::run(testbed, options, seed, self.scale).await,
+                Name::Storm { troubled } => storm::run(&testbed()?, troubled, seed, self.scale).await,
+                Name::Meta => meta::run(&testbed()?, self.scale).await,
+                Name::Stream => stream::run(&testbed()?, seed, self.scale).await,
+                Name::Sort => sort::run(&testbed()?, seed, self.scale).await,
+            }
+        };
+        let runtime = tokio::runtime::Runtime::new()?;
+        let report = runtime.block_on(testbed::until_interrupted(work));
+        runtime.shutdown_background();
+        Ok(report?.with("seed", seed))
+    }
+}
+
+fn scaled(count: usize, scale: f64) -> usize {
+    (count as f64 * scale).round().max(1.0) as usize
+}

@@ -1,0 +1,170 @@
+//! The main job: 40 jobs of 8 users, submitted together, while analysts work and, if it is troubled, nodes fail.
+
+mod bare;
+mod bystanders;
+mod check;
+mod data;
+mod faults;
+mod plan;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use futures::future::try_join_all;
+use pactfs_client::Client;
+use pactfs_jobs::{JobState, JobStatus, Submission};
+use pactfs_types::coordinator::{Request, Response};
+use pactfs_types::keeper;
+
+use self::bystanders::Bystanders;
+use self::data::Expected;
+use self::faults::Progress;
+use self::plan::{Kind, Plan, USERS};
+use crate::Report;
+use crate::place::Place;
+use crate::testbed::{Testbed, computing, cores, in_parallel};
+
+#[derive(Args, Debug)]
+pub(crate) struct Options {
+    /// Attempts fail and sleep, and nodes are paused and killed
+    #[arg(long)]
+    troubled: bool,
+    /// Runs the same programs on local files, with no cluster
+    #[arg(long, conflicts_with = "troubled")]
+    bare: bool,
+    /// Runs only the jobs of these kinds, as for a comparison with a system that cannot run the others
+    #[arg(long, value_delimiter = ',')]
+    kinds: Vec<Kind>,
+    /// Writes the input and a list of the jobs to this local folder, for another system to run
+    #[arg(long, value_name = "DIR", requires = "bare")]
+    export: Option<PathBuf>,
+    /// Afterwards, waits until the orphans have left the disks, and says how long that took
+    #[arg(long, conflicts_with = "bare")]
+    await_reclaim: bool,
+    /// Writes every attempt's start, duration and outcome to this file, as JSON lines
+    #[arg(long, value_name = "FILE", conflicts_with = "bare")]
+    timeline: Option<PathBuf>,
+}
+
+pub(crate) async fn run(
+    testbed: impl FnOnce() -> Result<Testbed>,
+    options: Options,
+    seed: u64,
+    scale: f64,
+) -> Result<Report> {
+    let plan = Plan::draw(seed, scale, &options.kinds, options.troubled);
+    if options.bare {
+        return bare::run(&plan, options.export).await;
+    }
+    let testbed = testbed()?;
+    let admin = testbed.admin()?;
+    let place = Place::Cluster(admin.clone(), testbed.root.clone());
+    eprintln!("making the input of {} jobs and {} tasks", plan.jobs.len(), plan.tasks());
+    let expected = load(&plan, &place).await?;
+    testbed.make_public(&admin, "results").await?;
+    let bystanders = Bystanders::gather(&testbed, &plan).await?;
+    let users = (0..USERS).map(|user| testbed.jobs(Some(&format!("user{user}")))).collect::<Result<Vec<_>>>()?;
+    let specs = plan.jobs.iter().map(|job| Ok(Submission::parse(&job.spec(&testbed.root), Path::new("."))?));
+    let specs = specs.collect::<Result<Vec<_>>>()?;
+    testbed.settle(&admin).await?;
+
+    eprintln!("running");
+    let progress = Progress::new(&plan, &testbed)?;
+    let start = Instant::now();
+    let bystanders = bystanders.start();
+    let jobs = try_join_all(plan.jobs.iter().zip(&specs).map(async |(job, spec)| {
+        let status = users[job.user].run(spec, |_| ()).await?;
+        ensure!(status.state == JobState::Published, "{} is {}: {:?}", job.name, status.state, status.error);
+        progress.note(&status);
+        Ok(status)
+    }));
+    let timed = async { Ok((jobs.await?, start.elapsed())) };
+    let faults = async { if options.troubled { faults::inject(&testbed, &progress, start).await } else { Ok(()) } };
+    let ((statuses, time), ()) = tokio::try_join!(timed, faults)?;
+
+    let report = describe(Report::new("seconds", time.as_secs_f64()), &statuses);
+    let mut report = bystanders.finish(report).await?;
+    if options.await_reclaim {
+        await_reclaim(&admin).await?;
+        report = report.with("orphans_gone_s", (start.elapsed() - time).as_secs_f64());
+    }
+    if let Some(file) = options.timeline {
+        write_timeline(&testbed, &statuses, &file).await?;
+    }
+    check::all(&plan, expected, &place).await?;
+    eprintln!("all {} outputs are right", plan.jobs.len());
+    testbed.clean_up(&admin).await?;
+    Ok(report)
+}
+
+/// Makes every job's input, and returns what its output must be.
+async fn load(plan: &Plan, place: &Place) -> Result<Vec<Expected>> {
+    let sources = plan.jobs.iter().cloned().map(|job| computing(move || Arc::new(data::Source::new(job))));
+    let sources = in_parallel(cores(), sources).await?;
+    let files = sources.iter().flat_map(|source| (0..source.job.files()).map(move |file| (source.clone(), file)));
+    let stores = files.map(|(source, file)| {
+        let place = place.clone();
+        async move {
+            let name = source.job.input_file(file);
+            place.write(&name, computing(move || source.make_file(file)).await?).await
+        }
+    });
+    in_parallel(cores(), stores).await?;
+    let finish = sources.into_iter().map(|source| {
+        let place = place.clone();
+        async move {
+            if let Some(reference) = source.reference() {
+                place.write(&source.job.reference_file(), reference).await?;
+            }
+            computing(move || source.expected()).await
+        }
+    });
+    in_parallel(cores(), finish).await
+}
+
+fn describe(report: Report, jobs: &[JobStatus]) -> Report {
+    let total = |figure: fn(&JobStatus) -> u64| jobs.iter().map(figure).sum::<u64>();
+    report
+        .with("tasks", total(|job| job.tasks))
+        .with("attempts", total(|job| job.attempts))
+        .with("failed_attempts", total(|job| job.counters.failed_attempts))
+        .with("duplicate_attempts", total(|job| job.counters.duplicate_attempts))
+        .with("interrupted_attempts", total(|job| job.counters.interrupted_attempts))
+        .with("input_mib", total(|job| job.counters.input_bytes) >> 20)
+        .with("shuffle_mib", total(|job| job.counters.shuffle_bytes) >> 20)
+        .with("task_cpu_s", total(|job| job.counters.cpu_ms) as f64 / 1e3)
+}
+
+/// Waits until the datanodes hold no more than the copies of present files.
+async fn await_reclaim(admin: &Client) -> Result<()> {
+    let (copies, start) = (u64::from(admin.layout().await?.copies), Instant::now());
+    loop {
+        let Response::Keeper(keeper::Response::Space(space)) =
+            admin.request(&Request::Keeper(keeper::Request::Space)).await?
+        else {
+            anyhow::bail!("the coordinator did not say how much space is used");
+        };
+        // Sums and rounding to the disk's pages take a little beside each copy.
+        let allowed = copies * (space.live_bytes + space.live_bytes / 100 + space.blocks * 8192);
+        if space.pinned_bytes + space.awaiting_reclaim_bytes == 0 && space.used_bytes <= allowed {
+            return Ok(());
+        }
+        ensure!(start.elapsed() < Duration::from_secs(60), "orphans are still there after a minute: {space:?}");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}
+
+async fn write_timeline(testbed: &Testbed, jobs: &[JobStatus], file: &Path) -> Result<()> {
+    let (client, mut text) = (testbed.jobs(None)?, String::new());
+    for job in jobs {
+        for attempt in client.attempts(&job.name).await? {
+            let mut line = serde_json::to_value(attempt)?;
+            line["job"] = job.name.clone().into();
+            text.extend([line.to_string(), "\n".into()]);
+        }
+    }
+    Ok(std::fs::write(file, text)?)
+}
