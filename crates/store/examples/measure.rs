@@ -163,6 +163,7 @@ fn read(store: &Store, files: u64) {
             assert!(store.get(&key, at).is_some());
         }
     };
+    rate("gets, 10,000 hot files", 3, |rng| stat(rng.random_range(0..10_000) * 7_368_787 % files));
     rate("gets, uneven", 3, |rng| stat(uneven(rng)));
     rate("gets, uniform", 3, |rng| stat(rng.random_range(0..files)));
     rate("gets, absent", 1, |rng| {
