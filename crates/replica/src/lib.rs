@@ -1,129 +1,91 @@
-//! A name-replica: runs the commit protocol, keeps the log, and applies decided batches to the store.
+//! A name-replica: runs the state machines of `pactfs-commit` on a disk, a store and a network.
+//!
+//! The state machine sits behind one lock ([`shared`]). Whoever has an event steps it, and its effects only fill queues,
+//! which tasks drain: a link to each peer, the log's writer, and the store's applier. All that waits for a disk or
+//! computes for long runs in [`Host::blocking`], so heartbeats and votes never queue behind it.
+//!
+//! The store holds only decided batches, and the log is its write-ahead log.
+
+mod applier;
+mod arbiter;
+mod call;
+mod catch_up;
+mod compare;
+mod config;
+mod leadership;
+mod log;
+mod peers;
+mod shared;
+mod source;
+mod writer;
 
 use std::io;
 use std::sync::Arc;
 
-use pactfs_host::{Disk, Host, Listener, Network};
+use pactfs_commit::{Namenode, Names};
+use pactfs_host::{Disk, Host, Listener, Network, Task};
 use pactfs_store::Store;
-use pactfs_types::batch::Batch;
-use pactfs_types::config::Roster;
-use pactfs_types::{NodeName, Position, Reign};
+use pactfs_types::{NodeName, Role};
 
-/// The most bytes that a batch may encode to.
-pub const BATCH_BYTES_MAX: usize = 32 << 20;
+pub use arbiter::Arbiter;
+pub use config::Config;
+pub use leadership::{Deposed, Leadership};
+pub use pactfs_commit::{BATCH_BYTES_MAX, Settings, Status as ReplicaStatus};
 
-/// Make one with `Config { roster, ..Config::default() }`. A process takes its own name from its network's identity.
-#[derive(Clone, Debug, Default)]
-pub struct Config {
-    pub roster: Roster,
-}
-
-/// This process is no longer the coordinator. What it had appended may or may not commit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("this namenode is no longer the coordinator")]
-pub struct Deposed;
-
-impl From<Deposed> for pactfs_types::coordinator::Refusal {
-    fn from(_: Deposed) -> Self {
-        Self::NotCoordinator
-    }
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct ReplicaStatus {
-    pub coordinator: Option<NodeName>,
-    pub members: Vec<NodeName>,
-    pub arbiter: Option<NodeName>,
-    pub writable: bool,
-    pub in_doubt_batches: u64,
-    /// What is missing and what to do about it, a sentence each.
-    pub advice: Vec<String>,
-}
+use crate::log::DiskLog;
+use crate::peers::Peers;
+use crate::shared::Shared;
 
 /// Runs until dropped.
-pub struct Replica {}
+pub struct Replica {
+    shared: Arc<Shared>,
+    _tasks: Vec<Task>,
+}
 
 impl Replica {
-    /// Blocks while it reads the log. The log lives in `disk`'s folder `log`.
+    /// Blocks while it reads the log, which lives in `disk`'s folder `log`, and brings the store up to date from it.
     pub fn start(
-        _host: Host,
-        _network: Arc<dyn Network>,
-        _listener: Box<dyn Listener>,
-        _disk: Arc<dyn Disk>,
-        _store: Store,
-        _config: Config,
+        host: Host,
+        network: Arc<dyn Network>,
+        listener: Box<dyn Listener>,
+        disk: Arc<dyn Disk>,
+        store: Store,
+        config: Config,
     ) -> io::Result<Self> {
-        todo!()
+        let peers = Peers::new(&host, network, Role::Namenode, &config)?;
+        let log = DiskLog::open(disk, store.applied(), &config)?;
+        let stored = applier::replay(&log, &store, &config)?;
+        let node = Namenode::new(peers.me, Names::of(&config.roster), config.settings.clone(), stored);
+        let (links, dialers) = peers.links();
+        let shared = Arc::new(Shared::new(host.clone(), config, peers.clone(), node, links, log, store));
+        let mut tasks = peers.run(listener, dialers, &shared);
+        tasks.push(host.spawn(writer::write_log(shared.clone())));
+        tasks.push(host.spawn(applier::apply_decided(shared.clone())));
+        tasks.push(host.spawn(applier::flush_and_trim(shared.clone())));
+        tasks.push(host.spawn(catch_up::keep_up(shared.clone())));
+        Ok(Self { shared, _tasks: tasks })
     }
 
     /// Resolves when this process has become coordinator and its store has applied the whole installed log.
     /// Each leadership is returned once.
     pub async fn next_leadership(&self) -> Leadership {
-        todo!()
+        let tenure = self.shared.until(|core| core.claim_tenure()).await;
+        Leadership::new(self.shared.clone(), tenure)
     }
 
     pub fn status(&self) -> ReplicaStatus {
-        todo!()
+        self.shared.with(|core| core.node.status())
     }
 
-    /// Lets views form without this namenode, or with `None` withdraws that.
-    pub fn declare_lost(&self, _namenode: Option<NodeName>) -> pactfs_types::Result<()> {
-        todo!()
-    }
-}
-
-/// One reign. It lasts through the view changes that this process leads.
-#[derive(Clone)]
-pub struct Leadership {}
-
-impl Leadership {
-    pub fn reign(&self) -> Reign {
-        todo!()
-    }
-
-    /// Gives `batch` the next position and starts to commit it. The caller bounds how many are undecided.
-    pub fn append(&self, _batch: Batch) -> Position {
-        todo!()
-    }
-
-    /// Resolves when `position` is on every member's disk, and applied to our store.
-    pub async fn decided(&self, _position: Position) -> Result<(), Deposed> {
-        todo!()
-    }
-
-    /// Resolves once it is known that no later coordinator had taken over when this was first polled.
-    pub async fn confirm(&self) -> Result<(), Deposed> {
-        todo!()
-    }
-
-    pub fn is_deposed(&self) -> bool {
-        todo!()
-    }
-
-    pub fn is_writable(&self) -> bool {
-        todo!()
-    }
-
-    pub async fn deposed(&self) {
-        todo!()
-    }
-
-    /// Whether every member's store has the same digest at one position. Fails if a member does not answer.
-    pub async fn compare_replicas(&self) -> pactfs_types::Result<bool> {
-        todo!()
+    /// Lets views form without this namenode, or with `None` withdraws that. It is enough to tell one namenode that can
+    /// write. It lasts until the lost one is a member again, or this process ends.
+    pub fn declare_lost(&self, namenode: Option<NodeName>) -> pactfs_types::Result<()> {
+        self.shared.with(|core| core.node.declare_lost(namenode))
     }
 }
 
-/// Runs until dropped.
-pub struct Arbiter {}
-
-impl Arbiter {
-    pub fn start(
-        _host: Host,
-        _network: Arc<dyn Network>,
-        _listener: Box<dyn Listener>,
-        _config: Config,
-    ) -> io::Result<Self> {
-        todo!()
+impl Drop for Replica {
+    fn drop(&mut self) {
+        self.shared.with(|core| core.end_tenure());
     }
 }

@@ -1,0 +1,214 @@
+//! The coordinator of an active view: two-phase commit to every member, pipelined.
+//!
+//! It lasts for a reign. When this same process changes the view and all that it prepared rolls forward, batches that
+//! were appended meanwhile are prepared in the new view, and its callers notice only a delay.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pactfs_types::{NodeName, Position, Reign};
+
+use crate::context::Context;
+use crate::detector::Detector;
+use crate::log::weight;
+use crate::pace::Lag;
+use crate::reads::Reads;
+use crate::{Epoch, MEMBERS_MIN, Mark, Message, Process, Standing, View};
+
+pub struct Coordinator {
+    reign: Reign,
+    view: View,
+    voters: Vec<Voter>,
+    /// Those of the view's group that have not acknowledged ACTIVE.
+    unaware: Vec<NodeName>,
+    decided: Position,
+    /// When a batch was last decided, or prepared with none in flight.
+    progressed_at: Duration,
+    /// The batches after `decided` that have been prepared, and the mark of the last one that was.
+    in_flight: VecDeque<Bytes>,
+    in_flight_bytes: usize,
+    prepared: Mark,
+    /// Appended, and waiting for room in flight or for the next view.
+    waiting: VecDeque<Bytes>,
+    has_heard_no: bool,
+    reads: Reads,
+}
+
+struct Voter {
+    process: Process,
+    voted: Position,
+    /// When to repeat the batches that it has not voted for, and how many times in a row we have.
+    resend_at: Duration,
+    resends: u32,
+    lag: Lag,
+}
+
+impl Coordinator {
+    /// `view` has just become active, with a log that ends at `last`. It continues the reign of `before`, if any.
+    pub fn new(view: View, group: Vec<NodeName>, last: Mark, before: Option<Self>, cx: &mut Context) -> Self {
+        let (reign, waiting, reads) = match before {
+            Some(before) => (before.reign, before.waiting, before.reads),
+            None => (Reign(view.epoch.counter), VecDeque::new(), Reads::default()),
+        };
+        let voter =
+            |&process| Voter { process, voted: last.position, resend_at: cx.now, resends: 0, lag: Lag::default() };
+        let mut coordinator = Self {
+            reign,
+            voters: view.members.iter().map(voter).collect(),
+            view,
+            unaware: group,
+            decided: last.position,
+            progressed_at: cx.now,
+            in_flight: VecDeque::new(),
+            in_flight_bytes: 0,
+            prepared: last,
+            waiting,
+            has_heard_no: false,
+            reads,
+        };
+        coordinator.announce(cx);
+        coordinator.prepare_waiting(coordinator.view.epoch, cx);
+        coordinator.reads.enter(&coordinator.view, cx);
+        coordinator
+    }
+
+    pub fn reign(&self) -> Reign {
+        self.reign
+    }
+
+    pub fn view(&self) -> &View {
+        &self.view
+    }
+
+    pub fn in_doubt_batches(&self) -> u64 {
+        self.in_flight.len() as u64
+    }
+
+    /// Whether the reign can go on from this log: it ends with our last batch, and nobody else has led since.
+    pub fn can_continue_from(&self, best: &Standing) -> bool {
+        best.last == self.prepared && best.log_epoch.proposer == self.view.epoch.proposer
+    }
+
+    pub fn append(&mut self, batch: Bytes, promise: Epoch, cx: &mut Context) {
+        self.waiting.push_back(batch);
+        self.prepare_waiting(promise, cx);
+    }
+
+    fn prepare_waiting(&mut self, promise: Epoch, cx: &mut Context) {
+        let epoch = self.view.epoch;
+        while let Some(batch) = self.waiting.front().filter(|_| promise == epoch && !self.has_heard_no).cloned() {
+            if self.in_flight.is_empty() {
+                self.progressed_at = cx.now;
+            } else if self.in_flight_bytes + weight(&batch) > cx.settings.in_flight_bytes {
+                return;
+            }
+            let position = self.prepared.position.next();
+            for voter in &mut self.voters {
+                if voter.voted == self.prepared.position {
+                    voter.resend_at = cx.now + cx.settings.resend;
+                }
+                let prepare = Message::Prepare { epoch, position, batch: batch.clone(), decided: self.decided };
+                cx.send(voter.process.name, prepare);
+            }
+            self.prepared = Mark { position, born: epoch };
+            self.in_flight_bytes += weight(&batch);
+            self.in_flight.extend(self.waiting.pop_front());
+        }
+    }
+
+    pub fn hear_yes(&mut self, from: Process, epoch: Epoch, through: Position, promise: Epoch, cx: &mut Context) {
+        let is_news = |voter: &&mut Voter| voter.process.name == from.name && voter.voted < through;
+        let is_ours = epoch == self.view.epoch && through <= self.prepared.position;
+        let Some(voter) = self.voters.iter_mut().find(is_news).filter(|_| is_ours) else { return };
+        voter.voted = through;
+        (voter.resend_at, voter.resends) = (cx.now + cx.settings.resend, 0);
+        self.decide(cx);
+        self.prepare_waiting(promise, cx);
+    }
+
+    /// A batch is decided when every member has voted for it.
+    fn decide(&mut self, cx: &mut Context) {
+        let through = self.voters.iter().map(|voter| voter.voted).min().expect("a view has members");
+        if through > self.decided {
+            let decided = self.in_flight.drain(..(through.0 - self.decided.0) as usize);
+            self.in_flight_bytes -= decided.map(|batch| weight(&batch)).sum::<usize>();
+            (self.decided, self.progressed_at) = (through, cx.now);
+            self.send_commit(cx);
+        }
+    }
+
+    fn send_commit(&self, cx: &mut Context) {
+        for member in &self.view.members {
+            cx.send(member.name, Message::Commit { epoch: self.view.epoch, through: self.decided });
+        }
+    }
+
+    /// What is in flight is now in doubt. It is never aborted inside its view: a view change settles it.
+    pub fn hear_no(&mut self, epoch: Epoch) {
+        self.has_heard_no |= epoch == self.view.epoch;
+    }
+
+    pub fn hear_active_acknowledged(&mut self, from: NodeName, epoch: Epoch) {
+        self.unaware.retain(|name| *name != from || epoch != self.view.epoch);
+    }
+
+    /// Repeats what may have been lost of ACTIVE and COMMIT.
+    pub fn announce(&self, cx: &mut Context) {
+        for name in &self.unaware {
+            cx.send(*name, Message::Active { view: Box::new(self.view.clone()) });
+        }
+        self.send_commit(cx);
+    }
+
+    pub fn read(&mut self, promise: Epoch, cx: &mut Context) -> u64 {
+        self.reads.arrive(&self.view, promise, cx)
+    }
+
+    pub fn hear_confirmed(&mut self, from: Process, epoch: Epoch, round: u64, promise: Epoch, cx: &mut Context) {
+        if epoch == self.view.epoch {
+            self.reads.hear(from, round, &self.view, promise, cx);
+        }
+    }
+
+    /// Returns the members that have become too slow.
+    pub fn tick(&mut self, passed: Duration, promise: Epoch, cx: &mut Context) -> Vec<NodeName> {
+        self.reads.tick(&self.view, promise, cx);
+        if promise != self.view.epoch || self.has_heard_no {
+            return Vec::new();
+        }
+        self.resend(cx);
+        let mut votes: Vec<_> = self.voters.iter().map(|voter| voter.voted).collect();
+        votes.sort_unstable();
+        let pace = votes[votes.len() - MEMBERS_MIN];
+        let slow =
+            |voter: &mut Voter| voter.lag.is_too_slow(voter.voted, pace, passed, cx).then_some(voter.process.name);
+        self.voters.iter_mut().filter_map(slow).collect()
+    }
+
+    /// A missing vote more often means a slow disk than a lost message, so repeats become rarer.
+    fn resend(&mut self, cx: &mut Context) {
+        let (epoch, decided) = (self.view.epoch, self.decided);
+        for voter in &mut self.voters {
+            if voter.voted == self.prepared.position || cx.now < voter.resend_at {
+                continue;
+            }
+            voter.resends = (voter.resends + 1).min(4);
+            voter.resend_at = cx.now + cx.settings.resend * voter.resends;
+            let in_flight = (decided.0 + 1..).map(Position).zip(&self.in_flight);
+            for (position, batch) in in_flight.filter(|(position, _)| *position > voter.voted) {
+                cx.send(voter.process.name, Message::Prepare { epoch, position, batch: batch.clone(), decided });
+            }
+        }
+    }
+
+    /// Whether this view cannot commit as things stand.
+    pub fn is_broken(&self, promise: Epoch, detector: &Detector, cx: &Context) -> bool {
+        let is_present = |member: &Process| {
+            let heard = detector.reach(member.name);
+            *member == cx.me || heard.is_some_and(|heard| heard.process == *member && heard.report.promise <= promise)
+        };
+        let has_timed_out = !self.in_flight.is_empty() && cx.since(self.progressed_at) > cx.settings.vote_timeout;
+        promise != self.view.epoch || self.has_heard_no || has_timed_out || !self.view.members.iter().all(is_present)
+    }
+}

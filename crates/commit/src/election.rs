@@ -1,0 +1,291 @@
+//! When a namenode proposes a view, and how it carries the attempt through.
+//!
+//! A coordinator proposes as soon as its view is broken or could be better. Any other namenode proposes once it hears
+//! nobody leading, after giving those before it a turn. A coordinator that cannot mend its view keeps it, and so may
+//! still serve reads, but says that it is not leading, so that others may try.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::coordinator::Coordinator;
+use crate::message::{Answer, Fitness, Report, SealReply};
+use crate::plan::{Plan, Planner};
+use crate::proposer::{Installing, Phase, Probing, Sealing};
+use crate::view::newest_active;
+use crate::{Effect, Epoch, Namenode, Process, View, cover};
+
+#[derive(Default)]
+pub struct Election {
+    round: Option<Round>,
+    attempts: u64,
+    /// Attempts that have failed since a view was last seen to work, and how many of them timed out.
+    failures: u32,
+    timeouts: u32,
+    not_before: Duration,
+    /// When we last heard someone lead, or sealed for another.
+    led_at: Duration,
+    highest_refusal: Epoch,
+}
+
+struct Round {
+    phase: Phase,
+    began: Duration,
+    asked_at: Duration,
+}
+
+impl Election {
+    /// The epoch that we have sealed for and are trying to make active.
+    pub fn proposing(&self) -> Option<Epoch> {
+        self.round.as_ref()?.phase.epoch()
+    }
+
+    fn phase(&mut self) -> Option<&mut Phase> {
+        self.round.as_mut().map(|round| &mut round.phase)
+    }
+}
+
+impl Namenode {
+    fn is_broken(&self, coordinator: &Coordinator) -> bool {
+        coordinator.is_broken(self.acceptor.promise(), &self.detector, &self.cx)
+    }
+
+    /// The view that we coordinate, if it can commit or we have yet to fail at mending it.
+    pub fn serving(&self) -> Option<&View> {
+        let coordinator = self.coordinator.as_ref()?;
+        let may_mend = self.election.failures == 0 && self.fitness().can_write();
+        (may_mend || !self.is_broken(coordinator)).then(|| coordinator.view())
+    }
+
+    pub(crate) fn is_leading(&self) -> bool {
+        self.election.proposing().is_some() || (self.serving().is_some() && self.fitness() == Fitness::Fit)
+    }
+
+    /// Takes whatever step the election is ready for.
+    pub(crate) fn run_election(&mut self) {
+        let is_working = self.coordinator.as_ref().is_some_and(|coordinator| !self.is_broken(coordinator));
+        if self.detector.hears_a_leader() {
+            self.election.led_at = self.cx.now;
+        }
+        if is_working || (self.coordinator.is_none() && self.detector.hears_a_leader()) {
+            (self.election.failures, self.election.timeouts) = (0, 0);
+        }
+        if self.election.round.is_none() && self.cx.now >= self.election.not_before && self.wants_view(is_working) {
+            self.election.attempts += 1;
+            self.enter(Phase::Probing(Probing { attempt: self.election.attempts, answers: BTreeMap::new() }));
+        }
+        if let Some(round) = self.election.round.take()
+            && let Err(why) = self.advance(round)
+        {
+            self.fail(why);
+        }
+    }
+
+    fn wants_view(&self, is_working: bool) -> bool {
+        match (&self.coordinator, self.fitness()) {
+            (_, Fitness::Full | Fitness::Importing) => false,
+            (Some(coordinator), Fitness::Fit) if is_working => {
+                let peers: Vec<_> = self.detector.reachable().map(|heard| (heard.process, &heard.report)).collect();
+                let plan = self.plan(Some(coordinator.view()), &peers);
+                plan.is_some_and(|plan| plan.improves_on(coordinator.view(), &self.detector, &self.cx))
+            }
+            (Some(_), Fitness::Fit) => self.is_leading() || !self.detector.hears_a_leader(),
+            _ if is_working || self.detector.hears_a_leader() => false,
+            _ => self.cx.since(self.election.led_at) >= self.cx.settings.stagger * self.place_in_line(),
+        }
+    }
+
+    /// How many namenodes should try before us. Lengths change too fast for all to agree on them, so they do not count.
+    fn place_in_line(&self) -> u32 {
+        let order = |process: Process, report: &Report| {
+            let disk = report.disk.filter(|disk| disk.fitness.can_write())?;
+            Some((disk.fitness != Fitness::Fit, Reverse(disk.standing.log_epoch), process.name))
+        };
+        let ours = order(self.cx.me, &self.report());
+        let theirs = self.detector.reachable().filter_map(|heard| order(heard.process, &heard.report));
+        theirs.filter(|theirs| Some(*theirs) < ours).count() as u32
+    }
+
+    fn plan(&self, current: Option<&View>, peers: &[(Process, &Report)]) -> Option<Plan> {
+        let Self { admission, detector, cx, .. } = self;
+        Planner { current, log: self.member.stored(), admission, detector, cx }.plan(peers)
+    }
+
+    fn enter(&mut self, phase: Phase) {
+        phase.ask(&mut self.cx);
+        self.election.round = Some(Round { phase, began: self.cx.now, asked_at: self.cx.now });
+    }
+
+    /// Moves `round` to its next phase, or puts it back to wait, or says why it has failed.
+    fn advance(&mut self, mut round: Round) -> Result<(), &'static str> {
+        let waited = self.cx.since(round.began);
+        let awaited = round.phase.awaited();
+        match round.phase {
+            Phase::Probing(probing) if probing.has_heard_all(&self.detector) || waited > self.cx.settings.silence => {
+                return self.seal_if_promising(&probing);
+            }
+            Phase::Sealing(sealing) if awaited.is_empty() && sealing.is_covered(self.declared_lost, &self.cx) => {
+                return self.install(&sealing);
+            }
+            Phase::Sealing(sealing) if awaited.is_empty() && sealing.has_heard_all(&self.detector) => {
+                return Err("those who sealed do not cover the last view");
+            }
+            Phase::Installing(installing) if awaited.is_empty() => {
+                self.activate(installing);
+                return Ok(());
+            }
+            _ => {}
+        }
+        let is_here = |process: &Process| self.detector.reach(process.name).is_some_and(|it| it.process == *process);
+        if !awaited.iter().all(|process| *process == self.cx.me || is_here(process)) {
+            return Err("a process that it needs has gone");
+        }
+        if waited > self.cx.settings.round_timeout * (1 << self.election.timeouts.min(4)) {
+            self.election.timeouts += 1;
+            round.phase.laggards().into_iter().for_each(|name| self.admission.found_slow(name, &self.cx));
+            return Err("it timed out");
+        }
+        if self.cx.since(round.asked_at) >= self.cx.settings.resend {
+            round.asked_at = self.cx.now;
+            round.phase.ask(&mut self.cx);
+        }
+        self.election.round = Some(round);
+        Ok(())
+    }
+
+    /// Sealing stops the last view for good, so we do it only if the answers would pass step 2.
+    fn seal_if_promising(&mut self, probing: &Probing) -> Result<(), &'static str> {
+        let answers = probing.answers.values();
+        let histories = answers.clone().map(|(process, answer)| (*process, &answer.history));
+        let group: Vec<_> = histories.chain([(self.cx.me, self.acceptor.history())]).collect();
+        if !cover::may_go_on(&group, &self.cx.names, self.declared_lost) {
+            return Err("those who answer do not cover the last view");
+        }
+        let peers: Vec<_> = answers.map(|(process, answer)| (*process, &answer.report)).collect();
+        let current = newest_active(group.iter().map(|(_, history)| *history));
+        let plan = self.plan(current, &peers).ok_or("too few namenodes can write and have caught up")?;
+        let working = self.coordinator.as_ref().filter(|coordinator| !self.is_broken(coordinator));
+        if working.is_some_and(|coordinator| !plan.improves_on(coordinator.view(), &self.detector, &self.cx)) {
+            return Err("the view is as good as it can be");
+        }
+        let promises = peers.iter().map(|(_, report)| report.promise);
+        let known = [self.acceptor.promise(), self.detector.highest_promise(), self.election.highest_refusal];
+        let highest = promises.chain(known).max().unwrap_or_default();
+        let counter = highest.counter.saturating_add(1).max(self.cx.wall_clock.as_millis() as u64);
+        let epoch = Epoch { counter, proposer: self.cx.me.incarnation };
+        tracing::info!(%epoch, "proposing a view");
+        let standing = self.member.stored().standing();
+        self.enter(Phase::Sealing(Sealing { epoch, plan, standing, replies: BTreeMap::new() }));
+        Ok(())
+    }
+
+    fn install(&mut self, sealing: &Sealing) -> Result<(), &'static str> {
+        let installing =
+            sealing.choose(self.member.stored(), &self.cx).inspect_err(|_| self.step_down_if_behind(sealing))?;
+        if self.coordinator.as_ref().is_some_and(|coordinator| !coordinator.can_continue_from(&installing.best)) {
+            self.step_down();
+        }
+        self.enter(Phase::Installing(installing));
+        Ok(())
+    }
+
+    /// A coordinator cannot catch up, since its store must hold nothing but its own reign.
+    fn step_down_if_behind(&mut self, sealing: &Sealing) {
+        let mut disks = sealing.replies.values().filter_map(|(_, reply)| reply.disk);
+        if disks.any(|disk| disk.standing.rank() > self.member.stored().standing().rank()) {
+            self.step_down();
+        }
+    }
+
+    /// Step 5. Only now is all of the installed log committed, and every earlier batch outside it aborted.
+    fn activate(&mut self, Installing { view, group, best, .. }: Installing) {
+        let (members, arbiter) = (view.member_names(), view.arbiter.map(|arbiter| arbiter.name));
+        tracing::info!(epoch = %view.epoch, ?members, ?arbiter, position = %best.last.position, "a view is active");
+        let former = self.acceptor.history().active.iter().flat_map(View::member_names);
+        former.filter(|name| !members.contains(name)).for_each(|name| self.admission.evicted(name, &self.cx));
+        members.iter().for_each(|name| self.admission.admitted(*name));
+        (self.election.failures, self.election.timeouts) = (0, 0);
+
+        self.member.commit(view.epoch, best.last.position, &mut self.cx);
+        let before = self.coordinator.take();
+        let is_takeover = before.is_none();
+        let coordinator = Coordinator::new(view, group, best.last, before, &mut self.cx);
+        if is_takeover {
+            self.cx.effects.push(Effect::Lead { reign: coordinator.reign(), position: best.last.position });
+        }
+        self.coordinator = Some(coordinator);
+    }
+
+    fn fail(&mut self, why: &str) {
+        let election = &mut self.election;
+        tracing::debug!(failures = election.failures, "no view formed, because {why}");
+        election.round = None;
+        election.failures = election.failures.saturating_add(1);
+        // Rivals have different incarnations, so they fall out of step.
+        let jitter = self.cx.me.incarnation.0.wrapping_mul(election.attempts | 1).rotate_left(election.attempts as u32);
+        let delay = self.cx.settings.tick.saturating_mul(election.failures).min(self.cx.settings.resend);
+        election.not_before = self.cx.now + delay * (8 + jitter as u32 % 8) / 12;
+    }
+
+    pub(crate) fn step_down(&mut self) {
+        if let Some(coordinator) = self.coordinator.take() {
+            tracing::info!(reign = %coordinator.reign(), "no longer the coordinator");
+            self.cx.effects.push(Effect::Deposed);
+        }
+    }
+
+    /// We have sealed for another's proposal.
+    pub(crate) fn give_way(&mut self) {
+        self.step_down();
+        self.election.round = None;
+        self.election.led_at = self.cx.now;
+        // Its heartbeat, saying that it leads, may be a little behind its SEAL.
+        self.election.not_before = self.cx.now + self.cx.settings.stagger;
+    }
+
+    /// A process has come or gone, so what failed before may work now.
+    pub(crate) fn retry_soon(&mut self) {
+        self.election.not_before = self.election.not_before.min(self.cx.now + self.cx.settings.tick);
+    }
+
+    pub(crate) fn hear_probed(&mut self, from: Process, attempt: u64, answer: Option<Box<Answer>>) {
+        match (self.election.phase(), answer) {
+            (Some(Phase::Probing(probing)), Some(answer)) if probing.attempt == attempt => {
+                probing.answers.insert(from.name, (from, *answer));
+            }
+            (Some(Phase::Probing(probing)), None) if probing.attempt == attempt => self.fail("another leads"),
+            _ => {}
+        }
+    }
+
+    pub(crate) fn hear_sealed(&mut self, from: Process, epoch: Epoch, reply: SealReply) {
+        if let Some(Phase::Sealing(sealing)) = self.election.phase()
+            && sealing.epoch == epoch
+        {
+            sealing.replies.insert(from.name, (from, reply));
+        }
+    }
+
+    pub(crate) fn hear_accepted(&mut self, from: Process, epoch: Epoch) {
+        if let Some(Phase::Installing(installing)) = self.election.phase()
+            && installing.view.epoch == epoch
+        {
+            installing.awaited.remove(&from.name);
+        }
+    }
+
+    pub(crate) fn hear_refused(&mut self, promise: Epoch) {
+        self.election.highest_refusal = self.election.highest_refusal.max(promise);
+        if self.election.proposing().is_some_and(|epoch| epoch < promise) {
+            self.fail("a later epoch has been promised");
+        }
+    }
+
+    pub(crate) fn hear_no(&mut self, epoch: Epoch) {
+        if self.election.proposing() == Some(epoch) {
+            self.fail("a member cannot install the log");
+        } else if let Some(coordinator) = &mut self.coordinator {
+            coordinator.hear_no(epoch);
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! What namenodes and arbiters say to each other. The receiver learns the sending process beside each message.
+
+use bytes::Bytes;
+use pactfs_types::{Incarnation, NodeName, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::view::History;
+use crate::{Epoch, Standing, Tail, View};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// From everyone to everyone. A non-member's is also its request for admission.
+    Heartbeat {
+        sequence: u64,
+        hears_you: bool,
+        report: Box<Report>,
+    },
+
+    Prepare {
+        epoch: Epoch,
+        position: Position,
+        batch: Bytes,
+        decided: Position,
+    },
+    /// A vote for every position up to `through`.
+    Yes {
+        epoch: Epoch,
+        through: Position,
+    },
+    /// The sender will not vote in this view, or cannot install its log.
+    No {
+        epoch: Epoch,
+    },
+    Commit {
+        epoch: Epoch,
+        through: Position,
+    },
+
+    /// "Is your promise still `epoch`?"
+    Confirm {
+        epoch: Epoch,
+        round: u64,
+    },
+    Confirmed {
+        epoch: Epoch,
+        round: u64,
+    },
+
+    /// "Would you seal?" It changes nothing.
+    Probe {
+        attempt: u64,
+    },
+    /// `None` refuses.
+    Probed {
+        attempt: u64,
+        answer: Option<Box<Answer>>,
+    },
+    /// `standing` is the proposer's, so that a better log can send just what it lacks.
+    Seal {
+        epoch: Epoch,
+        standing: Standing,
+    },
+    Sealed {
+        epoch: Epoch,
+        reply: Box<SealReply>,
+    },
+    /// Answers a SEAL or INSTALL below the sender's promise.
+    Refused {
+        promise: Epoch,
+    },
+    /// `to` is the incarnation that replied to SEAL. Only members get a tail.
+    Install {
+        view: Box<View>,
+        to: Incarnation,
+        tail: Option<Tail>,
+    },
+    Accepted {
+        epoch: Epoch,
+    },
+    Active {
+        view: Box<View>,
+    },
+    HeardActive {
+        epoch: Epoch,
+    },
+}
+
+impl Message {
+    /// Heartbeats take a connection of their own, where they never queue behind batches.
+    pub fn is_heartbeat(&self) -> bool {
+        matches!(self, Self::Heartbeat { .. })
+    }
+
+    /// An arbiter only ever answers, and has no log to speak of.
+    pub fn may_come_from_arbiter(&self) -> bool {
+        match self {
+            Self::Heartbeat { report, .. } => report.disk.is_none(),
+            Self::Probed { answer, .. } => answer.as_ref().is_none_or(|answer| answer.report.disk.is_none()),
+            Self::Sealed { reply, .. } => reply.disk.is_none(),
+            Self::Confirmed { .. } | Self::Refused { .. } | Self::Accepted { .. } | Self::HeardActive { .. } => true,
+            _ => false,
+        }
+    }
+}
+
+/// How a process is doing. It guides timing and choice; safety never rests on it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub promise: Epoch,
+    /// It is committing or changing the view, and should be left to it.
+    pub is_leading: bool,
+    /// The view in which it is coordinator and can commit.
+    pub serving: Option<View>,
+    /// `None` from an arbiter.
+    pub disk: Option<DiskReport>,
+    pub declared_lost: Option<NodeName>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DiskReport {
+    pub standing: Standing,
+    pub fitness: Fitness,
+}
+
+/// Whether a namenode would make a good member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fitness {
+    Fit,
+    /// Only if the view would otherwise be too small.
+    Slow,
+    Full,
+    /// Its store is being replaced by a checkpoint.
+    Importing,
+}
+
+impl Fitness {
+    pub fn can_write(self) -> bool {
+        matches!(self, Self::Fit | Self::Slow)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Answer {
+    pub history: History,
+    pub report: Report,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SealReply {
+    pub history: History,
+    /// `None` from an arbiter.
+    pub disk: Option<DiskReport>,
+    /// What the proposer lacks, if this log outranks its own and the proposer is not too far behind.
+    pub tail: Option<Tail>,
+}

@@ -1,0 +1,87 @@
+//! Keeps the store up with the log: applies decided batches, flushes in the background, and trims what is flushed.
+//!
+//! Every member applies every batch as it is decided, so a takeover has nothing to replay.
+
+use std::io;
+use std::sync::Arc;
+
+use pactfs_commit::Stored;
+use pactfs_store::Store;
+use pactfs_types::{Position, wire};
+
+use crate::Config;
+use crate::log::DiskLog;
+use crate::shared::Shared;
+use crate::writer::is_full;
+
+fn apply(store: &Store, position: Position, batch: &[u8]) {
+    store.apply(position, &wire::decode(batch).expect("a decided batch was encoded by a coordinator"));
+}
+
+/// At start: applies the decided batches that the store had not flushed, and returns the rest of the log.
+pub fn replay(log: &DiskLog, store: &Store, config: &Config) -> io::Result<Stored> {
+    let stored = log.stored()?;
+    while store.applied() < stored.undecided.after.position {
+        let tail = log.read(store.applied(), stored.undecided.after.position, config.fetch_bytes)?;
+        for (mark, entry) in tail.marks().skip(1).zip(&tail.entries) {
+            apply(store, mark.position, &entry.batch);
+        }
+        if store.unflushed_bytes() > config.unflushed_bytes_max {
+            store.flush().map(drop).or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })?;
+        }
+    }
+    Ok(stored)
+}
+
+pub async fn apply_decided(shared: Arc<Shared>) {
+    let Shared { config, store, .. } = &*shared;
+    loop {
+        let decided = shared.with(|core| std::mem::take(&mut core.decided));
+        let Some(&(last, _)) = decided.last() else {
+            shared.wake_applier.notified().await;
+            continue;
+        };
+        if store.unflushed_bytes() > config.unflushed_bytes_max {
+            shared.wake_flusher.notify_one();
+            shared.until(|_| (store.unflushed_bytes() <= config.unflushed_bytes_max).then_some(())).await;
+        }
+        let applying = shared.blocking(move |shared| {
+            shared.log.set_decided(last);
+            decided.iter().for_each(|(position, batch)| apply(&shared.store, *position, batch));
+            // From this thread, which saves those who wait for the decision one more wake-up.
+            shared.with(|core| {
+                core.unapplied_bytes -= decided.iter().map(|(_, batch)| batch.len()).sum::<usize>();
+                core.set_applied(last);
+            });
+        });
+        applying.await;
+        shared.progress.notify_waiters();
+        if store.unflushed_bytes() >= config.flush_bytes {
+            shared.wake_flusher.notify_one();
+        }
+    }
+}
+
+pub async fn flush_and_trim(shared: Arc<Shared>) {
+    let Shared { host, config, store, .. } = &*shared;
+    loop {
+        let is_due = host.timeout(config.flush_interval, shared.wake_flusher.notified()).await.is_err();
+        if !is_due && store.unflushed_bytes() < config.flush_bytes.min(config.unflushed_bytes_max) {
+            continue;
+        }
+        let flushing = shared.blocking(|Shared { store, log, .. }| {
+            let flushed = if store.flushed() < store.applied() { store.flush().map(drop) } else { Ok(()) };
+            log.trim(|| store.flushed(), flushed.is_err())?;
+            flushed
+        });
+        match flushing.await {
+            Ok(()) => shared.progress.notify_waiters(),
+            Err(error) if is_full(&error) => {
+                tracing::warn!("the disk is full, so the store cannot be flushed");
+                host.sleep(config.full_retry).await;
+                shared.wake_flusher.notify_one();
+            }
+            Err(error) => host.halt(&format!("cannot flush the store: {error}")),
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! The driver on real sockets and disks. Races belong to the tests of `pactfs-commit` and to the simulator.
+
+mod harness;
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use harness::{ARBITERS, Cluster, NAMENODES, batch, commit};
+use pactfs_replica::{Config, Deposed};
+use pactfs_types::Position;
+
+/// A cluster, and the keys whose commits it has acknowledged.
+struct Trial {
+    cluster: Cluster,
+    acknowledged: usize,
+}
+
+fn run(scenario: impl AsyncFnOnce(&mut Trial)) {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let trial = async {
+        // So small that a few dozen batches trim the log and need a checkpoint of several pages.
+        let mut config = Config { segment_bytes: 4096, reserve_bytes: 512, retained_bytes: 0, ..Config::default() };
+        (config.flush_bytes, config.fetch_bytes, config.settings.recent_bytes) = (4096, 2048, 8192);
+        let mut trial = Trial { cluster: Cluster::start(config), acknowledged: 0 };
+        trial.write(40).await;
+        trial.cluster.whole().await;
+        scenario(&mut trial).await;
+        trial.write(5).await;
+        trial.check().await;
+    };
+    runtime.block_on(async { tokio::time::timeout(Duration::from_secs(300), trial).await }).expect("no progress");
+}
+
+impl Trial {
+    async fn write(&mut self, count: usize) {
+        for _ in 0..count {
+            commit(&self.cluster.leaderships, batch(&self.acknowledged.to_string(), 500)).await;
+            self.acknowledged += 1;
+        }
+    }
+
+    async fn stores_agree(&self) -> bool {
+        loop {
+            self.cluster.whole().await;
+            if let Ok(agree) = self.cluster.leader().await.1.compare_replicas().await {
+                return agree;
+            }
+        }
+    }
+
+    async fn check(&self) {
+        assert!(self.stores_agree().await);
+        for (_, store) in self.cluster.nodes.values().filter_map(|node| node.namenode.as_ref()) {
+            let has = |key: usize| store.get(key.to_string().as_bytes(), Position::NEWEST).is_some();
+            assert!((0..self.acknowledged).all(has), "an acknowledged commit is missing");
+        }
+    }
+
+    async fn wait_for_advice(&self, name: &str, words: &str) {
+        let replica = &self.cluster.nodes[name].namenode.as_ref().unwrap().0;
+        while !replica.status().advice.iter().any(|sentence| sentence.contains(words)) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+}
+
+fn copy_folder(from: &Path, to: &Path) {
+    assert!(std::process::Command::new("cp").arg("-r").args([from, to]).status().unwrap().success());
+}
+
+#[test]
+fn commits_go_on_while_each_role_is_killed_or_paused() {
+    run(async |trial| {
+        for role in 0..3 {
+            let victim = trial.cluster.whole().await[role].clone();
+            trial.cluster.kill(&victim);
+            trial.write(5).await;
+            trial.cluster.start_node(&victim);
+
+            let victim = trial.cluster.whole().await[role].clone();
+            let _paused = trial.cluster.pause(&victim);
+            trial.write(5).await;
+        }
+    });
+}
+
+#[test]
+fn a_coordinator_that_wakes_can_neither_commit_nor_confirm_a_read() {
+    run(async |trial| {
+        let (name, old) = trial.cluster.leader().await;
+        let paused = trial.cluster.pause(&name);
+        trial.write(3).await;
+        assert!(trial.cluster.leader().await.1.reign() > old.reign());
+        let late = old.append(batch("late", 1));
+        drop(paused);
+        assert_eq!(tokio::join!(old.confirm(), old.decided(late)), (Err(Deposed), Err(Deposed)));
+    });
+}
+
+#[test]
+fn a_namenode_catches_up_from_an_empty_old_or_rotten_disk() {
+    run(async |trial| {
+        let folder = trial.cluster.folder_of("nn1");
+        let backup = trial.cluster.folder_of("backup");
+        let empty = || fs::remove_dir_all(&folder).unwrap();
+        let rot = || {
+            for file in fs::read_dir(folder.join("disk/log")).unwrap().map(|entry| entry.unwrap().path()) {
+                fs::write(&file, fs::read(&file).unwrap().iter().map(|byte| byte ^ 0x10).collect::<Vec<_>>()).unwrap();
+            }
+        };
+        let mishaps: [&dyn Fn(); 5] = [
+            &|| copy_folder(&folder, &backup),
+            &empty,
+            &rot,
+            &|| fs::remove_dir_all(folder.join("store")).unwrap(),
+            &|| {
+                empty();
+                copy_folder(&backup, &folder);
+            },
+        ];
+        for mishap in mishaps {
+            trial.cluster.kill("nn1");
+            mishap();
+            trial.write(30).await;
+            trial.cluster.start_node("nn1");
+            trial.write(30).await;
+            trial.check().await;
+        }
+    });
+}
+
+#[test]
+fn a_cold_start_keeps_every_commit_although_the_first_in_line_is_empty() {
+    run(async |trial| {
+        NAMENODES.iter().chain(&ARBITERS).for_each(|name| trial.cluster.kill(name));
+        fs::remove_dir_all(trial.cluster.folder_of("nn1")).unwrap();
+        NAMENODES.iter().chain(&ARBITERS).for_each(|name| trial.cluster.start_node(name));
+    });
+}
+
+#[test]
+fn a_cold_start_waits_for_a_missing_namenode_until_it_is_declared_lost() {
+    run(async |trial| {
+        NAMENODES.iter().for_each(|name| trial.cluster.kill(name));
+        ["nn1", "nn2"].iter().for_each(|name| trial.cluster.start_node(name));
+        trial.wait_for_advice("nn2", "declare-lost nn3").await;
+        let nn2 = trial.cluster.nodes["nn2"].namenode.clone().unwrap().0;
+        assert!(!nn2.status().writable);
+        assert!(nn2.declare_lost(Some("nn2".parse().unwrap())).is_err());
+        nn2.declare_lost(Some("nn3".parse().unwrap())).unwrap();
+        trial.write(5).await;
+        trial.cluster.start_node("nn3");
+    });
+}
+
+#[test]
+fn stores_that_differ_are_found_out() {
+    run(async |trial| {
+        trial.check().await;
+        trial.cluster.kill("nn3");
+        let store = pactfs_store::Store::open(trial.cluster.folder_of("nn3").join("store")).unwrap();
+        let last = trial.cluster.nodes["nn1"].namenode.as_ref().unwrap().1.applied();
+        // The log must still fit the store, so forge a position that it holds.
+        store.wipe().unwrap();
+        (1..=last.0).for_each(|position| store.apply(Position(position), &batch("forged", 1)));
+        store.flush().unwrap();
+        drop(store);
+        trial.cluster.start_node("nn3");
+        assert!(!trial.stores_agree().await);
+        trial.cluster.kill("nn3");
+        fs::remove_dir_all(trial.cluster.folder_of("nn3")).unwrap();
+        trial.cluster.start_node("nn3");
+    });
+}
