@@ -1,7 +1,7 @@
 //! Measures the store on rows shaped like a namespace's. journal/database.md has the results.
 //!
 //! ```text
-//! cargo run --release -p pactfs-store --example measure -- ENGINE SCRATCH_FOLDER FILES
+//! cargo run --release -p pactfs-store --example measure -- SCRATCH_FOLDER FILES
 //! ```
 //!
 //! A child process loads the files and is killed while it loads more. This one then reopens the store and reads it.
@@ -34,21 +34,14 @@ const FLUSH_BYTES: u64 = 64 << 20;
 const READ_THREADS: u64 = 8;
 const LOADED: &str = "loaded";
 
-fn open(folder: &Path) -> io::Result<Store> {
-    match env::args().nth(1).as_deref() {
-        Some("lsm") => Store::over(pactfs_store::engine::LsmEngine::open(folder)?),
-        _ => Store::open(folder),
-    }
-}
-
 fn main() -> io::Result<()> {
-    let arguments: Vec<String> = env::args().skip(2).collect();
-    let [scratch, files, role @ ..] = &arguments[..] else { panic!("usage: measure ENGINE SCRATCH_FOLDER FILES") };
+    let arguments: Vec<String> = env::args().skip(1).collect();
+    let [scratch, files, role @ ..] = &arguments[..] else { panic!("usage: measure SCRATCH_FOLDER FILES") };
     let (scratch, files) = (Path::new(scratch), files.parse().expect("FILES is a number"));
     let folder = scratch.join("namespace");
     match role.first().map(String::as_str) {
         Some("load") => return load_until_killed(&folder, files),
-        Some("digest") => return open(&folder).map(|store| print_digest(&store)),
+        Some("digest") => return Store::open(&folder).map(|store| print_digest(&store)),
         _ => fs::create_dir(scratch)?,
     }
     let mut loader = child("load")?.spawn()?;
@@ -59,14 +52,14 @@ fn main() -> io::Result<()> {
     loader.wait()?;
 
     let started = Instant::now();
-    let store = open(&folder)?;
+    let store = Store::open(&folder)?;
     println!("reopen after kill -9: {:.1?}, at batch {}", started.elapsed(), store.applied());
     read(&store, files);
     copy(&store, &scratch.join("copy"), files)?;
     drain_queue(&store, "beside the files")?;
     println!("reader's peak memory: {}", peak_memory()?);
     drop(store);
-    drain_queue(&open(&scratch.join("queue"))?, "alone")?;
+    drain_queue(&Store::open(scratch.join("queue"))?, "alone")?;
     flip_bits(scratch)?;
     fs::remove_dir_all(scratch)
 }
@@ -111,7 +104,7 @@ fn create(files: std::ops::Range<u64>, rng: &mut SmallRng) -> Batch {
 
 fn load_until_killed(folder: &Path, files: u64) -> io::Result<()> {
     let started = Instant::now();
-    let store = open(folder)?;
+    let store = Store::open(folder)?;
     println!("open empty: {:.1?}", started.elapsed());
     load(&store, 0..files)?;
     let disk_bytes: u64 = list(folder)?.iter().map(|(_, bytes)| bytes).sum();
@@ -236,7 +229,7 @@ fn flip_bits(scratch: &Path) -> io::Result<()> {
     let mut outcomes = BTreeMap::new();
     for _ in 0..300 {
         fs::remove_dir_all(&folder)?;
-        let store = open(&folder)?;
+        let store = Store::open(&folder)?;
         store.apply(Position(1), &create(0..300, &mut SmallRng::seed_from_u64(0)));
         store.flush()?;
         let digest = format!("{:?}\n", store.checkpoint().digest());

@@ -1,6 +1,6 @@
 //! The keys that have a version in a layer, in order, for scans.
 //!
-//! Keeping every key in order was half the cost of applying a batch, and mostly wasted: only the coordinator scans, and
+//! Keeping every key in order more than doubled the cost of a batch, mostly in vain: only the coordinator scans, and
 //! only some kinds of row. So keys are grouped by their first byte, which is how callers tell kinds apart, and a group's
 //! news is merely noted until a scan comes for it.
 

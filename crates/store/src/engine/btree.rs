@@ -18,7 +18,7 @@ use super::{Edit, Engine, Entries, Opened, Snapshot, Span, damage, is_damage};
 const FILE: &str = "rows";
 const SUCCESSOR_PREFIX: &str = "rows.next-";
 const TABLE: TableDefinition<&[u8], &[u8]> = TableDefinition::new("rows");
-/// Holds the branch pages of 100 million files. Leaves come from the kernel's cache nearly as fast.
+/// Meant for branch pages and hot leaves. The kernel caches the rest, and gives that memory back when it is needed.
 const CACHE_BYTES: usize = 512 << 20;
 
 pub struct BtreeEngine {

@@ -5,7 +5,6 @@
 mod btree;
 mod checked_file;
 mod image;
-mod lsm;
 mod patient_file;
 
 use std::io;
@@ -14,7 +13,6 @@ use std::sync::Arc;
 pub use btree::BtreeEngine;
 use bytes::Bytes;
 pub use image::ImageEngine;
-pub use lsm::LsmEngine;
 
 pub use crate::span::Span;
 
