@@ -133,8 +133,8 @@ fn compaction_leaves_one_extent_and_nothing_more_to_do() {
 #[test]
 fn compaction_does_not_undo_a_write() {
     let (mut script, run) = fragmented();
-    assert!(!script.play("now write /f 3 X").fs.compact(&run, Position::NEWEST));
-    script.play("now read /f 2 3 => aXa");
+    assert!(!script.play("now write /f 2 XY").fs.compact(&run, Position::NEWEST));
+    script.play("now read /f 2 3 => XYa");
 }
 
 #[test]
@@ -145,6 +145,15 @@ fn compaction_conflicts_with_no_one_and_hides_no_conflict() {
     let oldest = script.snapshots()[0];
     assert!(script.fs.compact(&run, oldest));
     script.tidy().play("a commit \n b commit => conflict \n now read /f 0 3 => Aba");
+}
+
+#[test]
+fn compaction_hides_no_conflict_even_if_it_is_told_that_no_transaction_is_open() {
+    let (mut script, run) = fragmented();
+    script.play("a read /f 20 2; create /a \n now write /f 20 XY");
+    let run = script.fs.view().plan_compaction(run.file(), 0, BLOCK_BYTES).run.unwrap();
+    assert!(script.fs.compact(&run, Position::NEWEST));
+    script.play("a commit => conflict");
 }
 
 #[test]
