@@ -54,7 +54,7 @@ Same machine, same noise, three alternating runs unless it says otherwise.
 | groups of 2 MiB | 919, 1243, 1248 | neighbour 16-19 ms; large writes' p99 2.5 to 4 times worse | no |
 | groups of 2 MiB, one large lane | 716, 993, 1205 | neighbour 8-14 ms | no |
 | one large lane, `sync_file_range` after each write | 843, 1096, 1150 | faster at 64 MiB in two runs of three | no |
-| `O_DIRECT` for 1 MiB writes, through an aligned buffer | 560, 518, 767 | at 64 MiB it took half the CPU or less | no |
+| `O_DIRECT` for 1 MiB writes, through an aligned buffer | 560, 518, 767 | at 64 MiB it took 16 to 52% of the CPU | no |
 
 - **A wrong guess:** we expected `O_DIRECT` to win, by sparing the page cache. It halved the night's rate. Each write
   then waits for the device alone, and readers go to the disk too. A deeper queue might change that; we did not try one.
@@ -80,7 +80,7 @@ Same machine, same noise, three alternating runs unless it says otherwise.
 ## How it is tested
 
 `crates/datanode/tests` cuts the power at every step of a run of writes and deletions, losing, shortening and garbling
-unsynced writes, and again during recovery; and it flips every bit of a segment's slots. Five planted mistakes were each
+unsynced writes, and again during recovery; and it flips every bit of four slots. Five planted mistakes were each
 caught: no fsync before the receipt, trusting unmarked slots, no fsync at recovery, none before a hole, none of the folder.
 
 ## Known gaps
