@@ -3,6 +3,7 @@
 mod bad_input;
 mod batch;
 mod files;
+mod library;
 mod local_cluster;
 mod operations;
 mod run;
