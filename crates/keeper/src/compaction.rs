@@ -22,7 +22,8 @@ use crate::receipts;
 use crate::registry::Datanode;
 use crate::shared::Shared;
 
-const OWN_SESSION: SessionId = SessionId(0);
+/// Each reign's keeper has the session of this number plus the reign. Clients' sessions count up from one.
+const OWN_SESSIONS: u64 = 1 << 63;
 const FILES_AT_ONCE: usize = 4;
 const RUNS_AT_ONCE: usize = 16;
 /// A file that is never left alone is compacted all the same, in one of this many rounds.
@@ -30,6 +31,7 @@ const IMPATIENT_ROUNDS: u32 = 12;
 
 /// The keeper's own transactions, each of which gathers one block.
 pub struct Gatherings {
+    session: SessionId,
     next_seq: u64,
     /// What datanodes have reported storing for each that is open.
     open: BTreeMap<u64, Vec<Receipt>>,
@@ -37,17 +39,19 @@ pub struct Gatherings {
 
 impl Gatherings {
     pub fn new(reign: Reign) -> Self {
-        Self { next_seq: reign.0.checked_mul(1 << 32).expect("reigns count up from one"), open: BTreeMap::new() }
+        Self { session: SessionId(OWN_SESSIONS | reign.0), next_seq: 0, open: BTreeMap::new() }
     }
 
     /// `None` for a client's transaction.
     pub fn has_ended(&self, txn: TxnId) -> Option<bool> {
-        (txn.session == OWN_SESSION).then(|| txn.seq < self.next_seq && !self.open.contains_key(&txn.seq))
+        let is_open = txn.session == self.session && self.open.contains_key(&txn.seq);
+        (txn.session.0 >= OWN_SESSIONS).then_some(txn < TxnId { session: self.session, seq: self.next_seq } && !is_open)
     }
 
     /// A datanode's report is as good as its receipt.
     pub fn note(&mut self, datanode: NodeName, incarnation: Incarnation, stored: &[StoredCopy]) {
-        for &StoredCopy { copy, bytes, checksum } in stored.iter().filter(|it| it.copy.block.txn.session == OWN_SESSION)
+        for &StoredCopy { copy, bytes, checksum } in
+            stored.iter().filter(|it| it.copy.block.txn.session == self.session)
         {
             if let Some(receipts) = self.open.get_mut(&copy.block.txn.seq) {
                 receipts.retain(|receipt| receipt.datanode != datanode);
@@ -60,7 +64,7 @@ impl Gatherings {
         let seq = self.next_seq;
         self.next_seq += 1;
         self.open.insert(seq, Vec::new());
-        TxnId { session: OWN_SESSION, seq }
+        TxnId { session: self.session, seq }
     }
 }
 
