@@ -4,17 +4,17 @@
 //! block belongs to a transaction of the keeper's own, and is committed on two agreeing copies like any other. Nothing
 //! is pinned meanwhile: if a fragment is overwritten or freed, the gathering or the swap fails, and the block is garbage.
 //!
-//! The keeper's transactions are those of session 0, which no client has, and their numbers start with the reign. So
-//! they need no rows: those of earlier reigns were settled before this one began.
+//! The keeper's transactions are those of session 0, which no client has. One row counts them, and they need no other:
+//! those of earlier reigns were settled before this one began.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::stream::{self, FuturesUnordered, StreamExt};
-use pactfs_namespace::{Fragmented, Run};
+use pactfs_namespace::{Draft, Fragmented, Key, Run, Table, View};
 use pactfs_types::keeper::{Fetch, SourceRange, StoredCopy};
 use pactfs_types::ticket::Receipt;
-use pactfs_types::{BlockId, Incarnation, NodeName, Position, Reign, SessionId, TxnId};
+use pactfs_types::{BlockId, Incarnation, NodeName, Position, SessionId, TxnId};
 
 use crate::fetches::addresses;
 use crate::placement::{self, Wish};
@@ -22,8 +22,7 @@ use crate::receipts;
 use crate::registry::Datanode;
 use crate::shared::Shared;
 
-/// Each reign's keeper has the session of this number plus the reign. Clients' sessions count up from one.
-const OWN_SESSIONS: u64 = 1 << 63;
+const OWN_SESSION: SessionId = SessionId(0);
 const FILES_AT_ONCE: usize = 4;
 const RUNS_AT_ONCE: usize = 16;
 /// A file that is never left alone is compacted all the same, in one of this many rounds.
@@ -31,27 +30,24 @@ const IMPATIENT_ROUNDS: u32 = 12;
 
 /// The keeper's own transactions, each of which gathers one block.
 pub struct Gatherings {
-    session: SessionId,
     next_seq: u64,
     /// What datanodes have reported storing for each that is open.
     open: BTreeMap<u64, Vec<Receipt>>,
 }
 
 impl Gatherings {
-    pub fn new(reign: Reign) -> Self {
-        Self { session: SessionId(OWN_SESSIONS | reign.0), next_seq: 0, open: BTreeMap::new() }
+    pub fn load(view: View) -> Self {
+        Self { next_seq: view.get(&Key::new(Table::Gatherings)).unwrap_or(0), open: BTreeMap::new() }
     }
 
     /// `None` for a client's transaction.
     pub fn has_ended(&self, txn: TxnId) -> Option<bool> {
-        let is_open = txn.session == self.session && self.open.contains_key(&txn.seq);
-        (txn.session.0 >= OWN_SESSIONS).then_some(txn < TxnId { session: self.session, seq: self.next_seq } && !is_open)
+        (txn.session == OWN_SESSION).then(|| txn.seq < self.next_seq && !self.open.contains_key(&txn.seq))
     }
 
     /// A datanode's report is as good as its receipt.
     pub fn note(&mut self, datanode: NodeName, incarnation: Incarnation, stored: &[StoredCopy]) {
-        for &StoredCopy { copy, bytes, checksum } in
-            stored.iter().filter(|it| it.copy.block.txn.session == self.session)
+        for &StoredCopy { copy, bytes, checksum } in stored.iter().filter(|it| it.copy.block.txn.session == OWN_SESSION)
         {
             if let Some(receipts) = self.open.get_mut(&copy.block.txn.seq) {
                 receipts.retain(|receipt| receipt.datanode != datanode);
@@ -60,11 +56,12 @@ impl Gatherings {
         }
     }
 
-    fn begin(&mut self) -> TxnId {
+    fn begin(&mut self, draft: &mut Draft) -> TxnId {
         let seq = self.next_seq;
         self.next_seq += 1;
+        draft.set(Key::new(Table::Gatherings), &self.next_seq);
         self.open.insert(seq, Vec::new());
-        TxnId { session: self.session, seq }
+        TxnId { session: OWN_SESSION, seq }
     }
 }
 
@@ -108,7 +105,7 @@ impl Shared {
     }
 
     async fn rewrite(self: &Arc<Self>, run: Run) -> bool {
-        let txn = self.gatherings.lock().begin();
+        let Ok(txn) = self.sequence(|shared, draft| shared.gatherings.lock().begin(draft)).await else { return false };
         self.gather(BlockId { txn, index: 0 }, &run).await;
         let swap = self.sequence(move |shared, draft| {
             let receipts = shared.gatherings.lock().open.get(&txn.seq).cloned().unwrap_or_default();

@@ -22,7 +22,6 @@ pub struct Inventory {
     after: Option<BlockId>,
     /// The slice that the datanode is checking.
     slice: Option<Slice>,
-    slices_ordered: u64,
     /// When a creeping pass orders its next slice.
     due: Instant,
     /// Whether this pass reads every copy, as fsck asks.
@@ -86,9 +85,8 @@ impl Shared {
         let page = self.config.page.min(ITEMS_MAX);
         let listed: Vec<_> = self.view().copies_on(name, inventory.after).take(page).collect();
         let through = listed.get(page - 1).map(|copy| copy.block);
-        inventory.slices_ordered += 1;
         // The answer to an earlier coordinator's check may still be on its way, and must not pass for this one's.
-        let id = (self.reign.0 << 32) + inventory.slices_ordered;
+        let id = self.host.random();
         inventory.slice = Some(Slice { id, through, copies: listed.len() as u64 });
         inventory.due = now + gap;
         Some(Check { id, after: inventory.after, through, listed, read: inventory.reading })

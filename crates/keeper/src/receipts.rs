@@ -29,19 +29,19 @@ pub struct Losses {
 
 impl Losses {
     pub fn load(view: View) -> Self {
-        let uncommitted = view.rows(Key::new(Table::Keeper).all()).map(|(key, _)| key.parts().take()).collect();
+        let uncommitted = view.rows(Key::new(Table::Lost).all()).map(|(key, _)| key.parts().take()).collect();
         Self { uncommitted, rotten: BTreeSet::new() }
     }
 
     pub fn void_receipt(&mut self, draft: &mut Draft, loss: (CopyId, NodeName)) {
         self.uncommitted.insert(loss);
-        draft.set(Key::new(Table::Keeper).with(loss), &());
+        draft.set(Key::new(Table::Lost).with(loss), &());
     }
 
     /// The copy's transaction has ended.
     pub fn forget(&mut self, draft: &mut Draft, loss: (CopyId, NodeName)) {
         self.uncommitted.remove(&loss);
-        draft.remove(Key::new(Table::Keeper).with(loss));
+        draft.remove(Key::new(Table::Lost).with(loss));
     }
 
     pub fn note_rotten(&mut self, copy: CopyId, datanode: NodeName) {

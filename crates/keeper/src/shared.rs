@@ -57,7 +57,7 @@ impl Shared {
         Self {
             registry: RwLock::new(Registry::load(view, layout.block_bytes)),
             losses: Mutex::new(Losses::load(view)),
-            gatherings: Mutex::new(Gatherings::new(reign)),
+            gatherings: Mutex::new(Gatherings::load(view)),
             dialogues: Mutex::default(),
             inventories: Mutex::default(),
             watches: Mutex::default(),

@@ -54,8 +54,10 @@ pub enum Table {
     Namenode = 66,
     /// The keeper's: the datanodes it knows.
     Datanode = 80,
-    /// The keeper's, for anything else.
-    Keeper = 81,
+    /// The keeper's: copies that were lost while their transactions were open.
+    Lost = 81,
+    /// The keeper's: the one row that counts its own transactions.
+    Gatherings = 82,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod batch;
+mod block_life;
 mod files;
 mod library;
 mod local_cluster;

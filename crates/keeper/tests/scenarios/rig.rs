@@ -62,7 +62,7 @@ impl Rig {
             let [name, rack, host] = word.split(['@', '/']).collect::<Vec<_>>()[..] else { panic!("bad {word}") };
             (name.into(), Datanode::new(Location { addr: name.into(), host: host.into(), rack: rack.into() }))
         };
-        let (datanodes, reign) = (words.split(' ').map(datanode).collect(), Reign(1));
+        let (datanodes, reign) = (words.split(' ').map(datanode).collect(), Reign(1 << 40));
         let keeper = Self::keeper(&log, reign, &config);
         let mut rig = Self { keeper, log, config, fetched: Vec::new(), datanodes, reign, transactions: 0 };
         rig.rounds(3).await;
