@@ -5,6 +5,7 @@ mod batch;
 mod block_life;
 mod files;
 mod library;
+mod jobs;
 mod local_cluster;
 mod operations;
 mod run;

@@ -57,7 +57,7 @@ impl Cluster {
         command
     }
 
-    fn prepare(&self, program: &str) -> Command {
+    pub fn prepare(&self, program: &str) -> Command {
         let path = format!("{}:{}", Path::new(PROGRAM).parent().unwrap().display(), std::env::var("PATH").unwrap());
         let mut command = Command::new(program);
         command.env("PACTFS_CLUSTER", self.client_file()).env("PATH", path).env_remove("PACTFS_TXN");

@@ -1,0 +1,183 @@
+//! Each party is killed at each step of a job's life, and the job must still happen exactly once.
+
+use std::time::Duration;
+
+use pactfs_types::Role;
+
+use super::rig::{Rig, WAYPOINT, succeeded};
+use crate::support::{eventually};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Party {
+    Submitter,
+    Scheduler,
+    Worker,
+    Coordinator,
+}
+
+/// A waypoint, and whether the commit that follows it is first sent to namenodes that cannot answer.
+const STEPS: [(&str, bool); 11] = [
+    ("submitting", false),
+    ("submitting", true),
+    ("submitted", false),
+    ("task-running", false),
+    ("task-committing", false),
+    ("task-committing", true),
+    ("task-committed", false),
+    ("publishing", false),
+    ("publishing", true),
+    ("published", false),
+    ("retiring", false),
+];
+
+/// Every attempt leaves a file of its own outside the output, where a second commit would show.
+fn counting_job(rig: &Rig, name: &str) -> String {
+    let mark = |stage| format!("echo {stage}$PACTFS_TASK | pactfs put - /marks/{name}/{stage}$PACTFS_TASK-$RANDOM$RANDOM");
+    let (map, reduce) = (mark("m"), mark("r"));
+    let stages = format!(
+        "max_attempts = 1\nduplicates = false\n\
+         map.command = '''{WAYPOINT}; {map} && waypoint task-running && cat'''\n\
+         reduce = {{ command = '''{reduce} && uniq -c | tr -d ' ' ''', tasks = 2, partition = 'range' }}"
+    );
+    rig.sh(&format!("pactfs mkdir -p /marks/{name}"));
+    rig.spec(name, "/in", &stages)
+}
+
+fn rig_with_input(workers: u32) -> Rig {
+    let rig = Rig::new(workers, 2);
+    rig.put("/in/0", "a\nb\nc\n");
+    rig.put("/in/1", "b\nc\nc\n");
+    rig
+}
+
+#[track_caller]
+fn check_exactly_once(rig: &Rig, name: &str) {
+    assert_eq!(rig.output(name), "1a\n2b\n3c\n", "{name}");
+    assert_eq!(rig.sh(&format!("pactfs ls /marks/{name} | cut -d- -f1")), "m0\nm1\nr0\nr1\n", "{name}");
+}
+
+fn kill_at_each_step(party: Party) {
+    let rig = rig_with_input(1);
+    for (waypoint, in_flight) in STEPS {
+        let name = format!("{waypoint}-{in_flight}");
+        let run = format!("exec pactfs job run {}", counting_job(&rig, &name));
+        let victim = match party {
+            Party::Submitter => None,
+            Party::Scheduler => Some(rig.holder_of("scheduler")),
+            Party::Worker => rig.nodes(Role::Worker).pop(),
+            Party::Coordinator => Some(rig.holder_of("coordinator")),
+        };
+        rig.arm(waypoint);
+        let mut submitter = rig.spawn(&run);
+        rig.reach(waypoint);
+        assert_eq!(rig.exists(&format!("/out/{name}")), matches!(waypoint, "published" | "retiring"), "{name}");
+
+        let paused = if in_flight { rig.nodes(Role::Namenode) } else { Vec::new() };
+        paused.iter().for_each(|namenode| rig.pause(namenode).unwrap());
+        if in_flight {
+            rig.release(waypoint);
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        match &victim {
+            Some(node) => rig.kill(node).unwrap(),
+            None => {
+                submitter.kill().unwrap();
+                submitter.wait().unwrap();
+                submitter = rig.spawn(&run);
+            }
+        }
+        paused.iter().filter(|&node| Some(node) != victim.as_ref()).for_each(|node| rig.resume(node).unwrap());
+        if !in_flight {
+            rig.release(waypoint);
+        }
+
+        // The others must finish the job by themselves, unless the only worker has died.
+        victim.iter().filter(|_| party == Party::Worker).for_each(|worker| rig.restart(worker));
+        succeeded(submitter);
+        victim.iter().filter(|_| party != Party::Worker).for_each(|node| rig.restart(node));
+        rig.wait_until_ready().unwrap();
+        check_exactly_once(&rig, &name);
+        if matches!(party, Party::Submitter | Party::Coordinator) {
+            assert_eq!(rig.status(&name).attempts, 4, "{name}: a task ran again");
+        }
+        rig.await_tidiness();
+    }
+}
+
+#[test]
+fn the_submitter_may_die_at_any_step() {
+    kill_at_each_step(Party::Submitter);
+}
+
+#[test]
+fn the_scheduler_may_die_at_any_step() {
+    kill_at_each_step(Party::Scheduler);
+}
+
+#[test]
+fn the_worker_may_die_at_any_step() {
+    kill_at_each_step(Party::Worker);
+}
+
+#[test]
+fn the_coordinator_may_die_at_any_step() {
+    kill_at_each_step(Party::Coordinator);
+}
+
+#[test]
+fn a_running_task_carries_on_through_changes_of_scheduler_and_coordinator() {
+    let rig = rig_with_input(1);
+    let command = format!("{WAYPOINT}; echo early | pactfs put - $PACTFS_OUT/early; waypoint running; echo $$ $PACTFS_ATTEMPT");
+    let spec = rig.spec("long", "/in/0", &format!("duplicates = false\nmap.command = '''echo $$ >> $LOCAL/pids; {command}'''"));
+    rig.arm("running");
+    let submitter = rig.spawn(&format!("pactfs job run {spec}"));
+    rig.reach("running");
+    for office in ["scheduler", "coordinator"] {
+        let holder = rig.holder_of(office);
+        rig.kill(&holder).unwrap();
+        eventually("another took over", || rig.holder_of(office) != holder);
+    }
+    rig.release("running");
+    succeeded(submitter);
+    assert_eq!(rig.output("long"), format!("early\n{} 0\n", rig.sh("head -1 local/pids").trim()));
+}
+
+#[test]
+fn a_deposed_scheduler_cannot_publish() {
+    let rig = rig_with_input(1);
+    let (spec, deposed) = (counting_job(&rig, "late"), rig.holder_of("scheduler"));
+    rig.arm("publishing");
+    rig.sh(&format!("pactfs job submit {spec}"));
+    rig.reach("publishing");
+    rig.pause(&deposed).unwrap();
+    rig.sh("pactfs job wait late");
+    check_exactly_once(&rig, "late");
+
+    rig.sh("pactfs rm -r /out/late");
+    rig.release("publishing");
+    rig.resume(&deposed).unwrap();
+    assert_eq!(rig.run("next", "/in/0", "map.command = 'cat'"), "a\nb\nc\n");
+    assert!(!rig.exists("/out/late"));
+    assert_ne!(rig.holder_of("scheduler"), deposed);
+}
+
+#[test]
+fn an_attempt_that_wakes_after_its_job_has_ended_cannot_commit() {
+    let rig = rig_with_input(2);
+    let (spec, [worker, spare]) = (counting_job(&rig, "late"), rig.nodes(Role::Worker).try_into().unwrap());
+    rig.kill(&spare).unwrap();
+    rig.arm("task-committing");
+    let submitter = rig.spawn(&format!("pactfs job run {spec}"));
+    rig.reach("task-committing");
+    rig.pause(&worker).unwrap();
+    rig.restart(&spare);
+    succeeded(submitter);
+    eventually("the job was retired", || rig.sh("pactfs ls /.pactfs/jobs/active").is_empty());
+
+    // With no scheduler, nobody can tell the attempt to stop.
+    rig.nodes(Role::Scheduler).iter().for_each(|scheduler| rig.kill(scheduler).unwrap());
+    rig.release("task-committing");
+    rig.resume(&worker).unwrap();
+    eventually("the attempt ended", || rig.sh("find cluster/*/tasks/jobs -mindepth 2 2>/dev/null || true").is_empty());
+    check_exactly_once(&rig, "late");
+}

@@ -1,0 +1,128 @@
+//! Jobs that are refused, fail, time out or are cancelled, and what they leave behind.
+
+use std::path::Path;
+
+use pactfs_jobs::JobState;
+use pactfs_types::Role;
+
+use super::rig::{Rig, succeeded, wait_for};
+use crate::support::{eventually};
+
+#[track_caller]
+fn check_says(message: &str, phrases: &[&str]) {
+    assert!(phrases.iter().all(|phrase| message.contains(phrase)), "{phrases:?} not all in: {message}");
+}
+
+#[test]
+fn a_mistaken_spec_is_refused_with_its_line() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    rig.sh("pactfs mkdir -p /out/taken; pactfs mkdir /empty");
+    rig.run("done", "/in", "map.command = 'cat'");
+    let cases: [(&str, &str, &str, &[&str]); 7] = [
+        ("a", "/in", "spilt = 1\nmap.command = 'cat'", &["a.toml, line 4", "spilt"]),
+        ("a", "/in", "[map]\ncommand = 'cat'\nfiles = ['gone']", &["line 6", "gone"]),
+        ("a", "/nothing/*", "map.command = 'cat'", &["line 2", "matches no file"]),
+        ("a", "/empty", "map.command = 'cat'", &["line 2", "matches no file"]),
+        ("a", "/in[", "map.command = 'cat'", &["line 2", "glob"]),
+        ("taken", "/in", "map.command = 'cat'", &["line 3", "replace = true"]),
+        ("done", "/in", "map.command = 'tac'", &["line 1", "different job"]),
+    ];
+    for (name, input, rest, phrases) in cases {
+        check_says(&rig.refused(&format!("pactfs job submit {}", rig.spec(name, input, rest))), phrases);
+    }
+    check_says(&rig.refused("pactfs job status a"), &["no job called"]);
+
+    rig.run("done", "/in", "# the same job\nmap.command = 'cat'");
+    assert_eq!(rig.status("done").attempts, 1);
+    rig.put("/out/taken/old", "old\n");
+    assert_eq!(rig.run("taken", "/in", "replace = true\nmap.command = 'cat'"), "x\n");
+}
+
+#[test]
+fn a_failed_job_says_why_publishes_nothing_and_frees_its_name() {
+    let rig = Rig::new(1, 2);
+    rig.put("/in/good", "x\n");
+    rig.put("/in/poison", "y\n");
+    rig.put("/binary", b"text\n\0\x01");
+    rig.put("/cut.fastq", "@r1\nACGT\n+\nIIII\n@r2\nAC");
+    rig.sh("seq 100000 | gzip > whole.gz; head -c 100000 whole.gz | pactfs put - /cut.gz");
+    let cases: [(&str, &str, &[&str]); 7] = [
+        ("/in", "map.command = 'grep x || { seq 9999 >&2; exit 7; }'", &["/in/poison", "4 times", "status 7", "9999"]),
+        ("/in/good", "map.command = 'false | cat'", &["status 1"]),
+        ("/in/good", "map.command = 'cat'\nreduce.command = 'kill -9 $$'", &["reduce task 0", "signal 9"]),
+        ("/in/good", "timeout = '200ms'\nmap.command = 'echo stuck >&2; sleep 1000'", &["timed out"]),
+        ("/binary", "map.command = 'cat'", &["/binary", "bad data"]),
+        ("/cut.fastq", "format = 'fastq'\nmap.command = 'cat'", &["/cut.fastq", "bad data"]),
+        ("/cut.gz", "map.command = 'cat'", &["/cut.gz", "truncated"]),
+    ];
+    for (input, rest, phrases) in cases {
+        check_says(&rig.refused(&format!("pactfs job run {}", rig.spec("job", input, rest))), phrases);
+        assert_eq!(rig.status("job").state, JobState::Failed);
+        assert!(!rig.exists("/out/job"));
+    }
+
+    rig.arm("publishing");
+    rig.sh(&format!("pactfs job submit {}", rig.spec("job", "/in", "map.command = 'cat'")));
+    rig.reach("publishing");
+    rig.put("/out/job/squatter", "mine\n");
+    rig.release("publishing");
+    check_says(&rig.refused("pactfs job wait job"), &["/out/job exists"]);
+    assert_eq!(rig.output("job"), "mine\n");
+    rig.await_tidiness();
+}
+
+#[test]
+fn of_cancel_and_publication_exactly_one_wins() {
+    let rig = Rig::new(1, 2);
+    rig.put("/in", "x\n");
+    for (waypoint, cancel_wins) in [("task-committing", true), ("task-committed", true), ("publishing", true), ("published", false)] {
+        rig.arm(waypoint);
+        rig.sh(&format!("pactfs job submit {}", rig.spec(waypoint, "/in", "duplicates = false\nmap.command = 'cat'")));
+        rig.reach(waypoint);
+        let cancelled = rig.spawn(&format!("pactfs job cancel {waypoint}")).wait().unwrap().success();
+        rig.release(waypoint);
+        rig.await_tidiness();
+        assert_eq!((cancelled, rig.exists(&format!("/out/{waypoint}"))), (cancel_wins, !cancel_wins), "{waypoint}");
+        assert_eq!(rig.status(waypoint).state, if cancel_wins { JobState::Cancelled } else { JobState::Published });
+    }
+
+    for round in 0..20 {
+        let name = format!("race{round}");
+        let spec = rig.spec(&name, "/in", "map.command = 'cat'");
+        let race = format!("pactfs job submit {spec} > /dev/null; sleep 0.0{round:02}; pactfs job cancel {name}");
+        let cancelled = rig.spawn(&race).wait().unwrap().success();
+        let published = rig.spawn(&format!("pactfs job wait {name}")).wait().unwrap().success();
+        assert_eq!((published, rig.exists(&format!("/out/{name}"))), (!cancelled, !cancelled));
+    }
+}
+
+#[test]
+fn no_process_outlives_its_attempt_or_its_worker() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    let worker = rig.nodes(Role::Worker).remove(0);
+    // The grandchild leaves its parent, its process group and its session, and keeps stdout open.
+    let start = |name: &str, then: &str| {
+        let daemon = format!("(setsid sleep 1000 & echo $! > $LOCAL/{name}.pid)");
+        let spec = rig.spec(name, "/in", &format!("duplicates = false\nmap.command = '{daemon}; {then}'"));
+        let submitter = rig.spawn(&format!("pactfs job run {spec}"));
+        let pid = || std::fs::read_to_string(rig.local.join(format!("{name}.pid"))).ok()?.trim().parse::<u32>().ok();
+        (submitter, format!("/proc/{}", wait_for("daemon", pid)))
+    };
+
+    let (submitter, daemon) = start("exits", "true");
+    succeeded(submitter);
+    assert!(!Path::new(&daemon).exists());
+
+    let (mut submitter, daemon) = start("cancelled", "sleep 1000");
+    rig.sh("pactfs job cancel cancelled");
+    assert_eq!(submitter.wait().unwrap().code(), Some(1));
+    eventually("the daemon died", || !Path::new(&daemon).exists());
+
+    let (mut submitter, daemon) = start("orphaned", "sleep 1000");
+    rig.kill(&worker).unwrap();
+    eventually("the daemon died", || !Path::new(&daemon).exists());
+    rig.sh("pactfs job cancel orphaned");
+    submitter.wait().unwrap();
+}
