@@ -1,17 +1,21 @@
 //! Finding the active scheduler among those in the roster.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::select_all;
 use pactfs_host::{Host, Network};
-use pactfs_net::Channel;
+use pactfs_net::{CallError, Channel};
 use pactfs_types::config::Roster;
 use pactfs_types::{Error, Role};
+use tokio::sync::Notify;
 
 use crate::protocol::{Refusal, Request, Response, SILENCE_MAX, Scheduling};
 
+/// The others are left alone for this long, which is longer than a working scheduler holds a request.
+const HEAD_START: Duration = Duration::from_millis(400);
 const RETRY_GAP_MIN: Duration = Duration::from_millis(10);
 const RETRY_GAP_MAX: Duration = Duration::from_millis(100);
 
@@ -28,36 +32,44 @@ impl SchedulerLink {
         Self { host: host.clone(), channels: channels.collect(), favourite: AtomicUsize::new(0) }
     }
 
-    /// Asks each scheduler in turn until the active one answers. It gives up with `Unavailable` if none can have begun
-    /// the request, and otherwise with `Unknown`.
+    /// Asks until the active scheduler answers. It gives up with `Unavailable` if none can have begun the request, and
+    /// otherwise with `Unknown`.
+    ///
+    /// Each scheduler is asked in a loop of its own, so that waiting for a paused one never delays finding its successor.
     pub async fn call(&self, request: &Request, body: Bytes, patience: Duration) -> Result<Response, Refusal> {
         if self.channels.is_empty() {
             return Err(Error::unavailable("this cluster has no scheduler, so it cannot run jobs").into());
         }
-        let deadline = self.host.now() + patience;
-        let (mut gap, mut maybe_begun) = (RETRY_GAP_MIN, false);
-        let mut limits = vec![SILENCE_MAX; self.channels.len()];
-        loop {
-            let first = self.favourite.load(Ordering::Relaxed);
-            for index in (first..self.channels.len()).chain(0..first) {
-                let limit = limits[index].min(deadline - self.host.now());
+        let (favourite, turned_down, in_doubt) = (self.favourite.load(Ordering::Relaxed), Notify::new(), AtomicU32::new(0));
+        let keep_asking = async |index: usize| {
+            if index != favourite {
+                _ = self.host.timeout(HEAD_START, turned_down.notified()).await;
+            }
+            let (mut gap, mut limit) = (RETRY_GAP_MIN, SILENCE_MAX);
+            loop {
+                in_doubt.fetch_add(1, Ordering::Relaxed);
                 match self.channels[index].call_with_body(request, body.clone(), limit).await {
-                    Ok((Err(Refusal::Standby), _)) | Err(pactfs_net::CallError::Unreachable(_)) => {}
+                    Ok((Err(Refusal::Standby), _)) | Err(CallError::Unreachable(_)) => {
+                        in_doubt.fetch_sub(1, Ordering::Relaxed);
+                    }
+                    Ok((Err(Refusal::Deposed), _)) => {}
                     Ok((response, _)) => {
                         self.favourite.store(index, Ordering::Relaxed);
                         return response;
                     }
-                    // It may be paused, or at work on a large request. Try the others, and then give it longer.
-                    Err(_) => (maybe_begun, limits[index]) = (true, (limits[index] * 3 / 2).min(patience)),
+                    // It may be at work on a large request.
+                    Err(_) => limit = (limit * 2).min(patience),
                 }
+                turned_down.notify_one();
+                self.host.sleep(gap).await;
+                gap = (gap * 2).min(RETRY_GAP_MAX);
             }
-            if self.host.now() + gap >= deadline {
-                let message = format!("no active scheduler answered within {patience:?}; see `pactfs status`");
-                return Err(if maybe_begun { Error::unknown(message) } else { Error::unavailable(message) }.into());
-            }
-            self.host.sleep(gap).await;
-            gap = (gap * 2).min(RETRY_GAP_MAX);
-        }
+        };
+        let asking = select_all((0..self.channels.len()).map(|index| Box::pin(keep_asking(index))));
+        self.host.timeout(patience, asking).await.map(|(response, ..)| response).unwrap_or_else(|_| {
+            let message = format!("no active scheduler answered within {patience:?}; see `pactfs status`");
+            Err(if in_doubt.load(Ordering::Relaxed) > 0 { Error::unknown(message) } else { Error::unavailable(message) }.into())
+        })
     }
 
     /// Asks only the scheduler that answered last. If that fails, the next [`call`](Self::call) begins with another.

@@ -67,8 +67,10 @@ pub enum Response {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Refusal {
-    /// Ask another scheduler. One that was deposed just now may have begun the request.
+    /// Ask another scheduler.
     Standby,
+    /// Likewise, but the request may have been carried out.
+    Deposed,
     /// Enrol again.
     NotEnrolled,
     Mistake(Mistake),

@@ -68,7 +68,7 @@ impl Scheduler {
             let active = served.lock().clone();
             async move {
                 let Some(active) = active else { return Reply::new(Err(Refusal::Standby)) };
-                Reply::new(active.within_term(active.answer(call)).await.unwrap_or(Err(Refusal::Standby)))
+                Reply::new(active.within_term(active.answer(call)).await.unwrap_or(Err(Refusal::Deposed)))
             }
         });
         let scheduling = host.clone().spawn(async move {
