@@ -40,7 +40,8 @@ impl SchedulerLink {
         if self.channels.is_empty() {
             return Err(Error::unavailable("this cluster has no scheduler, so it cannot run jobs").into());
         }
-        let (favourite, turned_down, in_doubt) = (self.favourite.load(Ordering::Relaxed), Notify::new(), AtomicU32::new(0));
+        let (favourite, turned_down, in_doubt) =
+            (self.favourite.load(Ordering::Relaxed), Notify::new(), AtomicU32::new(0));
         let keep_asking = async |index: usize| {
             if index != favourite {
                 _ = self.host.timeout(HEAD_START, turned_down.notified()).await;
@@ -68,7 +69,12 @@ impl SchedulerLink {
         let asking = select_all((0..self.channels.len()).map(|index| Box::pin(keep_asking(index))));
         self.host.timeout(patience, asking).await.map(|(response, ..)| response).unwrap_or_else(|_| {
             let message = format!("no active scheduler answered within {patience:?}; see `pactfs status`");
-            Err(if in_doubt.load(Ordering::Relaxed) > 0 { Error::unknown(message) } else { Error::unavailable(message) }.into())
+            Err(if in_doubt.load(Ordering::Relaxed) > 0 {
+                Error::unknown(message)
+            } else {
+                Error::unavailable(message)
+            }
+            .into())
         })
     }
 

@@ -15,7 +15,9 @@ fn skewed_lines(count: u64) -> Vec<String> {
 fn the_examples_give_right_answers() {
     let rig = Rig::new(2, 2);
     let examples = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
-    rig.sh(&format!("{examples}/make-data; for job in kmers sort patch; do pactfs job run {examples}/$job/job.toml; done"));
+    rig.sh(&format!(
+        "{examples}/make-data; for job in kmers sort patch; do pactfs job run {examples}/$job/job.toml; done"
+    ));
     let parts = |name| format!("pactfs cat $(pactfs ls /results/{name} | sed s,^,/results/{name}/,)");
 
     let reads = "pactfs cat /examples/reads/sample{1,2,3,4}.fastq";
@@ -48,7 +50,9 @@ fn shuffles_sort_and_group() {
     rig.sh("cmp <(pactfs cat /in/plain /spare | tr 0-9 5-90-4 | sort) <(pactfs cat $(pactfs ls /out/sort | sed s,^,/out/sort/,) | sort)");
 
     let sum = r#"'''awk -F'\t' '$1 != k && NR > 1 { print k "\t" s; s = 0 } { k = $1; s += $2 } END { if (NR) print k "\t" s }' '''"#;
-    let stages = format!("map.command = '''sed 's/\t.*/\t1/' '''\ncombine.command = {sum}\nreduce = {{ command = {sum}, tasks = 3 }}");
+    let stages = format!(
+        "map.command = '''sed 's/\t.*/\t1/' '''\ncombine.command = {sum}\nreduce = {{ command = {sum}, tasks = 3 }}"
+    );
     let mut counted: Vec<_> = rig.run("count", "/in", &stages).lines().map(str::to_owned).collect();
     let mut expected = BTreeMap::<_, u32>::new();
     lines.iter().for_each(|line| *expected.entry(key(line)).or_default() += 1);
@@ -65,7 +69,8 @@ fn tasks_get_what_they_are_promised() {
     for name in ["a.txt", "b.txt", "c.log", ".hidden.txt", "sub/d.txt"] {
         rig.put(&format!("/in/{name}"), format!("{name}\n"));
     }
-    let listed = rig.run("files", "/in/**/*.txt", "format = 'files'\nmap.command = 'cat; echo $PACTFS_TASK $PACTFS_INPUT'");
+    let listed =
+        rig.run("files", "/in/**/*.txt", "format = 'files'\nmap.command = 'cat; echo $PACTFS_TASK $PACTFS_INPUT'");
     assert_eq!(listed, "0 /in/a.txt\n1 /in/b.txt\n2 /in/sub/d.txt\n");
 
     rig.run("quiet", "/in/?.*", "map.command = 'grep b || true'");
@@ -99,8 +104,13 @@ fn conflicts_do_not_count_as_failures() {
 fn a_straggler_is_overtaken_even_when_it_holds_the_only_slot() {
     let rig = Rig::new(1, 1);
     rig.put("/in", "x\n");
-    let command = "echo $PACTFS_ATTEMPT | pactfs put - $PACTFS_OUT/by-$PACTFS_ATTEMPT; [ $PACTFS_ATTEMPT != 0 ] || sleep 1000";
+    let command =
+        "echo $PACTFS_ATTEMPT | pactfs put - $PACTFS_OUT/by-$PACTFS_ATTEMPT; [ $PACTFS_ATTEMPT != 0 ] || sleep 1000";
     assert_eq!(rig.run("slow", "/in", &format!("map.command = '{command}'")), "1\n");
-    let timeline: Vec<_> = rig.attempts("slow").iter().map(|it| (it.stage, it.attempt, it.duplicate, it.outcome)).collect();
-    assert_eq!(timeline, [(Stage::Map, 0, false, AttemptOutcome::Superseded), (Stage::Map, 1, true, AttemptOutcome::Committed)]);
+    let timeline: Vec<_> =
+        rig.attempts("slow").iter().map(|it| (it.stage, it.attempt, it.duplicate, it.outcome)).collect();
+    assert_eq!(
+        timeline,
+        [(Stage::Map, 0, false, AttemptOutcome::Superseded), (Stage::Map, 1, true, AttemptOutcome::Committed)]
+    );
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use pactfs_types::Role;
 
 use super::rig::{Rig, WAYPOINT, succeeded};
-use crate::support::{eventually};
+use crate::support::eventually;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Party {
@@ -32,7 +32,8 @@ const STEPS: [(&str, bool); 11] = [
 
 /// Every attempt leaves a file of its own outside the output, where a second commit would show.
 fn counting_job(rig: &Rig, name: &str) -> String {
-    let mark = |stage| format!("echo {stage}$PACTFS_TASK | pactfs put - /marks/{name}/{stage}$PACTFS_TASK-$RANDOM$RANDOM");
+    let mark =
+        |stage| format!("echo {stage}$PACTFS_TASK | pactfs put - /marks/{name}/{stage}$PACTFS_TASK-$RANDOM$RANDOM");
     let (map, reduce) = (mark("m"), mark("r"));
     let stages = format!(
         "max_attempts = 1\nduplicates = false\n\
@@ -127,8 +128,13 @@ fn the_coordinator_may_die_at_any_step() {
 #[test]
 fn a_running_task_carries_on_through_changes_of_scheduler_and_coordinator() {
     let rig = rig_with_input(1);
-    let command = format!("{WAYPOINT}; echo early | pactfs put - $PACTFS_OUT/early; waypoint running; echo $$ $PACTFS_ATTEMPT");
-    let spec = rig.spec("long", "/in/0", &format!("duplicates = false\nmap.command = '''echo $$ >> $LOCAL/pids; {command}'''"));
+    let command =
+        format!("{WAYPOINT}; echo early | pactfs put - $PACTFS_OUT/early; waypoint running; echo $$ $PACTFS_ATTEMPT");
+    let spec = rig.spec(
+        "long",
+        "/in/0",
+        &format!("duplicates = false\nmap.command = '''echo $$ >> $LOCAL/pids; {command}'''"),
+    );
     rig.arm("running");
     let submitter = rig.spawn(&format!("pactfs job run {spec}"));
     rig.reach("running");

@@ -6,7 +6,7 @@ use pactfs_jobs::JobState;
 use pactfs_types::Role;
 
 use super::rig::{Rig, succeeded, wait_for};
-use crate::support::{eventually};
+use crate::support::eventually;
 
 #[track_caller]
 fn check_says(message: &str, phrases: &[&str]) {
@@ -76,7 +76,9 @@ fn a_failed_job_says_why_publishes_nothing_and_frees_its_name() {
 fn of_cancel_and_publication_exactly_one_wins() {
     let rig = Rig::new(1, 2);
     rig.put("/in", "x\n");
-    for (waypoint, cancel_wins) in [("task-committing", true), ("task-committed", true), ("publishing", true), ("published", false)] {
+    for (waypoint, cancel_wins) in
+        [("task-committing", true), ("task-committed", true), ("publishing", true), ("published", false)]
+    {
         rig.arm(waypoint);
         rig.sh(&format!("pactfs job submit {}", rig.spec(waypoint, "/in", "duplicates = false\nmap.command = 'cat'")));
         rig.reach(waypoint);

@@ -24,7 +24,8 @@ pub struct Rig {
 
 impl Rig {
     pub fn new(workers: u32, slots: u32) -> Self {
-        let cluster = Cluster::stopped(Settings { datanodes: 3, schedulers: 2, workers, slots: Some(slots), ..small() });
+        let cluster =
+            Cluster::stopped(Settings { datanodes: 3, schedulers: 2, workers, slots: Some(slots), ..small() });
         let rig = Self { local: cluster.scratch().join("local"), cluster };
         fs::create_dir(&rig.local).unwrap();
         fs::set_permissions(rig.scratch(), PermissionsExt::from_mode(0o755)).unwrap();
@@ -113,7 +114,8 @@ impl Rig {
     /// Waits until no job has left a file, a pin or a folder on a worker.
     #[track_caller]
     pub fn await_tidiness(&self) {
-        let left = "pactfs ls /.pactfs/jobs/active; pactfs snapshot list --json; find cluster/*/tasks/jobs -mindepth 1 -prune";
+        let left =
+            "pactfs ls /.pactfs/jobs/active; pactfs snapshot list --json; find cluster/*/tasks/jobs -mindepth 1 -prune";
         eventually("temporary data was gone", || self.sh(left).trim() == "[]");
     }
 }

@@ -21,7 +21,9 @@ fn trying(tries: &[String]) -> String {
 #[test]
 fn users_cannot_reach_past_their_rights_or_into_each_others_jobs() {
     let rig = rig_with_users();
-    let held = format!("duplicates = false\nmap.command = '''{WAYPOINT}; echo $PACTFS_OUT > $LOCAL/out; waypoint held; cat'''");
+    let held = format!(
+        "duplicates = false\nmap.command = '''{WAYPOINT}; echo $PACTFS_OUT > $LOCAL/out; waypoint held; cat'''"
+    );
     rig.arm("held");
     rig.sh(&format!("pactfs --cluster ann.toml job submit {}", rig.spec("anns", "/in", &held)));
     rig.reach("held");
@@ -49,7 +51,10 @@ fn users_cannot_reach_past_their_rights_or_into_each_others_jobs() {
     }
     rig.refused(&format!("pactfs --cluster bob.toml job run {}", rig.spec("peek", "/secret", "map.command = 'cat'")));
     let spec = rig.spec("intrude", "/in", "map.command = 'cat'");
-    assert!(rig.refused(&format!("sed -i s,/out/,/closed/, {spec}; pactfs --cluster bob.toml job submit {spec}")).contains("line 3"));
+    assert!(
+        rig.refused(&format!("sed -i s,/out/,/closed/, {spec}; pactfs --cluster bob.toml job submit {spec}"))
+            .contains("line 3")
+    );
 
     rig.release("held");
     rig.sh("pactfs --cluster ann.toml job wait anns");
@@ -66,7 +71,9 @@ fn on_a_shared_cluster_a_task_can_read_neither_keys_nor_another_users_task() {
     rig.kill(&worker).unwrap();
     let keys = rig.sh(&format!("realpath $(find cluster -name {worker}.toml)")).trim().to_owned();
     // The build folder may be closed to other accounts.
-    let start = format!("cp {PROGRAM} local/pactfs; exec local/pactfs worker --config {keys} --data shared --task-accounts 61000-61009");
+    let start = format!(
+        "cp {PROGRAM} local/pactfs; exec local/pactfs worker --config {keys} --data shared --task-accounts 61000-61009"
+    );
     let mut worker = rig.spawn(&start);
 
     std::fs::write(rig.local.join("tool"), "echo $PWD $PACTFS_TXN $$ > private\n").unwrap();
