@@ -23,8 +23,8 @@ pub struct Election {
     failures: u32,
     timeouts: u32,
     not_before: Duration,
-    /// When we last heard someone lead, or sealed for another.
-    led_at: Duration,
+    /// When we last heard someone lead, sealed for another, or could not have led. Our place in line counts from then.
+    stood_by_at: Duration,
     highest_refusal: Epoch,
 }
 
@@ -64,8 +64,8 @@ impl Namenode {
     /// Takes whatever step the election is ready for.
     pub(crate) fn run_election(&mut self) {
         let is_working = self.coordinator.as_ref().is_some_and(|coordinator| !self.is_broken(coordinator));
-        if self.detector.hears_a_leader() {
-            self.election.led_at = self.cx.now;
+        if self.detector.hears_a_leader() || !self.fitness().can_write() {
+            self.election.stood_by_at = self.cx.now;
         }
         if is_working || (self.coordinator.is_none() && self.detector.hears_a_leader()) {
             (self.election.failures, self.election.timeouts) = (0, 0);
@@ -91,7 +91,7 @@ impl Namenode {
             }
             (Some(_), Fitness::Fit) => self.is_leading() || !self.detector.hears_a_leader(),
             _ if is_working || self.detector.hears_a_leader() => false,
-            _ => self.cx.since(self.election.led_at) >= self.cx.settings.stagger * self.place_in_line(),
+            _ => self.cx.since(self.election.stood_by_at) >= self.cx.settings.stagger * self.place_in_line(),
         }
     }
 
@@ -156,6 +156,10 @@ impl Namenode {
     /// Sealing stops the last view for good, so we do it only if the answers would pass step 2.
     fn seal_if_promising(&mut self, probing: &Probing) -> Result<(), &'static str> {
         let answers = probing.answers.values();
+        // A leader answers us if it thinks that we lead too. Were we to seal, the two might trade places for ever.
+        if !self.is_leading() && answers.clone().any(|(_, answer)| answer.report.is_leading) {
+            return Err("another leads");
+        }
         let histories = answers.clone().map(|(process, answer)| (*process, &answer.history));
         let group: Vec<_> = histories.chain([(self.cx.me, self.acceptor.history())]).collect();
         if !cover::may_go_on(&group, &self.cx.names, self.declared_lost) {
@@ -238,12 +242,12 @@ impl Namenode {
     pub(crate) fn give_way(&mut self) {
         self.step_down();
         self.election.round = None;
-        self.election.led_at = self.cx.now;
+        self.election.stood_by_at = self.cx.now;
         // Its heartbeat, saying that it leads, may be a little behind its SEAL.
         self.election.not_before = self.cx.now + self.cx.settings.stagger;
     }
 
-    /// A process has come or gone, so what failed before may work now.
+    /// A process has come, gone or changed, so what failed before may work now.
     pub(crate) fn retry_soon(&mut self) {
         self.election.not_before = self.election.not_before.min(self.cx.now + self.cx.settings.tick);
     }

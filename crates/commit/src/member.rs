@@ -45,6 +45,8 @@ pub struct Member {
 struct Seat {
     epoch: Epoch,
     coordinator: NodeName,
+    /// We vote no more, but what we did vote for may still be decided, and a coordinator must then read it.
+    has_voted_no: bool,
 }
 
 impl Member {
@@ -82,7 +84,7 @@ impl Member {
 
     /// We vote only as the incarnation on which the view was installed, and only until we seal for a later one.
     fn seat_for(&self, epoch: Epoch, promise: Epoch) -> Option<Seat> {
-        self.seat.filter(|seat| seat.epoch == epoch && promise == epoch)
+        self.seat.filter(|seat| seat.epoch == epoch && promise == epoch && !seat.has_voted_no)
     }
 
     pub fn prepare(&mut self, from: NodeName, position: Position, entry: Entry, promise: Epoch, cx: &mut Context) {
@@ -98,7 +100,7 @@ impl Member {
     }
 
     fn vote(&self, promise: Epoch, cx: &mut Context) {
-        if let Some(Seat { epoch, coordinator }) = self.seat_for(self.stored.log_epoch(), promise) {
+        if let Some(Seat { epoch, coordinator, .. }) = self.seat_for(self.stored.log_epoch(), promise) {
             cx.send(coordinator, Message::Yes { epoch, through: self.stored.length() });
         }
     }
@@ -140,7 +142,7 @@ impl Member {
         let Some(tail) = self.log.missing_part(tail).filter(|_| self.report().fitness.can_write()) else {
             return false;
         };
-        self.seat = Some(Seat { epoch: view.epoch, coordinator: view.coordinator });
+        self.seat = Some(Seat { epoch: view.epoch, coordinator: view.coordinator, has_voted_no: false });
         self.splice(Splice { log_epoch: view.epoch, tail, decided: self.log.decided() }, cx);
         true
     }
@@ -165,7 +167,7 @@ impl Member {
             }
         }
         match self.seat {
-            Some(Seat { epoch, coordinator }) if epoch != log_epoch && epoch == self.stored.log_epoch() => {
+            Some(Seat { epoch, coordinator, .. }) if epoch != log_epoch && epoch == self.stored.log_epoch() => {
                 cx.send(coordinator, Message::Accepted { epoch });
             }
             _ => self.vote(acceptor.promise(), cx),
@@ -176,8 +178,9 @@ impl Member {
     pub fn disk_full(&mut self, cx: &mut Context) {
         self.is_full = true;
         self.log = self.stored.clone();
-        if let Some(Seat { epoch, coordinator }) = self.seat.take() {
-            cx.send(coordinator, Message::No { epoch });
+        if let Some(seat) = &mut self.seat {
+            seat.has_voted_no = true;
+            cx.send(seat.coordinator, Message::No { epoch: seat.epoch });
         }
         if std::mem::take(&mut self.writes).iter().any(|write| matches!(write, Write::Promise(_))) {
             self.write(Write::Promise(self.promise_written), cx);

@@ -118,8 +118,11 @@ impl Namenode {
 
     /// Whom to ask for decided batches, and the log to ask with, if we are behind and free to catch up.
     pub fn catch_up_source(&self) -> Option<(NodeName, Standing)> {
-        let follows = self.member.follows(self.acceptor.promise()).and_then(|name| self.detector.reach(name));
-        let is_in_view = self.coordinator.is_some() || follows.is_some_and(|heard| heard.report.is_leading);
+        let promise = self.acceptor.promise();
+        let follows = self.member.follows(promise).and_then(|name| self.detector.reach(name));
+        // If we missed the SEAL that evicted us, our coordinator still leads, but in a later view.
+        let leads_us = |report: &Report| report.is_leading && report.promise <= promise;
+        let is_in_view = self.coordinator.is_some() || follows.is_some_and(|heard| leads_us(&heard.report));
         if is_in_view || self.election.proposing().is_some() || !self.member.can_catch_up() {
             return None;
         }
@@ -236,7 +239,13 @@ impl Namenode {
     fn receive_about_views(&mut self, from: Process, message: Message) {
         match message {
             Message::Heartbeat { sequence, hears_you, report } => {
+                let fitness =
+                    |detector: &Detector| Some(detector.reach(from.name)?.report.disk.map(|disk| disk.fitness));
+                let before = fitness(&self.detector);
                 self.detector.hear(from, sequence, hears_you, *report, &self.cx);
+                if fitness(&self.detector) != before {
+                    self.retry_soon();
+                }
             }
             Message::Probe { attempt } => {
                 let answer = || Box::new(Answer { history: self.acceptor.history().clone(), report: self.report() });

@@ -1,0 +1,7 @@
+//! The state machines alone, on a pretended network and disks: races that we can name, and random ones.
+
+mod node;
+mod promises;
+mod races;
+mod random;
+mod world;

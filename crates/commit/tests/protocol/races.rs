@@ -1,0 +1,253 @@
+//! Incidents, each told from a cluster in which `a` coordinates `abc` with arbiter `X`.
+
+use pactfs_commit::{Event, Message, Settings};
+
+use crate::node::Disk;
+use crate::world::World;
+
+fn cluster() -> World {
+    let mut world = World::new("abc", Settings::default(), 1);
+    world.work(1.0);
+    world.run(0.2);
+    assert_eq!(world.view(), "a:abc+X");
+    world
+}
+
+fn decided(world: &World) -> usize {
+    world.promises.decided.len()
+}
+
+#[test]
+fn a_batch_in_doubt_rolls_forward_if_a_survivor_holds_it_and_is_aborted_if_none_does() {
+    for (reaches_c, rolled_forward) in [(true, 1), (false, 0)] {
+        let mut world = cluster();
+        let before = decided(&world);
+        world.catch(move |it| matches!(it.message, Message::Prepare { .. }) && (it.to == 'b' || !reaches_c));
+        world.append('a');
+        world.run(0.1);
+        assert_eq!(decided(&world), before, "not without b's vote");
+        world.kill('a');
+        world.run(0.5);
+        assert_eq!((world.view(), decided(&world)), ("b:bc+X".into(), before + rolled_forward));
+
+        // Its log is the longer, but from an earlier view.
+        world.catch(|_| false);
+        "bc".chars().for_each(|letter| world.kill(letter));
+        "abc".chars().for_each(|letter| world.start(letter));
+        world.run(1.0);
+        assert_eq!(decided(&world), before + rolled_forward);
+        assert!(world.serves());
+    }
+}
+
+#[test]
+fn evicting_and_readmitting_is_only_a_delay_within_one_reign() {
+    let mut world = cluster();
+    world.node('c').is_paused = true;
+    world.work(1.0);
+    assert_eq!(world.view(), "a:ab+X");
+    world.work(5.0);
+    world.node('c').is_paused = false;
+    world.work(1.0);
+    assert_eq!((world.view(), world.promises.reigns.len()), ("a:abc+X".into(), 1));
+}
+
+#[test]
+fn a_member_that_never_heard_of_its_eviction_catches_up() {
+    let mut world = World::new("abc", Settings { recent_bytes: 30_000, ..Settings::default() }, 1);
+    world.work(1.0);
+    world.catch(|it| it.to == 'c');
+    world.work(5.0);
+    world.catch(|_| false);
+    world.work(2.0);
+    assert_eq!(world.view(), "a:abc+X");
+}
+
+#[test]
+fn a_coordinator_that_is_cut_off_can_neither_commit_nor_read() {
+    let mut world = cluster();
+    world.catch(|it| it.to == 'a' || it.from() == 'a');
+    world.run(1.5);
+    assert_eq!(world.view(), "b:bc+X");
+    world.append('b');
+    world.run(0.1);
+    let before = (decided(&world), world.promises.reads_confirmed);
+    // It still hears nothing of the new view, but its own questions and batches get through.
+    world.catch(|it| it.to == 'a' && it.message.is_heartbeat());
+    world.append('a');
+    world.read('a');
+    world.run(1.0);
+    assert_eq!((decided(&world), world.promises.reads_confirmed), before);
+}
+
+#[test]
+fn an_arbiter_that_has_restarted_does_not_vouch_for_an_old_view() {
+    let mut world = cluster();
+    world.catch(|it| it.to == 'a' || it.from() == 'a');
+    world.run(1.0);
+    world.kill('X');
+    world.start('X');
+    world.catch(|it| (it.to == 'a' || it.from() == 'a') && it.to != 'X' && it.from() != 'X');
+    world.work(2.0);
+    assert_eq!(world.view(), "b:bc+X");
+}
+
+#[test]
+fn a_repeated_install_does_not_cut_what_was_decided_since() {
+    let mut world = cluster();
+    world.catch(|it| matches!(it.message, Message::Install { .. }) && it.to == 'b');
+    world.kill('c');
+    world.run(0.1);
+    let install = world.caught.pop().unwrap();
+    world.catch(|it| matches!(it.message, Message::Commit { .. }));
+    world.run(0.5);
+    world.append('a');
+    world.run(0.1);
+    world.deliver(install);
+    world.run(0.1);
+    world.kill('a');
+    world.node('a').disk = Disk::default();
+    world.catch(|_| false);
+    world.start('a');
+    world.run(1.0);
+    assert!(world.serves());
+}
+
+#[test]
+fn a_node_that_cannot_hear_the_coordinator_does_not_unseat_it() {
+    for deaf in ['b', 'X', 'Y'] {
+        let mut world = cluster();
+        world.catch(move |it| it.from() == 'a' && it.to == deaf);
+        world.work(5.0);
+        assert!(world.serves());
+        assert_eq!(world.promises.reigns.len(), 1);
+    }
+}
+
+#[test]
+fn nobody_is_accused_after_the_whole_machine_was_paused() {
+    let mut world = cluster();
+    let before = world.highest_sealed;
+    "abcXY".chars().for_each(|letter| world.node(letter).is_paused = true);
+    world.run(10.0);
+    for letter in "aXbYc".chars() {
+        world.node(letter).is_paused = false;
+        world.run(0.05);
+    }
+    assert!(world.serves());
+    assert_eq!(world.highest_sealed, before);
+}
+
+#[test]
+fn a_slow_member_is_evicted_even_if_it_coordinates() {
+    for (slow, view) in [('c', "a:ab+X"), ('a', "b:bc+X")] {
+        let mut world = cluster();
+        world.node(slow).ticks_per_sync = 45;
+        world.work(15.0);
+        assert_eq!(world.view(), view);
+    }
+}
+
+#[test]
+fn disks_that_are_all_slow_evict_nobody() {
+    let mut world = cluster();
+    let before = world.highest_sealed;
+    "abc".chars().zip([150, 170, 210]).for_each(|(letter, ticks)| world.node(letter).ticks_per_sync = ticks);
+    world.work(120.0);
+    assert_eq!(world.highest_sealed, before);
+}
+
+#[test]
+fn a_flapping_node_waits_longer_each_time_unless_it_is_needed() {
+    let mut world = cluster();
+    for _ in 0..40 {
+        world.kill('c');
+        world.work(0.3);
+        world.start('c');
+        world.work(1.0);
+    }
+    assert_eq!(world.view(), "a:ab+X");
+    assert!(world.highest_sealed.counter < 20);
+    world.kill('b');
+    world.work(0.5);
+    assert_eq!(world.view(), "a:ac+X");
+}
+
+#[test]
+fn with_too_few_disks_the_view_stays_and_serves_reads() {
+    let mut world = cluster();
+    world.node('c').is_full = true;
+    world.work(0.5);
+    assert_eq!(world.view(), "a:ab+X");
+    world.node('b').is_full = true;
+    world.work(0.5);
+    let before = (decided(&world), world.promises.reads_confirmed);
+    world.work(1.0);
+    assert!(decided(&world) == before.0 && world.promises.reads_confirmed > before.1);
+    let status = world.node('a').namenode().status();
+    assert!(!status.writable && status.advice.iter().any(|sentence| sentence.contains("b has a full disk")));
+
+    world.node('c').is_full = false;
+    world.act('c', |node| node.step(Event::DiskFreed));
+    assert!(world.serves());
+    assert_eq!((world.view(), world.promises.reigns.len()), ("a:ac+X".into(), 1));
+}
+
+#[test]
+fn a_coordinator_whose_disk_fills_still_reads_what_it_decides() {
+    let mut world = cluster();
+    world.kill('c');
+    world.run(0.5);
+    let before = decided(&world);
+    world.node('b').ticks_per_sync = 30;
+    world.append('a');
+    world.run(0.02);
+    world.node('a').is_full = true;
+    world.append('a');
+    world.run(0.5);
+    world.read('a');
+    world.run(0.1);
+    assert_eq!((decided(&world), world.node('a').store.len()), (before + 1, before + 1));
+}
+
+#[test]
+fn a_coordinator_with_a_full_disk_hands_over() {
+    let mut world = cluster();
+    world.node('a').is_full = true;
+    world.work(1.0);
+    assert_eq!(world.view(), "b:bc+X");
+}
+
+#[test]
+fn arbiters_are_replaced_and_none_is_needed_while_every_member_runs() {
+    let mut world = cluster();
+    world.kill('X');
+    world.work(0.3);
+    assert_eq!(world.view(), "a:abc+Y");
+    world.kill('Y');
+    assert!(world.serves());
+    assert_eq!(world.view(), "a:abc+Y");
+}
+
+#[test]
+fn writes_wait_when_the_arbiter_and_a_member_go_together() {
+    let mut world = cluster();
+    "cX".chars().for_each(|letter| world.kill(letter));
+    world.run(0.1);
+    assert!(!world.serves());
+
+    world.node('b').namenode().declare_lost(Some("c".parse().unwrap())).unwrap();
+    assert!(!world.serves(), "c may be alive, and with X");
+    world.start('X');
+    assert!(world.serves());
+    assert_eq!(world.view(), "b:ab+X");
+}
+
+#[test]
+fn two_of_five_go_on_since_nobody_counts_a_majority() {
+    let mut world = World::new("abcde", Settings::default(), 1);
+    world.work(1.0);
+    "abc".chars().for_each(|letter| world.kill(letter));
+    assert!(world.serves());
+    assert_eq!(world.view(), "d:de+X");
+}
