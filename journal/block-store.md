@@ -87,3 +87,6 @@ caught: no fsync before the receipt, trusting unmarked slots, no fsync at recove
 
 Scrubbing reads through the page cache, so it cannot see rot under a page that is still cached. It does not read slots:
 a rotten one is noticed at the next restart, when its copy goes missing and is made again. A datanode has one disk.
+
+An empty datanode took 12 MiB and 6 threads. One that had stored and deleted some 400 MB still held 30 to 31 MiB when it
+had been idle for 11 seconds (one run of four datanodes); we suspect the allocator, and have not looked.
