@@ -83,6 +83,9 @@ Same machine, same noise, three alternating runs unless it says otherwise.
 unsynced writes, and again during recovery; and it flips every bit of four slots. Five planted mistakes were each
 caught: no fsync before the receipt, trusting unmarked slots, no fsync at recovery, none before a hole, none of the folder.
 
+The test of a failed fsync, run on two cores, found that waiting writers were told `Busy` a moment before the process
+halted. They now hear nothing.
+
 ## Known gaps
 
 Scrubbing reads through the page cache, so it cannot see rot under a page that is still cached. It does not read slots:

@@ -197,7 +197,7 @@ impl Writer<'_> {
         warn_if_unfreed(self.store.segments.release(&[upload.place]));
     }
 
-    fn commit(&mut self, waiting: Vec<(BlockId, oneshot::Sender<Outcome>)>) {
+    fn commit(&mut self, mut waiting: Vec<(BlockId, oneshot::Sender<Outcome>)>) {
         let finish = |(block, _): &(BlockId, _)| {
             let Upload { place, file, sums, .. } = self.uploads.remove(block)?;
             let copy = CopyId { block: *block, nonce: self.store.host.random() as u32 };
@@ -206,6 +206,7 @@ impl Writer<'_> {
         let mut copies: Vec<_> = waiting.iter().filter_map(finish).collect();
         copies.sort_unstable_by_key(|(record, _)| record.place);
 
+        // `waiting` is only borrowed, so that after a failed fsync nobody hears anything before the process halts.
         let committed = Segments::commit(&copies, || {
             let mut index = self.store.index.lock();
             for (record, _) in &copies {
@@ -214,7 +215,7 @@ impl Writer<'_> {
                 index.events.stored.push(record.copy);
             }
             let stored = |(block, answer)| (index.get(block).map(|held| held.stored), answer);
-            let answers: Vec<_> = waiting.into_iter().map(stored).collect();
+            let answers: Vec<_> = waiting.drain(..).map(stored).collect();
             drop(index);
             answers.into_iter().for_each(|(stored, answer)| _ = answer.send(Ok(stored)));
         });
