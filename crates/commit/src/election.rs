@@ -30,7 +30,8 @@ pub struct Election {
 
 struct Round {
     phase: Phase,
-    began: Duration,
+    /// How many processes it is waiting for, and since when that has been so.
+    awaiting: (usize, Duration),
     asked_at: Duration,
 }
 
@@ -113,13 +114,17 @@ impl Namenode {
 
     fn enter(&mut self, phase: Phase) {
         phase.ask(&mut self.cx);
-        self.election.round = Some(Round { phase, began: self.cx.now, asked_at: self.cx.now });
+        let awaiting = (phase.awaited().len(), self.cx.now);
+        self.election.round = Some(Round { phase, awaiting, asked_at: self.cx.now });
     }
 
     /// Moves `round` to its next phase, or puts it back to wait, or says why it has failed.
     fn advance(&mut self, mut round: Round) -> Result<(), &'static str> {
-        let waited = self.cx.since(round.began);
         let awaited = round.phase.awaited();
+        if awaited.len() < round.awaiting.0 {
+            round.awaiting = (awaited.len(), self.cx.now);
+        }
+        let waited = self.cx.since(round.awaiting.1);
         match round.phase {
             Phase::Probing(probing) if probing.has_heard_all(&self.detector) || waited > self.cx.settings.silence => {
                 return self.seal_if_promising(&probing);
@@ -140,9 +145,14 @@ impl Namenode {
         if !awaited.iter().all(|process| *process == self.cx.me || is_here(process)) {
             return Err("a process that it needs has gone");
         }
-        if waited > self.cx.settings.round_timeout * (1 << self.election.timeouts.min(4)) {
+        // While the disks that we cannot do without are busy, starting again would only give them more to write.
+        let laggards = round.phase.laggards();
+        let awaits_disks = laggards.is_empty() && awaited.iter().any(|it| self.cx.names.namenodes.contains(&it.name));
+        let settings = &self.cx.settings;
+        let patience = settings.round_timeout * (1 << self.election.timeouts.min(4));
+        if waited > if awaits_disks { settings.vote_timeout } else { patience } {
             self.election.timeouts += 1;
-            round.phase.laggards().into_iter().for_each(|name| self.admission.found_slow(name, &self.cx));
+            laggards.into_iter().for_each(|name| self.admission.found_slow(name, &self.cx));
             return Err("it timed out");
         }
         if self.cx.since(round.asked_at) >= self.cx.settings.resend {

@@ -284,6 +284,10 @@ impl Namenode {
                 return self.cx.send(view.coordinator, Message::No { epoch });
             }
             Install::First => self.acceptor.accept(view),
+            // Its disk filled, and that news was lost.
+            Install::Repeated if is_member && self.member.follows(epoch).is_none() => {
+                return self.cx.send(view.coordinator, Message::No { epoch });
+            }
             Install::Repeated => {}
         }
         // A member whose new log is not yet durable acknowledges when it is.

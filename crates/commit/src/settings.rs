@@ -36,9 +36,9 @@ pub struct Settings {
     pub resend: Duration,
     /// Each namenode gives those before it this long to take over.
     pub stagger: Duration,
-    /// For SEAL or INSTALL to be answered. It doubles while rounds keep timing out.
+    /// For the next answer to SEAL or INSTALL, from a process that we could do without. It doubles while rounds time out.
     pub round_timeout: Duration,
-    /// A view whose processes are all reachable, but which decides nothing for this long, is changed anyway.
+    /// A view or a round that has waited this long for disks that it cannot do without is given up anyway.
     pub vote_timeout: Duration,
     /// A member is behind once it lacks a batch that two others have held for this long.
     pub lag_grace: Duration,

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use pactfs_types::batch::Batch;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::{Position, Reign, wire};
-use tokio::sync::{SetOnce, watch};
+use tokio::sync::{Notify, SetOnce};
 
 use crate::compare;
 use crate::shared::Shared;
@@ -36,15 +36,24 @@ pub struct Tenure {
     pub began_at: Position,
     appended: AtomicU64,
     /// Stops when the reign ends, since later positions may hold another's batches.
-    applied: watch::Sender<Position>,
+    applied: AtomicU64,
+    progress: Notify,
     is_writable: AtomicBool,
     ended: SetOnce<()>,
 }
 
 impl Tenure {
     pub fn new(reign: Reign, began_at: Position, applied: Position) -> Self {
-        let (appended, applied) = (began_at.0.into(), watch::Sender::new(applied));
-        Self { reign, began_at, appended, applied, is_writable: true.into(), ended: SetOnce::new() }
+        let (appended, applied) = (began_at.0.into(), applied.0.into());
+        Self {
+            reign,
+            began_at,
+            appended,
+            applied,
+            progress: Notify::new(),
+            is_writable: true.into(),
+            ended: SetOnce::new(),
+        }
     }
 
     pub fn appended(&self) -> Position {
@@ -52,7 +61,8 @@ impl Tenure {
     }
 
     pub fn set_applied(&self, applied: Position) {
-        self.applied.send_replace(applied);
+        self.applied.store(applied.0, Ordering::Release);
+        self.progress.notify_waiters();
     }
 
     pub fn set_writable(&self, is_writable: bool) {
@@ -62,7 +72,7 @@ impl Tenure {
     pub fn end(&self) {
         self.set_writable(false);
         _ = self.ended.set(());
-        self.applied.send_modify(|_| {});
+        self.progress.notify_waiters();
     }
 }
 
@@ -92,9 +102,15 @@ impl Leadership {
 
     /// Resolves when `position` is on every member's disk, and applied to our store.
     pub async fn decided(&self, position: Position) -> Result<(), Deposed> {
-        let mut applied = self.tenure.applied.subscribe();
-        let applied = applied.wait_for(|applied| *applied >= position || self.is_deposed()).await;
-        if applied.is_ok_and(|applied| *applied >= position) { Ok(()) } else { Err(Deposed) }
+        loop {
+            let progress = self.tenure.progress.notified();
+            if self.tenure.applied.load(Ordering::Acquire) >= position.0 {
+                return Ok(());
+            } else if self.is_deposed() {
+                return Err(Deposed);
+            }
+            progress.await;
+        }
     }
 
     /// Resolves once it is known that no later coordinator had taken over when this was first polled.

@@ -4,11 +4,14 @@ mod harness;
 
 use std::fs;
 use std::path::Path;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use harness::{ARBITERS, Cluster, NAMENODES, batch, commit};
+use pactfs_host::{Frame, Network};
+use pactfs_net::TlsNetwork;
 use pactfs_replica::{Config, Deposed};
-use pactfs_types::Position;
+use pactfs_types::{Identity, Position, Role};
 
 /// A cluster, and the keys whose commits it has acknowledged.
 struct Trial {
@@ -151,6 +154,36 @@ fn a_cold_start_waits_for_a_missing_namenode_until_it_is_declared_lost() {
         nn2.declare_lost(Some("nn3".parse().unwrap())).unwrap();
         trial.write(5).await;
         trial.cluster.start_node("nn3");
+    });
+}
+
+#[test]
+fn a_namenode_with_a_full_disk_leaves_and_rejoins_when_there_is_room() {
+    run(async |trial| {
+        for role in 0..2 {
+            let victim = trial.cluster.whole().await[role].clone();
+            let is_full = trial.cluster.nodes[&victim].is_full.clone();
+            is_full.store(true, Ordering::Relaxed);
+            trial.write(20).await;
+            trial.wait_for_advice(&victim, "has a full disk").await;
+            is_full.store(false, Ordering::Relaxed);
+            trial.check().await;
+        }
+    });
+}
+
+#[test]
+fn strangers_and_nonsense_are_hung_up_on() {
+    run(async |trial| {
+        // The first two send a well-formed request, which only a namenode of the roster may.
+        let callers = [(Role::Datanode, "nn2", 1), (Role::Namenode, "nn9", 1), (Role::Namenode, "nn2", 0)];
+        for (role, name, call) in callers {
+            let credentials = trial.cluster.authority.issue(&Identity::new(role, name)).unwrap();
+            let addr = &trial.cluster.config.roster.namenodes[0].peer_addr;
+            let Ok(mut connection) = TlsNetwork::new(&credentials).unwrap().connect(addr).await else { continue };
+            connection.sender.send(Frame { call, head: vec![1, 0].into(), ..Frame::default() });
+            assert!(connection.receiver.receive().await.is_none());
+        }
     });
 }
 

@@ -158,6 +158,16 @@ fn disks_that_are_all_slow_evict_nobody() {
 }
 
 #[test]
+fn a_takeover_on_busy_disks_is_not_started_again() {
+    let mut world = cluster();
+    let before = world.highest_sealed.counter;
+    "bc".chars().for_each(|letter| world.node(letter).ticks_per_sync = 500);
+    world.kill('a');
+    world.run(11.0);
+    assert_eq!((world.view(), world.highest_sealed.counter), ("b:bc+X".into(), before + 1));
+}
+
+#[test]
 fn a_flapping_node_waits_longer_each_time_unless_it_is_needed() {
     let mut world = cluster();
     for _ in 0..40 {

@@ -1,8 +1,11 @@
 //! Three namenodes and two arbiters on real sockets and disks. Each has one thread, so that it can be paused or killed.
 
+mod fillable;
+
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use pactfs_host::{Host, LocalDisk, Network};
@@ -15,12 +18,14 @@ use pactfs_types::{Identity, Role};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
+use self::fillable::Fillable;
+
 pub const NAMENODES: [&str; 3] = ["nn1", "nn2", "nn3"];
 pub const ARBITERS: [&str; 2] = ["arb1", "arb2"];
 
 pub struct Cluster {
-    authority: Authority,
-    config: Config,
+    pub authority: Authority,
+    pub config: Config,
     pub nodes: BTreeMap<String, Node>,
     /// The latest that any namenode has had, and whose it is.
     pub leaderships: watch::Sender<Option<(String, Leadership)>>,
@@ -30,6 +35,8 @@ pub struct Cluster {
 
 pub struct Node {
     pub namenode: Option<(Arc<Replica>, Store)>,
+    /// Set it, and the log's files cannot grow.
+    pub is_full: Arc<AtomicBool>,
     _arbiter: Option<Arbiter>,
     runtime: Option<Runtime>,
 }
@@ -78,12 +85,13 @@ impl Cluster {
         let credentials = self.authority.issue(&Identity::new(role, name)).unwrap();
         let network = Arc::new(TlsNetwork::on_tokio(&credentials, runtime.handle().clone()).unwrap());
         let listener = network.listen(addr).unwrap();
-        let mut node = Node { namenode: None, _arbiter: None, runtime: Some(runtime) };
+        let mut node = Node { namenode: None, is_full: Arc::default(), _arbiter: None, runtime: Some(runtime) };
         if role == Role::Arbiter {
             node._arbiter = Some(Arbiter::start(host, network, listener, config).unwrap());
         } else {
             std::fs::create_dir_all(self.folder_of(name)).unwrap();
-            let disk = Arc::new(LocalDisk::claim(&self.folder_of(name).join("disk"), name).unwrap());
+            let disk = LocalDisk::claim(&self.folder_of(name).join("disk"), name).unwrap();
+            let disk = Arc::new(Fillable { inner: disk, is_full: node.is_full.clone() });
             let store = Store::open(self.folder_of(name).join("store")).unwrap();
             let replica =
                 Arc::new(Replica::start(host.clone(), network, listener, disk, store.clone(), config).unwrap());
