@@ -57,9 +57,13 @@ mod tests {
         fn check(command: &clap::Command) {
             let help = command.get_after_help().map(ToString::to_string).unwrap_or_default();
             assert!(help.contains("pactfs "), "{} has no example", command.get_name());
-            command.get_subcommands().filter(|command| !command.is_hide_set()).for_each(check);
+            command
+                .get_subcommands()
+                .filter(|command| !command.is_hide_set() && command.get_name() != "help")
+                .for_each(check);
         }
-        super::Arguments::command().debug_assert();
-        check(&super::Arguments::command());
+        let mut program = super::Arguments::command();
+        program.build();
+        check(&program);
     }
 }

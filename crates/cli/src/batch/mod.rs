@@ -32,7 +32,6 @@ const REQUEST_COST_MIN: usize = 4 << 10;
 const READS_AT_ONCE: usize = 512;
 const PIPE_BYTES: usize = 256 << 10;
 
-/// Run transactions from any language: one JSON request a line on stdin, one reply a line on stdout
 #[derive(Args)]
 #[command(after_help = r#"Example:
   pactfs batch <<'END'

@@ -20,6 +20,7 @@ const WATCH_PAUSE: Duration = Duration::from_millis(200);
 /// Look after namenodes and datanodes. For administrators
 #[derive(Subcommand)]
 #[command(after_help = "Example:\n  pactfs admin drain dn7 && pactfs admin forget dn7")]
+#[command(defer = true)]
 pub enum Admin {
     /// Let writes go on without a namenode that will not return. Be sure that it is not running
     #[command(after_help = "Example:\n  pactfs admin declare-lost nn3")]

@@ -14,6 +14,7 @@ use crate::output::{self, or_dash, row, table};
 /// Run a whole cluster on this machine
 #[derive(Subcommand)]
 #[command(after_help = "Example:\n  pactfs cluster up --dir /tmp/demo")]
+#[command(defer = true)]
 pub enum Cluster {
     /// Start every node, and return once a write can commit. A folder used before keeps its settings and ports
     #[command(after_help = "Example:\n  pactfs cluster up --dir /tmp/demo --datanodes 8")]

@@ -9,6 +9,7 @@ use pactfs_types::op::{AttributeChange, Op, Removal};
 use crate::units;
 
 #[derive(Subcommand)]
+#[command(defer = true)]
 pub enum Edit {
     /// Make folders
     #[command(after_help = "Example:\n  pactfs mkdir -p /results/monday")]

@@ -20,7 +20,6 @@ use crate::{output, units};
 
 const FILES_AT_ONCE: usize = 16;
 
-/// Print files
 #[derive(Args)]
 #[command(after_help = "Example:\n  pactfs cat --offset 1MiB --length 4KiB /reads/sample.fastq")]
 pub struct Cat {
@@ -65,7 +64,6 @@ async fn print(mut reader: Reader) -> Result<bool> {
     Ok(true)
 }
 
-/// Copy a file or a tree to this machine
 #[derive(Args)]
 #[command(after_help = "Example:\n  pactfs get -r /results/kmers ./kmers")]
 pub struct Get {

@@ -20,6 +20,7 @@ use crate::units::size;
 const SCHEDULER_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Subcommand)]
+#[command(defer = true)]
 pub enum Health {
     /// Show who does what, and if anything is missing, what to do about it
     #[command(after_help = "Example:\n  pactfs status --json")]

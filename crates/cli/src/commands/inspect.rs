@@ -14,7 +14,7 @@ use crate::output::{row, table};
 use crate::units;
 use crate::walk::walk;
 
-/// The flag of every command that reads.
+// The flag of every command that reads. A doc comment here would replace their descriptions.
 #[derive(Args)]
 pub struct At {
     /// Read this named snapshot
@@ -75,7 +75,6 @@ impl Description {
     }
 }
 
-/// List a folder, one name a line, sorted bytewise
 #[derive(Args)]
 #[command(after_help = "Example:\n  pactfs ls -l /reads")]
 pub struct Ls {
@@ -138,7 +137,6 @@ impl Ls {
     }
 }
 
-/// Describe a file, folder or link
 #[derive(Args)]
 #[command(after_help = "Example:\n  pactfs stat --json /reads/sample.fastq")]
 pub struct Stat {
@@ -170,7 +168,6 @@ impl Stat {
     }
 }
 
-/// Add up the sizes of the files in a tree. `df` says what the disks hold
 #[derive(Args)]
 #[command(after_help = "Example:\n  pactfs du /results")]
 pub struct Du {

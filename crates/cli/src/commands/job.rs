@@ -22,6 +22,7 @@ Example:
   reduce = { command = \"uniq -c\", tasks = 4 }
   END
   pactfs job run count.toml")]
+#[command(defer = true)]
 pub enum Job {
     /// Submit a job and wait: exit 0 once it is published, 1 if it fails
     #[command(after_help = "Example:\n  pactfs job run count.toml")]

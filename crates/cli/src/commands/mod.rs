@@ -21,18 +21,29 @@ pub use inspect::Description;
 use crate::context::{Context, Threads};
 use crate::{Arguments, batch, output};
 
+// `defer` builds the flags of only the command that was typed, which shortens every start.
 #[derive(Subcommand)]
+#[command(defer = true)]
 pub enum Command {
+    /// List a folder, one name a line, sorted bytewise
     Ls(inspect::Ls),
+    /// Describe a file, folder or link
     Stat(inspect::Stat),
+    /// Add up the sizes of the files in a tree. `df` says what the disks hold
     Du(inspect::Du),
+    /// Print files
     Cat(get::Cat),
+    /// Copy a file or a tree to this machine
     Get(get::Get),
+    /// Store a local file, a tree or stdin, making missing parents. Replaces a file, never a folder
     Put(put::Put),
+    /// Write stdin into a file, creating it if it is missing
     Write(put::Write),
     #[command(flatten)]
     Edit(edit::Edit),
+    /// Run a command as one transaction: exit 0 commits, and anything else aborts
     Run(run::Run),
+    /// Run transactions from any language: one JSON request a line on stdin, one reply a line on stdout
     Batch(batch::Batch),
     #[command(subcommand)]
     Snapshot(transactions::Snapshot),
@@ -46,6 +57,7 @@ pub enum Command {
     Admin(admin::Admin),
     #[command(subcommand)]
     Cluster(cluster::Cluster),
+    /// Write the configuration and keys of a cluster on many machines
     Init(setup::Init),
     #[command(subcommand)]
     Node(setup::Node),
@@ -61,9 +73,7 @@ pub enum Command {
     BenchTask(pactfs_bench::Program),
     /// Print the script that completes commands in a shell
     #[command(after_help = "Example:\n  source <(pactfs completions bash)")]
-    Completions {
-        shell: clap_complete::Shell,
-    },
+    Completions { shell: clap_complete::Shell },
 }
 
 impl Command {

@@ -34,6 +34,7 @@ const REPLICA_THREADS: usize = 2;
 const DISK_THREAD_IDLE_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Subcommand)]
+#[command(defer = true)]
 pub enum Serve {
     /// Run a namenode, which keeps a replica of all names and may become the coordinator
     #[command(after_help = "Example:\n  pactfs namenode --config nn1.toml --data /var/lib/pactfs/nn1")]
@@ -132,6 +133,7 @@ impl Serve {
             Self::Worker(worker) => (Role::Worker, &worker.flags, cores().clamp(2, 4)),
         };
         start_logging(&flags.log, context.json)?;
+        stop_on_panic();
         raise_open_file_limit();
         let runtime = runtime(role.name(), flags.threads.map_or(threads, usize::from))?;
         let _entered = runtime.enter();
@@ -306,6 +308,15 @@ fn start_logging(filter: &str, json: bool) -> Result<()> {
         logs.with_ansi(std::io::stderr().is_terminal()).init()
     }
     Ok(())
+}
+
+/// A build that unwinds would otherwise lose one task, and go on as a node that looks alive.
+fn stop_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
 }
 
 fn raise_open_file_limit() {

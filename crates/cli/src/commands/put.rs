@@ -24,7 +24,6 @@ const CHUNK_BYTES: usize = 1 << 20;
 /// A tree goes to the coordinator in steps of this many entries, unless the transaction is someone else's.
 const ENTRIES_PER_STEP: usize = 1024;
 
-/// Store a local file, a tree or stdin, making missing parents. Replaces a file, never a folder
 #[derive(Args)]
 #[command(after_help = "Examples:\n  pactfs put -r ./reads /reads\n  sort names.txt | pactfs put - /tables/names")]
 pub struct Put {
@@ -141,7 +140,6 @@ fn survey(top: &Path, metadata: fs::Metadata, path: &FsPath) -> Result<Vec<(FsPa
     Ok(items)
 }
 
-/// Write stdin into a file, creating it if it is missing
 #[derive(Args)]
 #[command(after_help = "Example:\n  printf ACGT | pactfs write --offset 1000 /scratch/depth.bin")]
 #[command(group = clap::ArgGroup::new("where").required(true))]

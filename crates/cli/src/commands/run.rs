@@ -14,7 +14,6 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::context::{Context, Threads, joined_socket};
 use crate::output;
 
-/// Run a command as one transaction: exit 0 commits, and anything else aborts
 #[derive(Args)]
 #[command(after_help = "Example:\n  pactfs run -- sh -c 'pactfs mv /live /old && pactfs mv /new /live'")]
 pub struct Run {

@@ -32,7 +32,6 @@ impl LayoutFlags {
     }
 }
 
-/// Write the configuration and keys of a cluster on many machines
 #[derive(Args)]
 #[command(after_help = "\
 Example:
@@ -100,6 +99,7 @@ fn start_command(dir: &Path, node: &NodePlan) -> String {
 /// Add a node to a cluster's configuration, or take one out
 #[derive(Subcommand)]
 #[command(after_help = "Example:\n  pactfs node add --dir keys datanode")]
+#[command(defer = true)]
 pub enum Node {
     /// Make a new node's file. For a namenode, arbiter or scheduler, everyone else's changes too
     #[command(after_help = "Example:\n  pactfs node add --dir keys scheduler --addr f.example.org")]
@@ -170,6 +170,7 @@ impl Node {
 /// Give people access
 #[derive(Subcommand)]
 #[command(after_help = "Example:\n  pactfs user add ada --group genomics --out ada.toml")]
+#[command(defer = true)]
 pub enum User {
     /// Write the file with which someone reaches this cluster. It takes the administrator's own
     #[command(after_help = "Example:\n  pactfs user add ada --group genomics --out ada.toml")]

@@ -14,6 +14,7 @@ use crate::units;
 /// Keep the whole filesystem as it is now, under a name
 #[derive(Subcommand)]
 #[command(after_help = "Example:\n  pactfs snapshot create monday && pactfs ls --at monday /")]
+#[command(defer = true)]
 pub enum Snapshot {
     /// Make one. Commands that read take --at NAME
     #[command(after_help = "Example:\n  pactfs snapshot create monday")]
@@ -43,6 +44,7 @@ impl Snapshot {
 /// See and end transactions
 #[derive(Subcommand)]
 #[command(after_help = "Example:\n  pactfs txn outcome 12-345")]
+#[command(defer = true)]
 pub enum Txn {
     /// List open transactions: your own, or for an administrator everyone's
     #[command(after_help = "Example:\n  pactfs txn list --json")]
