@@ -23,6 +23,8 @@ use crate::registry::Datanode;
 use crate::shared::Shared;
 
 const OWN_SESSION: SessionId = SessionId(0);
+/// Queries run as transaction 0-0, and would take a block of that id for one of their own.
+const FIRST_SEQ: u64 = 1;
 const FILES_AT_ONCE: usize = 4;
 const RUNS_AT_ONCE: usize = 16;
 /// A file that is never left alone is compacted all the same, in one of this many rounds.
@@ -37,7 +39,7 @@ pub struct Gatherings {
 
 impl Gatherings {
     pub fn load(view: View) -> Self {
-        Self { next_seq: view.get(&Key::new(Table::Gatherings)).unwrap_or(0), open: BTreeMap::new() }
+        Self { next_seq: view.get(&Key::new(Table::Gatherings)).unwrap_or(FIRST_SEQ), open: BTreeMap::new() }
     }
 
     /// `None` for a client's transaction.
