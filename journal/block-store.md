@@ -84,7 +84,8 @@ unsynced writes, and again during recovery; and it flips every bit of four slots
 caught: no fsync before the receipt, trusting unmarked slots, no fsync at recovery, none before a hole, none of the folder.
 
 The test of a failed fsync, run on two cores, found that waiting writers were told `Busy` a moment before the process
-halted. They now hear nothing.
+halted. They now hear nothing. The test of a full disk, run there too, found that failing to write a mark halted the
+process, though nothing needs the mark.
 
 ## Known gaps
 

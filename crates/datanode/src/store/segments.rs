@@ -118,8 +118,8 @@ impl Segments {
             of_segment[0].1.sync()?;
         }
         durable();
-        // These ride on the next fsync. A crash that loses them only makes recovery read more.
-        copies.iter().try_for_each(|(record, file)| file.write_at(slot::mark_offset(&record.place), &[slot::MARK]))
+        copies.iter().for_each(|(record, file)| mark(&**file, &record.place));
+        Ok(())
     }
 
     /// Makes sure that recovery never finds these copies of one segment again.
@@ -175,7 +175,7 @@ impl Segments {
         }
         // A killed process leaves writes that are only in the page cache, and we are about to vouch for what we read.
         file.sync()?;
-        unmarked.iter().try_for_each(|place| file.write_at(slot::mark_offset(place), &[slot::MARK]))?;
+        unmarked.iter().for_each(|place| mark(file, place));
         Ok(records)
     }
 
@@ -242,6 +242,11 @@ impl State {
             self.open.push_front((segment, file));
         }
     }
+}
+
+/// A mark rides on the next fsync. To lose it, in a crash or to a full disk, only makes recovery read more.
+fn mark(file: &dyn File, place: &Place) {
+    _ = file.write_at(slot::mark_offset(place), &[slot::MARK]);
 }
 
 /// The stretches of a segment of `size` bytes that belong to none of its `records`.

@@ -25,6 +25,7 @@ pub struct State {
     pub bytes_read: u64,
     pub fail_syncs: bool,
     pub fail_writes: Option<io::ErrorKind>,
+    pub fail_one_byte_writes: bool,
     pub space: Option<Space>,
 }
 
@@ -194,6 +195,9 @@ impl File for TestFile {
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         if let Some(kind) = self.0.state().fail_writes {
             return Err(kind.into());
+        }
+        if data.len() == 1 && self.0.state().fail_one_byte_writes {
+            return Err(io::ErrorKind::StorageFull.into());
         }
         self.change(offset, data.to_vec());
         Ok(())

@@ -207,6 +207,17 @@ async fn a_store_is_full_before_its_disk_is_and_survives_when_the_disk_fills_any
     assert_eq!(disk.list("segments").unwrap().len(), 1);
 }
 
+#[tokio::test]
+async fn a_disk_that_fills_between_a_receipt_and_its_mark_stops_nothing() {
+    let (disk, block) = (TestDisk::default(), Block::new(1, 100));
+    let store = TestStore::open(disk.clone());
+    disk.state().fail_one_byte_writes = true;
+    store.save(&block).await.unwrap();
+    store.save(&Block::new(2, 100)).await.unwrap();
+    let wreck = disk.state().after_power_cut(1);
+    assert_eq!(TestStore::open(wreck).load(&block).await, Ok(()));
+}
+
 /// Unwinds where the real one would end the process.
 struct Halting(Host, Mutex<Option<String>>);
 
