@@ -34,6 +34,10 @@ struct Arguments {
     context: Context,
 }
 
+/// Built without huge pages, which would cost each idle node 13 MiB or more, and each start half a millisecond.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const FAILED: u8 = 1;
 const OUTCOME_UNKNOWN: u8 = 3;
 
