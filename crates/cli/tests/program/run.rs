@@ -1,6 +1,6 @@
 //! `pactfs run`, and the commands that join its transaction.
 
-use crate::support::Cluster;
+use crate::support::{Cluster, eventually};
 
 #[test]
 fn a_script_commits_wholly_or_not_at_all() {
@@ -58,4 +58,22 @@ fn a_signal_or_a_missing_program_aborts() {
     cluster.try_sh("pactfs run -- no-such-program").failed(1, "no-such-program");
     cluster.try_sh("pactfs run -- pactfs run -- pactfs mkdir /d").failed(1, "do not nest");
     assert_eq!(cluster.sh("pactfs ls /"), "");
+}
+
+#[test]
+fn an_unanswered_commit_exits_3_and_names_its_transaction() {
+    let cluster = Cluster::new();
+    let each_namenode = |verb| format!("for n in 1 2 3; do pactfs cluster {verb} --dir cluster nn$n; done");
+    let done = cluster.try_sh(&format!(
+        "pactfs run --timeout 5s -- sh -c 'pactfs mkdir /maybe; pactfs txn list --json; {}'",
+        each_namenode("pause")
+    ));
+    let open: serde_json::Value = serde_json::from_slice(&done.stdout).unwrap();
+    let txid = open[0]["txid"].as_str().unwrap();
+    done.failed(3, txid);
+
+    cluster.sh(&each_namenode("resume"));
+    let outcome = || cluster.sh(&format!("pactfs txn outcome {txid}"));
+    eventually("the outcome is final", || outcome() != "open\n");
+    assert_eq!(outcome() == "committed\n", cluster.sh("pactfs ls /") == "maybe\n");
 }
