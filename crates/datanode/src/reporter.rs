@@ -9,7 +9,7 @@ use pactfs_host::{Disk, Host, Task};
 use pactfs_net::{CoordinatorLink, LinkError};
 use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::keeper::{Check, Checked, Fetch, Location, News, Orders, Report, Turn};
-use pactfs_types::{BlockId, FilesystemId, Incarnation, Reign};
+use pactfs_types::{BlockId, FilesystemId, Incarnation};
 use tokio::sync::mpsc;
 
 use crate::fetch::Fetcher;
@@ -38,7 +38,6 @@ pub struct Reporter {
 
 /// A reason to report at once.
 enum Event {
-    NewReign,
     FetchEnded { block: BlockId, succeeded: bool },
     CheckEnded(Checked, Findings),
 }
@@ -57,7 +56,6 @@ struct Reporting {
 impl Reporter {
     pub async fn run(self) {
         let (events, mut inbox) = mpsc::channel(64);
-        let _watching = self.host.spawn(watch_reigns(self.link.clone(), events.clone()));
         let (host, store) = (self.host.clone(), self.store.clone());
         let ledger = Ledger::new(store.clone());
         let mut reporting =
@@ -74,14 +72,6 @@ impl Reporter {
                 reporting.note(event);
             }
         }
-    }
-}
-
-async fn watch_reigns(link: CoordinatorLink, events: mpsc::Sender<Event>) {
-    let mut reign = Reign::default();
-    loop {
-        reign = link.next_reign(reign).await;
-        _ = events.send(Event::NewReign).await;
     }
 }
 
@@ -170,7 +160,6 @@ impl Reporting {
 
     fn note(&mut self, event: Event) {
         match event {
-            Event::NewReign => {}
             Event::FetchEnded { block, succeeded } => {
                 self.fetches.remove(&block);
                 self.ledger.fetch_ended(block, succeeded);

@@ -102,7 +102,7 @@ impl Keeper {
     pub fn start(host: Host, setup: Setup, coordinator: Arc<dyn Coordinator>, config: Config) -> Self {
         let shared = Arc::new(Shared::load(host.clone(), setup, coordinator, config));
         let passes = [
-            host.spawn(shared.clone().count_silence()),
+            host.spawn(shared.clone().notice_absences()),
             host.spawn(shared.clone().sweep()),
             host.spawn(shared.clone().repair()),
             host.spawn(shared.clone().evacuate()),

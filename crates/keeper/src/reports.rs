@@ -8,9 +8,7 @@
 //! A report with no news costs no turn in the sequencer and, if no batch has been applied since the last, reads no row.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use pactfs_host::Task;
 use pactfs_namespace::Draft;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::keeper::{ITEMS_MAX, Location, News, Orders, Report, Turn, Verdict};
@@ -30,8 +28,6 @@ pub struct Dialogue {
     revocations_told: u64,
     /// Nothing on this datanode was doomed when the store was at this position.
     nothing_doomed_at: Option<Position>,
-    /// Marks the datanode down if the connection of its last report closes.
-    hangup: Option<Task>,
 }
 
 /// While this lives, the datanode's silence is not counted.
@@ -67,22 +63,17 @@ impl Shared {
             return Ok(self.no_orders(&dialogue));
         }
         dialogue.turn += 1;
-        dialogue.hangup = None;
+        self.hangups.lock().remove(&name);
 
         let gauges = Gauges::of(&report);
         let Report { incarnation, location, news, .. } = report;
         self.register(&mut dialogue, name, incarnation, location, gauges).await?;
         let _in_hand = InHand::take(self, name);
-        let shared = Arc::downgrade(self);
-        dialogue.hangup = Some(self.host.spawn(async move {
-            hangup.await;
-            if let Some(shared) = shared.upgrade() {
-                shared.registry.write().mark_down(name, "its connection closed");
-            }
-        }));
+        self.hangups.lock().insert(name, Box::pin(hangup));
 
+        let is_idle = news.stored.is_empty() && news.deleted.is_empty();
         let verdicts = self.hear(name, incarnation, news).await?;
-        Ok(self.orders(&mut dialogue, name, verdicts))
+        Ok(self.orders(&mut dialogue, name, verdicts, is_idle))
     }
 
     fn admit(&self, from: &Identity, report: &Report) -> Result<NodeName, Error> {
@@ -200,7 +191,7 @@ impl Shared {
         }
     }
 
-    fn orders(&self, dialogue: &mut Dialogue, name: NodeName, verdicts: Vec<Verdict>) -> Orders {
+    fn orders(&self, dialogue: &mut Dialogue, name: NodeName, verdicts: Vec<Verdict>, is_idle: bool) -> Orders {
         let delete = self.doomed(dialogue, name);
         let check = self.next_check(name);
         let (ended, revoked) = {
@@ -212,9 +203,15 @@ impl Shared {
             (fetches.take_orders(name), fetches.is_busy(name))
         };
         let more_to_come = is_repairing || delete.len() == ITEMS_MAX || ended.len() == ITEMS_MAX;
-        let pause: Duration =
-            if more_to_come { self.config.tick.min(self.config.heartbeat) } else { self.config.heartbeat };
-        let pause_ms = pause.as_millis() as u32;
+        let heartbeat_ms = (self.config.heartbeat.as_millis() as u32).max(1);
+        let pause_ms = if more_to_come {
+            heartbeat_ms.min(self.config.tick.as_millis() as u32)
+        } else if is_idle {
+            // Most of a heartbeat's cost is waking a thread for it, so idle datanodes are told to come together.
+            heartbeat_ms - (self.coordinator.now_ms() % u64::from(heartbeat_ms)) as u32
+        } else {
+            heartbeat_ms
+        };
         Orders { heard: true, pause_ms, verdicts, ended, revoked, delete, fetch, check, ..self.no_orders(dialogue) }
     }
 

@@ -5,8 +5,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use futures::channel::oneshot;
-use pactfs_host::Host;
+use pactfs_host::{BoxFuture, Host};
 use pactfs_namespace::{Draft, View};
 use pactfs_store::Store;
 use pactfs_types::config::Layout;
@@ -41,6 +42,8 @@ pub struct Shared {
 
     pub registry: RwLock<Registry>,
     pub dialogues: Mutex<BTreeMap<NodeName, Arc<tokio::sync::Mutex<Dialogue>>>>,
+    /// For each datanode, the closing of the connection that brought its last report.
+    pub hangups: Mutex<BTreeMap<NodeName, BoxFuture<'static, ()>>>,
     pub inventories: Mutex<BTreeMap<NodeName, Inventory>>,
     pub losses: Mutex<Losses>,
     pub watches: Mutex<Watches>,
@@ -59,6 +62,7 @@ impl Shared {
             losses: Mutex::new(Losses::load(view)),
             gatherings: Mutex::new(Gatherings::load(view)),
             dialogues: Mutex::default(),
+            hangups: Mutex::default(),
             inventories: Mutex::default(),
             watches: Mutex::default(),
             fetches: Mutex::default(),
@@ -105,10 +109,15 @@ impl Shared {
         self.host.sleep(self.config.tick).await;
     }
 
-    pub async fn count_silence(self: Arc<Self>) {
+    /// Connections are polled here because a task for each report cost nearly a third of a heartbeat.
+    pub async fn notice_absences(self: Arc<Self>) {
         loop {
             self.tick().await;
-            self.registry.write().tick(&self.config);
+            let mut registry = self.registry.write();
+            registry.tick(&self.config);
+            self.hangups.lock().retain(|&name, hangup| {
+                hangup.now_or_never().map(|()| registry.mark_down(name, "its connection closed")).is_none()
+            });
         }
     }
 }

@@ -4,8 +4,8 @@
 //!
 //! A datanode has one [`Report`] in flight at a time, and obeys only the [`Orders`] that answer that very call. It
 //! sends the next after [`Orders::pause_ms`], or sooner: at once if a list did not fit, if a [`Check`] or [`Fetch`]
-//! has ended, if it found a copy missing or corrupt, or if there is a new coordinator. Reports go on whatever its
-//! disk is doing, for they are its heartbeat.
+//! has ended, or if it found a copy missing or corrupt. Reports go on whatever its disk is doing, for they are its
+//! heartbeat. It does not watch for a new coordinator, which needs no report to start work.
 //!
 //! Each report quotes the [`Turn`] of the last orders, and the keeper hears only one report for each turn. So a
 //! report that comes late or twice changes nothing, and one that is heard was written after all earlier orders
