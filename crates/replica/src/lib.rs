@@ -1,6 +1,6 @@
 //! A name-replica: runs the state machines of `pactfs-commit` on a disk, a store and a network.
 //!
-//! The state machine sits behind one lock ([`shared`]). Whoever has an event steps it, and its effects only fill queues,
+//! The state machine sits behind one lock. Whoever has an event steps it, and its effects only fill queues,
 //! which tasks drain: a link to each peer, the log's writer, and the store's applier. All that waits for a disk or
 //! computes for long runs in [`Host::blocking`], so heartbeats and votes never queue behind it.
 //!

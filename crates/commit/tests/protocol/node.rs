@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use pactfs_commit::{Arbiter, Effect, Entry, Epoch, Event, Mark, Namenode, Process, Standing, Stored, Tail, Write};
+use pactfs_commit::{
+    Arbiter, Effect, Entry, Epoch, Event, Mark, Message, Namenode, Process, Standing, Stored, Tail, Write,
+};
 use pactfs_types::{Position, Reign};
 
 pub enum Machine {
@@ -66,6 +68,8 @@ pub struct Node {
     pub fetched: Option<(Standing, Fetched)>,
     /// Its reign, and the last position that it has appended.
     pub reign: Option<(Reign, u64)>,
+    /// The epochs of the SEALs that this process has replied to.
+    pub sealed_for: Vec<Epoch>,
     pub is_paused: bool,
     /// Its disk finishes writes only once in so many ticks.
     pub ticks_per_sync: u64,
@@ -74,7 +78,7 @@ pub struct Node {
 
 impl Node {
     pub fn new(process: Process) -> Self {
-        let (disk, writes, store, fetched, reign, is_paused, is_full) = Default::default();
+        let (disk, writes, store, fetched, reign, sealed_for, is_paused, is_full) = Default::default();
         Self {
             process,
             machine: Machine::Down,
@@ -83,6 +87,7 @@ impl Node {
             store,
             fetched,
             reign,
+            sealed_for,
             is_paused,
             ticks_per_sync: 1,
             is_full,
@@ -115,6 +120,26 @@ impl Node {
             Machine::Down => Vec::new(),
             Machine::Namenode(namenode) => namenode.take_effects(),
             Machine::Arbiter(arbiter) => arbiter.take_effects(),
+        }
+    }
+
+    /// Some mistakes take three more faults to show, so we catch them where they are made.
+    pub fn check_sent(&mut self, message: &Message) {
+        let is_namenode = matches!(self.machine, Machine::Namenode(_));
+        match message {
+            Message::Sealed { epoch, .. } => {
+                assert!(!is_namenode || self.disk.promise >= *epoch, "a promise is made before it is on disk");
+                self.sealed_for.push(*epoch);
+            }
+            Message::Yes { epoch, through } => {
+                assert_eq!(self.sealed_for.last(), Some(epoch), "a vote is missing from a reply to SEAL");
+                assert!(
+                    self.disk.log_epoch == *epoch && self.disk.log.len() as u64 >= through.0,
+                    "a vote is not on disk"
+                );
+            }
+            Message::Accepted { epoch } => assert!(self.sealed_for.contains(epoch), "another incarnation accepts"),
+            _ => {}
         }
     }
 

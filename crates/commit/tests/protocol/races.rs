@@ -3,7 +3,7 @@
 use pactfs_commit::{Event, Message, Settings};
 
 use crate::node::Disk;
-use crate::world::World;
+use crate::world::{Packet, World};
 
 fn cluster() -> World {
     let mut world = World::new("abc", Settings::default(), 1);
@@ -90,6 +90,34 @@ fn an_arbiter_that_has_restarted_does_not_vouch_for_an_old_view() {
     world.catch(|it| (it.to == 'a' || it.from() == 'a') && it.to != 'X' && it.from() != 'X');
     world.work(2.0);
     assert_eq!(world.view(), "b:bc+X");
+}
+
+#[test]
+fn nor_does_it_when_a_late_seal_gives_it_that_views_promise() {
+    let mut world = cluster();
+    let (from, epoch) = (world.node('a').process, world.highest_sealed);
+    world.catch(|it| crosses("a", it));
+    world.work(1.5);
+    world.kill('X');
+    world.catch(|it| crosses("aX", it));
+    world.start('X');
+    let message = Message::Seal { epoch, standing: Default::default() };
+    world.act('X', |node| node.step(Event::Received { from, message }));
+    world.work(2.0);
+    assert_eq!(world.view(), "b:bc+Y");
+}
+
+#[test]
+fn every_pending_view_is_remembered() {
+    let mut world = cluster();
+    world.catch(|it| match &it.message {
+        Message::Accepted { .. } => it.from() == 'X',
+        Message::Sealed { reply, .. } => reply.history.pending.len() == 2,
+        _ => false,
+    });
+    world.kill('c');
+    world.run(8.0);
+    assert!(world.caught.iter().any(|it| matches!(it.message, Message::Sealed { .. })));
 }
 
 #[test]
@@ -237,6 +265,87 @@ fn arbiters_are_replaced_and_none_is_needed_while_every_member_runs() {
     world.kill('Y');
     assert!(world.serves());
     assert_eq!(world.view(), "a:abc+Y");
+}
+
+#[test]
+fn the_members_replace_their_arbiter_while_a_namenode_is_down() {
+    let mut world = cluster();
+    for letter in "cX".chars() {
+        world.kill(letter);
+        world.work(0.3);
+    }
+    assert_eq!(world.view(), "a:ab+Y");
+}
+
+/// Whether a packet crosses between `side` and the rest.
+fn crosses(side: &str, packet: &Packet) -> bool {
+    side.contains(packet.from()) != side.contains(packet.to)
+}
+
+#[test]
+fn a_view_that_may_have_become_active_must_be_covered_too() {
+    let mut world = cluster();
+    world.catch(|it| crosses("X", it) || (it.to == 'c' && matches!(it.message, Message::Active { .. })));
+    world.work(1.5);
+    assert_eq!(world.view(), "a:abc+Y");
+    world.catch(|it| crosses("cX", it));
+    world.work(1.5);
+    assert_eq!(world.view(), "a:ab+Y");
+
+    // c and X cover the only view that either knows was active, and b would make a second member.
+    world.kill('b');
+    world.node('b').disk = Disk::default();
+    world.catch(|it| crosses("aY", it));
+    world.start('b');
+    world.work(3.0);
+    assert_eq!(world.view(), "a:ab+Y");
+}
+
+#[test]
+fn a_view_is_not_active_until_its_whole_group_has_accepted() {
+    for late in ['b', 'X', 'Y'] {
+        let mut world = cluster();
+        // So that the spare arbiter replies in time to be in the group.
+        world.node('b').ticks_per_sync = 10;
+        world.catch(move |it| it.to == late && matches!(it.message, Message::Install { .. }));
+        world.kill('c');
+        world.run(1.0);
+        assert_eq!(world.view(), "a:abc+X");
+    }
+}
+
+#[test]
+fn an_install_is_refused_after_a_restart_or_a_later_seal() {
+    for has_restarted in [true, false] {
+        let mut world = cluster();
+        world.catch(|it| it.to == 'b' && matches!(it.message, Message::Install { .. }));
+        world.kill('c');
+        world.run(0.15);
+        let install = world.caught.pop().unwrap();
+        if has_restarted {
+            world.kill('b');
+            world.start('b');
+        } else {
+            world.kill('a');
+            world.catch(|it| it.to == 'b' && matches!(it.message, Message::Sealed { .. }));
+            world.start('c');
+            world.run(0.5);
+        }
+        world.deliver(install);
+        assert!(world.node('b').writes.is_empty());
+    }
+}
+
+#[test]
+fn a_coordinator_that_has_sealed_confirms_no_read_on_its_old_arbiters_word() {
+    let mut world = cluster();
+    let is_about_reads = |it: &Packet| matches!(it.message, Message::Confirm { .. } | Message::Confirmed { .. });
+    world.catch(move |it| (crosses("X", it) && !is_about_reads(it)) || matches!(it.message, Message::Accepted { .. }));
+    world.run(1.0);
+    let before = world.promises.reads_confirmed;
+    world.read('a');
+    world.run(0.5);
+    assert_eq!(world.promises.reads_confirmed, before);
 }
 
 #[test]

@@ -155,6 +155,7 @@ impl World {
         for effect in node.take_effects() {
             match effect {
                 Effect::Send { to, message } => {
+                    node.check_sent(&message);
                     match &message {
                         Message::Seal { epoch, .. } => self.highest_sealed = self.highest_sealed.max(*epoch),
                         Message::Active { view } if self.view.as_ref().is_none_or(|it| it.epoch < view.epoch) => {

@@ -1,0 +1,107 @@
+# The log on disk, and catching up
+
+## The problem
+
+In `model/`, a message carries a whole log, and "replace the log and its epoch" is one atomic step. A real log is too long
+to send, is trimmed, has a store behind it that cannot undo a batch, and sits on a disk that tears writes and fills up.
+Each of these gaps is a way to break a protocol that has been checked. Unless it has numbers, what follows is reasoned,
+not measured.
+
+## Where do two logs agree?
+
+Each batch keeps the epoch in which it was first prepared. An epoch has one coordinator and one installed log, so a
+position with that epoch (a *mark*) names the whole log up to there. A namenode reports two marks: its last batch, and its
+last decided one. Whoever holds either sends what follows it. Agreement takes no search and no second round trip.
+
+Positions alone would do for decided batches, as long as no more disks are lost than we allow. We compare marks anyway,
+for the day when more are: a namenode that returns from another history would otherwise fetch "everything after 1,000,000",
+apply it to the wrong store, and be admitted. Now its mark is unknown, and it is sent a checkpoint.
+
+## Installing a log atomically
+
+| option | why not |
+|---|---|
+| cut the file, append the tail, then write the epoch | a crash in between leaves the old epoch on a log that lacks its votes |
+| write the epoch first | a crash leaves the new epoch on the old log, which then outranks logs that are right |
+| write a new segment and rename it in | works, but costs a file and a folder sync on the path of every failover |
+
+Chosen: the log is only ever added to, and has one kind of record, the *splice*: the mark that it follows, its batches,
+and the log epoch. A vote, an install and a step of catch-up are all splices. An install is then one checksummed record
+and one fsync.
+
+That also settled corruption. Every prefix of the records is a log that this namenode once had, so a torn or rotten
+record leaves an *older disk*, which the protocol already allows for. There is no need to tell a torn tail from rot.
+A test damages a log at each byte in turn. If what is left does not reach the store's position, the log is dropped, and
+counts as an empty disk.
+
+A restart never appends to an old segment. Of records that shared an fsync, a crash may tear the first and keep the second;
+writing over the first would bring the second back.
+
+## Zeros ahead of the log
+
+Appending changes a file's size, so on ext4 each fsync waits for the filesystem's journal, which datanodes keep busy. We
+compared that with writing over zeros, laid down 1 MiB at a time. Two scripts ran side by side for 6 s, each writing
+4 KiB and calling fdatasync, on a virtual disk that many compilers were also using, so the figures are noisy:
+
+| also running | log | syncs | median | p99 | longest |
+|---|---|---|---|---|---|
+| nothing more | append | 458 | 1.6 ms | 180 ms | 240 ms |
+| | zeros | 755 | 0.5 ms | 137 ms | 219 ms |
+| 24 writers of synced 1 MiB files | append | 186 | 15.8 ms | 198 ms | 313 ms |
+| | zeros | 428 | 4.9 ms | 101 ms | 683 ms |
+
+The median is three times better, at the price of writing each byte twice. The longest wait was not better. Zeros also
+make a full disk show before a record is half written. Reusing old segments would save the second write; we have not tried it.
+
+## Catching up without making a rank lie
+
+A log's rank is (log epoch, length), and a view change takes the best. The tempting way to catch up is to copy the
+coordinator's log, epoch and all. Halfway through, that node has the newest epoch on a short log, and would beat a node
+that holds every decided batch under the epoch before. The other tempting way, cutting one's undecided tail before
+fetching, throws away votes that may be the only other copy of an acknowledged commit.
+
+So catch-up adds only decided batches, cuts only what a decided batch contradicts, and never raises the log epoch. If the
+result is not a prefix of that epoch's log, a later view has been active, and any group holds a log that outranks it.
+A node that learns a batch this way also gives up its seat, or it might repeat a yes for a position that now holds
+another view's batch.
+
+Each namenode keeps its last 8 MiB of decided batches in memory. A node that lacks no more than half of those is admitted,
+and gets the rest with INSTALL; so a node that was only restarted fetches nothing. Further behind, it fetches from the log
+on disk, 2 MiB at a time on a connection of its own; 64 MiB are kept beyond what the store needs. Further still, it fetches
+a checkpoint, and the source holds its log from that position meanwhile.
+
+A proposer can be behind too. We considered letting only the best log propose, which keeps batches out of SEAL replies.
+But the best log may be on a full disk. So a reply carries what the proposer lacks, if that is in memory; if not, the
+proposer gives up, catches up like anyone else, and tries again.
+
+The store and the log cannot be replaced in one step. Before a checkpoint goes in, its mark is noted in a small file; a
+restart that finds the store at that position carries on from the mark.
+
+## A full disk
+
+Writes are pipelined, so the state machine's log is ahead of the disk. It keeps two: what the disk will hold, and what it
+holds. Votes and SEAL replies come from the second, and when the disk fills the first falls back to it.
+
+Our first version also gave up its seat at that moment. Random testing found the hole (seed 122): a coordinator votes for
+batch 1, fills its disk on batch 2, then decides batch 1. Without a seat it ignored its own COMMIT, the others applied it,
+and it confirmed a read that lacked it. It now stops voting but keeps applying.
+
+## Figures
+
+`cargo run --release -p pactfs-replica --example measure`: three namenodes and two arbiters in one process, with TLS and
+fsync, and 4 KiB batches. One run, at a load average of 73 on 32 cores, so these are far from the machine's limits.
+
+| | a second | median | p99 |
+|---|---|---|---|
+| commits, 1 at a time | 773 | 0.96 ms | 6.7 ms |
+| commits, 16 at a time | 7,832 | 1.5 ms | 7.0 ms |
+| read confirmations, 1 at a time | 3,794 | 0.18 ms | 3.2 ms |
+| read confirmations, 512 at a time | 735,000 | 0.52 ms | 4.5 ms |
+
+A namenode that had missed 2 s of such commits was a member again 190 to 235 ms after it returned.
+
+## Known gaps
+
+- A batch must fit one frame, so it is limited to 32 MiB.
+- A checkpoint is fetched one page at a time, and starts again if its connection breaks. We have not timed a large one.
+- Rot in the log is found at start, or when a peer fetches that part. Nothing scrubs it in between.
