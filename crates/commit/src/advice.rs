@@ -60,7 +60,7 @@ impl Namenode {
         }
         advice.extend(names.namenodes.iter().filter_map(|name| self.trouble_with(*name, writable)));
         advice.extend(self.declared_lost.map(|lost| {
-            format!("{lost} is declared lost, until it is a member again or `pactfs admin declare-lost --none`.")
+            format!("{lost} is declared lost, until it is a member again or `pactfs admin declare-lost --withdraw`.")
         }));
         advice
     }

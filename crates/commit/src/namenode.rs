@@ -108,7 +108,7 @@ impl Namenode {
             if let Some(other) = declared.find(|other| *other != lost) {
                 return Err(Error::invalid(format!(
                     "{other} is already declared lost, and going on without two could lose commits; \
-                     bring one back, or withdraw that with `pactfs admin declare-lost --none`"
+                     bring one back, or withdraw that with `pactfs admin declare-lost --withdraw`"
                 )));
             }
         }

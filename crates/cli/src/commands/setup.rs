@@ -140,7 +140,7 @@ impl Node {
             (Self::Add { role, name, .. }, Some(mut cluster)) => {
                 let name = cluster.add(*role, *name)?;
                 let advice =
-                    format!("Added {name}. Start it with:\n  pactfs cluster start --dir {} {name}\n", dir.display());
+                    format!("Added {name}. It starts with:\n  pactfs cluster start --dir {} {name}\n", dir.display());
                 (cluster.blueprint().node(&name)?.clone(), advice)
             }
             (Self::Add { role, name, addr, .. }, None) => {
@@ -161,7 +161,8 @@ impl Node {
             }
         };
         if !matches!(node.role, Role::Datanode | Role::Worker) {
-            advice += "Every node's file has changed: hand them out and restart the nodes. Users need new files too.";
+            advice += "Every node's file has changed. Hand them out, and restart the other nodes one at a time before \
+                starting a new one. Users need new files too.";
         }
         context.report(&node, || advice)
     }
