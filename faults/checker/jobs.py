@@ -1,0 +1,43 @@
+"""A job's output appears whole and once, and of each task's attempts exactly one commits."""
+
+import collections
+
+import content
+
+TASKS = [f"m{n}" for n in range(content.JOB_MAPS)] + [f"r{n}" for n in range(content.JOB_REDUCES)]
+ENDINGS = {"finish": {"published"}, "cancel": {"published", "cancelled"}, "doomed": {"failed"}}
+
+
+def check_jobs(history):
+    for job in history.events["job"]:
+        for problem in _problems(job):
+            yield "jobs", f"job {job['number']} ({job['plan']}, {job['state']}, {job['start']:.0f}-{job['at']:.0f}) {problem}"
+
+
+def _problems(job):
+    published = job["state"] == "published"
+    winners = collections.Counter(mark.split(".")[0] for mark in job["effects"])
+    if job["state"] not in ENDINGS[job["plan"]]:
+        yield "ended as it should not have"
+    if job["wait_code"] == 0 and not published:
+        yield "was not published, yet `job wait` exited 0"
+    if job["cancel_code"] is not None and (job["cancel_code"], job["state"]) in [(0, "published"), (1, "cancelled")]:
+        yield f"disagrees with `job cancel`, which exited {job['cancel_code']}"
+    # A doomed job frees its name, so a submission that is repeated after a lost reply may rightly run it again.
+    if job["plan"] != "doomed" and max(winners.values(), default=0) > 1:
+        yield f"committed two attempts of one task: {job['effects']}"
+
+    seen = job["sightings"][1:] if job["sightings"][:1] == [None] else job["sightings"]
+    if not published:
+        if seen:
+            yield f"showed an output: {seen}"
+        return
+    if seen != [[f"part-{n:05}" for n in range(content.JOB_REDUCES)]]:
+        yield f"did not appear whole and stay: {job['sightings']}"
+    if sorted(winners) != TASKS:
+        yield f"lacks the side effects of some task: {job['effects']}"
+    expected = {**content.job_answer(job["number"]), **dict.fromkeys(job["effects"], 1)}
+    expected = collections.Counter(f"{count} {word}" for word, count in expected.items())
+    got = collections.Counter(" ".join(line.split()) for line in job["lines"])
+    if got != expected:
+        yield f"has a wrong output: it lacks {list(expected - got)[:8]} and has {list(got - expected)[:8]}"

@@ -1,0 +1,83 @@
+"""Runs every check on a record, and prints what happened and what was broken."""
+
+import collections
+import gc
+
+from checker import health
+from checker.history import History, check_answers, check_outcomes
+from checker.jobs import check_jobs
+from checker.order import check_transactions
+from record import read_events
+
+PROMISES = {
+    "durable": "acknowledged commits survive",
+    "serializable": "transactions are strictly serializable",
+    "bytes": "readers get only bytes that were written",
+    "fresh": "a transaction sees every commit acknowledged before it",
+    "stale": "nothing shows of a transaction that ended without committing",
+    "jobs": "outputs appear whole and exactly once",
+    "outcome": "outcomes are true and final, and none stays in doubt",
+    "reclaim": "orphans leave the disks",
+    "repair": "lost and corrupt copies are made again",
+    "replicas": "name-replicas agree",
+    "progress": "work goes on through one fault, and after healing",
+    "alive": "no process dies by itself",
+    "harness": "the run was complete",
+}
+CHECKS = [
+    check_answers, check_outcomes, check_transactions, check_jobs,
+    health.check_progress, health.check_storage, health.check_deaths, health.check_coverage,
+]  # fmt: skip
+EXAMPLES_SHOWN = 4
+
+
+def violations(history):
+    found = collections.defaultdict(list)
+    for check in CHECKS:
+        for promise, problem in check(history):
+            found[promise].append(problem)
+    return dict(found)
+
+
+def check_and_print(folder):
+    """Returns the exit code."""
+    gc.disable()  # Millions of objects, and no garbage among them.
+    history = History(read_events(folder))
+    _print_stalls(history)
+    _print_totals(history)
+    found = violations(history)
+    print()
+    for promise, meaning in PROMISES.items():
+        problems = found.get(promise, [])
+        print(f"{'BROKEN' if problems else 'held':6} {promise}: {meaning}" + (f" ({len(problems)} times)" if problems else ""))
+        for problem in problems[:EXAMPLES_SHOWN]:
+            print(f"         {problem[:1500]}")
+    print(f"faults: {len(PROMISES) - len(found)} passed, {len(found)} failed")
+    return 1 if found else 0
+
+
+def _print_stalls(history):
+    rows = collections.defaultdict(list)
+    for episode, stall, recovery in health.stalls(history):
+        rows[episode["kinds"][0] if len(episode["kinds"]) == 1 else "several at once"].append((stall, recovery))
+    print(f"{'fault':56} episodes  longest stall  of it after healing")
+    for kind, figures in sorted(rows.items()):
+        stall, recovery = map(max, zip(*figures))
+        print(f"{kind:56} {len(figures):8} {stall:12.2f} s {recovery:18.2f} s")
+
+
+def _print_totals(history):
+    def tally(words):
+        return ", ".join(f"{count} {word}" for word, count in collections.Counter(words).most_common()) or "none"
+
+    txns, episodes = history.txns.values(), history.events["episode"]
+    minutes = (episodes[-1]["at"] - episodes[0]["start"]) / 60 if episodes else 0
+    print(f"\n{sum(len(episode['kinds']) for episode in episodes)} faults in {minutes:.1f} minutes")
+    print(f"{len(txns)} transactions: {tally(txn.result for txn in txns)}")
+    print(f"errors inside them: {tally(txn.failure['error'] for txn in txns if txn.failure)}")
+    print(f"of the unknown: {tally({True: 'committed', False: 'aborted', None: 'never seen'}[t.committed] for t in txns if t.result == 'unknown')}")
+    print(f"sleepers: {tally(t.failure['error'] if t.failure else t.result for t in txns if t.purpose == 'sleeper')}")
+    print(f"jobs: {tally(job['state'] for job in history.events['job'])}")
+    print(f"excused stops: {tally(death['excuse'] for death in history.events['death'] if death['excuse'])}")
+    for event in history.events["not_run"]:
+        print(f"faults that this machine could not do: {', '.join(event['kinds']) or 'none'}")

@@ -1,0 +1,43 @@
+"""Bytes that say who wrote them, so that the record need not hold the bytes themselves.
+
+Every write has a token, unique in the run, from which both its writer and its content follow.
+"""
+
+import collections
+import random
+import zlib
+
+WRITES_PER_TXN = 100
+ELEMENT_BYTES = 16
+JOB_MAPS, JOB_REDUCES = 6, 3
+
+
+def writer_of(token):
+    return token // WRITES_PER_TXN
+
+
+def element(token):
+    """What an append adds to a list."""
+    return b"%011d%04x\n" % (token, zlib.crc32(b"%d" % token) & 0xFFFF)
+
+
+def parse_elements(data):
+    """The tokens in a list's bytes, or None if any byte is not one that an append wrote."""
+    chunks = [data[at : at + ELEMENT_BYTES] for at in range(0, len(data), ELEMENT_BYTES)]
+    tokens = [int(chunk[:11]) for chunk in chunks if chunk[:11].isdigit()]
+    return tokens if b"".join(map(element, tokens)) == data else None
+
+
+def noise(token, length):
+    """What a write at an offset stores."""
+    return random.Random(token).randbytes(length)
+
+
+def job_input(job):
+    """The words of each of a job's input files."""
+    draw = random.Random(job)
+    return [[f"w{draw.randrange(40)}" for _ in range(2000)] for _ in range(JOB_MAPS)]
+
+
+def job_answer(job):
+    return dict(collections.Counter(word for words in job_input(job) for word in words))

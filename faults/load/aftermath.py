@@ -1,0 +1,33 @@
+"""What is recorded once the faults are healed and the load has ended."""
+
+import time
+
+from record import now
+
+REPAIR_S = 180
+
+
+def is_repaired(fsck):
+    flaws = ["missing_blocks", "corrupt_copies", "under_replicated_blocks", "datanodes_unread"]
+    return bool(fsck) and fsck["replicas_agree"] and not any(fsck[flaw] for flaw in flaws)
+
+
+def await_repair(program, recorder):
+    """Runs `fsck` until it finds nothing wrong, or time is up. Returns which."""
+    deadline = now() + REPAIR_S
+    while True:
+        fsck = program.report("fsck")
+        last = is_repaired(fsck) or now() > deadline
+        recorder.add("fsck", report=fsck, last=last)
+        if last:
+            return is_repaired(fsck)
+        time.sleep(0.5)
+
+
+def wind_down(load):
+    """Audits everything, checks the copies, and then removes everything, so that the disks should empty."""
+    load.finish()
+    await_repair(load.program, load.recorder)
+    load.program.run("rm", "-r", load.root)
+    load.close()
+    load.recorder.add("end")

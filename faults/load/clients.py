@@ -1,0 +1,136 @@
+"""The `pactfs` program as a client: single commands, and `pactfs batch` processes that may be paused or killed."""
+
+import base64
+import itertools
+import json
+import os
+import signal
+import subprocess
+import threading
+from concurrent import futures
+
+# A client gives up after 30 s. Allow for its being paused, and for several retries inside one request.
+HANG_S = 150
+
+
+class Program:
+    """Runs `pactfs` against one cluster. `prefix` is a command that runs it somewhere, such as in a network namespace."""
+
+    def __init__(self, path, cluster_file, prefix=()):
+        self.path, self.cluster_file, self.prefix = str(path), str(cluster_file), list(prefix)
+        self._env = {**os.environ, "PACTFS_CLUSTER": self.cluster_file, "PACTFS": self.path}
+
+    def spawn(self, *args, **options):
+        return subprocess.Popen([*self.prefix, self.path, *map(str, args)], env=self._env, **options)
+
+    def run(self, *args, timeout=HANG_S):
+        """Returns the exit code, stdout and stderr. The code is None if the command had to be killed."""
+        pipe = subprocess.PIPE
+        with self.spawn(*args, stdin=subprocess.DEVNULL, stdout=pipe, stderr=pipe, text=True, errors="replace") as process:
+            try:
+                output, errors = process.communicate(timeout=timeout)
+            except subprocess.TimeoutExpired:
+                process.kill()
+                return None, "", ""
+        return process.returncode, output, errors
+
+    def report(self, *args, timeout=HANG_S):
+        """What a command prints with `--json`, whatever its exit code; None if it printed nothing."""
+        _, output, _ = self.run(*args, "--json", timeout=timeout)
+        return json.loads(output) if output.strip() else None
+
+
+class Batch:
+    """One process that speaks the `pactfs batch` protocol, shared between threads.
+
+    Two errors are ours: `gone` when the process ended before replying, and `hung` when it never replied.
+    """
+
+    def __init__(self, program, args=("batch",), stderr=None):
+        self.process = program.spawn(*args, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=stderr)
+        self._ids = itertools.count(1)
+        self._waiting = {}
+        self._ended = False
+        self._sending = threading.Lock()
+        threading.Thread(target=self._receive, daemon=True).start()
+
+    def call(self, op, **fields):
+        """Returns the reply. `data` is bytes both ways, and `from` is spelt `from_`."""
+        request = {"id": next(self._ids), "op": op, **{k.rstrip("_"): v for k, v in fields.items() if v is not None}}
+        if "data" in request:
+            request["data"] = base64.b64encode(request["data"]).decode()
+        reply = futures.Future()
+        with self._sending:
+            if self._ended:
+                return {"ok": False, "error": "gone"}
+            self._waiting[request["id"]] = reply
+            try:
+                self.process.stdin.write(json.dumps(request).encode() + b"\n")
+                self.process.stdin.flush()
+            except BrokenPipeError:
+                return {"ok": False, "error": "gone"}
+        try:
+            return reply.result(HANG_S)
+        except futures.TimeoutError:
+            return {"ok": False, "error": "hung"}
+
+    def end_input(self):
+        with self._sending:
+            self._ended = True
+            try:
+                self.process.stdin.close()
+            except BrokenPipeError:
+                pass
+
+    def _receive(self):
+        with self.process.stdout as lines:
+            for line in lines:
+                if not line.endswith(b"\n"):
+                    break  # Killed in the middle of a reply.
+                reply = json.loads(line)
+                if "data" in reply:
+                    reply["data"] = base64.b64decode(reply["data"])
+                self._waiting.pop(reply["id"]).set_result(reply)
+        self.end_input()
+        for reply in self._waiting.values():
+            reply.set_result({"ok": False, "error": "gone"})
+
+
+class Client:
+    """A user who keeps one `pactfs batch` running, and starts another when it has gone."""
+
+    role = "client"
+
+    def __init__(self, name, program, recorder):
+        self.name, self.program, self._recorder = name, program, recorder
+        self._batch = None
+        self._lock = threading.Lock()
+
+    def batch(self):
+        with self._lock:
+            if self._batch and (code := self._batch.process.poll()) is not None:
+                # Exit code 1 is a client that could not reach the cluster, which it may say.
+                if code != 1:
+                    self._recorder.add("death", node=self.name, code=code, log="", excuse=None)
+                self._batch = None
+            self._batch = self._batch or Batch(self.program, stderr=subprocess.DEVNULL)
+            return self._batch
+
+    def call(self, op, **fields):
+        return self.batch().call(op, **fields)
+
+    def start(self):
+        self.batch()
+
+    def kill(self):
+        with self._lock:
+            if self._batch:
+                self._batch.process.kill()
+                self._batch.process.wait()
+            self._batch = None
+
+    def pause(self):
+        self.batch().process.send_signal(signal.SIGSTOP)
+
+    def resume(self):
+        self.batch().process.send_signal(signal.SIGCONT)

@@ -1,0 +1,248 @@
+"""Runs all the workloads at once, and winds them down with a last look at everything."""
+
+import contextlib
+import itertools
+import random
+import threading
+import time
+import traceback
+
+from load.clients import Client
+from load.generation import Generation
+from load.jobs import Job
+from load.transaction import Alone, Labelled, UnderRun
+from record import now
+
+THREADS_PER_CLIENT = 5
+THINK_S = 0.12
+TXNS_PER_GENERATION = 600
+GENERATIONS_KEPT = 12
+SLEEP_S = 30
+WIND_DOWN_S = 180
+
+
+class GivenUp(Exception):
+    """The run is over, and whatever still waits never will finish."""
+
+
+class Load:
+    """`program` runs the clients that no fault touches. `exposed` maps the other clients' names to their programs."""
+
+    def __init__(self, recorder, program, exposed, seed):
+        self.recorder, self.program = recorder, program
+        self.name = f"check-{seed}-{int(time.time())}"
+        self.root = f"/{self.name}"
+        self.clients = [Client(name, runs, recorder) for name, runs in exposed.items()]
+        self.observer, self._prober, self._sleeper = (Client(n, program, recorder) for n in ["observer", "prober", "sleeper"])
+        self.last_probe_sent = 0
+        self._draw = random.Random(seed)
+        self._stopping, self._given_up = threading.Event(), threading.Event()
+        self._rush_until = 0
+        self._threads = []
+        self._lock = threading.Lock()
+        self._current, self._retired = None, []
+        self._generation_numbers, self._job_numbers = itertools.count(), itertools.count()
+
+    def start(self):
+        self._current = self._new_generation()
+        for client in self.clients:
+            for _ in range(THREADS_PER_CLIENT):
+                self._repeat(self._quick, client)
+            for work in [self._slow, self._slow, self._under_run]:
+                self._repeat(work, client)
+        for work in [self._probe, self._sleep, self._outlive_abort, self._run_job, self._run_job, self._turn_over, self._tidy]:
+            self._repeat(work)
+
+    def rush(self, seconds):
+        """Drops the pauses between transactions, so that a fault finds many commits in flight."""
+        self._rush_until = now() + seconds
+
+    def rest(self, seconds):
+        if self._given_up.wait(seconds):
+            raise GivenUp
+
+    def finish(self):
+        """Call when all faults are healed. Lets the workloads end, and reads everything for the last time."""
+        self._stopping.set()
+        timer = threading.Timer(WIND_DOWN_S, self._given_up.set)
+        timer.daemon = True
+        timer.start()
+        for thread in self._threads:
+            thread.join()
+        for generation in [self._current, *self._retired]:
+            for _ in range(3):
+                if self._audit(generation):
+                    break
+            else:
+                self.recorder.add("unreadable", path=generation.root)
+        timer.cancel()
+
+    def close(self):
+        self._stopping.set()
+        self._given_up.set()
+        for client in [*self.clients, self.observer, self._prober, self._sleeper]:
+            client.kill()
+
+    def _repeat(self, work, *args):
+        def loop(draw):
+            try:
+                while not self._stopping.is_set():
+                    work(draw, *args)
+            except GivenUp:
+                self.recorder.add("stuck", what=f"{work.__name__.strip('_')} had not ended {WIND_DOWN_S} s after the last fault")
+            except Exception:
+                self.recorder.add("harness_error", trace=traceback.format_exc())
+
+        self._threads.append(threading.Thread(target=loop, args=[random.Random(self._draw.random())], daemon=True))
+        self._threads[-1].start()
+
+    # Workloads. Each call does one piece of work.
+
+    def _quick(self, draw, client):
+        if now() > self._rush_until:
+            time.sleep(draw.uniform(0, 2 * THINK_S))
+        with self._generation() as generation:
+            if draw.random() < 0.08:
+                return self._settle(generation, draw, Alone(self.recorder, client, "alone"), [generation.append])
+            steps = generation.reading_steps(draw) if draw.random() < 0.25 else generation.mixed_steps(draw)
+            if draw.random() < 0.1:
+                steps.append(self._ask_meanwhile)
+            self._settle(generation, draw, Labelled(self.recorder, client, "quick"), steps, commit=draw.random() < 0.95)
+
+    def _slow(self, draw, client):
+        """Stays open, with blocks stored or a snapshot held, through whatever faults come."""
+
+        def linger(txn, _draw):
+            txn.flush()
+            self._stopping.wait(draw.uniform(0, 4))
+
+        with self._generation() as generation:
+            steps = draw.choice([generation.blind_steps, generation.reading_steps, generation.mixed_steps])(draw)
+            steps = [part for step in steps for part in (step, linger)]
+            self._settle(generation, draw, Labelled(self.recorder, client, "slow"), steps)
+
+    def _under_run(self, draw, client):
+        self._stopping.wait(draw.uniform(0, 2))
+        with self._generation() as generation:
+            txn = UnderRun(self.recorder, client, "run")
+            self._settle(generation, draw, txn, generation.mixed_steps(draw), commit=draw.random() < 0.9)
+
+    def _sleep(self, draw):
+        """Is paused for longer than its lease while it holds tickets, then writes on and tries to commit."""
+
+        def doze(txn, _draw):
+            txn.flush()
+            self._sleeper.pause()
+            self._stopping.wait(SLEEP_S)
+            self._ask(txn.txid)
+            self._sleeper.resume()
+
+        self._interrupted(draw, self._sleeper, "sleeper", doze)
+
+    def _outlive_abort(self, draw):
+        """Is aborted by an administrator while it holds tickets, then writes on and tries to commit."""
+
+        def be_aborted(txn, _draw):
+            txn.flush()
+            self.program.run("txn", "abort", txn.txid)
+            self._ask(txn.txid)
+
+        self._stopping.wait(draw.uniform(0, 4))
+        self._interrupted(draw, draw.choice(self.clients), "outlives abort", be_aborted)
+
+    def _interrupted(self, draw, client, purpose, interruption):
+        with self._generation() as generation:
+            afterwards = generation.blind_steps(draw) if draw.random() < 0.5 else []
+            steps = [*generation.blind_steps(draw), interruption, *afterwards]
+            self._settle(generation, draw, Labelled(self.recorder, client, purpose), steps)
+
+    def _run_job(self, draw):
+        Job(self, next(self._job_numbers), draw).perform()
+
+    def _probe(self, _draw):
+        """Writes one small block after another. The gaps between successes are the stalls."""
+        sent = now()
+        if self._prober.call("write", path=f"{self.root}/probe", offset=0, data=b"probe")["ok"]:
+            self.recorder.add("probe")
+            self.last_probe_sent = sent
+        time.sleep(0.04)
+
+    # Outcomes.
+
+    def _settle(self, generation, draw, txn, steps, commit=True):
+        """Performs a transaction, and does not return while it might yet commit."""
+        result = txn.perform(lambda txn: [step(txn, draw) for step in steps], commit)
+        if txn.wrote and txn.txid:
+            while result == "unknown" and self._ask(txn.txid) not in ("committed", "aborted"):
+                self.rest(0.5)
+            if result == "unknown" or draw.random() < 0.05:
+                self._ask(txn.txid)
+                generation.sampled_txids.append(txn.txid)
+        if result not in ("committed", "conflict"):
+            time.sleep(0.05)
+
+    def _ask(self, txid):
+        start = now()
+        reply = self.observer.call("outcome", txid=txid)
+        self.recorder.add("outcome", txid=txid, start=start, state=reply.get("state"), error=reply.get("error"))
+        return reply.get("state")
+
+    def _ask_meanwhile(self, txn, _draw):
+        """Races a question about the outcome against the commit."""
+        if txn.wrote:
+            threading.Thread(target=self._ask, args=[txn.txid], daemon=True).start()
+
+    # Generations.
+
+    @contextlib.contextmanager
+    def _generation(self):
+        with self._lock:
+            generation = self._current
+            generation.begun += 1
+            generation.users += 1
+        try:
+            yield generation
+        finally:
+            with self._lock:
+                generation.users -= 1
+
+    def _new_generation(self):
+        while True:
+            generation = Generation(f"{self.root}/{next(self._generation_numbers)}")
+            if Labelled(self.recorder, self.observer, "arrange").perform(generation.build) == "committed":
+                return generation
+            self.rest(0.2)
+
+    def _turn_over(self, _draw):
+        self._stopping.wait(0.1)
+        if self._current.begun >= TXNS_PER_GENERATION:
+            fresh = self._new_generation()
+            with self._lock:
+                self._retired.append(self._current)
+                self._current = fresh
+
+    def _tidy(self, draw):
+        """Audits generations that nobody uses any more, and removes some. The first stays for the whole run."""
+        self._stopping.wait(0.5)
+        with self._lock:
+            idle = [generation for generation in self._retired if generation.users == 0]
+        for generation in idle:
+            if not generation.audited and self._audit(generation) and draw.random() < 0.5:
+                generation.has_sheets = False
+                self._remove(f"{generation.root}/sheets")
+        if len(idle) > GENERATIONS_KEPT and self._audit(generation := draw.choice(idle[1:])):
+            with self._lock:
+                self._retired.remove(generation)
+            self._remove(generation.root)
+
+    def _audit(self, generation):
+        if Labelled(self.recorder, self.observer, "audit").perform(generation.audit) != "committed":
+            return False
+        for txid in generation.sampled_txids:
+            self._ask(txid)
+        generation.audited = True
+        return True
+
+    def _remove(self, path):
+        while self.observer.call("remove", path=path, recursive=True).get("error") not in (None, "not_found"):
+            self.rest(0.5)

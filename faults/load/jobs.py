@@ -1,0 +1,113 @@
+"""One recorded job: a word count whose attempts fail, straggle and leave side effects.
+
+Every attempt draws a mark, creates a file of that name outside the output, and prints the mark too. So the record shows
+which attempts' side effects were committed, and which attempts the output came from.
+"""
+
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+import content
+from record import now
+
+SPEC = r"""
+name = "{name}"
+input = ["{root}/in"]
+output = "{root}/out"
+max_attempts = {max_attempts}
+[map]
+command = '''
+mark=m$PACTFS_TASK.$PACTFS_ATTEMPT.$RANDOM
+echo "$mark" | pactfs put - "{root}/effects/$mark" || exit 1
+awk -v mark="$mark" '{{ print $1 "\t1" }} END {{ print mark "\t1" }}' || exit 1
+[ "$PACTFS_TASK" = {doomed_task} ] && exit 1
+[ "$PACTFS_ATTEMPT.$PACTFS_TASK" = 0.1 ] && exit 1
+[ "$PACTFS_ATTEMPT.$PACTFS_TASK" = 0.2 ] && sleep {straggle_s}
+sleep 0.$((RANDOM % 5))
+'''
+[reduce]
+command = '''
+mark=r$PACTFS_TASK.$PACTFS_ATTEMPT.$RANDOM
+echo "$mark" | pactfs put - "{root}/effects/$mark" || exit 1
+cut -f1 | uniq -c && sleep 0.$((RANDOM % 5)) && echo "1 $mark"
+'''
+tasks = {reduces}
+"""
+ENDED = ("published", "failed", "cancelled")
+
+
+class Job:
+    def __init__(self, load, number, draw):
+        self._load, self._number = load, number
+        self._name, self._root = f"{load.name}-{number}", f"{load.root}/job-{number}"
+        self._plan = draw.choices(["finish", "cancel", "doomed"], [7, 2, 1])[0]
+        self._cancel_after_s, self._straggle_s = draw.uniform(0, 3), draw.choice([0, 0, 2, 6])
+        self._cancel_code = None
+        self._sightings = []
+
+    def perform(self):
+        start = now()
+        self._insist("mkdir", path=f"{self._root}/in", parents=True)
+        self._insist("mkdir", path=f"{self._root}/effects", parents=True)
+        for n, words in enumerate(content.job_input(self._number)):
+            self._insist("write", path=f"{self._root}/in/{n}", offset=0, data="".join(w + "\n" for w in words).encode())
+        with tempfile.TemporaryDirectory() as folder:
+            spec = Path(folder) / "job.toml"
+            spec.write_text(self._spec())
+            while self._load.program.run("job", "submit", spec)[0] != 0 and self._state() is None:
+                self._load.rest(0.5)
+            state, wait_code = self._watch()
+            if state == "published":
+                self._load.program.run("job", "run", spec)  # This must join the finished job, not run it again.
+        time.sleep(0.3)
+        parts = self._look()
+        output = [self._insist("read", path=f"{self._root}/out/{part}").get("data", b"") for part in parts or []]
+        self._load.recorder.add(
+            "job", number=self._number, start=start, plan=self._plan, state=state, wait_code=wait_code,
+            cancel_code=self._cancel_code, sightings=self._sightings,
+            lines=b"".join(output).decode(errors="replace").splitlines(),
+            effects=self._insist("list", path=f"{self._root}/effects").get("names", []),
+        )  # fmt: skip
+        self._insist("remove", path=self._root, recursive=True)
+
+    def _spec(self):
+        doomed = self._plan == "doomed"
+        return SPEC.format(
+            name=self._name, root=self._root, max_attempts=2 if doomed else 1000, doomed_task=3 if doomed else "none",
+            straggle_s=self._straggle_s, reduces=content.JOB_REDUCES,
+        )  # fmt: skip
+
+    def _watch(self):
+        """Keeps looking at the output until the job ends. Returns its state, and the exit code of `job wait`."""
+        cancel_at = now() + self._cancel_after_s if self._plan == "cancel" else None
+        quiet = dict(stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        while True:
+            waiter = self._load.program.spawn("job", "wait", self._name, **quiet)
+            try:
+                while waiter.poll() is None:
+                    self._look()
+                    if cancel_at and now() > cancel_at:
+                        cancel_at, self._cancel_code = None, self._load.program.run("job", "cancel", self._name)[0]
+                    self._load.rest(0.02)
+            finally:
+                waiter.kill()
+            if (state := self._state()) in ENDED:
+                return state, waiter.returncode
+            self._load.rest(0.5)
+
+    def _state(self):
+        return (self._load.program.report("job", "status", self._name) or {}).get("state")
+
+    def _look(self):
+        """Lists the output, and notes each change in what is seen. None is an output that does not exist."""
+        names = self._insist("list", path=f"{self._root}/out").get("names")
+        if self._sightings[-1:] != [names]:
+            self._sightings.append(names)
+        return names
+
+    def _insist(self, op, **fields):
+        while not (reply := self._load.observer.call(op, **fields))["ok"] and reply["error"] != "not_found":
+            self._load.rest(0.5)
+        return reply

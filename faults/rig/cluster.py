@@ -1,0 +1,192 @@
+"""Starts the nodes, and notices any that ends without having been killed."""
+
+import contextlib
+import ctypes
+import os
+import shutil
+import signal
+import struct
+import subprocess
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from load.clients import Program
+from rig.disk import Folder, Volume
+from rig.network import Bridged, Loopback
+from rig.shell import shell
+
+ROLES = {"namenode": ("nn", 3), "arbiter": ("arb", 2), "datanode": ("dn", 5), "scheduler": ("sched", 2), "worker": ("worker", 2)}
+CLIENTS = ["client1", "client2", "client3"]
+DISK_BYTES = {"namenode": 2 << 30, "datanode": 2 << 30, "worker": 256 << 20}
+CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
+
+# Nodes are told to die with the thread that started them, so that none outlives a harness that is killed.
+_starter = ThreadPoolExecutor(1)
+
+
+class Node:
+    def __init__(self, name, role, command, disk, log_path, recorder):
+        self.name, self.role, self.disk, self.log_path = name, role, disk, log_path
+        self.excuse = None  # Why it may stop by itself just now.
+        self._command, self._recorder = command, recorder
+        self._process = None
+        self._lock = threading.RLock()
+
+    def start(self):
+        with self._lock, open(self.log_path, "ab") as log:
+            if not self._process:
+                command = ["setpriv", "--pdeathsig", "KILL", *self._command]
+                options = dict(stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+                self._process = _starter.submit(subprocess.Popen, command, **options).result()
+
+    def kill(self):
+        with self._lock:
+            self._note_death()
+            if self._process:
+                self._process.kill()
+                self._process.wait()
+                self._process = None
+
+    def pause(self):
+        self._signal(signal.SIGSTOP)
+
+    def resume(self):
+        self._signal(signal.SIGCONT)
+
+    def is_running(self):
+        with self._lock:
+            return bool(self._process) and self._process.poll() is None
+
+    def revive(self):
+        """Starts it again if it has died by itself, so that the run can go on."""
+        with self._lock:
+            if self._note_death() and not self.excuse:
+                self.start()
+
+    def _signal(self, number):
+        with self._lock:
+            if self._process:
+                self._process.send_signal(number)
+
+    def _note_death(self):
+        if not self._process or self._process.poll() is None:
+            return False
+        with open(self.log_path, "rb") as log:
+            log.seek(max(0, self.log_path.stat().st_size - 1500))
+            tail = log.read().decode(errors="replace")
+        self._recorder.add("death", node=self.name, code=self._process.returncode, log=tail, excuse=self.excuse)
+        self._process = None
+        return True
+
+
+class Cluster:
+    """Make this before any thread starts. `features` says which faults this machine can do."""
+
+    def __init__(self, binary, log_folder, recorder, isolate):
+        self.features = set()
+        self._scratch = Path(tempfile.mkdtemp(prefix="pactfs-faults-"))
+        self._closed = threading.Event()
+        self._isolated = isolate and self._isolate()
+        self._find_features()
+        self.network = Bridged(self._scratch) if "network" in self.features else Loopback()
+        names = {role: [f"{stem}{n + 1}" for n in range(count)] for role, (stem, count) in ROLES.items()}
+        self.hosts = [*(name for group in names.values() for name in group), *CLIENTS]
+        for host in self.hosts:
+            self.network.add(host)
+            self._clock_file(host).write_bytes(bytes(8))
+
+        keys = self._scratch / "keys"
+        addresses = [w for r in ["namenode", "arbiter", "scheduler"] for n in names[r] for w in (f"--{r}", self.network.address(n))]
+        counts = ["--datanodes", len(names["datanode"]), "--workers", len(names["worker"])]
+        shell(binary, "init", "--dir", keys, "--block-size", "64KiB", *addresses, *counts)
+        self.program = Program(binary, keys / "client.toml")
+        self.client_programs = {name: Program(binary, keys / "client.toml", self._prefix(name)) for name in CLIENTS}
+
+        log_folder.mkdir(parents=True, exist_ok=True)
+        self.nodes = []
+        for role, name in ((role, name) for role in names for name in names[role]):
+            disk = self._make_disk(name, role)
+            command = [*self._prefix(name), binary, role, "--config", keys / "nodes" / f"{name}.toml", *self._flags(name, role, disk)]
+            self.nodes.append(Node(name, role, list(map(str, command)), disk, log_folder / f"{name}.log", recorder))
+
+    def start(self):
+        for node in self.nodes:
+            node.start()
+        threading.Thread(target=self._watch, daemon=True).start()
+
+    def close(self):
+        self._closed.set()
+        for node in self.nodes:
+            node.kill()
+        if self._isolated:
+            shell("umount", "--lazy", self._scratch)
+        shutil.rmtree(self._scratch, ignore_errors=True)
+
+    def with_role(self, role):
+        return [node for node in self.nodes if node.role == role]
+
+    def status(self):
+        return self.program.report("status", "--timeout", "2s", timeout=5) or {}
+
+    def is_whole(self, status):
+        return bool(
+            status.get("writable") and status["arbiter"] and status["scheduler"]
+            and len(status["members"]) == ROLES["namenode"][1] and status["datanodes"]["live"] == ROLES["datanode"][1]
+        )  # fmt: skip
+
+    def shift_clock(self, host, seconds):
+        with open(self._clock_file(host), "r+b") as file:
+            file.write(struct.pack("q", seconds))
+
+    def _isolate(self):
+        """Moves this process into a mount namespace of its own, with the scratch folder in memory."""
+        if ctypes.CDLL(None).unshare(CLONE_NEWNS) != 0:
+            return False
+        try:
+            shell("mount", "--make-rprivate", "/")
+            shell("mount", "-t", "tmpfs", "faults", self._scratch)
+        except OSError:
+            return False
+        return True
+
+    def _find_features(self):
+        with contextlib.suppress(OSError):
+            shell("cc", "-shared", "-fPIC", "-O2", "-o", self._scratch / "clock.so", Path(__file__).with_name("clock.c"), "-ldl")
+            self.features.add("clock")
+        if not self._isolated:
+            return
+        with contextlib.suppress(OSError):
+            Volume(self._scratch / "trial", 16 << 20).stall(0)
+            self.features.add("volume")
+        with contextlib.suppress(OSError):
+            shell("unshare", "--net", "sh", "-c", "nft add table ip trial && ip link add type bridge && ip link add type veth")
+            if ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0:
+                self.features |= {"network", "delay"} if os.path.exists("/dev/net/tun") else {"network"}
+
+    def _make_disk(self, name, role):
+        if role not in DISK_BYTES:
+            return None
+        return Volume(self._scratch / name, DISK_BYTES[role]) if "volume" in self.features else Folder(self._scratch / name)
+
+    def _flags(self, name, role, disk):
+        port = {"namenode": 7000, "arbiter": 7002, "datanode": 7003, "scheduler": 7004, "worker": 7005}[role]
+        address = f"{self.network.address(name)}:{port}"
+        flags = ["--listen", address, "--advertise", address, "--threads", 2]
+        flags += ["--data", disk.data] if disk else []
+        return flags + {"datanode": ["--host", name], "worker": ["--slots", 4]}.get(role, [])
+
+    def _prefix(self, host):
+        clock = ["env", f"LD_PRELOAD={self._scratch}/clock.so", f"CLOCK_SHIFT_FILE={self._clock_file(host)}"]
+        return self.network.prefix(host) + (clock if "clock" in self.features else [])
+
+    def _clock_file(self, host):
+        return self._scratch / f"{host}.clock"
+
+    def _watch(self):
+        while not self._closed.is_set():
+            for node in self.nodes:
+                node.revive()
+            time.sleep(0.5)
