@@ -221,11 +221,12 @@ impl Driver {
     }
 
     fn end(&self, mut state: parking_lot::MutexGuard<'_, State>, result: Result<()>) {
+        // Also if it has ended: the sending task puts its callers back in the queue when their request fails.
+        state.queue.clear();
         if matches!(state.phase, Phase::Ended(_)) {
             return;
         }
         state.phase = Phase::Ended(result.clone());
-        state.queue.clear();
         state.idle_log = None;
         drop(state);
         if let Err(why) = result {

@@ -214,7 +214,8 @@ impl Plan {
                 (Entry::Vacant(new), Some(blocks)) => new.insert(blocks.source(block.id.index).await?),
                 (Entry::Vacant(new), None) => {
                     let permit = ReadPermit::Reader(block.ticket.clone().ok_or_else(unexpected)?);
-                    new.insert(Source { bytes: block.bytes, datanodes: block.datanodes.to_vec(), permit })
+                    let datanodes = [&block.datanodes[..], &block.unlisted].concat();
+                    new.insert(Source { bytes: block.bytes, datanodes, permit })
                 }
             };
             let piece_end =

@@ -44,7 +44,7 @@ use std::sync::Arc;
 use pactfs_host::{BoxFuture, Host, Task};
 use pactfs_namespace::{Draft, NewBlock};
 use pactfs_store::Store;
-use pactfs_types::config::Layout;
+use pactfs_types::config::{COPIES_MAX, COPIES_MIN, Layout};
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::datanode::DatanodeInfo;
 use pactfs_types::keeper::{Orders, Report, Request, Response};
@@ -147,6 +147,21 @@ impl Keeper {
     pub fn live_first(&self, datanodes: &mut [NodeName]) {
         let registry = self.shared.registry.read();
         datanodes.sort_by_key(|&name| !registry.is(name, |datanode| datanode.is_live()));
+    }
+
+    /// Where else a block that lists only these datanodes may be. A written-off datanode's copies leave the rows, and
+    /// the one that is left may turn out lost; a reader must then wait for that datanode, not call the block corrupt.
+    pub fn unlisted_holders(&self, listed: &[NodeName]) -> Vec<NodeName> {
+        if listed.len() >= COPIES_MIN.into() {
+            return Vec::new();
+        }
+        let registry = self.shared.registry.read();
+        let unaccounted = registry.all().filter(|datanode| datanode.row.written_off || !datanode.row.inventoried);
+        unaccounted
+            .map(|datanode| datanode.name)
+            .filter(|name| !listed.contains(name))
+            .take(COPIES_MAX.into())
+            .collect()
     }
 
     pub fn datanodes(&self) -> Vec<DatanodeInfo> {

@@ -157,7 +157,7 @@ pub(crate) fn outcome(view: View, txn: TxnId) -> Option<Outcome> {
 }
 
 /// Whether `txn` can never commit from now on. An id of a session yet to come has not ended.
-pub(crate) fn has_ended(view: View, txn: TxnId) -> bool {
+pub fn has_ended(view: View, txn: TxnId) -> bool {
     txn.session <= last_session(view) && outcome(view, txn) != Some(Outcome::Open)
 }
 

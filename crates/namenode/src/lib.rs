@@ -33,6 +33,7 @@ use tokio::sync::Notify;
 
 pub use crate::config::Config;
 use crate::coordinator::Coordinator;
+pub use crate::ledger::has_ended;
 
 const AWAIT_REIGN_TIME_MAX: Duration = Duration::from_secs(10);
 

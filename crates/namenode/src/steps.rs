@@ -76,6 +76,9 @@ impl Coordinator {
         for block in located.flatten() {
             let (bearer, validity) = *terms.get_or_insert_with(|| (Bearer::of(peer), self.validity()));
             self.keeper.live_first(&mut block.datanodes);
+            if block.bytes > 0 {
+                block.unlisted = self.keeper.unlisted_holders(&block.datanodes);
+            }
             block.ticket = Some(self.ticket_key.sign(ReadTicket { block: block.id, bearer, validity }));
         }
     }

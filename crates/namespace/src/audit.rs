@@ -26,7 +26,12 @@ pub struct ExtentAudit {
     pub next: Option<ExtentCursor>,
 }
 
-impl View<'_> {
+impl<'a> View<'a> {
+    /// The block of every extent that this view can see.
+    pub fn blocks_in_use(self) -> impl Iterator<Item = BlockId> + 'a {
+        self.scan::<ExtentRow>(Key::new(Table::Extent).all()).map(|(_, row)| row.extent.block)
+    }
+
     /// Checks up to `limit` extents against their blocks. Commits may go on meanwhile.
     pub fn audit_extents(self, after: Option<ExtentCursor>, limit: usize) -> ExtentAudit {
         let mut audit = ExtentAudit::default();

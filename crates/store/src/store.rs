@@ -141,7 +141,9 @@ impl Store {
     }
 
     fn flush_frozen(&self, engine: &mut dyn Engine) -> io::Result<()> {
-        for _ in 1..self.0.view.load().layers.len() {
+        // Not in the loop's head, where the view would be held to the end, and `retire_view` would wait for ourselves.
+        let layers = self.0.view.load().layers.len();
+        for _ in 1..layers {
             let (base, layer) = {
                 let view = self.0.view.load();
                 (view.base.clone(), view.layers[0].clone())

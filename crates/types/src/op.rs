@@ -252,7 +252,9 @@ pub struct LocatedBlock {
     pub bytes: u32,
     /// Those thought to be alive come first.
     pub datanodes: SmallVec<[NodeName; 3]>,
-    /// The namespace leaves this empty, and the coordinator fills it in before it answers.
+    /// Datanodes that may hold a copy though the block's row lists none there. Only a block down to its last has any.
+    pub unlisted: Vec<NodeName>,
+    /// The namespace leaves this and `unlisted` empty, and the coordinator fills them in before it answers.
     pub ticket: Option<Signed<ReadTicket>>,
 }
 

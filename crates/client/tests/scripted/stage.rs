@@ -270,6 +270,7 @@ impl World {
                     id,
                     bytes: self.receipts.iter().find(|(_, it)| it.copy.block == id).map_or(0, |(_, it)| it.bytes),
                     datanodes: self.holders(id).into_iter().collect(),
+                    unlisted: Vec::new(),
                     ticket: Some(KEY.sign(ReadTicket { block: id, bearer, validity: VALIDITY })),
                 });
             }

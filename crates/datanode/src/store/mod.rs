@@ -34,6 +34,7 @@ use self::lane::{LANES, Lane, lane_of};
 pub use self::part::{Part, Whole};
 use self::record::Reach;
 use self::segments::Segments;
+pub use self::slot::TABLE_BYTES;
 use crate::Tunables;
 
 /// Reads that wait for the disk at once. Each takes a thread.

@@ -1,0 +1,70 @@
+//! At every deletion of a copy: nothing needs it.
+//!
+//! What a snapshot needs is noted when we first hear of it. Reading that off the rows at the deletion would be too
+//! late, since a wrong deletion begins with dropping the very versions that would tell.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pactfs_datanode::store::Condition;
+use pactfs_namespace::View;
+use pactfs_store::Store;
+use pactfs_types::config::COPIES_MIN;
+use pactfs_types::coordinator::Grant;
+use pactfs_types::{BlockId, CopyId, NodeName, Position, Role, TxnId};
+
+use crate::nemesis::DATANODE_LOSSES;
+use crate::world::World;
+
+#[derive(Default)]
+pub struct Snapshots {
+    needs: BTreeMap<Position, BTreeSet<BlockId>>,
+    /// The snapshots that clients have said they hold.
+    held: BTreeMap<TxnId, Position>,
+}
+
+impl Snapshots {
+    pub fn note(&mut self, grant: &Grant, rows: &Store) {
+        self.needs_of(grant.snapshot, rows);
+        self.held.insert(grant.txn, grant.snapshot);
+    }
+
+    fn needs_of(&mut self, snapshot: Position, rows: &Store) -> &BTreeSet<BlockId> {
+        self.needs.entry(snapshot).or_insert_with(|| View::at(rows, snapshot).blocks_in_use().collect())
+    }
+
+    fn check_unseen(&mut self, block: BlockId, rows: &Store) -> Result<(), String> {
+        self.held.retain(|&txn, _| !pactfs_namenode::has_ended(View::newest(rows), txn));
+        if let Some((txn, _)) = self.held.iter().find(|(_, snapshot)| self.needs[snapshot].contains(&block)) {
+            return Err(format!("transaction {txn} is open, and can see it"));
+        }
+        match View::newest(rows).named_pins().find(|named| self.needs_of(named.position, rows).contains(&block)) {
+            Some(named) => Err(format!("snapshot {} can see it", named.name)),
+            None if self.needs_of(rows.applied(), rows).contains(&block) => Err("a file uses it".into()),
+            None => Ok(()),
+        }
+    }
+}
+
+impl World {
+    pub fn check_deletion(&self, datanode: NodeName, copy: CopyId) -> Result<(), String> {
+        let (rows, block) = (self.decided_rows(), copy.block);
+        let view = View::newest(&rows);
+        let Some(row) = view.block(block) else {
+            // Session 0 is compaction's, whose transactions have no rows.
+            let is_open = block.txn.session.0 != 0 && !pactfs_namenode::has_ended(view, block.txn);
+            let may_be_corrupt = self.counted(DATANODE_LOSSES) > 0 && view.is_doomed(datanode, copy);
+            if is_open && !may_be_corrupt {
+                return Err("its transaction may still commit".into());
+            }
+            return self.snapshots.lock().check_unseen(block, &rows);
+        };
+        if row.lists(datanode, copy.nonce) {
+            return Err("the block's row lists it".into());
+        }
+        let held = self.all(Role::Datanode).filter_map(|machine| machine.blocks()?.held(block));
+        let left = held.filter(|held| held.condition == Condition::Good).count();
+        // The keeper may be counting on a copy that is lost, and cannot know it yet.
+        let needed = usize::from(COPIES_MIN) - usize::from(self.counted(DATANODE_LOSSES) > 0);
+        if left < needed { Err(format!("only {left} others are left")) } else { Ok(()) }
+    }
+}

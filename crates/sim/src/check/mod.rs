@@ -1,0 +1,5 @@
+//! The promises, each checked where it can be seen.
+
+pub mod deletions;
+pub mod rest;
+pub mod serial;

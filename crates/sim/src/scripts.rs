@@ -1,0 +1,83 @@
+//! The bugs that seeds have found, each told as a script, since any change to the code gives a seed another story.
+//!
+//! A script runs on a calm cluster. It is still run from several seeds, for their shapes, settings and schedules.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join;
+use pactfs_client::Client;
+use pactfs_namespace::View;
+use pactfs_types::{ErrorKind, FsPath, Identity, Role};
+
+use crate::machine::{Image, Process};
+use crate::world::World;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn play<F: Future<Output = ()> + Send + 'static>(seeds: u64, script: impl Fn(Arc<World>) -> F) {
+    for seed in 0..seeds {
+        let world = World::new(seed);
+        world.is_winding_down.store(true, Relaxed);
+        world.machines.iter().for_each(|machine| world.start(machine.name));
+        let (playing, host) = (script(world.clone()), world.host.clone());
+        let in_time = async move { host.timeout(300 * SECOND, playing).await.map_err(|_| "it hangs".to_owned()) };
+        assert_eq!(world.run(in_time).verdict, Ok(()), "from seed {seed}");
+    }
+}
+
+fn path(path: &str) -> FsPath {
+    path.parse().unwrap()
+}
+
+async fn until(world: &World, condition: impl Fn() -> bool) {
+    while !condition() {
+        world.host.sleep(SECOND / 10).await;
+    }
+}
+
+#[test]
+fn a_caller_is_answered_when_its_request_fails_just_as_its_transaction_is_ended() {
+    play(20, |world| async move {
+        let process = Process::new(&world.executor, "sleeper".parse().unwrap(), Arc::default());
+        let network = world.fabric.attach(&process, Identity::new(Role::User, "ann"));
+        let client = Client::new(process.host(), network, &world.knobs.roster, Default::default());
+        let txn = client.begin_now().await.unwrap();
+        world.client(Role::Admin).abort(txn.id()).await.unwrap();
+
+        // The refusal, and an abort of its own, both wait for the client to wake.
+        let aborting = txn.clone();
+        let host = process.host();
+        let _abort = process.host().spawn(host.sleep(SECOND).then(|()| async move { _ = aborting.abort().await }));
+        let napping = async {
+            world.host.sleep(Duration::from_micros(10)).await;
+            process.pause();
+            world.host.sleep(2 * SECOND).await;
+            process.resume();
+        };
+        let (answer, ()) = join(txn.stat(&path("/")), napping).await;
+        assert_eq!(answer.unwrap_err().kind, ErrorKind::Expired);
+    });
+}
+
+#[test]
+fn a_block_is_not_called_corrupt_while_a_datanode_that_was_written_off_may_hold_it() {
+    play(4, |world| async move {
+        let (client, file) = (world.client(Role::User), path("/file"));
+        client.put(&file, "precious".into()).await.unwrap();
+        let copies = || View::newest(&world.decided_rows()).blocks(None).next().map(|(_, block)| block.copies);
+        let last = world.machine(copies().unwrap()[0].0);
+        world.all(Role::Datanode).filter(|other| other.name != last.name).for_each(|other| other.kill());
+        until(&world, || copies().is_some_and(|copies| copies.len() == 1)).await;
+
+        last.kill();
+        last.disk().with_image(|image| *image = Image::default());
+        world.start(last.name);
+        assert_eq!(client.read(&file).await.unwrap_err().kind, ErrorKind::Unavailable);
+
+        world.all(Role::Datanode).for_each(|machine| world.start(machine.name));
+        assert_eq!(client.read(&file).await.unwrap(), "precious");
+    });
+}

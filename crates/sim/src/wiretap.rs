@@ -1,0 +1,125 @@
+//! Listens to the network, so that faults can be aimed at a step of a protocol, and checks know what has happened.
+
+use std::collections::BTreeMap;
+
+use futures::channel::oneshot;
+use pactfs_commit::{Epoch, Message, View};
+use pactfs_types::coordinator::{Execute, Grant, Held, Request, Start};
+use pactfs_types::{Incarnation, NodeName, wire};
+
+use crate::knobs::{COORDINATOR_SERVICE, PEER_SERVICE};
+use crate::machine::Passage;
+
+/// A kind of message that has just been sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Moment {
+    Prepare,
+    Vote,
+    Confirm,
+    Seal,
+    Sealed,
+    Install,
+    Accepted,
+    Active,
+    CatchUp,
+    ClientCommit,
+    /// A datanode tells of copies that it has stored or deleted.
+    News,
+    BlockCall,
+}
+
+#[derive(Default)]
+pub struct Wiretap {
+    /// Each epoch that has been proposed, and how many were before it.
+    proposals: BTreeMap<Epoch, usize>,
+    /// The newest that a coordinator has announced.
+    pub view: Option<View>,
+    trap: Option<Trap>,
+}
+
+struct Trap {
+    moment: Moment,
+    to_skip: usize,
+    sprung: oneshot::Sender<[NodeName; 2]>,
+}
+
+impl Wiretap {
+    pub fn proposals(&self) -> usize {
+        self.proposals.len()
+    }
+
+    /// Whether the newest active view was proposed after so many others.
+    pub fn has_view_after(&self, proposals: usize) -> bool {
+        self.view.as_ref().is_some_and(|view| self.proposals[&view.epoch] >= proposals)
+    }
+
+    /// Resolves, with sender and receiver, at the next such moment but `to_skip`.
+    pub fn await_moment(&mut self, moment: Moment, to_skip: usize) -> oneshot::Receiver<[NodeName; 2]> {
+        let (sprung, parties) = oneshot::channel();
+        self.trap = Some(Trap { moment, to_skip, sprung });
+        parties
+    }
+
+    /// Returns the snapshots that a client says its transactions hold.
+    pub fn hear(&mut self, passage: &Passage<'_>) -> Vec<Grant> {
+        let mut grants = Vec::new();
+        let moment = match passage.service {
+            PEER_SERVICE if passage.frame.call == 0 => self.hear_peer(&passage.frame.head),
+            PEER_SERVICE => Some(Moment::CatchUp),
+            COORDINATOR_SERVICE if passage.is_answer => None,
+            COORDINATOR_SERVICE => hear_request(&passage.frame.head, &mut grants),
+            _ => Some(Moment::BlockCall),
+        };
+        match self.trap.take_if(|trap| Some(trap.moment) == moment) {
+            Some(Trap { to_skip: 0, sprung, .. }) => _ = sprung.send([passage.from, passage.to]),
+            Some(trap) => self.trap = Some(Trap { to_skip: trap.to_skip - 1, ..trap }),
+            None => {}
+        }
+        grants
+    }
+
+    fn hear_peer(&mut self, head: &[u8]) -> Option<Moment> {
+        let (_, message): (Incarnation, Message) = wire::decode(head).expect("peers send messages");
+        Some(match message {
+            Message::Prepare { .. } => Moment::Prepare,
+            Message::Yes { .. } => Moment::Vote,
+            Message::Confirm { .. } => Moment::Confirm,
+            Message::Seal { epoch, .. } => {
+                let before = self.proposals();
+                self.proposals.entry(epoch).or_insert(before);
+                Moment::Seal
+            }
+            Message::Sealed { .. } => Moment::Sealed,
+            Message::Install { .. } => Moment::Install,
+            Message::Accepted { .. } => Moment::Accepted,
+            Message::Active { view } => {
+                self.view = self.view.take().filter(|known| known.epoch > view.epoch).or(Some(*view));
+                Moment::Active
+            }
+            _ => return None,
+        })
+    }
+}
+
+fn hear_request(head: &[u8], grants: &mut Vec<Grant>) -> Option<Moment> {
+    match wire::decode(head).expect("clients send requests") {
+        Request::Execute(Execute { start, commit, .. }) => {
+            if let Start::Granted(grant) = start {
+                grants.push(grant.claim);
+            }
+            commit.then_some(Moment::ClientCommit)
+        }
+        Request::Renew(renewal) => {
+            for (_, held) in renewal.open {
+                if let Held::Snapshot(grant) = held {
+                    grants.push(grant.claim);
+                }
+            }
+            None
+        }
+        Request::Report(report) if !(report.news.stored.is_empty() && report.news.deleted.is_empty()) => {
+            Some(Moment::News)
+        }
+        _ => None,
+    }
+}
