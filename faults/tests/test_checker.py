@@ -1,0 +1,234 @@
+"""The checker, on histories made by hand. Each bad one differs from a good one in a single respect."""
+
+import unittest
+import zlib
+
+import content
+from checker.history import History
+from checker.report import violations
+
+
+def txn(number, *ops, start=0, end=10, result="committed", purpose="quick"):
+    """By default, all transactions overlap."""
+    return dict(event="txn", number=number, txid=f"1-{number}", purpose=purpose, start=start, at=end, result=result, ops=list(ops))
+
+
+def later(number, *ops):
+    return txn(number, *ops, start=number * 100, end=number * 100 + 1, purpose="audit")
+
+
+def append(path, token):
+    return dict(op="append", path=path, token=token)
+
+
+def read(path, *tokens):
+    return dict(op="read", path=path, tokens=list(tokens))
+
+
+def create(path):
+    return dict(op="create", path=path)
+
+
+def listing(path, *names):
+    return dict(op="list", path=path, names=list(names))
+
+
+def move(source, to):
+    return {"op": "move", "path": "/s", "from": source, "to": to}
+
+
+def locate(*first_parcel):
+    return dict(op="locate", path="/s", found=[*first_parcel, "a/1.0", "a/2.0", "a/3.0"])
+
+
+def write(token, offset, length):
+    return append("/f/log", token), dict(op="write", path="/f/data", token=token, offset=offset, length=length)
+
+
+def bytes_read(data, offset=0, length=1000, sheet="/f"):
+    return dict(op="range", path=f"{sheet}/data", offset=offset, length=length, got=len(data), crc=zlib.crc32(data))
+
+
+def outcome(number, state, at, error=None):
+    return dict(event="outcome", txid=f"1-{number}", state=state, error=error, start=at, at=at + 1)
+
+
+class Case(unittest.TestCase):
+    def check(self, broken, *events):
+        found = violations(History(events))
+        found.pop("harness")
+        self.assertEqual(set(found), set(broken.split()), found)
+
+
+class Lists(Case):
+    def test_a_serial_history_passes(self):
+        self.check("", txn(1, append("/x", 100)), txn(2, read("/x", 100), append("/x", 200), read("/x", 100, 200)), later(3, read("/x", 100, 200)))
+
+    def test_an_overlapping_reader_may_miss_a_commit(self):
+        self.check("", txn(1, append("/x", 100)), txn(2, read("/x")), later(3, read("/x", 100)))
+
+    def test_lost_commit(self):
+        self.check("durable serializable", txn(1, append("/x", 100)), later(2, read("/x")))
+
+    def test_stale_read(self):
+        self.check("fresh serializable", txn(1, append("/x", 100)), later(2, read("/x")), later(3, read("/x", 100)))
+
+    def test_stale_size(self):
+        self.check("fresh serializable", txn(1, append("/x", 100)), later(2, dict(op="size", path="/x", size=0)), later(3, read("/x", 100)))
+
+    def test_split_history(self):
+        self.check("durable", txn(1, append("/x", 100)), txn(2, append("/x", 200)), txn(3, read("/x", 100)), txn(4, read("/x", 200)))
+
+    def test_write_skew(self):
+        self.check("serializable", txn(1, read("/x"), append("/y", 100)), txn(2, read("/y"), append("/x", 200)))
+
+    def test_half_a_transaction_seen_by_one_that_then_fails(self):
+        self.check("serializable", txn(1, append("/x", 100), append("/y", 101)), txn(2, read("/x", 100), read("/y"), result="expired"))
+
+    def test_writes_in_different_orders(self):
+        writers = txn(1, append("/x", 100), append("/y", 101)), txn(2, append("/x", 200), append("/y", 201))
+        self.check("serializable", *writers, later(3, read("/x", 100, 200), read("/y", 201, 101)))
+
+    def test_writes_against_real_time(self):
+        self.check("serializable", later(1, append("/x", 100)), later(2, append("/x", 200)), later(3, read("/x", 200, 100)))
+
+    def test_append_applied_twice(self):
+        self.check("serializable", txn(1, append("/x", 100)), later(2, read("/x", 100, 100)))
+
+    def test_own_append_missing(self):
+        self.check("serializable", txn(1, append("/x", 100), read("/x")))
+
+    def test_aborted_write_shows(self):
+        self.check("stale", txn(1, append("/x", 100), result="expired"), later(2, read("/x", 100)))
+
+    def test_garbage(self):
+        self.assertIsNone(content.parse_elements(content.element(100)[:-2] + b"!\n"))
+        self.check("bytes", txn(1, dict(op="read", path="/x", tokens=None, garbage="00")))
+
+    def test_reader_loses_a_conflict(self):
+        self.check("serializable", txn(1, read("/x"), result="conflict"))
+
+
+class Names(Case):
+    def test_one_creator_passes(self):
+        self.check("", txn(1, create("/d/a"), listing("/d", "a")), txn(2, create("/d/a"), result="conflict"), later(3, listing("/d", "a")))
+
+    def test_two_creators(self):
+        self.check("serializable", txn(1, create("/d/a")), txn(2, create("/d/a")))
+
+    def test_phantom(self):
+        self.check("serializable", txn(1, listing("/d"), create("/d/a")), txn(2, listing("/d"), create("/d/b")))
+
+    def test_aborted_name_shows(self):
+        self.check("stale", txn(1, create("/d/a"), result="conflict"), later(2, listing("/d", "a")))
+
+    def test_moves_pass(self):
+        self.check("", txn(1, move("a/0.0", "b/0.100")), txn(2, move("b/0.100", "a/0.200")), later(3, locate("a/0.200")))
+
+    def test_moved_twice_from_one_place(self):
+        self.check("serializable", txn(1, move("a/0.0", "b/0.100")), txn(2, move("a/0.0", "b/0.200")))
+
+    def test_parcel_in_both_places_or_neither(self):
+        self.check("serializable", txn(1, move("a/0.0", "b/0.100")), txn(2, locate("a/0.0", "b/0.100")))
+        self.check("serializable", txn(1, move("a/0.0", "b/0.100")), txn(2, locate()))
+
+    def test_move_undone(self):
+        self.check("durable serializable", txn(1, move("a/0.0", "b/0.100")), later(2, locate("a/0.0")))
+
+
+class Sheets(Case):
+    FIRST = bytes(2) + content.noise(100, 8)
+    SECOND = content.noise(200, 4) + FIRST[4:]
+
+    def writers(self):
+        return txn(1, *write(100, 2, 8)), txn(2, *write(200, 0, 4))
+
+    def test_overlapping_writes_pass(self):
+        self.check("", *self.writers(), txn(3, bytes_read(self.FIRST)), later(4, read("/f/log", 100, 200), bytes_read(self.SECOND)))
+
+    def test_bytes_never_written(self):
+        self.check("bytes", *self.writers(), later(3, read("/f/log", 100, 200), bytes_read(bytes(10))))
+
+    def test_write_undone(self):
+        self.check("fresh serializable", *self.writers(), later(3, read("/f/log", 100, 200), bytes_read(self.FIRST)))
+
+    def test_clone_holds_what_its_maker_saw(self):
+        for broken, data in [("", self.FIRST), ("serializable", self.SECOND)]:
+            cloner = txn(3, {"op": "clone", "from": "/f", "path": "/c/300"})
+            audit = later(4, read("/f/log", 100, 200), read("/c/300/log", 100), bytes_read(data, sheet="/c/300"))
+            self.check(broken, *self.writers(), cloner, audit)
+
+
+class Outcomes(Case):
+    def doubtful(self):
+        return txn(1, append("/x", 100), result="unknown")
+
+    def test_doubt_resolved_passes(self):
+        self.check("", self.doubtful(), outcome(1, "open", 20), outcome(1, "committed", 30), later(2, read("/x", 100)))
+
+    def test_never_resolved(self):
+        self.check("outcome", self.doubtful(), outcome(1, "open", 20))
+
+    def test_changes_its_mind(self):
+        self.check("outcome", self.doubtful(), outcome(1, "aborted", 20), outcome(1, "committed", 30))
+        self.check("outcome", self.doubtful(), outcome(1, "aborted", 20), outcome(1, "open", 30))
+
+    def test_committed_is_an_acknowledgment(self):
+        self.check("durable serializable", self.doubtful(), outcome(1, "committed", 20), later(2, read("/x")))
+
+    def test_forgotten(self):
+        self.check("outcome", txn(1, append("/x", 100)), outcome(1, None, 20, error="unknown"))
+
+    def test_sleeper_commits_after_its_end(self):
+        self.check("stale", txn(1, append("/x", 100), end=40), outcome(1, "aborted", 30))
+
+
+class Jobs(Case):
+    PARTS = ["part-00000", "part-00001", "part-00002"]
+    EFFECTS = [f"m{n}.0.7" for n in range(6)] + [f"r{n}.0.7" for n in range(3)]
+    LINES = [f"   {count} {word}" for word, count in content.job_answer(1).items()] + [f"1 {mark}" for mark in EFFECTS]
+
+    def job(self, **changes):
+        good = dict(plan="finish", state="published", wait_code=0, cancel_code=None, sightings=[None, self.PARTS])
+        return dict(event="job", number=1, start=0, at=1, **{**good, "effects": self.EFFECTS, "lines": self.LINES, **changes})
+
+    def test_a_good_job_passes(self):
+        self.check("", self.job())
+
+    def test_bad_jobs(self):
+        for changes in [
+            dict(sightings=[None, self.PARTS[:1], self.PARTS]),
+            dict(sightings=[self.PARTS, None, self.PARTS]),
+            dict(lines=self.LINES[1:]),
+            dict(lines=self.LINES + self.LINES[:1]),
+            dict(effects=[*self.EFFECTS, "m0.1.8"], lines=[*self.LINES, "1 m0.1.8"]),
+            dict(effects=["m0.1.8", *self.EFFECTS[1:]]),
+            dict(plan="cancel", cancel_code=0),
+            dict(plan="cancel", cancel_code=0, state="cancelled", wait_code=1),
+            dict(state="failed", wait_code=1, sightings=[None]),
+        ]:
+            with self.subTest(changes):
+                self.check("jobs", self.job(**changes))
+
+
+class Health(Case):
+    FSCK = dict(replicas_agree=True, missing_blocks=0, corrupt_copies=0, under_replicated_blocks=0, datanodes_unread=[])
+
+    def test_stalls(self):
+        for broken, masked, resumes_at in [("", True, 2), ("", False, 31), ("progress", True, 31), ("progress", False, 70)]:
+            probes = [dict(event="probe", at=at) for at in [0, *range(resumes_at, 80)]]
+            self.check(broken, *probes, dict(event="episode", start=1, at=30, kinds=["pause"], masked=masked))
+
+    def test_fsck(self):
+        for broken, flaw in [("", {}), ("replicas", dict(replicas_agree=False)), ("durable", dict(missing_blocks=1)), ("repair", dict(corrupt_copies=1))]:
+            self.check(broken, dict(event="fsck", at=1, last=True, report={**self.FSCK, **flaw}))
+
+    def test_orphans(self):
+        self.check("reclaim", dict(event="disks", at=1, used_bytes={"dn1": 0, "dn2": 3 << 20}))
+
+    def test_deaths(self):
+        for broken, excuse, log in [("alive", None, "fsync failed"), ("", "full disk", "fsync failed"), ("alive", "full disk", "panicked")]:
+            self.check(broken, dict(event="death", at=1, node="nn1", code=1, excuse=excuse, log=log))
+
+    def test_an_empty_record_fails(self):
+        self.assertIn("harness", violations(History([])))
