@@ -21,6 +21,7 @@ use crate::job::{Job, JobId, Term};
 use crate::protocol::Refusal;
 use crate::shuffle::Routes;
 use crate::spec::{Lines, Mistake, Spec};
+use crate::waypoint::waypoint;
 use crate::{JobState, JobStatus};
 
 /// A crash forgets about this much of a timeline, and of the failures counted against `max_attempts`.
@@ -122,6 +123,7 @@ impl Active {
 
     async fn hold_lease(&self) {
         loop {
+            waypoint("checking-lease").await;
             let asked = self.host.now();
             match lease::check(&self.ledger.client, self.ledger.term).await {
                 Ok(true) => {

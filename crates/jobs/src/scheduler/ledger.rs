@@ -132,6 +132,7 @@ impl Ledger {
                 step.push(Op::Remove { path: job.id.folder(), what: Removal::Tree });
                 waypoint("retiring").await;
                 txn.commit_with(step).await?;
+                waypoint("retired").await;
             }
             Ok(Some(named.status))
         })

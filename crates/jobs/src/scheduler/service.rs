@@ -9,6 +9,7 @@ use pactfs_net::{Call, Hangup};
 use pactfs_types::{Error, Role, User};
 
 use super::active::Active;
+use super::board::TICK;
 use super::ledger::Named;
 use crate::protocol::{Enrol, Enrolment, HOLD_TIME, Refusal, Request, Response, Scheduling, Update};
 use crate::{JobState, JobStatus, SchedulerStatus, WorkerStatus};
@@ -106,7 +107,14 @@ impl Active {
         }
         match self.read(|board| Some(board.named(name)?.status())) {
             Some(status) => Ok(status),
-            None => Ok(self.ledger.named(name).await?.status),
+            None => {
+                let status = self.ledger.named(name).await?.status;
+                // It is just being submitted, and whoever waits for it will ask again at once.
+                if hold && !status.state.is_final() {
+                    self.host.sleep(TICK).await;
+                }
+                Ok(status)
+            }
         }
     }
 

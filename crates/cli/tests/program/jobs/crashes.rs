@@ -16,7 +16,7 @@ enum Party {
 }
 
 /// A waypoint, and whether the commit that follows it is first sent to namenodes that cannot answer.
-const STEPS: [(&str, bool); 11] = [
+const STEPS: [(&str, bool); 12] = [
     ("submitting", false),
     ("submitting", true),
     ("submitted", false),
@@ -28,6 +28,7 @@ const STEPS: [(&str, bool); 11] = [
     ("publishing", true),
     ("published", false),
     ("retiring", false),
+    ("retired", false),
 ];
 
 /// Every attempt leaves a file of its own outside the output, where a second commit would show.
@@ -71,7 +72,7 @@ fn kill_at_each_step(party: Party) {
         rig.arm(waypoint);
         let mut submitter = rig.spawn(&run);
         rig.reach(waypoint);
-        assert_eq!(rig.exists(&format!("/out/{name}")), matches!(waypoint, "published" | "retiring"), "{name}");
+        assert_eq!(rig.exists(&format!("/out/{name}")), matches!(waypoint, "published" | "retiring" | "retired"), "{name}");
 
         let paused = if in_flight { rig.nodes(Role::Namenode) } else { Vec::new() };
         paused.iter().for_each(|namenode| rig.pause(namenode).unwrap());
@@ -167,23 +168,59 @@ fn a_deposed_scheduler_cannot_publish() {
     assert_ne!(rig.holder_of("scheduler"), deposed);
 }
 
+/// Its job would be one that the active scheduler has never heard of, and so would never run.
 #[test]
-fn an_attempt_that_wakes_after_its_job_has_ended_cannot_commit() {
+fn a_scheduler_that_does_not_know_that_it_was_deposed_cannot_make_a_job() {
+    let rig = rig_with_input(1);
+    let (spec, lease) = (counting_job(&rig, "late"), || rig.sh("pactfs ls /.pactfs/jobs/lease"));
+    rig.arm("submitting");
+    let mut submitter = rig.spawn(&format!("exec pactfs job submit {spec}"));
+    rig.reach("submitting");
+    submitter.kill().unwrap();
+    submitter.wait().unwrap();
+    let term = lease();
+    rig.arm("checking-lease");
+    eventually("the standby took over", || lease() != term);
+
+    rig.release("submitting");
+    std::thread::sleep(Duration::from_millis(500));
+    assert_eq!(rig.sh("pactfs ls /.pactfs/jobs/active"), "");
+    rig.release("checking-lease");
+    rig.sh(&format!("pactfs job run {spec}"));
+    check_exactly_once(&rig, "late");
+}
+
+/// A paused worker is about to commit when another does its task. It wakes once the job has reached `waypoint`.
+fn wake_a_loser_at(waypoint: &str) {
     let rig = rig_with_input(2);
     let (spec, [worker, spare]) = (counting_job(&rig, "late"), rig.nodes(Role::Worker).try_into().unwrap());
     rig.kill(&spare).unwrap();
     rig.arm("task-committing");
-    let submitter = rig.spawn(&format!("pactfs job run {spec}"));
+    rig.arm(waypoint);
+    rig.sh(&format!("pactfs job submit {spec}"));
     rig.reach("task-committing");
     rig.pause(&worker).unwrap();
     rig.restart(&spare);
-    succeeded(submitter);
-    eventually("the job was retired", || rig.sh("pactfs ls /.pactfs/jobs/active").is_empty());
+    rig.reach(waypoint);
 
     // With no scheduler, nobody can tell the attempt to stop.
-    rig.nodes(Role::Scheduler).iter().for_each(|scheduler| rig.kill(scheduler).unwrap());
+    let schedulers = rig.nodes(Role::Scheduler);
+    schedulers.iter().for_each(|scheduler| rig.pause(scheduler).unwrap());
+    schedulers.iter().for_each(|scheduler| rig.kill(scheduler).unwrap());
     rig.release("task-committing");
     rig.resume(&worker).unwrap();
     eventually("the attempt ended", || rig.sh("find cluster/*/tasks/jobs -mindepth 2 2>/dev/null || true").is_empty());
+    rig.restart(&schedulers[0]);
+    rig.sh("pactfs job wait late");
     check_exactly_once(&rig, "late");
+}
+
+#[test]
+fn an_attempt_that_wakes_after_another_has_won_cannot_commit() {
+    wake_a_loser_at("publishing");
+}
+
+#[test]
+fn an_attempt_that_wakes_after_its_job_was_retired_cannot_commit() {
+    wake_a_loser_at("retired");
 }
