@@ -28,7 +28,8 @@ use crate::{JobState, JobStatus};
 const SAVE_GAP: Duration = Duration::from_millis(500);
 /// A look at the lease that takes this long shows the filesystem stalled; tasks then get as long again to catch up.
 const STALL_MIN: Duration = Duration::from_millis(200);
-/// A scheduler that has not seen its lease for this long invites the standby to challenge it.
+/// A scheduler that has not seen its lease for this long turns everybody away. The standby then challenges it, and
+/// workers look for a successor of which it cannot hear.
 const OUT_OF_TOUCH_MIN: Duration = Duration::from_secs(3);
 const JOBS_PER_USER_MAX: usize = 1000;
 
@@ -147,7 +148,10 @@ impl Active {
                 let (contact, now) = (self.contact.lock(), self.host.now());
                 now - contact.lease_seen < lease::CHECK_GAP + STALL_MIN && now - contact.stall_ended > STALL_MIN
             };
-            self.step(|board| board.tick(flowing));
+            // Workers that are turned away are not lost; after an outage they enrol again with all their attempts.
+            if self.is_in_touch() {
+                self.step(|board| board.tick(flowing));
+            }
         }
     }
 

@@ -22,7 +22,7 @@ use crate::{AttemptOutcome, AttemptReport};
 pub(super) const TICK: Duration = Duration::from_millis(50);
 /// After a takeover, the time that workers have to say what they are running before it is given to others.
 const ENROLMENT_GRACE: Duration = Duration::from_millis(500);
-/// A gap between ticks this long means that we were paused ourselves, and that silence proves nothing.
+/// A gap between ticks this long means that we were paused or out of touch ourselves, and that silence proves nothing.
 const OWN_PAUSE_MIN: Duration = Duration::from_millis(400);
 
 /// The two clocks: one for decisions, and one for the timeline.

@@ -18,6 +18,9 @@ type Answer = Result<Response, Refusal>;
 
 impl Active {
     pub(super) async fn answer(self: &Arc<Self>, Call { peer, request, body, connection }: Call<Scheduling>) -> Answer {
+        if !self.is_in_touch() {
+            return Err(Refusal::Standby);
+        }
         let refused = || Error::denied(format!("a {} may not ask that of the scheduler", peer.role.name()));
         let user = || peer.user().ok_or_else(refused);
         match (peer.role, request) {
@@ -26,7 +29,7 @@ impl Active {
             (Role::Worker, Request::Report { enrolment, updates }) => self.report(enrolment, updates),
             (Role::Scheduler, Request::Watch) => {
                 self.host.sleep(HOLD_TIME).await;
-                if self.is_in_touch() { Ok(Response::Done) } else { Err(Refusal::Standby) }
+                Ok(Response::Done)
             }
             (_, Request::Enrol(_) | Request::Poll { .. } | Request::Report { .. } | Request::Watch) => {
                 Err(refused().into())

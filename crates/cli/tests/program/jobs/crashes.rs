@@ -72,7 +72,11 @@ fn kill_at_each_step(party: Party) {
         rig.arm(waypoint);
         let mut submitter = rig.spawn(&run);
         rig.reach(waypoint);
-        assert_eq!(rig.exists(&format!("/out/{name}")), matches!(waypoint, "published" | "retiring" | "retired"), "{name}");
+        assert_eq!(
+            rig.exists(&format!("/out/{name}")),
+            matches!(waypoint, "published" | "retiring" | "retired"),
+            "{name}"
+        );
 
         let paused = if in_flight { rig.nodes(Role::Namenode) } else { Vec::new() };
         paused.iter().for_each(|namenode| rig.pause(namenode).unwrap());
@@ -150,6 +154,20 @@ fn a_running_task_carries_on_through_changes_of_scheduler_and_coordinator() {
 }
 
 #[test]
+fn a_long_outage_of_the_namenodes_runs_no_task_again() {
+    let rig = rig_with_input(2);
+    let wait =
+        "duplicates = false\nmap.command = 'touch $LOCAL/ran$PACTFS_TASK; until [ -e $LOCAL/go ]; do sleep 0.05; done'";
+    rig.sh(&format!("pactfs job submit {}", rig.spec("patient", "/in", wait)));
+    eventually("both tasks ran", || ["ran0", "ran1"].iter().all(|mark| rig.local.join(mark).exists()));
+    rig.nodes(Role::Namenode).iter().for_each(|namenode| rig.pause(namenode).unwrap());
+    std::thread::sleep(Duration::from_secs(6));
+    rig.nodes(Role::Namenode).iter().for_each(|namenode| rig.resume(namenode).unwrap());
+    rig.sh("pactfs job status patient; touch local/go; pactfs job wait patient");
+    assert_eq!(rig.status("patient").attempts, 2);
+}
+
+#[test]
 fn a_deposed_scheduler_cannot_publish() {
     let rig = rig_with_input(1);
     let (spec, deposed) = (counting_job(&rig, "late"), rig.holder_of("scheduler"));
@@ -184,8 +202,9 @@ fn a_scheduler_that_does_not_know_that_it_was_deposed_cannot_make_a_job() {
 
     rig.release("submitting");
     std::thread::sleep(Duration::from_millis(500));
-    assert_eq!(rig.sh("pactfs ls /.pactfs/jobs/active"), "");
-    rig.release("checking-lease");
+    assert_eq!(rig.sh("pactfs ls /.pactfs/jobs/named"), "");
+
+    // Nor may it keep users and workers from its successor.
     rig.sh(&format!("pactfs job run {spec}"));
     check_exactly_once(&rig, "late");
 }
