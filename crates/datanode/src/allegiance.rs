@@ -22,12 +22,19 @@ pub fn swear(disk: &dyn Disk, filesystem: FilesystemId) -> io::Result<()> {
     replace_file(disk, FILE, line(filesystem).repeat(LINES).as_bytes())
 }
 
+/// If every line is damaged, they will hardly be so in the same bit.
+fn mend(lines: &[&[u8]]) -> Option<Vec<u8>> {
+    let [a, b, c] = <[_; LINES]>::try_from(lines).ok()?;
+    Some((0..LINE_BYTES).map(|at| a[at] & b[at] | a[at] & c[at] | b[at] & c[at]).collect())
+}
+
 pub fn recover(disk: &dyn Disk, holds_copies: bool) -> io::Result<Option<FilesystemId>> {
     let content = match disk.open(FILE) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
         file => file?.read_all()?,
     };
-    let intact = content.chunks_exact(LINE_BYTES).find_map(|found| {
+    let lines: Vec<_> = content.chunks_exact(LINE_BYTES).collect();
+    let intact = lines.iter().copied().chain(mend(&lines).as_deref()).find_map(|found| {
         let filesystem = FilesystemId(u64::from_str_radix(str::from_utf8(&found[..16]).ok()?, 16).ok()?);
         (line(filesystem).as_bytes() == found).then_some(filesystem)
     });

@@ -22,6 +22,8 @@ pub struct Ledger {
     deleting: BTreeSet<CopyId>,
     missing: BTreeSet<CopyId>,
     corrupt: BTreeSet<CopyId>,
+    /// Reported as corrupt, and perhaps left in place for want of a better. Only that coordinator knows of them.
+    rotten: BTreeSet<CopyId>,
     unfetched: BTreeSet<BlockId>,
     checked: Option<Checked>,
 }
@@ -43,6 +45,7 @@ impl Ledger {
             deleting: BTreeSet::new(),
             missing: BTreeSet::new(),
             corrupt: BTreeSet::new(),
+            rotten: BTreeSet::new(),
             unfetched: BTreeSet::new(),
             checked: None,
         }
@@ -76,6 +79,7 @@ impl Ledger {
     /// The report was out of turn, perhaps because the coordinator is new.
     pub fn unheard(&mut self) {
         self.awaited.extend(self.waiting.iter().map(|copy| copy.block.txn));
+        self.corrupt.extend(self.rotten.iter().filter(|copy| self.store.condition(**copy) == Some(Condition::Corrupt)));
     }
 
     /// Drops the news that was heard, and carries out the verdicts and deletions that answered it.
@@ -84,6 +88,8 @@ impl Ledger {
         remove_all(&mut self.deleting, &news.deleted);
         remove_all(&mut self.missing, &news.missing);
         remove_all(&mut self.corrupt, &news.corrupt);
+        self.rotten.extend(&news.corrupt);
+        remove_all(&mut self.rotten, &news.deleted);
         remove_all(&mut self.unfetched, &news.unfetched);
         self.checked.take_if(|checked| news.checked == Some(*checked));
 

@@ -10,9 +10,10 @@ use futures::FutureExt;
 use futures::future::join;
 use pactfs_client::Client;
 use pactfs_namespace::View;
-use pactfs_types::{ErrorKind, FsPath, Identity, Role};
+use pactfs_types::{CopyId, ErrorKind, FsPath, Identity, Role};
 
 use crate::machine::{Image, Process};
+use crate::nemesis::DATANODE_LOSSES;
 use crate::world::World;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -79,5 +80,28 @@ fn a_block_is_not_called_corrupt_while_a_datanode_that_was_written_off_may_hold_
 
         world.all(Role::Datanode).for_each(|machine| world.start(machine.name));
         assert_eq!(client.read(&file).await.unwrap(), "precious");
+    });
+}
+
+#[test]
+fn a_corrupt_copy_that_was_kept_as_the_last_hope_is_replaced_after_a_failover() {
+    play(4, |world| async move {
+        let client = world.client(Role::User);
+        client.put(&path("/file"), "precious".into()).await.unwrap();
+        until(&world, || world.check_blocks_at_rest().is_ok()).await;
+        let (block, row) = View::newest(&world.decided_rows()).blocks(None).next().unwrap();
+        let (holder, copy) = (world.machine(row.copies[0].0), CopyId { block, nonce: row.copies[0].1 });
+        world.all(Role::Datanode).filter(|other| other.name != holder.name).for_each(|other| other.kill());
+        world.host.sleep(SECOND).await;
+        world.count(DATANODE_LOSSES);
+        while holder.blocks().unwrap().verify(copy).await.is_ok() {
+            holder.disk().with_image(|image| image.rot(&world.dice));
+        }
+        world.host.sleep(SECOND).await;
+
+        let coordinator = world.wiretap.lock().view.as_ref().unwrap().coordinator;
+        world.machine(coordinator).kill();
+        world.machines.iter().for_each(|machine| world.start(machine.name));
+        until(&world, || world.check_blocks_at_rest().is_ok()).await;
     });
 }

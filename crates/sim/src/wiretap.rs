@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use futures::channel::oneshot;
-use pactfs_commit::{Epoch, Message, View};
+use pactfs_commit::{Epoch, Message, Process, View};
 use pactfs_types::coordinator::{Execute, Grant, Held, Request, Start};
-use pactfs_types::{Incarnation, NodeName, wire};
+use pactfs_types::{NodeName, wire};
 
+use crate::check::decisions::Decisions;
 use crate::knobs::{COORDINATOR_SERVICE, PEER_SERVICE};
 use crate::machine::Passage;
 
@@ -34,6 +35,7 @@ pub struct Wiretap {
     proposals: BTreeMap<Epoch, usize>,
     /// The newest that a coordinator has announced.
     pub view: Option<View>,
+    decisions: Decisions,
     trap: Option<Trap>,
 }
 
@@ -60,11 +62,15 @@ impl Wiretap {
         parties
     }
 
-    /// Returns the snapshots that a client says its transactions hold.
-    pub fn hear(&mut self, passage: &Passage<'_>) -> Vec<Grant> {
+    /// Returns the snapshots that a client says its transactions hold, or fails if the protocol has.
+    pub fn hear(&mut self, passage: &Passage<'_>) -> Result<Vec<Grant>, String> {
         let mut grants = Vec::new();
         let moment = match passage.service {
-            PEER_SERVICE if passage.frame.call == 0 => self.hear_peer(&passage.frame.head),
+            PEER_SERVICE if passage.frame.call == 0 => {
+                let (incarnation, message) = wire::decode(&passage.frame.head).expect("peers send messages");
+                self.decisions.hear(Process { name: passage.from, incarnation }, &message)?;
+                self.hear_peer(message)
+            }
             PEER_SERVICE => Some(Moment::CatchUp),
             COORDINATOR_SERVICE if passage.is_answer => None,
             COORDINATOR_SERVICE => hear_request(&passage.frame.head, &mut grants),
@@ -75,11 +81,10 @@ impl Wiretap {
             Some(trap) => self.trap = Some(Trap { to_skip: trap.to_skip - 1, ..trap }),
             None => {}
         }
-        grants
+        Ok(grants)
     }
 
-    fn hear_peer(&mut self, head: &[u8]) -> Option<Moment> {
-        let (_, message): (Incarnation, Message) = wire::decode(head).expect("peers send messages");
+    fn hear_peer(&mut self, message: Message) -> Option<Moment> {
         Some(match message {
             Message::Prepare { .. } => Moment::Prepare,
             Message::Yes { .. } => Moment::Vote,

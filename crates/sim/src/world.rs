@@ -122,8 +122,11 @@ impl World {
     }
 
     fn overhear(&self, passage: &Passage<'_>) {
-        let grants = self.wiretap.lock().hear(passage);
-        grants.into_iter().for_each(|grant| self.snapshots.lock().note(&grant, &self.decided_rows()));
+        let heard = self.wiretap.lock().hear(passage);
+        match heard {
+            Ok(grants) => grants.iter().for_each(|grant| self.snapshots.lock().note(grant, &self.decided_rows())),
+            Err(why) => self.fail(why),
+        }
     }
 
     pub fn machine(&self, name: NodeName) -> &Machine {

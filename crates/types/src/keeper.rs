@@ -97,8 +97,8 @@ pub struct Orders {
     /// The clock by which this reign's tickets expire.
     pub now_ms: u64,
     /// If not, the report was out of turn, as the first to each coordinator is, and nothing below is set. The
-    /// datanode queues all transactions that its copies wait for as [`News::waiting`], keeps the report's news for
-    /// the next one, and sends that at once.
+    /// datanode queues all transactions that its copies wait for as [`News::waiting`] and all copies that it knows are
+    /// corrupt, keeps the report's news for the next one, and sends that at once.
     pub heard: bool,
     pub pause_ms: u32,
     /// One for each of [`News::stored`], in order.
