@@ -2,6 +2,7 @@
 
 mod digest;
 mod meta;
+mod mount;
 mod night;
 mod place;
 mod programs;
@@ -56,6 +57,9 @@ enum Name {
     /// 8 clients write 2 GiB and read it back; then 4 KiB random writes
     #[command(after_help = "Example:\n  pactfs bench stream --block-kib 65536")]
     Stream,
+    /// Writes and reads 256 MiB through `pactfs mount`, and through the client library
+    #[command(after_help = "Example:\n  pactfs bench mount")]
+    Mount,
     /// Sorts 2 GB of 100-byte records
     #[command(after_help = "Example:\n  pactfs bench sort --scale 0.5")]
     Sort,
@@ -74,6 +78,7 @@ impl Bench {
                 Name::Storm { troubled } => storm::run(&testbed()?, troubled, seed, self.scale).await,
                 Name::Meta => meta::run(&testbed()?, self.scale).await,
                 Name::Stream => stream::run(&testbed()?, seed, self.scale).await,
+                Name::Mount => mount::run(&testbed()?, seed, self.scale).await,
                 Name::Sort => sort::run(&testbed()?, seed, self.scale).await,
             }
         };

@@ -20,10 +20,10 @@ const WRITERS_PER_CLIENT: usize = 32;
 const WRITES_PER_WRITER: usize = 200;
 const WRITE_BYTES: usize = 4 << 10;
 
-struct Stream {
-    client: Client,
-    path: FsPath,
-    content: Bytes,
+pub struct Stream {
+    pub client: Client,
+    pub path: FsPath,
+    pub content: Bytes,
 }
 
 pub async fn run(testbed: &Testbed, seed: u64, scale: f64) -> Result<Report> {
@@ -81,7 +81,7 @@ fn patches(file_bytes: usize, writer: usize, count: usize, seed: u64) -> impl It
 }
 
 impl Stream {
-    async fn write(self: Arc<Self>) -> Result<()> {
+    pub async fn write(self: Arc<Self>) -> Result<()> {
         let mut change = self.client.change().await?;
         let mut stager = change.stager(None);
         for start in (0..self.content.len()).step_by(1 << 20) {
@@ -92,7 +92,7 @@ impl Stream {
         Ok(change.apply().await?)
     }
 
-    async fn read_back(self: Arc<Self>, mut expected: Bytes) -> Result<()> {
+    pub async fn read_back(self: Arc<Self>, mut expected: Bytes) -> Result<()> {
         let mut reader = self.client.reader(&self.path, 0, TO_THE_END);
         while let Some(piece) = reader.next().await? {
             ensure!(expected.starts_with(&piece), "{} reads back wrong", self.path);

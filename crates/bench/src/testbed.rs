@@ -21,7 +21,7 @@ use tokio::signal::unix::{SignalKind, signal};
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) struct Testbed {
-    config: ClientConfig,
+    pub config: ClientConfig,
     /// A folder in the filesystem that nothing else uses.
     pub root: FsPath,
     /// Known only if the cluster is on this machine, where its nodes can be killed.

@@ -137,6 +137,12 @@ struct WrittenStage {
 }
 
 impl Spec {
+    /// Whether any stage asks for a mount.
+    pub fn mounts(&self) -> bool {
+        let reduce = self.reduce.as_ref().map(|reduce| &reduce.program);
+        self.setup.iter().chain([&self.map]).chain(&self.combine).chain(reduce).any(|program| program.mount)
+    }
+
     pub fn parse(text: &str) -> Result<(Self, Lines), Mistake> {
         let source = Source(text);
         if text.len() > SPEC_BYTES_MAX {

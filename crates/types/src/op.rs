@@ -112,13 +112,25 @@ pub enum Op {
     DeleteSnapshot {
         name: String,
     },
+
+    /// Fails as not found unless `path` itself still names `inode`. For the rest of the step the file is as good as
+    /// open: its owner, who could change its mode anyway, may write to it whatever the mode.
+    Expect {
+        path: FsPath,
+        inode: InodeId,
+    },
 }
 
 impl Op {
     pub fn only_reads(&self) -> bool {
         matches!(
             self,
-            Self::Stat { .. } | Self::List { .. } | Self::Locate { .. } | Self::ReadNote { .. } | Self::ListSnapshots
+            Self::Stat { .. }
+                | Self::List { .. }
+                | Self::Locate { .. }
+                | Self::ReadNote { .. }
+                | Self::ListSnapshots
+                | Self::Expect { .. }
         )
     }
 }

@@ -7,6 +7,7 @@ mod get;
 mod health;
 mod inspect;
 mod job;
+mod mount;
 mod node;
 mod put;
 mod run;
@@ -43,6 +44,8 @@ pub enum Command {
     Edit(edit::Edit),
     /// Run a command as one transaction: exit 0 commits, and anything else aborts
     Run(run::Run),
+    /// Show the filesystem as a folder, until interrupted. Closing a file commits it
+    Mount(mount::Mount),
     /// Run transactions from any language: one JSON request a line on stdin, one reply a line on stdout
     Batch(batch::Batch),
     #[command(subcommand)]
@@ -89,6 +92,7 @@ impl Command {
             Self::Write(write) => context.with_files(Many, async |files| write.run(files).await),
             Self::Edit(edit) => context.with_files(One, async |files| edit.run(files).await),
             Self::Run(run) => run.run(context),
+            Self::Mount(mount) => mount.run(context),
             Self::Batch(batch) => batch.run(context),
             Self::Snapshot(snapshot) => context.with_files(One, async |files| snapshot.run(context, files).await),
             Self::Txn(txn) => context.with_client(One, async |client| txn.run(context, client).await),

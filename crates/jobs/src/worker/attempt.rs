@@ -142,10 +142,11 @@ impl Attempt {
 
     async fn prepare_folder(&self) -> Fallible<(AttemptFolder, Option<u32>)> {
         let (job_folder, id) = (self.job.folder(&self.shop).await?, self.assignment.attempt.id);
+        let mounts = self.job.job.spec.mounts();
         Ok(self
             .shop
             .host
-            .blocking(move || job_folder.attempt_folder(id).map(|made| (made, job_folder.account)))
+            .blocking(move || job_folder.attempt_folder(id, mounts).map(|made| (made, job_folder.account)))
             .await?)
     }
 
@@ -254,8 +255,9 @@ impl Attempt {
             set("TMPDIR", folder.into());
         }
         let mut words: Vec<OsString> = Vec::new();
-        if program.mount {
-            words.extend([premises.pactfs.clone().into(), "run".into(), "--mount".into(), "--".into()]);
+        if let Some(mount) = setting.folder.mount.as_ref().filter(|_| program.mount) {
+            words.extend([premises.pactfs.clone().into(), "run".into(), "--mount".into()]);
+            words.extend(["--mount-at".into(), mount.path.clone().into(), "--".into()]);
         }
         words.extend([
             premises.bash.clone().into(),

@@ -7,6 +7,7 @@
 //!     files/              what it ships
 //!     ATTEMPT/            a working folder, with hard links to those files
 //!     ATTEMPT.txn         the socket of that attempt's transaction
+//!     ATTEMPT.mount/      where it is mounted, if the job asks for that
 //! ```
 //!
 //! On a shared cluster the worker is root, so it writes only in folders that no task can change: a working folder is
@@ -53,6 +54,8 @@ pub(super) struct JobFolder {
 pub(super) struct AttemptFolder {
     pub folder: Scratch,
     pub socket: PathBuf,
+    /// Outside the working folder, where a task's `rm -r *` would find it.
+    pub mount: Option<Scratch>,
 }
 
 /// A folder that is removed when this is dropped.
@@ -167,7 +170,7 @@ fn blame_name(name: &str, error: io::Error) -> io::Error {
 
 impl JobFolder {
     /// It blocks.
-    pub fn attempt_folder(&self, attempt: AttemptId) -> io::Result<AttemptFolder> {
+    pub fn attempt_folder(&self, attempt: AttemptId, mounts: bool) -> io::Result<AttemptFolder> {
         let folder = Scratch::create(&self.folder.host, self.folder.path.join(attempt.to_string()))?;
         let mut subfolders = Vec::new();
         for name in &self.shipped {
@@ -180,10 +183,13 @@ impl JobFolder {
             }
             fs::hard_link(self.folder.path.join("files").join(name), folder.path.join(name))?;
         }
+        let beside = |suffix| self.folder.path.join(format!("{attempt}.{suffix}"));
+        let mount = mounts.then(|| Scratch::create(&self.folder.host, beside("mount"))).transpose()?;
         if self.account.is_some() {
-            subfolders.iter().chain([&folder.path]).try_for_each(|path| chown(path, self.account, self.account))?;
+            let mut given = subfolders.iter().chain(mount.iter().chain([&folder]).map(|scratch| &scratch.path));
+            given.try_for_each(|path| chown(path, self.account, self.account))?;
         }
-        Ok(AttemptFolder { socket: self.folder.path.join(format!("{attempt}.txn")), folder })
+        Ok(AttemptFolder { socket: beside("txn"), folder, mount })
     }
 }
 

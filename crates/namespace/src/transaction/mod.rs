@@ -45,6 +45,8 @@ pub struct Transaction {
     snapshot: Position,
     now_ns: i64,
     inodes_made: u32,
+    /// What the running step's last [`Op::Expect`] found.
+    expected: Option<InodeId>,
     reads: Reads,
     pub(crate) writes: Writes,
 }
@@ -61,7 +63,17 @@ pub struct NamedBlock {
 impl Transaction {
     /// The caller keeps `snapshot` pinned until the transaction has ended, or its commit is in a draft.
     pub fn new(store: Store, id: TxnId, user: Arc<User>, snapshot: Position, now_ns: i64) -> Self {
-        Self { store, id, user, snapshot, now_ns, inodes_made: 0, reads: Reads::default(), writes: Writes::new() }
+        Self {
+            store,
+            id,
+            user,
+            snapshot,
+            now_ns,
+            inodes_made: 0,
+            expected: None,
+            reads: Reads::default(),
+            writes: Writes::new(),
+        }
     }
 
     pub fn id(&self) -> TxnId {
@@ -74,6 +86,7 @@ impl Transaction {
 
     /// Runs one step. If it fails it leaves no writes, but what it read still counts as read.
     pub fn run(&mut self, step: &[Op]) -> StepResult {
+        self.expected = None;
         let mut answer_bytes = 0;
         let run_one = |op| {
             let answer = self.run_op(op)?;
@@ -120,6 +133,7 @@ impl Transaction {
             Op::Locate { path, offset, length } => return self.locate(path, *offset, *length).map(Answer::Located),
             Op::ReadNote { path } => return self.read_note(path).map(Answer::Note),
             Op::ListSnapshots => return Ok(Answer::Snapshots(self.list_snapshots())),
+            Op::Expect { path, inode } => return self.expect(path, *inode).map(|()| Answer::Done),
 
             Op::Mkdir { path, parents, mode } => self.mkdir(path, *parents, *mode)?,
             Op::Create { path, if_exists, mode } => self.create(path, *if_exists, *mode)?,

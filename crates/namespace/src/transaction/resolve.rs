@@ -130,7 +130,18 @@ impl Transaction {
         if inode.kind == Kind::Dir {
             return Err(is_a_folder(path));
         }
+        if self.expected == Some(file) && self.owns(&inode) {
+            return Ok(file);
+        }
         self.require(&inode, access, path).map(|()| file)
+    }
+
+    pub(super) fn expect(&mut self, path: &FsPath, inode: InodeId) -> Result<()> {
+        if self.resolve(path, Walk::ToName)?.found()?.inode != inode {
+            return Err(Error::not_found(format!("{path} has been replaced")));
+        }
+        self.expected = Some(inode);
+        Ok(())
     }
 
     pub(super) fn owns(&self, inode: &Inode) -> bool {

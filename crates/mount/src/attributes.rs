@@ -1,0 +1,94 @@
+//! Stats as POSIX has them.
+//!
+//! The cluster names owners and groups, and the kernel numbers them. A name that this machine knows gets its number,
+//! and any other shows as the mounting user's. That is for show only: the coordinator decides who may do what.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use fuser::{FileAttr, FileType, INodeNo, SetAttr, TimeOrNow};
+use nix::unistd::{Gid, Group, Uid, User};
+use pactfs_types::op::{AttributeChange, Kind, Stat};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+/// The most that the kernel sends in one write, and so what programs are told to use.
+pub const TRANSFER_BYTES: u32 = 1 << 20;
+
+#[derive(Default)]
+pub struct Accounts {
+    users: Mutex<FxHashMap<String, u32>>,
+    groups: Mutex<FxHashMap<String, u32>>,
+}
+
+impl Accounts {
+    pub fn attributes(&self, ino: INodeNo, stat: &Stat) -> FileAttr {
+        let mtime = to_time(stat.mtime_ns);
+        FileAttr {
+            ino,
+            size: stat.size,
+            blocks: stat.size.div_ceil(512),
+            atime: mtime,
+            mtime,
+            ctime: mtime,
+            crtime: mtime,
+            kind: file_type(stat.kind),
+            perm: stat.mode,
+            nlink: stat.links,
+            uid: self.uid(&stat.owner),
+            gid: self.gid(&stat.group),
+            rdev: 0,
+            blksize: TRANSFER_BYTES,
+            flags: 0,
+        }
+    }
+
+    /// All that is asked but the size. Giving a file to whoever it seems to belong to already changes nothing.
+    pub fn change(&self, asked: &SetAttr, stat: &Stat) -> AttributeChange {
+        let user_name = |uid| User::from_uid(Uid::from_raw(uid)).ok().flatten().map_or(uid.to_string(), |it| it.name);
+        let group_name = |gid| Group::from_gid(Gid::from_raw(gid)).ok().flatten().map_or(gid.to_string(), |it| it.name);
+        AttributeChange {
+            mode: asked.mode.map(|mode| mode.bits()),
+            owner: asked.uid.filter(|&uid| uid != self.uid(&stat.owner)).map(user_name),
+            group: asked.gid.filter(|&gid| gid != self.gid(&stat.group)).map(group_name),
+            mtime_ns: asked.mtime.map(|time| match time {
+                TimeOrNow::SpecificTime(time) => to_ns(time),
+                TimeOrNow::Now => now_ns(),
+            }),
+            copies: None,
+        }
+    }
+
+    fn uid(&self, name: &str) -> u32 {
+        number(&self.users, name, || User::from_name(name).ok().flatten().map_or(Uid::current(), |it| it.uid).into())
+    }
+
+    fn gid(&self, name: &str) -> u32 {
+        number(&self.groups, name, || Group::from_name(name).ok().flatten().map_or(Gid::current(), |it| it.gid).into())
+    }
+}
+
+fn number(known: &Mutex<FxHashMap<String, u32>>, name: &str, look_up: impl FnOnce() -> u32) -> u32 {
+    *known.lock().entry(name.to_owned()).or_insert_with(|| name.parse().unwrap_or_else(|_| look_up()))
+}
+
+pub fn file_type(kind: Kind) -> FileType {
+    match kind {
+        Kind::File => FileType::RegularFile,
+        Kind::Dir => FileType::Directory,
+        Kind::Symlink => FileType::Symlink,
+    }
+}
+
+pub fn now_ns() -> i64 {
+    to_ns(SystemTime::now())
+}
+
+fn to_ns(time: SystemTime) -> i64 {
+    let clamped = |span: Duration| i64::try_from(span.as_nanos()).unwrap_or(i64::MAX);
+    time.duration_since(UNIX_EPOCH).map_or_else(|before| -clamped(before.duration()), clamped)
+}
+
+fn to_time(ns: i64) -> SystemTime {
+    let span = Duration::from_nanos(ns.unsigned_abs());
+    if ns < 0 { UNIX_EPOCH - span } else { UNIX_EPOCH + span }
+}

@@ -1,0 +1,375 @@
+//! Open files.
+//!
+//! A file is read at a [`Version`], which on an everyday mount is a transaction that never commits. It is replaced
+//! whenever we learn that the file has changed, and kept if the file has gone: so whoever removes or replaces a file,
+//! its readers read on. A file removed through this mount is written in that transaction too, where nobody can see
+//! it and from where a crash leaves nothing.
+//!
+//! Writes gather in a [`Draft`], which is *settled* at close, at fsync, before a read, and after a few seconds. If
+//! that fails the writes are lost, and every handle that might have made them fails from then on.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fuser::{Errno, SetAttr};
+use pactfs_client::Files;
+use pactfs_types::op::{AttributeChange, FILE_BYTES_MAX, Kind, Op, Removal, Stat, WriteAt};
+use pactfs_types::{FsPath, InodeId};
+use parking_lot::Mutex;
+use tokio::sync::RwLockReadGuard;
+
+use crate::attributes::Accounts;
+use crate::draft::Draft;
+use crate::fault::{Fault, Result};
+use crate::nodes::Node;
+use crate::read_ahead::ReadAhead;
+use crate::tree::{Tree, last_stat, stat_op};
+
+const DRAFT_AGE_MAX: Duration = Duration::from_secs(5);
+
+/// What we hold of one node. Its lock comes before the tree's lock on names.
+pub struct State {
+    stat: Stat,
+    /// When, by the tree's count, this mount last changed the file.
+    pub changed_at: u64,
+    pub handles: usize,
+    /// `None` unless the file is open, and after its own writes have outdated it.
+    version: Option<Arc<Version>>,
+    /// Whether the file has no name left, and exists only in `version`.
+    pub is_private: bool,
+    draft: Option<Draft>,
+    drafted_at: u64,
+    /// When writes were last lost, and why.
+    loss: Option<(u64, Fault)>,
+}
+
+impl State {
+    pub fn new(stat: Stat) -> Self {
+        Self {
+            stat,
+            changed_at: 0,
+            handles: 0,
+            version: None,
+            is_private: false,
+            draft: None,
+            drafted_at: 0,
+            loss: None,
+        }
+    }
+
+    /// The stat as programs on this mount should see it.
+    pub fn shown(&self) -> Stat {
+        let mut stat = self.stat.clone();
+        if let Some(draft) = &self.draft {
+            (stat.size, stat.mtime_ns) = (draft.size, draft.mtime_ns);
+        }
+        Stat { links: if self.is_private { 0 } else { stat.links }, ..stat }
+    }
+
+    fn adopt(&mut self, version: Version, stat: Stat) {
+        (self.version, self.stat) = (Some(Arc::new(version)), stat);
+    }
+
+    fn private_version(&self) -> Option<&Arc<Version>> {
+        self.version.as_ref().filter(|_| self.is_private)
+    }
+}
+
+/// Where one state of a file's bytes can be read.
+#[derive(Clone)]
+pub struct Version {
+    pub serial: u64,
+    pub size: u64,
+    files: Files,
+    path: FsPath,
+    /// Set if others can change what `path` leads to in `files`.
+    expected: Option<InodeId>,
+}
+
+impl Version {
+    pub async fn read(&self, range: Range<u64>) -> pactfs_types::Result<Bytes> {
+        let data = self.files.read_range(&self.path, range.start, range.end - range.start).await?;
+        if let Some(inode) = self.expected {
+            self.files.run(vec![Op::Expect { path: self.path.clone(), inode }]).await?;
+        }
+        Ok(data)
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Access {
+    pub read: bool,
+    pub write: bool,
+}
+
+impl Access {
+    /// Operations that need this access to a file, but neither read nor change its bytes.
+    fn probes(self, path: &FsPath) -> impl Iterator<Item = Op> {
+        let read = self.read.then(|| Op::Locate { path: path.clone(), offset: 0, length: 0 });
+        let write = self.write.then(|| Op::Write { path: path.clone(), at: WriteAt::Offset(0), pieces: Vec::new() });
+        read.into_iter().chain(write)
+    }
+}
+
+pub struct Opening {
+    pub access: Access,
+    /// Whoever has just made a file may use it, whatever its mode.
+    pub is_new: bool,
+    pub truncates: bool,
+}
+
+pub struct OpenFile {
+    node: Arc<Node>,
+    opened_at: u64,
+    read_ahead: Mutex<ReadAhead>,
+}
+
+impl OpenFile {
+    fn check_no_loss(&self, state: &State) -> Result<()> {
+        state.loss.filter(|&(lost_at, _)| lost_at > self.opened_at).map_or(Ok(()), |(_, fault)| Err(fault))
+    }
+}
+
+/// Where to change a file. The path stays right for as long as this is held.
+struct Site<'a> {
+    files: Files,
+    path: FsPath,
+    _names: RwLockReadGuard<'a, ()>,
+}
+
+/// Stats.
+impl Tree {
+    /// A file that has gone keeps the stat that it had.
+    pub async fn refresh(&self, node: &Node, state: &mut State) -> Result<()> {
+        match self.run_on(node, state, |path| vec![stat_op(path)]).await {
+            Ok(stat) => self.learn(node, state, stat).await,
+            Err(Fault::STALE) => Ok(()),
+            Err(fault) => Err(fault),
+        }
+    }
+
+    pub async fn learn(&self, node: &Node, state: &mut State, stat: Stat) -> Result<()> {
+        if state.version.is_none() || state.is_private || same_bytes(&stat, &state.stat) {
+            state.stat = stat;
+            return Ok(());
+        }
+        self.renew_version(node, state).await.or_else(|fault| if fault == Fault::STALE { Ok(()) } else { Err(fault) })
+    }
+
+    pub async fn check_access(&self, node: &Node, state: &State, access: Access) -> Result<()> {
+        let site = self.site(node, state).await?;
+        Ok(site.files.consistent().await?.run(access.probes(&site.path).collect()).await.map(drop)?)
+    }
+
+    pub async fn set_attributes(
+        &self,
+        node: &Node,
+        asked: &SetAttr,
+        is_open: bool,
+        accounts: &Accounts,
+    ) -> Result<Stat> {
+        let state = &mut *self.lock(node).await?;
+        self.settle(node, state).await?;
+        if asked.size.is_some() && !is_open {
+            self.check_access(node, state, Access { write: true, read: false }).await?;
+        }
+        let change = accounts.change(asked, &state.stat);
+        // The cluster would change what a link points at, and keeps no attributes worth changing of the link itself.
+        if state.stat.kind == Kind::Symlink || (asked.size.is_none() && change == AttributeChange::default()) {
+            return self.refresh(node, state).await.map(|()| state.shown());
+        }
+        let step = |path: &FsPath| {
+            let truncate = asked.size.map(|size| Op::Truncate { path: path.clone(), size });
+            truncate.into_iter().chain([Op::SetAttributes { path: path.clone(), change }, stat_op(path)]).collect()
+        };
+        let stat = self.run_on(node, state, step).await?;
+        if asked.size.is_some() {
+            self.outdate(state, stat.size);
+        }
+        state.changed_at = self.tick();
+        self.learn(node, state, stat).await.map(|()| state.shown())
+    }
+
+    /// Runs operations, among them a stat, on this very file.
+    async fn run_on(&self, node: &Node, state: &State, ops: impl FnOnce(&FsPath) -> Vec<Op>) -> Result<Stat> {
+        let site = self.site(node, state).await?;
+        let mut step = vec![Op::Expect { path: site.path.clone(), inode: state.stat.inode }];
+        step.extend(ops(&site.path));
+        last_stat(site.files.run(step).await.map_err(Fault::of_known_file)?)
+    }
+
+    async fn site(&self, node: &Node, state: &State) -> Result<Site<'_>> {
+        let _names = self.names.read().await;
+        Ok(match state.private_version() {
+            Some(version) => Site { files: version.files.clone(), path: version.path.clone(), _names },
+            None => Site { files: self.files.clone(), path: self.nodes.lock().path(node.number)?, _names },
+        })
+    }
+}
+
+pub fn same_bytes(one: &Stat, other: &Stat) -> bool {
+    (one.inode, one.size, one.mtime_ns) == (other.inode, other.size, other.mtime_ns)
+}
+
+/// Opening and reading.
+impl Tree {
+    pub async fn open(self: &Arc<Self>, node: &Arc<Node>, state: &mut State, opening: Opening) -> Result<OpenFile> {
+        let Opening { access, is_new, truncates } = opening;
+        if !state.is_private {
+            match self.find_version(node, state, if is_new { Access::default() } else { access }).await {
+                Ok((version, stat)) if stat.inode == state.stat.inode => state.adopt(version, stat),
+                // The file was replaced since the kernel looked it up. A reader may have either one, and must not be
+                // sent round again, since the kernel goes only twice and the file may be replaced all the time.
+                Ok(_) | Err(Fault::STALE) if !access.write && state.version.is_some() => {}
+                Ok((version, stat)) if !access.write && state.handles == 0 && stat.kind == Kind::File => {
+                    self.nodes.lock().retire(node.number);
+                    state.adopt(version, stat);
+                }
+                Ok(_) => return Err(Fault::STALE),
+                Err(fault) => return Err(fault),
+            }
+        }
+        if truncates {
+            self.draft(node, state).await?.truncate(0);
+        }
+        state.handles += 1;
+        Ok(OpenFile { node: node.clone(), opened_at: self.tick(), read_ahead: Mutex::default() })
+    }
+
+    pub async fn read(&self, file: &OpenFile, range: Range<u64>) -> Result<Bytes> {
+        let version = self.version_after(&file.node, None).await?;
+        let fetched_ahead = file.read_ahead.lock().read(&version, range.clone(), &self.read_ahead_budget);
+        if let Some(data) = fetched_ahead.await {
+            return Ok(data);
+        }
+        if let Ok(data) = version.read(range.clone()).await {
+            return Ok(data);
+        }
+        // Its transaction may have expired while we were paused, or the file been renamed within a mounted one.
+        let version = self.version_after(&file.node, Some(version.serial)).await?;
+        version.read(range).await.map_err(Fault::of_known_file)
+    }
+
+    /// A version with all of this mount's writes, other than the one that failed.
+    async fn version_after(&self, node: &Node, failed: Option<u64>) -> Result<Arc<Version>> {
+        let state = &mut *self.lock(node).await?;
+        self.settle(node, state).await?;
+        if !state.is_private && state.version.as_ref().is_none_or(|version| Some(version.serial) == failed) {
+            self.renew_version(node, state).await?;
+        }
+        state.version.clone().ok_or(Fault::STALE)
+    }
+
+    pub async fn renew_version(&self, node: &Node, state: &mut State) -> Result<()> {
+        let (version, stat) = self.find_version(node, state, Access::default()).await?;
+        if stat.inode != state.stat.inode {
+            return Err(Fault::STALE);
+        }
+        state.adopt(version, stat);
+        Ok(())
+    }
+
+    /// Of whatever has the file's path now.
+    async fn find_version(&self, node: &Node, state: &State, access: Access) -> Result<(Version, Stat)> {
+        let Site { files, path, _names } = self.site(node, state).await?;
+        let files = files.consistent().await?;
+        let step = access.probes(&path).chain([stat_op(&path)]).collect();
+        let stat = last_stat(files.run(step).await.map_err(Fault::of_known_file)?)?;
+        let expected = self.is_transaction().then_some(stat.inode);
+        Ok((Version { serial: self.tick(), size: stat.size, files, path, expected }, stat))
+    }
+
+    /// After this mount has changed the file's bytes.
+    fn outdate(&self, state: &mut State, size: u64) {
+        state.changed_at = self.tick();
+        let renewed = |private: &Arc<Version>| Version { serial: state.changed_at, size, ..Version::clone(private) };
+        state.version = state.private_version().map(renewed).map(Arc::new);
+    }
+}
+
+/// Writing and closing.
+impl Tree {
+    pub async fn write(self: &Arc<Self>, file: &OpenFile, at: WriteAt, data: Bytes) -> Result<()> {
+        let state = &mut *self.lock(&file.node).await?;
+        file.check_no_loss(state)?;
+        if matches!(at, WriteAt::Offset(offset) if offset > FILE_BYTES_MAX - data.len() as u64) {
+            return Err(Fault(Errno::EFBIG));
+        }
+        let draft = self.draft(&file.node, state).await?;
+        match draft.write(at, data).await {
+            Ok(()) if draft.is_full() => self.settle(&file.node, state).await,
+            Ok(()) => Ok(()),
+            Err(error) => Err(self.lose_writes(&file.node, state, error.into())),
+        }
+    }
+
+    async fn draft<'a>(self: &Arc<Self>, node: &Arc<Node>, state: &'a mut State) -> Result<&'a mut Draft> {
+        if let Some(draft) = state.draft.take() {
+            return Ok(state.draft.insert(draft));
+        }
+        let files = state.private_version().map_or(&self.files, |version| &version.files);
+        let draft = Draft::begin(files, state.stat.size).await?;
+        let (tree, node, begun_at) = (Arc::downgrade(self), Arc::downgrade(node), self.tick());
+        state.drafted_at = begun_at;
+        tokio::spawn(async move {
+            tokio::time::sleep(DRAFT_AGE_MAX).await;
+            let (tree, node) = tree.upgrade().zip(node.upgrade())?;
+            let mut state = tree.lock(&node).await.ok().filter(|state| state.drafted_at == begun_at)?;
+            tree.settle(&node, &mut state).await.ok()
+        });
+        Ok(state.draft.insert(draft))
+    }
+
+    pub async fn sync(&self, file: &OpenFile) -> Result<()> {
+        let state = &mut *self.lock(&file.node).await?;
+        self.settle(&file.node, state).await?;
+        file.check_no_loss(state)
+    }
+
+    pub async fn settle(&self, node: &Node, state: &mut State) -> Result<()> {
+        let Some(draft) = state.draft.take() else { return Ok(()) };
+        let (size, mtime_ns) = (draft.size, draft.mtime_ns);
+        let applied = match self.site(node, state).await {
+            Ok(site) => draft.apply(&site.path, state.stat.inode).await.map_err(Fault::of_known_file),
+            Err(fault) => Err(fault),
+        };
+        applied.map_err(|fault| self.lose_writes(node, state, fault))?;
+        (state.stat.size, state.stat.mtime_ns) = (size, mtime_ns);
+        self.outdate(state, size);
+        Ok(())
+    }
+
+    fn lose_writes(&self, node: &Node, state: &mut State, fault: Fault) -> Fault {
+        (state.draft, state.loss) = (None, Some((self.tick(), fault)));
+        self.note_failure("write to", node, fault);
+        fault
+    }
+
+    /// Pages of a mapping can be written after the last close, so there may be writes to settle even now.
+    pub async fn release(&self, file: &OpenFile) {
+        let state = &mut *file.node.state.lock().await;
+        state.handles -= 1;
+        if state.handles == 0 {
+            self.close(&file.node, state).await;
+        }
+    }
+
+    /// There is nobody to return a failure to, but the tree remembers it.
+    pub async fn close(&self, node: &Node, state: &mut State) {
+        if !state.is_private {
+            _ = self.settle(node, state).await;
+        }
+        (state.version, state.draft) = (None, None);
+        if !self.nodes.lock().hidden.contains_key(&node.number) {
+            return;
+        }
+        let remove = |path: &FsPath| vec![stat_op(path), Op::Remove { path: path.clone(), what: Removal::File }];
+        match self.run_on(node, state, remove).await {
+            Ok(_) | Err(Fault::STALE) => {}
+            Err(fault) => self.note_failure("remove", node, fault),
+        }
+        self.nodes.lock().hidden.remove(&node.number);
+    }
+}

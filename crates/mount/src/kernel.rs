@@ -1,0 +1,353 @@
+//! FUSE's requests, each a task of its own, so that one that waits for the cluster holds up no other.
+//!
+//! The kernel caches no name, so whatever is reached by a path is as the last commit left it. It caches a file's pages
+//! until the file is opened again or its stat changes. Locks are left to it, and so reach as far as this mount.
+
+use std::ffi::OsStr;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use fuser::asynchronous::{
+    AsyncFilesystem, AttrResponse, DirEntList, DirEntListBuilder, EntryResponse, OpenResponse, ReadResponse,
+    RequestContext, Result, StatfsResponse, WriteData,
+};
+use fuser::{
+    AccessFlags, Errno, FileHandle, FileType, FopenFlags, Forget, Generation, INodeNo, InitFlags, KernelConfig,
+    LockOwner, Mode, Notifier, OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr, WriteFlags,
+};
+use nix::libc::{O_ACCMODE, O_APPEND, O_EXCL, O_RDONLY, O_TRUNC, O_WRONLY};
+use pactfs_types::coordinator::{Request, Response};
+use pactfs_types::op::{AttributeChange, Entry, IfExists, Kind, Op, Removal, Stat, WriteAt};
+use pactfs_types::{FsPath, NAME_BYTES_MAX, keeper};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use crate::Scope;
+use crate::attributes::{Accounts, TRANSFER_BYTES, file_type, now_ns};
+use crate::fault::Fault;
+use crate::file::{Access, OpenFile, Opening, same_bytes};
+use crate::nodes::{Name, Node, usual_number};
+use crate::tree::{HIDDEN_PREFIX, Tree};
+
+/// How long a file that is already open may go without noticing another's commit. At zero, every read(2) would cost
+/// a request to the coordinator.
+const STAT_TIME: Duration = Duration::from_millis(20);
+const BACKGROUND_REQUESTS_MAX: u16 = 64;
+const STATFS_UNIT_BYTES: u64 = 4096;
+/// A participant cannot ask how full the cluster is, and programs refuse to start on a disk that seems full.
+const NOMINAL_BYTES: u64 = 1 << 50;
+
+pub struct Kernel {
+    tree: Arc<Tree>,
+    notifier: Arc<OnceLock<Notifier>>,
+    accounts: Accounts,
+    files: Mutex<FxHashMap<FileHandle, Arc<OpenFile>>>,
+    folders: Mutex<FxHashMap<FileHandle, OpenFolder>>,
+}
+
+/// The names read so far. It is taken out of its table for each request, of which the kernel sends one at a time.
+#[derive(Default)]
+struct OpenFolder {
+    entries: Vec<Entry>,
+    is_complete: bool,
+}
+
+impl Kernel {
+    pub fn new(tree: Arc<Tree>, notifier: Arc<OnceLock<Notifier>>) -> Self {
+        Self { tree, notifier, accounts: Accounts::default(), files: Mutex::default(), folders: Mutex::default() }
+    }
+
+    fn entry(&self, (node, stat): (Arc<Node>, Stat)) -> EntryResponse {
+        EntryResponse::new(STAT_TIME, Duration::ZERO, self.accounts.attributes(node.number, &stat), Generation(0))
+    }
+
+    fn attributes(&self, ino: INodeNo, mut stat: Stat) -> AttrResponse {
+        stat.links = stat.links.saturating_sub(self.tree.nodes.lock().hidden.contains_key(&ino).into());
+        AttrResponse::new(STAT_TIME, self.accounts.attributes(ino, &stat))
+    }
+
+    fn file(&self, handle: FileHandle) -> Result<Arc<OpenFile>> {
+        self.files.lock().get(&handle).cloned().ok_or(Errno::EBADF)
+    }
+
+    /// Also gives the file's stat.
+    async fn open_node(&self, node: &Arc<Node>, flags: OpenFlags, is_new: bool) -> Result<(OpenResponse, Stat)> {
+        let (mode, truncates) = (flags.0 & O_ACCMODE, flags.0 & O_TRUNC != 0 && !is_new);
+        let access = Access { read: mode != O_WRONLY, write: mode != O_RDONLY || truncates };
+        let state = &mut *self.tree.lock(node).await?;
+        let told = state.shown();
+        let file = self.tree.open(node, state, Opening { access, is_new, truncates }).await?;
+        if let Some(notifier) = self.notifier.get().filter(|_| !same_bytes(&told, &state.shown())) {
+            // Or the new bytes would be cut to the old size. With no range, this takes no lock that open(2) holds.
+            _ = notifier.inval_inode(node.number, -1, 0);
+        }
+        let handle = FileHandle(self.tree.tick());
+        self.files.lock().insert(handle, Arc::new(file));
+        let flags = if access.write { FopenFlags::empty() } else { FopenFlags::FOPEN_NOFLUSH };
+        Ok((OpenResponse::new(handle, flags), state.shown()))
+    }
+}
+
+impl AsyncFilesystem for Kernel {
+    async fn init(&self, config: &mut KernelConfig) -> io::Result<()> {
+        // A kernel that refuses any of these is only slower, or slower to notice changes to an open file.
+        for wish in [InitFlags::FUSE_ATOMIC_O_TRUNC, InitFlags::FUSE_AUTO_INVAL_DATA, InitFlags::FUSE_PARALLEL_DIROPS] {
+            _ = config.add_capabilities(wish);
+        }
+        _ = config.set_max_write(TRANSFER_BYTES);
+        _ = config.set_max_background(BACKGROUND_REQUESTS_MAX);
+        Ok(())
+    }
+
+    async fn lookup(&self, _: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<EntryResponse> {
+        Ok(self.entry(self.tree.enter(Name::new(parent, name)?, |_| Ok(Vec::new())).await?))
+    }
+
+    async fn forget(&self, forgets: &[Forget]) {
+        let mut nodes = self.tree.nodes.lock();
+        forgets.iter().for_each(|forget| nodes.forget(forget.ino(), forget.nlookup()));
+    }
+
+    async fn getattr(&self, _: &RequestContext, ino: INodeNo, _: Option<FileHandle>) -> Result<AttrResponse> {
+        let node = self.tree.node(ino)?;
+        let state = &mut *self.tree.lock(&node).await?;
+        self.tree.refresh(&node, state).await?;
+        Ok(self.attributes(ino, state.shown()))
+    }
+
+    async fn setattr(
+        &self,
+        _: &RequestContext,
+        ino: INodeNo,
+        asked: SetAttr,
+        handle: Option<FileHandle>,
+        _: bool,
+    ) -> Result<AttrResponse> {
+        match self.tree.set_attributes(&*self.tree.node(ino)?, &asked, handle.is_some(), &self.accounts).await {
+            Ok(stat) => Ok(self.attributes(ino, stat)),
+            Err(Fault(Errno::EACCES)) if asked.size.is_none() => Err(Errno::EPERM),
+            Err(fault) => Err(fault.into()),
+        }
+    }
+
+    async fn access(&self, _: &RequestContext, ino: INodeNo, mask: AccessFlags) -> Result<()> {
+        let node = self.tree.node(ino)?;
+        let state = self.tree.lock(&node).await?;
+        let stat = state.shown();
+        if stat.kind != Kind::File {
+            return Ok(());
+        }
+        if mask.contains(AccessFlags::X_OK) && stat.mode & 0o111 == 0 {
+            return Err(Errno::EACCES);
+        }
+        match (mask.contains(AccessFlags::R_OK), mask.contains(AccessFlags::W_OK)) {
+            (false, false) => Ok(()),
+            (read, write) => Ok(self.tree.check_access(&node, &state, Access { read, write }).await?),
+        }
+    }
+
+    async fn readlink(&self, _: &RequestContext, ino: INodeNo) -> Result<PathBuf> {
+        Ok(self.tree.lock(&*self.tree.node(ino)?).await?.shown().target.ok_or(Errno::EINVAL)?.into())
+    }
+
+    async fn mkdir(
+        &self,
+        _: &RequestContext,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _: Mode,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+    ) -> Result<EntryResponse> {
+        let mkdir = |path: &FsPath| Ok(vec![Op::Mkdir { path: path.clone(), parents: false, mode: Some(mode.bits()) }]);
+        Ok(self.entry(self.tree.enter(Name::new(parent, name)?, mkdir).await?))
+    }
+
+    async fn symlink(
+        &self,
+        _: &RequestContext,
+        parent: INodeNo,
+        name: &OsStr,
+        target: &Path,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+    ) -> Result<EntryResponse> {
+        let target = target.to_str().ok_or(Errno::EILSEQ)?.to_owned();
+        let symlink = |path: &FsPath| Ok(vec![Op::Symlink { target, path: path.clone() }]);
+        Ok(self.entry(self.tree.enter(Name::new(parent, name)?, symlink).await?))
+    }
+
+    async fn link(&self, _: &RequestContext, ino: INodeNo, parent: INodeNo, name: &OsStr) -> Result<EntryResponse> {
+        let node = self.tree.node(ino)?;
+        if self.tree.lock(&node).await?.shown().kind != Kind::File {
+            return Err(Errno::EPERM);
+        }
+        Ok(self.entry(self.tree.link(&node, Name::new(parent, name)?).await?))
+    }
+
+    async fn create(
+        &self,
+        _: &RequestContext,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _: Mode,
+        flags: OpenFlags,
+        _: bool,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+    ) -> Result<(EntryResponse, OpenResponse)> {
+        let name = Name::new(parent, name)?;
+        let create = |path: &FsPath| {
+            let change = AttributeChange { mtime_ns: Some(now_ns()), ..AttributeChange::default() };
+            let create = Op::Create { path: path.clone(), if_exists: IfExists::Refuse, mode: Some(mode.bits()) };
+            Ok(vec![create, Op::SetAttributes { path: path.clone(), change }])
+        };
+        let (node, _) = match self.tree.enter(name, create).await {
+            // Another mount made it first. This has the kernel look again, and open what it finds.
+            Err(Fault(Errno::EEXIST)) if flags.0 & O_EXCL == 0 => return Err(Errno::ESTALE),
+            entered => entered?,
+        };
+        let opened = self.open_node(&node, flags, true).await;
+        let (opened, stat) = opened.inspect_err(|_| self.tree.nodes.lock().forget(node.number, 1))?;
+        Ok((self.entry((node, stat)), opened))
+    }
+
+    async fn unlink(&self, _: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
+        Ok(self.tree.remove(&Name::new(parent, name)?, Removal::File).await?)
+    }
+
+    async fn rmdir(&self, _: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
+        Ok(self.tree.remove(&Name::new(parent, name)?, Removal::EmptyFolder).await?)
+    }
+
+    async fn rename(
+        &self,
+        _: &RequestContext,
+        parent: INodeNo,
+        name: &OsStr,
+        new_parent: INodeNo,
+        new_name: &OsStr,
+        flags: RenameFlags,
+        _: Option<Owner>,
+    ) -> Result<()> {
+        if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
+            return Err(Errno::EINVAL);
+        }
+        Ok(self.tree.rename(&Name::new(parent, name)?, Name::new(new_parent, new_name)?, flags.is_empty()).await?)
+    }
+
+    async fn open(&self, _: &RequestContext, ino: INodeNo, flags: OpenFlags, _: bool) -> Result<OpenResponse> {
+        Ok(self.open_node(&self.tree.node(ino)?, flags, false).await?.0)
+    }
+
+    async fn read(
+        &self,
+        _: &RequestContext,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        size: u32,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+    ) -> Result<ReadResponse> {
+        Ok(ReadResponse::new(self.tree.read(&*self.file(handle)?, offset..offset + u64::from(size)).await?))
+    }
+
+    async fn write(
+        &self,
+        _: &RequestContext,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        data: WriteData,
+        how: WriteFlags,
+        flags: OpenFlags,
+        _: Option<LockOwner>,
+    ) -> Result<u32> {
+        // The kernel's offset for an append is where it last saw the end, which another mount may have moved.
+        let appends = flags.0 & O_APPEND != 0 && !how.contains(WriteFlags::FUSE_WRITE_CACHE);
+        let (at, bytes) = (if appends { WriteAt::End } else { WriteAt::Offset(offset) }, data.len() as u32);
+        self.tree.write(&*self.file(handle)?, at, Bytes::from_owner(data)).await?;
+        Ok(bytes)
+    }
+
+    async fn flush(&self, _: &RequestContext, _: INodeNo, handle: FileHandle, _: LockOwner) -> Result<()> {
+        Ok(self.tree.sync(&*self.file(handle)?).await?)
+    }
+
+    async fn fsync(&self, _: &RequestContext, _: INodeNo, handle: FileHandle, _: bool) -> Result<()> {
+        Ok(self.tree.sync(&*self.file(handle)?).await?)
+    }
+
+    async fn release(&self, _: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool) -> Result<()> {
+        let file = self.files.lock().remove(&handle).ok_or(Errno::EBADF)?;
+        self.tree.release(&file).await;
+        Ok(())
+    }
+
+    /// Programs open folders just to sync or enter them, so this must not read the listing.
+    async fn opendir(&self, _: &RequestContext, _: INodeNo, _: OpenFlags) -> Result<OpenResponse> {
+        Ok(OpenResponse::new(FileHandle(self.tree.tick()), FopenFlags::empty()))
+    }
+
+    async fn readdir(
+        &self,
+        _: &RequestContext,
+        ino: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        mut reply: DirEntListBuilder,
+    ) -> Result<DirEntList> {
+        let mut folder = self.folders.lock().remove(&handle).filter(|_| offset > 0).unwrap_or_default();
+        let dots = [(".", ino), ("..", self.tree.nodes.lock().folder_of(ino))];
+        for place in offset as usize.. {
+            while !folder.is_complete && place >= dots.len() + folder.entries.len() {
+                let page = self.tree.list(ino, folder.entries.last().map(|last| last.name.clone())).await?;
+                folder.entries.extend(page.entries);
+                folder.is_complete = !page.more;
+            }
+            let (name, number, kind) = match place.checked_sub(dots.len()).map(|index| folder.entries.get(index)) {
+                None => (dots[place].0, dots[place].1, FileType::Directory),
+                Some(Some(entry)) if self.tree.is_transaction() && entry.name.starts_with(HIDDEN_PREFIX) => continue,
+                Some(Some(entry)) => (entry.name.as_str(), usual_number(entry.inode), file_type(entry.kind)),
+                Some(None) => break,
+            };
+            if reply.add(place as u64 + 1, name, number, kind).is_err() {
+                break;
+            }
+        }
+        self.folders.lock().insert(handle, folder);
+        Ok(reply.build())
+    }
+
+    async fn releasedir(&self, _: INodeNo, handle: FileHandle, _: OpenFlags) -> Result<()> {
+        self.folders.lock().remove(&handle);
+        Ok(())
+    }
+
+    async fn statfs(&self, _: &RequestContext, _: INodeNo) -> Result<StatfsResponse> {
+        let (used_bytes, free_bytes, files) = match &self.tree.scope {
+            Scope::Transaction(_) => (0, NOMINAL_BYTES, 0),
+            Scope::Everyday(client) => {
+                let answers =
+                    tokio::try_join!(client.request(&Request::Keeper(keeper::Request::Space)), client.layout());
+                let (Response::Keeper(keeper::Response::Space(space)), layout) = answers.map_err(Fault::from)? else {
+                    return Err(Errno::EIO);
+                };
+                let copies = u64::from(layout.copies);
+                (space.used_bytes / copies, space.free_bytes / copies, space.files)
+            }
+        };
+        let (used, free) = (used_bytes / STATFS_UNIT_BYTES, free_bytes / STATFS_UNIT_BYTES);
+        let mut space = StatfsResponse::default();
+        (space.blocks, space.bfree, space.bavail) = (used + free, free, free);
+        (space.files, space.ffree) = (files + free, free);
+        (space.bsize, space.frsize, space.namelen) = (TRANSFER_BYTES, STATFS_UNIT_BYTES as u32, NAME_BYTES_MAX as u32);
+        Ok(space)
+    }
+}

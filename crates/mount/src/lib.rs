@@ -1,0 +1,37 @@
+//! The filesystem as a folder, through FUSE. docs/mount.md says what programs may expect of it.
+//!
+//! One implementation serves both [`Scope`]s, since a `Files` is either a client or a transaction. The kernel names
+//! files by number and the cluster by path, so every step begins with an `Op::Expect` that its path still leads to the
+//! file that is meant. What we remember of names can therefore be out of date, but never misdirect a change.
+//!
+//! | module | owns |
+//! |---|---|
+//! | `session`, `isolation` | mounting, and leaving nothing mounted |
+//! | `kernel` | FUSE's requests, handles, and what the kernel may cache |
+//! | `tree`, `nodes` | names, and the numbers by which the kernel knows them |
+//! | `file`, `draft`, `read_ahead` | open files: what they read, and what they have yet to commit |
+//! | `attributes`, `fault` | stats, owners and errors as POSIX has them |
+
+mod attributes;
+mod draft;
+mod fault;
+mod file;
+mod isolation;
+mod kernel;
+mod nodes;
+mod read_ahead;
+mod session;
+mod tree;
+
+use pactfs_client::{Client, Files};
+
+pub use crate::isolation::isolate_mounts;
+pub use crate::session::Mount;
+
+/// What a mount shows.
+pub enum Scope {
+    /// The filesystem as it is. Each change of names commits at once, and a file's writes when it is closed.
+    Everyday(Client),
+    /// The filesystem as one transaction sees it. Committing that is up to its owner.
+    Transaction(Files),
+}

@@ -1,0 +1,121 @@
+//! Mounting and unmounting.
+//!
+//! This process must never use its own mount. Killed during such a call, it would wait for its own answer for good.
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::sync::{Arc, OnceLock};
+
+use anyhow::{Context, Result, anyhow, bail};
+use fuser::asynchronous::AsyncAdapter;
+use fuser::{Config, MountOption, Session, SessionUnmounter};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+use crate::Scope;
+use crate::kernel::Kernel;
+use crate::tree::Tree;
+
+const DEVICE: &str = "/dev/fuse";
+/// They only read requests and start their tasks.
+const THREADS: usize = 2;
+
+/// Dropping it unmounts, and loses the writes that were not yet committed.
+pub struct Mount {
+    tree: Arc<Tree>,
+    unmounter: SessionUnmounter,
+    /// Closes when the kernel has ended the session.
+    serving: watch::Receiver<()>,
+    _janitor: Janitor,
+}
+
+impl Mount {
+    /// Serves `folder` on the caller's runtime, which must have several threads. Only this user can reach it.
+    pub async fn start(scope: Scope, folder: &Path) -> Result<Self> {
+        let folder = check_folder(folder).and_then(|()| Ok(folder.canonicalize()?))?;
+        check_device()?;
+        let (tree, notifier) = (Arc::new(Tree::new(scope).await?), Arc::new(OnceLock::new()));
+        let janitor = Janitor::start(&folder).context("cannot start sh")?;
+
+        let kernel = AsyncAdapter::with_runtime(Kernel::new(tree.clone(), notifier.clone()), Handle::current());
+        let mut config = Config::default();
+        config.mount_options = vec![MountOption::FSName("pactfs".into()), MountOption::NoAtime];
+        config.n_threads = Some(THREADS);
+        let mut session = tokio::task::block_in_place(|| Session::new(kernel, &folder, &config)).map_err(|error| {
+            let advice = "mounting takes a folder of your own, and root or fusermount3 (the package is fuse3)";
+            anyhow!("cannot mount {}: {}; {advice}", folder.display(), error.to_string().trim())
+        })?;
+        notifier.get_or_init(|| session.notifier());
+        let (unmounter, (serves, serving)) = (session.unmount_callable(), watch::channel(()));
+        std::thread::spawn(move || {
+            if let Err(error) = session.run() {
+                tracing::warn!("the mount has failed: {error}");
+            }
+            drop(serves);
+        });
+        Ok(Self { tree, unmounter, serving, _janitor: janitor })
+    }
+
+    /// Resolves when someone else has unmounted it.
+    pub async fn unmounted(&mut self) {
+        _ = self.serving.changed().await;
+    }
+
+    /// Closes the files that are still open, and unmounts. If this fails some write was lost, and a mounted
+    /// transaction must not commit.
+    pub async fn finish(self) -> Result<()> {
+        self.tree.end().await.map_or(Ok(()), |failure| Err(anyhow!(failure)))
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        if let Err(error) = self.unmounter.unmount() {
+            tracing::warn!("cannot unmount: {error}");
+        }
+    }
+}
+
+fn check_folder(folder: &Path) -> Result<()> {
+    let name = folder.display();
+    match fs::read_dir(folder).map(|mut entries| entries.next()) {
+        Ok(None) => Ok(()),
+        Ok(Some(_)) => bail!("{name} is not empty, or is mounted already; name an empty folder"),
+        Err(error) if error.kind() == ErrorKind::NotConnected => {
+            bail!("a dead mount is left on {name}; remove it with `fusermount3 -uz {name}`")
+        }
+        Err(error) => bail!("cannot mount on {name}: {error}; name an empty folder, or make one with mkdir"),
+    }
+}
+
+fn check_device() -> Result<()> {
+    let Err(error) = fs::File::options().read(true).write(true).open(DEVICE) else { return Ok(()) };
+    let advice = match error.kind() {
+        ErrorKind::PermissionDenied => "ask this machine's administrator to let you use it",
+        _ => "load the kernel's module with `modprobe fuse`, or start the container with `--device /dev/fuse`",
+    };
+    bail!("a mount needs {DEVICE}: {error}; {advice}. `pactfs get` and `pactfs put` work without it")
+}
+
+/// A shell that unmounts the folder if we die. It waits for its stdin to close, which the kernel then sees to.
+struct Janitor(Child);
+
+impl Janitor {
+    fn start(folder: &Path) -> io::Result<Self> {
+        // A mount that answers is not ours. In a group of its own, the shell is spared a signal to ours.
+        let script = r#"read -r _; stat -f "$1" || fusermount3 -uz "$1" || umount -l "$1""#;
+        let mut shell = Command::new("sh");
+        shell.args(["-c", script, "pactfs-janitor"]).arg(folder).current_dir("/").process_group(0);
+        shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().map(Self)
+    }
+}
+
+impl Drop for Janitor {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
