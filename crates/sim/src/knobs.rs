@@ -66,7 +66,7 @@ impl Knobs {
             calm: Weather { latency_micros: dice.spread(100..=4000), ..Weather::default() },
             disk_micros: dice.spread(100..=8000),
             trouble: Duration::from_millis(trouble_ms),
-            rest_ms: trouble_ms / dice.pick(&[4, 8, 16]),
+            rest_ms: trouble_ms / dice.pick(&[4, 8, 8, 16, 16, 64]),
             roster,
             namenode,
         }

@@ -16,9 +16,9 @@ use pactfs_types::coordinator::Request;
 use pactfs_types::{NodeName, Role, keeper};
 use parking_lot::Mutex;
 
-use crate::machine::{Cut, Image, Weather};
+use crate::machine::{Cut, Fate, Image, Weather};
 use crate::operator::{fsck, is_clean};
-use crate::wiretap::Moment;
+use crate::wiretap::{Censor, Moment};
 use crate::world::{Machine, World};
 
 pub const DATANODE_LOSSES: &str = "losses of a datanode's storage";
@@ -35,6 +35,7 @@ enum Fault {
     Isolation,
     LinkCut,
     Partition,
+    Censorship,
     Reset,
     Storm,
     ClockJump,
@@ -56,6 +57,7 @@ const FAULTS: &[(Fault, usize)] = &[
     (Fault::Isolation, 5),
     (Fault::LinkCut, 4),
     (Fault::Partition, 4),
+    (Fault::Censorship, 10),
     (Fault::Reset, 1),
     (Fault::Storm, 2),
     (Fault::ClockJump, 1),
@@ -68,8 +70,9 @@ const FAULTS: &[(Fault, usize)] = &[
 ];
 
 const VIEW_CHANGE: &[Moment] = &[Moment::Seal, Moment::Sealed, Moment::Install, Moment::Accepted, Moment::Active];
-const COMMIT: &[Moment] = &[Moment::Prepare, Moment::Vote, Moment::Confirm, Moment::CatchUp, Moment::ClientCommit];
-const BLOCKS: &[Moment] = &[Moment::BlockCall, Moment::News, Moment::ClientCommit];
+const COMMIT: &[Moment] =
+    &[Moment::Prepare, Moment::Vote, Moment::Commit, Moment::Confirm, Moment::CatchUp, Moment::ClientCommit];
+const BLOCKS: &[Moment] = &[Moment::BlockCall, Moment::News, Moment::ClientCommit, Moment::Answer];
 
 /// Whose storage may not be lost just now.
 #[derive(Default)]
@@ -88,6 +91,7 @@ pub struct Nemesis {
     moments: Vec<Moment>,
     /// The chance that a crash also costs the machine its disk, where that is allowed.
     loss_percent: usize,
+    lasts_ms_max: u64,
     /// The network between storms.
     weather: Weather,
     losses: Mutex<Losses>,
@@ -115,6 +119,7 @@ impl Nemesis {
             roles,
             moments: moments.concat(),
             loss_percent: dice.pick(&[0, 30, 80]),
+            lasts_ms_max: dice.pick(&[1500, 3000, 8000]),
             weather,
             losses: Mutex::default(),
             backups: Mutex::default(),
@@ -141,7 +146,7 @@ impl Nemesis {
 
     async fn strike_forever(&self) {
         let dice = &self.world.dice;
-        let (at_once, gap_ms) = (dice.pick(&[1, 2, 2, 3, 4]), dice.pick(&[300, 1000, 3000]));
+        let (at_once, gap_ms) = (dice.pick(&[1, 2, 3, 4, 6]), dice.pick(&[100, 300, 1000, 2000]));
         let mut running = FuturesUnordered::new();
         loop {
             let mut aiming = std::pin::pin!(self.aim(gap_ms));
@@ -166,7 +171,7 @@ impl Nemesis {
         } else {
             let moment = dice.pick(&self.moments);
             let awaited = wiretap.lock().await_moment(moment, dice.below(4));
-            if let Ok(Ok([from, to])) = host.timeout(gap * 2, awaited).await
+            if let Ok(Ok([from, to])) = host.timeout(gap.max(Duration::from_secs(1)), awaited).await
                 && ![from, to].contains(&self.world.director.name)
             {
                 self.world.count(format!("faults aimed at {moment:?}"));
@@ -179,7 +184,7 @@ impl Nemesis {
 
     async fn strike(&self, fault: Fault, [name, other]: [NodeName; 2]) {
         let World { dice, host, fabric, knobs, machines, .. } = &*self.world;
-        let (machine, lasts) = (self.world.machine(name), dice.millis(dice.pick(&[1, 200, 1000])..=8000));
+        let (machine, lasts) = (self.world.machine(name), dice.millis(dice.pick(&[1, 200, 1000])..=self.lasts_ms_max));
         tracing::info!(?fault, victim = %name, %other, ?lasts, "FAULT");
         self.world.count(format!("faults: {fault:?}"));
         self.take_backups();
@@ -222,6 +227,14 @@ impl Nemesis {
                     if machine.name != other && dice.percent(40) { &mut near } else { &mut far }.push(machine.name);
                 }
                 self.cut(near, far, lasts).await;
+            }
+            Fault::Censorship => {
+                let moment = dice.pick(&[dice.pick(&self.moments), dice.pick(&self.moments), Moment::Heartbeat]);
+                let (from, to) = dice.pick(&[(Some(name), None), (None, Some(name)), (Some(name), Some(other))]);
+                let fate = dice.pick(&[Fate::Lost, Fate::HeldUntil(self.world.executor.now() + lasts)]);
+                let censor = self.world.wiretap.lock().appoint(Censor { moment, from, to, fate });
+                tracing::info!("{censor:?}");
+                host.sleep(lasts).await;
             }
             Fault::Reset => fabric.reset_connections(name),
             Fault::Storm => {

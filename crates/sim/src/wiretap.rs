@@ -1,6 +1,7 @@
 //! Listens to the network, so that faults can be aimed at a step of a protocol, and checks know what has happened.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 
 use futures::channel::oneshot;
 use pactfs_commit::{Epoch, Message, Process, View};
@@ -9,13 +10,15 @@ use pactfs_types::{NodeName, wire};
 
 use crate::check::decisions::Decisions;
 use crate::knobs::{COORDINATOR_SERVICE, PEER_SERVICE};
-use crate::machine::Passage;
+use crate::machine::{Fate, Passage};
 
 /// A kind of message that has just been sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Moment {
+    Heartbeat,
     Prepare,
     Vote,
+    Commit,
     Confirm,
     Seal,
     Sealed,
@@ -26,7 +29,18 @@ pub enum Moment {
     ClientCommit,
     /// A datanode tells of copies that it has stored or deleted.
     News,
+    /// Any answer of a coordinator's.
+    Answer,
     BlockCall,
+}
+
+/// Picks out one kind of message, from or to one machine. Cuts alone would seldom leave, say, only ACTIVE unheard.
+#[derive(Debug)]
+pub struct Censor {
+    pub moment: Moment,
+    pub from: Option<NodeName>,
+    pub to: Option<NodeName>,
+    pub fate: Fate,
 }
 
 #[derive(Default)]
@@ -37,6 +51,9 @@ pub struct Wiretap {
     pub view: Option<View>,
     decisions: Decisions,
     trap: Option<Trap>,
+    censors: Vec<Weak<Censor>>,
+    /// The snapshots that clients have said their transactions hold, until someone takes them.
+    pub grants: Vec<Grant>,
 }
 
 struct Trap {
@@ -62,9 +79,16 @@ impl Wiretap {
         parties
     }
 
-    /// Returns the snapshots that a client says its transactions hold, or fails if the protocol has.
-    pub fn hear(&mut self, passage: &Passage<'_>) -> Result<Vec<Grant>, String> {
-        let mut grants = Vec::new();
+    /// It works until the result is dropped.
+    pub fn appoint(&mut self, censor: Censor) -> Arc<Censor> {
+        let censor = Arc::new(censor);
+        self.censors.retain(|censor| censor.strong_count() > 0);
+        self.censors.push(Arc::downgrade(&censor));
+        censor
+    }
+
+    /// Fails if the protocol has.
+    pub fn hear(&mut self, passage: &Passage<'_>) -> Result<Fate, String> {
         let moment = match passage.service {
             PEER_SERVICE if passage.frame.call == 0 => {
                 let (incarnation, message) = wire::decode(&passage.frame.head).expect("peers send messages");
@@ -72,8 +96,8 @@ impl Wiretap {
                 self.hear_peer(message)
             }
             PEER_SERVICE => Some(Moment::CatchUp),
-            COORDINATOR_SERVICE if passage.is_answer => None,
-            COORDINATOR_SERVICE => hear_request(&passage.frame.head, &mut grants),
+            COORDINATOR_SERVICE if passage.is_answer => Some(Moment::Answer),
+            COORDINATOR_SERVICE => hear_request(&passage.frame.head, &mut self.grants),
             _ => Some(Moment::BlockCall),
         };
         match self.trap.take_if(|trap| Some(trap.moment) == moment) {
@@ -81,11 +105,17 @@ impl Wiretap {
             Some(trap) => self.trap = Some(Trap { to_skip: trap.to_skip - 1, ..trap }),
             None => {}
         }
-        Ok(grants)
+        let objects = |censor: &Arc<Censor>| {
+            let is_party = |party: Option<NodeName>, name| party.is_none_or(|party| party == name);
+            Some(censor.moment) == moment && is_party(censor.from, passage.from) && is_party(censor.to, passage.to)
+        };
+        Ok(self.censors.iter().filter_map(Weak::upgrade).find(objects).map_or(Fate::Unharmed, |censor| censor.fate))
     }
 
     fn hear_peer(&mut self, message: Message) -> Option<Moment> {
         Some(match message {
+            Message::Heartbeat { .. } => Moment::Heartbeat,
+            Message::Commit { .. } => Moment::Commit,
             Message::Prepare { .. } => Moment::Prepare,
             Message::Yes { .. } => Moment::Vote,
             Message::Confirm { .. } => Moment::Confirm,

@@ -19,7 +19,7 @@ use crate::check::deletions::Snapshots;
 use crate::dice::Dice;
 use crate::history::History;
 use crate::knobs::{BLOCK_SERVICE, COORDINATOR_SERVICE, Knobs, PEER_SERVICE};
-use crate::machine::{Environment, Executor, Fabric, Image, Passage, Process, SimDisk};
+use crate::machine::{Environment, Executor, Fabric, Fate, Image, Passage, Process, SimDisk};
 use crate::wiretap::Wiretap;
 use crate::{Run, Tally, workload};
 
@@ -101,7 +101,7 @@ impl World {
         let director = Process::new(&executor, "director".parse().expect("it is a plain name"), Arc::default());
         Arc::new_cyclic(|world: &Weak<Self>| {
             let world = world.clone();
-            let tap = move |passage: Passage<'_>| _ = world.upgrade().map(|world| world.overhear(&passage));
+            let tap = move |passage: Passage<'_>| world.upgrade().map_or(Fate::Lost, |world| world.overhear(&passage));
             Self {
                 fabric: Fabric::new(executor.clone(), knobs.calm, Box::new(tap)),
                 host: director.host(),
@@ -121,12 +121,11 @@ impl World {
         })
     }
 
-    fn overhear(&self, passage: &Passage<'_>) {
-        let heard = self.wiretap.lock().hear(passage);
-        match heard {
-            Ok(grants) => grants.iter().for_each(|grant| self.snapshots.lock().note(grant, &self.decided_rows())),
-            Err(why) => self.fail(why),
-        }
+    fn overhear(&self, passage: &Passage<'_>) -> Fate {
+        let mut wiretap = self.wiretap.lock();
+        let fate = wiretap.hear(passage).map_err(|why| self.fail(why));
+        wiretap.grants.drain(..).for_each(|grant| self.snapshots.lock().note(&grant, &self.decided_rows()));
+        fate.unwrap_or(Fate::Lost)
     }
 
     pub fn machine(&self, name: NodeName) -> &Machine {

@@ -9,5 +9,5 @@ mod process;
 pub use disk::SimDisk;
 pub use executor::{Executor, whereabouts};
 pub use image::Image;
-pub use network::{Cut, Fabric, Passage, Weather};
+pub use network::{Cut, Fabric, Fate, Passage, Weather};
 pub use process::{Environment, Process};

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -15,6 +16,8 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use super::{Executor, Process};
+
+const STRAGGLING_MS: RangeInclusive<u64> = 1..=4000;
 
 /// The chances are in percent, for each frame.
 #[derive(Clone, Copy, Debug, Default)]
@@ -45,7 +48,15 @@ pub struct Passage<'a> {
     pub frame: &'a Frame,
 }
 
-type Tap = Box<dyn Fn(Passage<'_>) + Send + Sync>;
+/// What is done to a frame, whatever the weather.
+#[derive(Clone, Copy, Debug)]
+pub enum Fate {
+    Unharmed,
+    Lost,
+    HeldUntil(Duration),
+}
+
+type Tap = Box<dyn Fn(Passage<'_>) -> Fate + Send + Sync>;
 
 pub struct Fabric {
     executor: Arc<Executor>,
@@ -251,11 +262,11 @@ impl Pipe {
         self.inbox.lock().take();
     }
 
-    fn dispatch(self: &Arc<Self>, frame: Frame, straggles: bool) {
+    fn dispatch(self: &Arc<Self>, frame: Frame, lateness: Duration) {
         let (executor, this) = (&self.fabric.executor, self.clone());
         let (in_order, latest) = &mut *self.last_arrivals.lock();
         *in_order = (*in_order).max(executor.now() + self.fabric.latency());
-        let arrival = *in_order + if straggles { executor.dice.millis(1..=4000) } else { Duration::ZERO };
+        let arrival = *in_order + lateness;
         *latest = arrival.max(*latest);
         let arrive = Box::new(move || _ = this.inbox.lock().as_ref().map(|inbox| inbox.send(frame)));
         self.fabric.carry(arrival, Packet { from: self.sender.name, to: self.to, is_frame: true, arrive });
@@ -280,13 +291,21 @@ impl FrameSender for Sender {
         if !sender.is_alive() || is_shut.load(Relaxed) {
             return;
         }
-        (fabric.tap)(Passage { from: sender.name, to: *to, service, is_answer: *is_answer, frame: &frame });
+        let fate = (fabric.tap)(Passage { from: sender.name, to: *to, service, is_answer: *is_answer, frame: &frame });
         let (dice, weather) = (&fabric.executor.dice, fabric.state.lock().weather);
+        let held = match fate {
+            Fate::Unharmed => Duration::ZERO,
+            Fate::Lost => return,
+            Fate::HeldUntil(time) => time.saturating_sub(fabric.executor.now()),
+        };
         if dice.percent(weather.repetition) {
-            self.0.dispatch(frame.clone(), true);
+            self.0.dispatch(frame.clone(), held + dice.millis(STRAGGLING_MS));
         }
         if !dice.percent(weather.loss) {
-            self.0.dispatch(frame, dice.percent(weather.straggling));
+            self.0.dispatch(
+                frame,
+                if dice.percent(weather.straggling) { held + dice.millis(STRAGGLING_MS) } else { held },
+            );
         }
     }
 
