@@ -38,6 +38,9 @@ pub(crate) struct Options {
     /// Runs only the jobs of these kinds, as for a comparison with a system that cannot run the others
     #[arg(long, value_delimiter = ',')]
     kinds: Vec<Kind>,
+    /// Runs only the N jobs whose size is nearest the mean, as for a comparison with a much slower system
+    #[arg(long, value_name = "N")]
+    jobs: Option<usize>,
     /// Writes the input and a list of the jobs to this local folder, for another system to run
     #[arg(long, value_name = "DIR", requires = "bare")]
     export: Option<PathBuf>,
@@ -55,7 +58,10 @@ pub(crate) async fn run(
     seed: u64,
     scale: f64,
 ) -> Result<Report> {
-    let plan = Plan::draw(seed, scale, &options.kinds, options.troubled);
+    let mut plan = Plan::draw(seed, scale, &options.kinds, options.troubled);
+    if let Some(count) = options.jobs {
+        plan.keep_typical(count);
+    }
     if options.bare {
         return bare::run(&plan, options.export).await;
     }

@@ -103,6 +103,13 @@ impl Plan {
         Self { jobs }
     }
 
+    /// Keeps the `count` jobs whose size is nearest the mean. Sizes are too skewed for just any few to be a fair sample.
+    pub fn keep_typical(&mut self, count: usize) {
+        let mean = self.jobs.iter().map(|job| job.maps).sum::<usize>() / self.jobs.len();
+        self.jobs.sort_by_key(|job| job.maps.abs_diff(mean));
+        self.jobs.truncate(count);
+    }
+
     pub fn tasks(&self) -> usize {
         self.jobs.iter().map(|job| job.maps + job.reduces + usize::from(job.kind == Kind::Patch)).sum()
     }
