@@ -27,6 +27,8 @@ use crate::session::{Account, Session};
 /// Callers share a request only up to this many operations, which bounds both it and its answer.
 const SHARED_OPS_MAX: usize = 64;
 const REQUEST_BYTES_MAX: usize = 48 << 20;
+/// The other half is for receipts.
+const REQUEST_VALUES_MAX: usize = wire::USER_VALUES_MAX / 2;
 const REQUEST_RECEIPTS_MAX: usize = 16_384;
 /// How long we try to learn the outcome of a commit that we have given up on.
 const LAST_WORD_TIME: Duration = Duration::from_secs(1);
@@ -396,7 +398,9 @@ fn check_size(edits: &[Edit]) -> Result<()> {
     if edits.iter().map(|edit| edit.ops.len()).sum::<usize>() <= SHARED_OPS_MAX {
         return Ok(());
     }
-    if edits.iter().map(|edit| wire::encode(&edit.ops).len()).sum::<usize>() > REQUEST_BYTES_MAX {
+    let steps = wire::encode(&Vec::from_iter(edits.iter().map(|edit| &edit.ops)));
+    let has_too_many_values = || wire::decode_within::<Vec<Step>>(&steps, REQUEST_VALUES_MAX).is_err();
+    if steps.len() > REQUEST_BYTES_MAX || (steps.len() > REQUEST_VALUES_MAX && has_too_many_values()) {
         return Err(Error::invalid("too many operations for one request; spread them over several in one transaction"));
     }
     Ok(())

@@ -13,7 +13,7 @@
 mod job;
 mod job_client;
 mod link;
-mod protocol;
+pub mod protocol;
 mod report;
 mod scheduler;
 mod shuffle;

@@ -16,6 +16,8 @@ pub struct Config {
     pub outcome_retention: Duration,
     /// Applies to a user's sessions too.
     pub user_transactions_max: usize,
+    /// About the most memory that one user's open transactions may hold: what they wrote and read, and their last answers.
+    pub user_bytes_max: usize,
     /// A batch takes no more changes once it has this many bytes.
     pub batch_bytes: usize,
     pub batches_in_flight_max: usize,
@@ -35,6 +37,7 @@ impl Config {
             lease: Duration::from_millis(LEASE_MS),
             outcome_retention: Duration::from_secs(3600),
             user_transactions_max: 20_000,
+            user_bytes_max: 1 << 30,
             batch_bytes: 1 << 20,
             batches_in_flight_max: 2,
             upkeep_pause: Duration::from_millis(100),

@@ -11,13 +11,17 @@ use pactfs_store::Store;
 use pactfs_types::config::check_copies;
 use pactfs_types::coordinator::{self as protocol, ALLOCATION_MAX, Outcome, Refusal, Request, Response, Status};
 use pactfs_types::ticket::{Bearer, Key, Validity, WriteTicket};
-use pactfs_types::{BlockId, Error, FilesystemId, Identity, NodeName, Position, TxnId, User};
+use pactfs_types::{BlockId, Error, FilesystemId, Identity, NAME_BYTES_MAX, NodeName, Position, TxnId, User, check_name};
 
 use crate::ledger::{self, ServedTime};
 use crate::pins::Pins;
 use crate::pipeline::Pipeline;
 use crate::sessions::Sessions;
 use crate::{Config, require_admin};
+
+/// Placement searches this list many times over, under a lock that commits need.
+const AVOIDED_MAX: usize = 2048;
+const GROUPS_MAX: usize = 1024;
 
 pub(crate) struct Coordinator {
     pub host: Host,
@@ -100,8 +104,12 @@ impl Coordinator {
             Request::OpenSession { as_user } => self.open_session(peer, as_user).await,
             Request::Renew(renewal) => self.renew(peer, renewal).await,
             Request::CloseSession { session } => {
-                self.sessions.get_own(session, peer)?;
-                self.end_session(session).await.map(|()| Response::Done)
+                match self.sessions.get_own(session, peer)? {
+                    Some(_) => self.end_session(session).await?,
+                    // It may be just ending; or just being opened, by someone else.
+                    None => self.change(|_, _| ()).await?,
+                }
+                Ok(Response::Done)
             }
             Request::Execute(request) => self.execute(peer, request).await.map(Response::Executed),
             Request::Allocate { txn, first, count, copies, near, avoid } => {
@@ -110,10 +118,12 @@ impl Coordinator {
             }
             Request::Abort { txn } => {
                 let user = rights_of(peer, None)?;
-                if self.sessions.get(txn.session).is_some_and(|owner| !user.superuser && owner.user.name != user.name) {
-                    return Err(Error::denied(format!("transaction {txn} is another user's")).into());
-                }
-                self.abort(txn).await.map(Response::Outcome)
+                let outcome = match self.sessions.get(txn.session) {
+                    Some(session) if user.superuser || session.user.name == user.name => self.abort(txn).await?,
+                    Some(_) => return Err(Error::denied(format!("transaction {txn} is another user's")).into()),
+                    None => self.outcome_without_session(txn).await?,
+                };
+                Ok(Response::Outcome(outcome))
             }
             Request::Outcome { txn } => {
                 rights_of(peer, None)?;
@@ -171,6 +181,9 @@ impl Coordinator {
         avoid: &[NodeName],
     ) -> Result<Response, Refusal> {
         check_copies(copies)?;
+        if avoid.len() > AVOIDED_MAX || near.is_some_and(|host| host.len() > NAME_BYTES_MAX) {
+            return Err(Error::invalid("a request for tickets avoids too many datanodes, or names no host").into());
+        }
         let session = self.sessions.get_own(txn.session, peer)?;
         if !session.is_some_and(|session| session.allows(txn.seq)) || self.has_outcome(txn) {
             // Its end may still be on its way to the members.
@@ -224,7 +237,12 @@ fn reign_ms(host: &Host, took_over: Instant) -> u64 {
 /// The rights with which `peer` acts: its own, or another user's if its role allows that.
 pub(crate) fn rights_of(peer: &Identity, as_user: Option<User>) -> Result<User, Error> {
     let user = match as_user {
-        Some(user) => peer.role.may_act_for_users().then_some(user),
+        // A user goes into rows, and a batch holds only so much.
+        Some(user) if user.groups.len() > GROUPS_MAX => return Err(Error::invalid("a user is in too many groups")),
+        Some(user) => {
+            user.groups.iter().chain([&user.name]).try_for_each(|name| check_name(name))?;
+            peer.role.may_act_for_users().then_some(user)
+        }
         None => peer.user(),
     };
     user.ok_or_else(|| Error::denied(format!("{} {} may not do this", peer.role.name(), peer.name)))

@@ -19,7 +19,7 @@ use crate::coordinator::{Coordinator, expired, forgotten};
 use crate::ledger;
 use crate::pins::Pin;
 use crate::sessions::{OpenTxn, Session, Snapshot};
-use crate::steps::{is_brief, run_all};
+use crate::steps::{answer_bytes, check_count, is_brief, run_all};
 
 /// How often a transaction that we may run again loses before it gets a turn alone.
 const LOSSES_BEFORE_TURN: u32 = 3;
@@ -27,6 +27,8 @@ const LOSSES_BEFORE_TURN: u32 = 3;
 const LOSSES_MAX: u32 = 8;
 /// 256 TiB in blocks of 64 MiB.
 const BLOCKS_MAX: usize = 1 << 22;
+/// About what the receipts of one block take.
+const BLOCK_RECEIPTS_BYTES: usize = 512;
 
 /// What a transaction's requests have built at this coordinator.
 #[derive(Default)]
@@ -74,8 +76,11 @@ enum Verdict {
 impl Coordinator {
     pub(crate) async fn execute(self: &Arc<Self>, peer: &Identity, request: Execute) -> Result<Executed, Refusal> {
         let Some(session) = self.sessions.get_own(request.txn.session, peer)? else {
-            return self.refuse(request.txn, expired(request.txn)).await;
+            return answer_for(request.txn, Some(self.outcome_without_session(request.txn).await?), expired(request.txn));
         };
+        if let Err(error) = check_count(&request.steps) {
+            return self.refuse(request.txn, error).await;
+        }
         if request.commit && !request.steps.iter().flatten().all(|op| op.only_reads()) {
             // Better refused now than after its steps have run, when a repeat could not be told from a new request.
             self.check_writable()?;
@@ -147,6 +152,13 @@ impl Coordinator {
         let steps: Arc<[Step]> = request.steps.into();
         let (transaction, results) = self.run_steps(transaction, steps.clone(), grant.claim.read_only).await;
         let writes = transaction.has_writes();
+        let held_bytes = transaction.bytes() + progress.receipts.len() * BLOCK_RECEIPTS_BYTES + answer_bytes(&results);
+        if !open.hold(held_bytes, self.config.user_bytes_max) {
+            drop((transaction, results));
+            let user = &open.session.user.name;
+            let why = format!("{user}'s open transactions hold too much of the coordinator's memory; end some");
+            return self.refuse(open.id, Error::unavailable(why)).await;
+        }
         progress.transaction = Some(transaction);
         let failed = results.iter().any(Result::is_err);
         if request.commit && (writes || failed) {
@@ -308,6 +320,13 @@ impl Coordinator {
             self.change(move |this, draft| this.end(draft, txn, false)).await?.ok_or_else(|| forgotten(txn))?;
         self.announce_end(txn, outcome);
         Ok(outcome)
+    }
+
+    /// For a session that was not open when we looked for its owner. It ends nothing: by the time this is sequenced, the
+    /// id may have been given to another user.
+    pub(crate) async fn outcome_without_session(self: &Arc<Self>, txn: TxnId) -> Result<Outcome, Refusal> {
+        let outcome = self.change(move |_, draft| ledger::outcome(draft.view(), txn)).await?;
+        Ok(outcome.filter(|outcome| *outcome != Outcome::Open).ok_or_else(|| forgotten(txn))?)
     }
 
     /// Aborts a transaction that cannot go on, and says why; unless it turns out to have committed.

@@ -17,11 +17,15 @@ use pactfs_types::ticket::{Bearer, Signed};
 use pactfs_types::{Error, Identity, Position, SessionId, TxnId, User};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::coordinator::{Coordinator, rights_of};
 use crate::execute::Progress;
 use crate::ledger::{self, Marks, SessionRow};
 use crate::pins::{Inheritance, Pin};
+
+/// Each takes a thread, and may build tens of MiB. A user's further ones wait.
+const LONG_REQUESTS_MAX: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Sessions {
@@ -30,10 +34,18 @@ pub(crate) struct Sessions {
 }
 
 /// What one user holds, in all sessions.
-#[derive(Default)]
 struct Usage {
     sessions: AtomicUsize,
     transactions: AtomicUsize,
+    bytes: AtomicUsize,
+    long_requests: Arc<Semaphore>,
+}
+
+impl Default for Usage {
+    fn default() -> Self {
+        let (sessions, transactions, bytes) = Default::default();
+        Self { sessions, transactions, bytes, long_requests: Arc::new(Semaphore::new(LONG_REQUESTS_MAX)) }
+    }
 }
 
 pub(crate) struct Session {
@@ -58,6 +70,8 @@ pub(crate) struct OpenTxn {
     pub id: TxnId,
     pub session: Arc<Session>,
     begun: Instant,
+    /// Its share of its user's `Usage::bytes`.
+    bytes: AtomicUsize,
     pub snapshot: Mutex<Snapshot>,
     /// Held while a request is served, so that its repeat waits and then finds the answer.
     pub progress: Arc<tokio::sync::Mutex<Progress>>,
@@ -109,6 +123,10 @@ impl Sessions {
             grants.filter(|grant| !grant.read_only).map(|grant| grant.snapshot).chain(unknown).min()
         };
         self.all().iter().filter_map(oldest_of).fold(newest, Position::min)
+    }
+
+    pub async fn admit_long_request(&self, user: &User) -> OwnedSemaphorePermit {
+        self.usage_of(user).long_requests.clone().acquire_owned().await.expect("never closed")
     }
 
     fn usage_of(&self, user: &User) -> Arc<Usage> {
@@ -192,7 +210,14 @@ impl OpenTxn {
     fn new(session: &Arc<Session>, snapshot: Snapshot, begun: Instant) -> Arc<Self> {
         session.usage.transactions.fetch_add(1, Ordering::Relaxed);
         let (id, session) = (snapshot.grant.claim.txn, session.clone());
-        Arc::new(Self { id, session, begun, snapshot: Mutex::new(snapshot), progress: Arc::default() })
+        Arc::new(Self { id, session, begun, bytes: AtomicUsize::new(0), snapshot: Mutex::new(snapshot), progress: Arc::default() })
+    }
+
+    /// Notes how much memory it holds now. False if it has grown, and its user is then over `user_bytes_max`.
+    pub fn hold(&self, bytes: usize, user_bytes_max: usize) -> bool {
+        let (before, total) = (self.bytes.swap(bytes, Ordering::Relaxed), &self.session.usage.bytes);
+        total.fetch_add(bytes, Ordering::Relaxed);
+        total.fetch_sub(before, Ordering::Relaxed) - before <= user_bytes_max || bytes <= before
     }
 
     pub fn grant(&self) -> Signed<Grant> {
@@ -203,6 +228,7 @@ impl OpenTxn {
 impl Drop for OpenTxn {
     fn drop(&mut self) {
         self.session.usage.transactions.fetch_sub(1, Ordering::Relaxed);
+        self.session.usage.bytes.fetch_sub(*self.bytes.get_mut(), Ordering::Relaxed);
     }
 }
 

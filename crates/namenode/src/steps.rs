@@ -13,8 +13,9 @@ use crate::pins::Pin;
 
 /// More operations than this in a request are run where they delay no other caller.
 const INLINE_OPS_MAX: usize = 256;
-/// Roughly the most bytes of answers to one request, and so what one request can make us hold.
-const ANSWER_BYTES_MAX: usize = 32 << 20;
+/// Past this many bytes of answers a request's steps read no more. With the step that passes it, they fit in a frame.
+const ANSWER_BYTES_MAX: usize = 24 << 20;
+const STEPS_MAX: usize = 1 << 16;
 const STEP_READS_MAX: usize = 4096;
 
 impl Coordinator {
@@ -25,14 +26,17 @@ impl Coordinator {
         at: Option<String>,
         steps: Vec<Step>,
     ) -> Result<Response, Refusal> {
-        let answer = async {
-            let pin = self.pin(at.as_deref())?;
-            let transaction = self.new_transaction(TxnId::default(), Arc::new(user), pin.position());
-            Ok(self.run_steps(transaction, steps.into(), true).await.1)
-        };
-        let answer: Result<_, Error> = answer.await;
+        check_count(&steps)?;
+        let pin = self.pin(at.as_deref());
+        // First, so that requests which wait for it hold no answers meanwhile.
         self.leadership.confirm().await?;
-        let mut results = answer?;
+        let pin = pin?;
+        let transaction = self.new_transaction(TxnId::default(), Arc::new(user), pin.position());
+        let (_, mut results) = self.run_steps(transaction, steps.into(), true).await;
+        // The snapshot stays whole in our store only for as long as we are not deposed.
+        if self.leadership.is_deposed() {
+            return Err(Refusal::NotCoordinator);
+        }
         self.add_tickets(peer, &mut results);
         Ok(Response::Results(results))
     }
@@ -59,6 +63,7 @@ impl Coordinator {
         read_only: bool,
     ) -> (Transaction, Vec<StepResult>) {
         let brief = is_brief(&steps);
+        let _admitted = if brief { None } else { Some(self.sessions.admit_long_request(transaction.user()).await) };
         let run = move || {
             let results = run_all(&mut transaction, &steps, read_only);
             (transaction, results)
@@ -84,6 +89,14 @@ impl Coordinator {
     }
 }
 
+/// Even a step that is refused has an answer.
+pub(crate) fn check_count(steps: &[Step]) -> Result<(), Error> {
+    match steps.len() {
+        ..=STEPS_MAX => Ok(()),
+        _ => Err(Error::invalid(format!("one request has at most {STEPS_MAX} steps; send fewer at a time"))),
+    }
+}
+
 pub(crate) fn is_brief(steps: &[Step]) -> bool {
     let is_long = |op: &Op| matches!(op, Op::Clone { .. } | Op::List { limit: 1025.., .. });
     steps.iter().map(Vec::len).sum::<usize>() <= INLINE_OPS_MAX && !steps.iter().flatten().any(is_long)
@@ -91,33 +104,27 @@ pub(crate) fn is_brief(steps: &[Step]) -> bool {
 
 /// What is refused here depends only on the steps and the snapshot, so a replay refuses the same.
 pub(crate) fn run_all(transaction: &mut Transaction, steps: &[Step], read_only: bool) -> Vec<StepResult> {
-    let mut answer_bytes = 0;
+    let mut answered_bytes = 0;
     let run = |step: &Step| {
         let reads = step.iter().filter(|op| op.only_reads()).count();
         if read_only && reads < step.len() {
             return Err(Error::invalid("a snapshot cannot be changed; use a transaction of its own"));
         }
-        if reads > STEP_READS_MAX || (reads > 0 && answer_bytes > ANSWER_BYTES_MAX) {
+        if reads > STEP_READS_MAX || (reads > 0 && answered_bytes > ANSWER_BYTES_MAX) {
             return Err(Error::invalid("one request asks for too much; ask for less at a time"));
         }
-        let answers = transaction.run(step)?;
-        answer_bytes += answers.iter().map(rough_size).sum::<usize>();
-        Ok(answers)
+        let result = transaction.run(step);
+        answered_bytes += answer_bytes(std::slice::from_ref(&result));
+        result
     };
     steps.iter().map(run).collect()
 }
 
-fn rough_size(answer: &Answer) -> usize {
-    const ITEM_BYTES: usize = 96;
-    match answer {
-        Answer::Done => 0,
-        Answer::Stat(_) => ITEM_BYTES,
-        Answer::Note(note) => note.len(),
-        Answer::Located(located) => (located.extents.len() + 1) * ITEM_BYTES,
-        Answer::Snapshots(snapshots) => snapshots.len() * ITEM_BYTES,
-        Answer::Listing(listing) => {
-            let note_bytes = |note: &Option<bytes::Bytes>| note.as_ref().map_or(0, |note| note.len());
-            listing.entries.iter().map(|entry| ITEM_BYTES + entry.name.len() + note_bytes(&entry.note)).sum()
-        }
-    }
+/// Roughly what `results` take on the wire.
+pub(crate) fn answer_bytes(results: &[StepResult]) -> usize {
+    let bytes_of = |result: &StepResult| match result {
+        Ok(answers) => answers.iter().map(pactfs_namespace::answer_bytes).sum(),
+        Err(error) => error.message.len(),
+    };
+    results.iter().map(bytes_of).sum()
 }

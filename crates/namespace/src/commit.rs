@@ -20,6 +20,8 @@ use crate::transaction::{Content, Patch, Touch, Transaction};
 pub const COMMIT_BYTES_MAX: usize = 24 << 20;
 /// The list of them is one answer, and every pin slows pruning.
 const NAMED_PINS_MAX: u64 = 20_000;
+/// Users cannot take the rest, since every job needs one.
+const USERS_NAMED_PINS_MAX: u64 = NAMED_PINS_MAX / 2;
 /// A file is queued for compaction each time it gains this many fragments.
 const FRAGMENTS_MAX: u32 = 32;
 /// The most extents that one commit may overwrite or truncate away. Every other commit waits for that work.
@@ -140,9 +142,10 @@ impl Draft {
     fn count_named_pins(&self, transaction: &Transaction) -> Result<Option<u64>> {
         let changes = transaction.writes.rows.rows.range(Key::new(Table::NamedPin).all());
         let growth = changes.map(|(key, pin)| i64::from(pin.is_some()) - i64::from(self.view().row(key).is_some()));
+        let most = if transaction.user().superuser { NAMED_PINS_MAX } else { USERS_NAMED_PINS_MAX };
         match growth.reduce(|sum, change| sum + change).map(|growth| add(self.counters.named_pins, growth)) {
-            Some(count) if count > NAMED_PINS_MAX => {
-                Err(Error::no_space(format!("there are {NAMED_PINS_MAX} named snapshots already; delete some")))
+            Some(count) if count > most.max(self.counters.named_pins) => {
+                Err(Error::no_space(format!("there are {most} named snapshots already; delete some")))
             }
             count => Ok(count),
         }

@@ -17,6 +17,8 @@ use tokio::task::AbortHandle;
 
 const PREFIX_BYTES: usize = 16;
 const QUEUE_BYTES_MAX: usize = 8 << 20;
+/// Answers to calls that were already taken in cannot wait for room. A peer that leaves this much unread is dropped.
+const UNREAD_BYTES_MAX: usize = 512 << 20;
 /// Parts of frames below this size are gathered in a buffer, on both ends; larger ones bypass it.
 const GATHER_BYTES: usize = 16 << 10;
 
@@ -51,11 +53,14 @@ struct Queue {
     /// Counts frames being written too.
     bytes: usize,
     closed: bool,
+    /// Closed for [`UNREAD_BYTES_MAX`]. After a failed write, what the peer has sent is still worth receiving.
+    is_overrun: bool,
 }
 
 impl Outbox {
     fn close(&self) {
-        *self.queue.lock() = Queue { closed: true, ..Queue::default() };
+        let mut queue = self.queue.lock();
+        *queue = Queue { closed: true, is_overrun: queue.is_overrun, ..Queue::default() };
         self.drained.notify_waiters();
     }
 
@@ -80,6 +85,12 @@ impl FrameSender for Outbox {
             return;
         }
         queue.bytes += size_of(&frame);
+        if queue.bytes > UNREAD_BYTES_MAX {
+            tracing::warn!("closing a connection whose peer does not read its answers");
+            queue.is_overrun = true;
+            drop(queue);
+            return self.close();
+        }
         queue.frames.push(frame);
         let first = queue.frames.len() == 1;
         drop(queue);
@@ -158,6 +169,9 @@ struct Arriving {
 
 impl<R: AsyncRead + Unpin> Receiver<R> {
     async fn next_frame(&mut self) -> Option<Frame> {
+        if self.outbox.queue.lock().is_overrun {
+            return None;
+        }
         while self.arriving.is_none() {
             if self.buffer.len() >= PREFIX_BYTES {
                 self.arriving = Some(self.take_prefix()?);

@@ -8,14 +8,16 @@ use futures::channel::oneshot;
 use futures::future::Shared;
 use futures::stream::{FuturesUnordered, StreamExt};
 use pactfs_host::{Connection, FRAME_BYTES_MAX, Frame, Host, Listener, Task};
-use pactfs_types::Identity;
 use pactfs_types::wire::{self, Protocol};
+use pactfs_types::{Identity, Role};
 use tokio::sync::Semaphore;
 
 /// The bytes of requests that one connection may have unanswered.
 const OUTSTANDING_BYTES_MAX: usize = FRAME_BYTES_MAX;
 /// The least that a request counts for, which bounds their number too.
 const REQUEST_BYTES_MIN: usize = 4 << 10;
+/// About what a value takes once it is decoded.
+const VALUE_BYTES: usize = 32;
 
 pub struct Call<P: Protocol> {
     pub peer: Arc<Identity>,
@@ -105,12 +107,15 @@ async fn answer_calls<P, H, F>(
 {
     let Connection { peer, sender, mut receiver } = connection;
     let outstanding = Arc::new(Semaphore::new(OUTSTANDING_BYTES_MAX));
+    let values_max = if matches!(peer.role, Role::User | Role::Admin) { wire::USER_VALUES_MAX } else { usize::MAX };
     while let Some(Frame { call, head, body }) = receiver.receive().await {
-        let Ok(request) = wire::decode(&head) else {
+        let Ok((request, values)) = wire::decode_within(&head, values_max) else {
             tracing::warn!(peer = peer.name, "closing a connection that sent a malformed request");
             return;
         };
-        let weight = (head.len() + body.len()).clamp(REQUEST_BYTES_MIN, OUTSTANDING_BYTES_MAX);
+        // Never the whole allowance, for which it would have to outwait every other call, with the rest stuck behind it.
+        let bytes = head.len() + body.len() + values * VALUE_BYTES;
+        let weight = bytes.clamp(REQUEST_BYTES_MIN, OUTSTANDING_BYTES_MAX * 3 / 4);
         let permit = outstanding.clone().acquire_many_owned(weight as u32).await.expect("never closed");
         let mut answer = Box::pin(handler(Call { peer: peer.clone(), request, body, connection: hangup.clone() }));
         if let Some(reply) = answer.as_mut().now_or_never() {

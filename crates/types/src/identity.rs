@@ -50,12 +50,14 @@ impl Identity {
 
     /// The rights that this identity has over files, if it has any.
     pub fn user(&self) -> Option<User> {
-        let superuser = match self.role {
-            Role::User => false,
-            Role::Admin | Role::Scheduler | Role::Worker => true,
+        let (name, superuser) = match self.role {
+            Role::User => (self.name.clone(), false),
+            Role::Admin => (self.name.clone(), true),
+            // Files are owned by name, and no user's can hold a colon.
+            Role::Scheduler | Role::Worker => (format!("node:{}", self.name), true),
             Role::Namenode | Role::Arbiter | Role::Datanode => return None,
         };
-        Some(User { name: self.name.clone(), groups: self.groups.clone(), superuser })
+        Some(User { name, groups: self.groups.clone(), superuser })
     }
 }
 

@@ -98,6 +98,11 @@ impl Cluster {
         self.scratch().join(format!("{name}.toml"))
     }
 
+    /// The most memory that a running node has held.
+    pub fn peak_memory_mib(&self, node: &str) -> u64 {
+        peak_memory_mib(self.node(node).unwrap().pid.expect("it is running")).unwrap()
+    }
+
     pub fn batch(&self) -> Batch {
         let mut process = self.command(["batch"]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         Batch { requests: process.stdin.take(), replies: BufReader::new(process.stdout.take().unwrap()), process }
@@ -206,6 +211,12 @@ impl Drop for Batch {
         _ = self.process.kill();
         _ = self.process.wait();
     }
+}
+
+/// `None` once the process has ended.
+pub fn peak_memory_mib(pid: u32) -> Option<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    Some(status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse::<u64>().ok()? >> 10)
 }
 
 pub fn base64(data: impl AsRef<[u8]>) -> String {

@@ -110,7 +110,7 @@ impl Owner {
             None => Connection::new(UnixStream::connect(&ShortPath::of(&self.socket)?.path).await?),
         };
         connection.send(request, body).await?;
-        let answer = connection.receive(ROUND_BYTES_MAX as usize).await?;
+        let answer = connection.receive(usize::MAX, ROUND_BYTES_MAX as usize).await?;
         self.idle.lock().push(connection);
         Ok(answer)
     }

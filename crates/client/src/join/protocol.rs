@@ -80,7 +80,7 @@ impl Connection {
         self.0.flush().await
     }
 
-    pub async fn receive<T: DeserializeOwned>(&mut self, body_bytes_max: usize) -> io::Result<(T, Bytes)> {
+    pub async fn receive<T: DeserializeOwned>(&mut self, values_max: usize, body_bytes_max: usize) -> io::Result<(T, Bytes)> {
         if self.0.read_u32_le().await? != VERSION {
             return Err(io::Error::other("the other process runs another version of pactfs"));
         }
@@ -88,7 +88,8 @@ impl Connection {
         if message_bytes > MESSAGE_BYTES_MAX || body_bytes > body_bytes_max {
             return Err(io::Error::other("a frame is too large"));
         }
-        let message = wire::decode(&self.read(message_bytes).await?).map_err(io::Error::other)?;
+        let message = self.read(message_bytes).await?;
+        let (message, _) = wire::decode_within(&message, values_max).map_err(io::Error::other)?;
         Ok((message, self.read(body_bytes).await?))
     }
 

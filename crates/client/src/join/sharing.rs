@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use pactfs_host::{Host, Task};
 use pactfs_types::op::Answer;
-use pactfs_types::{Error, Result};
+use pactfs_types::{Error, Result, wire};
 use parking_lot::Mutex;
 use tokio::net::UnixListener;
 use tokio::task::JoinSet;
@@ -97,7 +97,7 @@ impl Shared {
     async fn serve(self: Arc<Self>, mut connection: Connection) -> io::Result<()> {
         let body_bytes_max = HELD_BYTES_MAX.max(self.describe().block_bytes as usize);
         loop {
-            let (request, body) = connection.receive(body_bytes_max).await?;
+            let (request, body) = connection.receive(wire::USER_VALUES_MAX, body_bytes_max).await?;
             self.activity.lock().in_progress += 1;
             let answer = self.answer(request, body).await;
             {

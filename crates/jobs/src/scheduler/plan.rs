@@ -9,7 +9,7 @@ use glob::{MatchOptions, Pattern};
 use pactfs_client::{Client, FileRange, Files};
 use pactfs_records::{HEAD_BYTES, Split, plan_splits};
 use pactfs_types::op::{Answer, Detail, Kind, Op, Stat};
-use pactfs_types::{Error, ErrorKind, FsPath, Result};
+use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Result};
 use rustc_hash::FxHashMap;
 
 use crate::job::Job;
@@ -17,6 +17,8 @@ use crate::job::Job;
 pub(super) const TASKS_MAX: u32 = 2_000_000;
 /// How many files or splits are asked about in one request.
 const BATCH: usize = 256;
+/// By how many paths a glob may reach one folder.
+const WAYS_MAX: usize = 64;
 /// As in the shell, `*` does not match a leading dot.
 const MATCHING: MatchOptions =
     MatchOptions { case_sensitive: true, require_literal_separator: true, require_literal_leading_dot: true };
@@ -35,9 +37,9 @@ pub(super) async fn plan(submitter: &Client, job: &Job) -> Result<Vec<MapTask>> 
     let (pinned, mut found) = (submitter.at(&job.pin), Found::new());
     for input in &job.spec.input {
         found.append(&mut expand(&pinned, input).await?);
+        check_count(found.len())?;
     }
     let Some(format) = job.spec.format.records() else {
-        check_count(found.len())?;
         return Ok(found.into_keys().map(|path| MapTask { path, split: None, hosts: Vec::new() }).collect());
     };
     let split_bytes = match job.spec.split_bytes {
@@ -117,9 +119,18 @@ async fn match_glob(files: &Files, glob: &FsPath) -> Result<Vec<(FsPath, Stat)>>
         let pattern =
             Pattern::new(part).map_err(|why| Error::invalid(format!("{glob} is a mistaken glob: {}", why.msg)))?;
         let mut folders = std::mem::take(&mut matches);
+        // Without this, each `**` or each turn round a loop of links would multiply the matches.
+        let mut ways_to: FxHashMap<InodeId, Vec<FsPath>> = FxHashMap::default();
         while let Some((folder, folder_stat)) = folders.pop() {
             if folder_stat.kind != Kind::Dir {
                 continue;
+            }
+            match ways_to.entry(folder_stat.inode).or_default() {
+                ways if ways.contains(&folder) => continue,
+                ways if ways.len() == WAYS_MAX => {
+                    return Err(Error::invalid(format!("{glob} reaches one folder through too many links, as {folder}")));
+                }
+                ways => ways.push(folder.clone()),
             }
             if part == "**" {
                 folders.extend(children(files, &folder, |name| !name.starts_with('.'), false).await?);

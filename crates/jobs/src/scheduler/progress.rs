@@ -308,7 +308,7 @@ impl JobProgress {
     pub fn record(&mut self, id: AttemptId, report: AttemptReport) {
         if report.outcome == AttemptOutcome::Committed {
             let (total, count) = &mut self.stages[report.stage as usize].commit_times;
-            (*total, *count) = (*total + Duration::from_millis(report.duration_ms), *count + 1);
+            (*total, *count) = (total.saturating_add(Duration::from_millis(report.duration_ms)), *count + 1);
         }
         self.tally(id, &report);
         self.unsaved.push((id, report));
@@ -326,7 +326,7 @@ impl JobProgress {
                 Some((report.worker, format!("{}{stderr}{}", report.reason, last_lines(&report.stderr))));
             self.counters.failed_attempts += 1;
         }
-        self.counters.cpu_ms += report.cpu_ms;
+        self.counters.cpu_ms = self.counters.cpu_ms.saturating_add(report.cpu_ms);
         self.counters.local_attempts += u64::from(report.local);
         self.counters.duplicate_attempts += u64::from(report.duplicate);
         self.counters.interrupted_attempts += u64::from(report.outcome == AttemptOutcome::Interrupted);

@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pactfs_client::{Client, Options};
-use pactfs_host::{Host, Network, Task};
+use pactfs_host::{FRAME_BYTES_MAX, Host, Network, Task};
 use pactfs_types::config::Roster;
 use pactfs_types::{Error, NodeName, User, wire};
 use rustc_hash::FxHashMap;
@@ -208,8 +208,9 @@ impl LocalJob {
         let unpack = || async {
             let mut bundle = Default::default();
             if self.job.ships_files {
-                let packed = self.client.read(&self.job.id.bundle()).await?;
-                bundle = wire::decode(&packed).map_err(|why| Error::invalid(format!("the job's files: {why}")))?;
+                // It came in one frame, but the submitter can have changed it since.
+                let packed = self.client.read_range(&self.job.id.bundle(), 0, FRAME_BYTES_MAX as u64).await?;
+                (bundle, _) = wire::decode_within(&packed, wire::USER_VALUES_MAX).map_err(|why| Error::invalid(format!("the job's files: {why}")))?;
             }
             let (host, shop, user) = (&shop.host, shop.clone(), self.job.user.name.clone());
             Fallible::Ok(Arc::new(host.blocking(move || shop.premises.job_folder(&user, bundle)).await?))

@@ -72,7 +72,7 @@ impl Transaction {
 }
 
 /// Roughly what an answer takes on the wire.
-pub(super) fn answer_bytes(answer: &Answer) -> usize {
+pub fn answer_bytes(answer: &Answer) -> usize {
     match answer {
         Answer::Done => 1,
         Answer::Stat(stat) => stat_bytes(stat),

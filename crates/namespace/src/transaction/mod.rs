@@ -24,6 +24,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub(crate) use self::content::{Content, Patch};
+pub use self::inspect::answer_bytes;
 use self::reads::{READS_MAX, Reads};
 pub(crate) use self::writes::Touch;
 use self::writes::Writes;
@@ -82,6 +83,15 @@ impl Transaction {
 
     pub fn snapshot(&self) -> Position {
         self.snapshot
+    }
+
+    pub fn user(&self) -> &User {
+        &self.user
+    }
+
+    /// About how much memory it holds.
+    pub fn bytes(&self) -> usize {
+        self.writes.bytes() + self.reads.bytes()
     }
 
     /// Runs one step. If it fails it leaves no writes, but what it read still counts as read.

@@ -16,6 +16,9 @@ use crate::sequencer::Draft;
 /// A transaction that has read more rows, listings and ranges than this can go on reading, but cannot write.
 pub(super) const READS_MAX: usize = 1 << 20;
 
+/// About what one of them takes to remember.
+const READ_BYTES: usize = 128;
+
 /// The path of the operation that made a read, for the message of a conflict.
 type Subject = Arc<str>;
 
@@ -27,6 +30,7 @@ pub(super) struct Reads {
     listings: FxHashMap<InodeId, Subject>,
     files: FxHashMap<InodeId, FileReads>,
     count: usize,
+    subject_bytes: usize,
 }
 
 struct FileReads {
@@ -42,6 +46,10 @@ impl Reads {
         if *self.subject != *subject {
             self.subject = subject.into();
         }
+    }
+
+    pub fn bytes(&self) -> usize {
+        if self.overflowed() { 0 } else { self.count * READ_BYTES + self.subject_bytes }
     }
 
     /// Whether there were too many reads to remember.
@@ -93,6 +101,8 @@ impl Reads {
 
     fn counted(&mut self) {
         self.count += 1;
+        // The first read about a subject is what keeps it.
+        self.subject_bytes += if Arc::strong_count(&self.subject) == 2 { self.subject.len() } else { 0 };
         if self.overflowed() {
             *self = Self { count: self.count, ..Self::default() };
         }

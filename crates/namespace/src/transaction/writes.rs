@@ -70,6 +70,10 @@ impl Writes {
         self.rows.rows.is_empty() && self.touches.is_empty()
     }
 
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     /// An estimate, so that the user hears early. The commit measures.
     pub(super) fn is_too_large(&self) -> bool {
         self.bytes > COMMIT_BYTES_MAX

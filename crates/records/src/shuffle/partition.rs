@@ -128,7 +128,9 @@ impl RunIndex {
     /// Each sample, with the bytes that it stands for.
     fn weighted_samples(&self) -> impl Iterator<Item = (&[u8], u64)> {
         let ends = self.samples.iter().skip(1).map(|sample| sample.line_offset).chain([self.run_bytes()]);
-        self.samples.iter().zip(ends).map(|(sample, end)| (&sample.key[..], end.saturating_sub(sample.line_offset)))
+        // A forged sample could be long, and would be copied into every partition.
+        let keys = self.samples.iter().map(|sample| &sample.key[..sample.key.len().min(SAMPLE_BYTES_MAX)]);
+        keys.zip(&self.samples).zip(ends).map(|((key, sample), end)| (key, end.saturating_sub(sample.line_offset)))
     }
 }
 

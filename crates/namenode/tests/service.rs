@@ -1,0 +1,174 @@
+//! The coordinator's service under limits that are small enough to reach.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use pactfs_host::{Host, LocalDisk, Network};
+use pactfs_namenode::{Config, Namenode, PeerSide};
+use pactfs_net::{Authority, CoordinatorLink, LinkError, TlsNetwork};
+use pactfs_store::Store;
+use pactfs_types::config::{Layout, NamenodeAddress, Roster};
+use pactfs_types::coordinator::{Execute, Executed, Outcome, Request, Response, Start};
+use pactfs_types::op::{Answer, Op, Step};
+use pactfs_types::ticket::Key;
+use pactfs_types::{ErrorKind, FsPath, Identity, Role, SessionId, TxnId, User};
+use tempfile::TempDir;
+
+struct Namenodes {
+    authority: Authority,
+    roster: Roster,
+    _running: Vec<Namenode>,
+    _folder: TempDir,
+}
+
+fn network(authority: &Authority, role: Role, name: &str) -> Arc<dyn Network> {
+    Arc::new(TlsNetwork::new(&authority.issue(&Identity::new(role, name)).unwrap()).unwrap())
+}
+
+impl Namenodes {
+    fn start(adjust: impl Fn(&mut Config)) -> Self {
+        let (authority, folder, mut roster) = (Authority::generate().unwrap(), TempDir::new().unwrap(), Roster::default());
+        let sockets = ["nn1", "nn2"].map(|name| {
+            let network = network(&authority, Role::Namenode, name);
+            let [clients, peers] = [(); 2].map(|()| network.listen("127.0.0.1:0").unwrap());
+            roster.namenodes.push(NamenodeAddress {
+                name: name.parse().unwrap(),
+                addr: clients.addr(),
+                peer_addr: peers.addr(),
+            });
+            (name, clients, PeerSide { host: Host::current(), network, listener: peers })
+        });
+        let running = sockets.map(|(name, clients, peers)| {
+            let mut config = Config::new(roster.clone(), Key([1; 32]), Layout::default());
+            // These tests neither renew sessions nor expect a failover, however busy the machine is.
+            (config.lease, config.replica.settings.silence) = (Duration::from_secs(600), Duration::from_secs(30));
+            adjust(&mut config);
+            let disk = Arc::new(LocalDisk::claim(&folder.path().join(name), name).unwrap());
+            Namenode::start(Host::current(), clients, peers, disk, Store::in_memory(), config).unwrap()
+        });
+        Self { authority, roster, _running: running.into(), _folder: folder }
+    }
+
+    async fn session(&self, role: Role, name: &str) -> Session {
+        let link = CoordinatorLink::new(&Host::current(), &network(&self.authority, role, name), &self.roster);
+        let mut session = Session { link, id: SessionId(0) };
+        match session.ask(Request::OpenSession { as_user: None }).await {
+            Ok(Response::Session { id, .. }) => session.id = id,
+            other => panic!("{other:?}"),
+        }
+        session
+    }
+}
+
+struct Session {
+    link: CoordinatorLink,
+    id: SessionId,
+}
+
+impl Session {
+    async fn ask(&self, request: Request) -> Result<Response, ErrorKind> {
+        match self.link.call(&request, Host::current().now() + Duration::from_secs(120)).await {
+            Ok((_, response)) => Ok(response),
+            Err(LinkError::Failed(error)) => Err(error.kind),
+            Err(gave_up) => panic!("{gave_up}"),
+        }
+    }
+
+    fn txn(&self, seq: u64) -> TxnId {
+        TxnId { session: self.id, seq }
+    }
+
+    async fn begin(&self, seq: u64, step: Step, commit: bool) -> Result<Executed, ErrorKind> {
+        let (txn, steps) = (self.txn(seq), vec![step]);
+        let execute = Execute { txn, start: Start::Fresh, number: 0, steps, receipts: vec![], commit };
+        match self.ask(Request::Execute(execute)).await? {
+            Response::Executed(executed) => Ok(executed),
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+fn path(text: &str) -> FsPath {
+    text.parse().unwrap()
+}
+
+fn mkdir(text: &str) -> Op {
+    Op::Mkdir { path: path(text), parents: false, mode: None }
+}
+
+#[tokio::test]
+async fn a_users_open_transactions_are_limited_over_all_sessions() {
+    let namenodes = Namenodes::start(|config| config.user_transactions_max = 4);
+    let [one, two] = [namenodes.session(Role::User, "ada").await, namenodes.session(Role::User, "ada").await];
+    for (session, seq) in [(&one, 0), (&one, 1), (&two, 0), (&two, 1)] {
+        session.begin(seq, vec![], false).await.unwrap();
+    }
+    assert_eq!(one.begin(2, vec![], false).await.unwrap_err(), ErrorKind::Unavailable);
+    namenodes.session(Role::User, "bob").await.begin(0, vec![], false).await.unwrap();
+
+    one.ask(Request::Abort { txn: one.txn(0) }).await.unwrap();
+    one.begin(3, vec![], false).await.unwrap();
+    two.ask(Request::CloseSession { session: two.id }).await.unwrap();
+    one.begin(4, vec![], false).await.unwrap();
+}
+
+/// A clone of a few bytes makes the coordinator hold megabytes, for as long as its transaction stays open.
+#[tokio::test]
+async fn so_is_the_memory_that_they_hold() {
+    let namenodes = Namenodes::start(|config| config.user_bytes_max = 1 << 20);
+    let ada = namenodes.session(Role::User, "ada").await;
+    let tree = [mkdir("/tree")].into_iter().chain((0..1000).map(|n| mkdir(&format!("/tree/{n}"))));
+    ada.begin(0, tree.collect(), true).await.unwrap();
+    let clone = || vec![Op::Clone { from: path("/tree"), to: path("/copy"), recursive: true }];
+    let mut seq = 1;
+    while ada.begin(seq, clone(), false).await.is_ok() {
+        seq += 1;
+        assert!(seq < 20, "nothing stops it");
+    }
+    assert!(matches!(ada.ask(Request::Outcome { txn: ada.txn(seq) }).await, Ok(Response::Outcome(Outcome::Aborted))));
+    namenodes.session(Role::User, "bob").await.begin(0, clone(), false).await.unwrap();
+    ada.ask(Request::Abort { txn: ada.txn(1) }).await.unwrap();
+    ada.begin(seq + 1, clone(), true).await.unwrap();
+}
+
+/// Each batch has room for one winner, so without turns most of these would lose until they were refused.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn transactions_that_keep_losing_on_a_hot_row_each_get_a_turn() {
+    let namenodes = Namenodes::start(|_| ());
+    let ada = &namenodes.session(Role::User, "ada").await;
+    let mut seen = join_all((0..100).map(|seq| async move {
+        let write = Op::WriteNote { path: path("/hot"), note: seq.to_string().into() };
+        let make = Op::Mkdir { path: path("/hot"), parents: true, mode: None };
+        match ada.begin(seq, vec![make, Op::ReadNote { path: path("/hot") }, write], true).await {
+            Ok(Executed::Committed { results: Some(mut results) }) => Some(results.remove(0).unwrap().remove(1)),
+            // The answer to a request that was sent again.
+            Ok(Executed::Committed { results: None }) => None,
+            other => panic!("{other:?}"),
+        }
+    }))
+    .await;
+    seen.retain(Option::is_some);
+    let distinct = |nth: usize| matches!(&seen[nth], Some(Answer::Note(_))) && !seen[..nth].contains(&seen[nth]);
+    assert!((0..seen.len()).all(distinct), "two read the same note, so one's write was lost");
+}
+
+#[tokio::test]
+async fn users_cannot_take_the_snapshots_that_jobs_need() {
+    let namenodes = Namenodes::start(|_| ());
+    let (eve, scheduler) = (namenodes.session(Role::User, "eve").await, namenodes.session(Role::Scheduler, "s").await);
+    let create = |names: std::ops::Range<u32>| names.map(|n| Op::CreateSnapshot { name: n.to_string() }).collect();
+    eve.begin(0, create(0..10_000), true).await.unwrap();
+    assert_eq!(eve.begin(1, create(10_000..10_001), true).await.unwrap_err(), ErrorKind::NoSpace);
+    scheduler.begin(0, create(10_000..10_002), true).await.unwrap();
+    eve.begin(2, vec![Op::DeleteSnapshot { name: "0".into() }], true).await.unwrap();
+}
+
+/// A session's row names its user, and a batch that is too large to send stops the coordinator.
+#[tokio::test]
+async fn nobody_acts_for_a_user_whose_name_would_overfill_a_batch() {
+    let namenodes = Namenodes::start(|_| ());
+    let as_user = Some(User { name: "x".repeat(40 << 20), groups: vec![], superuser: false });
+    let worker = namenodes.session(Role::Worker, "worker").await;
+    assert_eq!(worker.ask(Request::OpenSession { as_user }).await.unwrap_err(), ErrorKind::Invalid);
+}
