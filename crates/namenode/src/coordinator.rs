@@ -11,7 +11,9 @@ use pactfs_store::Store;
 use pactfs_types::config::check_copies;
 use pactfs_types::coordinator::{self as protocol, ALLOCATION_MAX, Outcome, Refusal, Request, Response, Status};
 use pactfs_types::ticket::{Bearer, Key, Validity, WriteTicket};
-use pactfs_types::{BlockId, Error, FilesystemId, Identity, NAME_BYTES_MAX, NodeName, Position, TxnId, User, check_name};
+use pactfs_types::{
+    BlockId, Error, FilesystemId, Identity, NAME_BYTES_MAX, NodeName, Position, TxnId, User, check_name,
+};
 
 use crate::ledger::{self, ServedTime};
 use crate::pins::Pins;

@@ -76,7 +76,11 @@ enum Verdict {
 impl Coordinator {
     pub(crate) async fn execute(self: &Arc<Self>, peer: &Identity, request: Execute) -> Result<Executed, Refusal> {
         let Some(session) = self.sessions.get_own(request.txn.session, peer)? else {
-            return answer_for(request.txn, Some(self.outcome_without_session(request.txn).await?), expired(request.txn));
+            return answer_for(
+                request.txn,
+                Some(self.outcome_without_session(request.txn).await?),
+                expired(request.txn),
+            );
         };
         if let Err(error) = check_count(&request.steps) {
             return self.refuse(request.txn, error).await;

@@ -210,7 +210,14 @@ impl OpenTxn {
     fn new(session: &Arc<Session>, snapshot: Snapshot, begun: Instant) -> Arc<Self> {
         session.usage.transactions.fetch_add(1, Ordering::Relaxed);
         let (id, session) = (snapshot.grant.claim.txn, session.clone());
-        Arc::new(Self { id, session, begun, bytes: AtomicUsize::new(0), snapshot: Mutex::new(snapshot), progress: Arc::default() })
+        Arc::new(Self {
+            id,
+            session,
+            begun,
+            bytes: AtomicUsize::new(0),
+            snapshot: Mutex::new(snapshot),
+            progress: Arc::default(),
+        })
     }
 
     /// Notes how much memory it holds now. False if it has grown, and its user is then over `user_bytes_max`.

@@ -28,7 +28,8 @@ fn network(authority: &Authority, role: Role, name: &str) -> Arc<dyn Network> {
 
 impl Namenodes {
     fn start(adjust: impl Fn(&mut Config)) -> Self {
-        let (authority, folder, mut roster) = (Authority::generate().unwrap(), TempDir::new().unwrap(), Roster::default());
+        let (authority, folder, mut roster) =
+            (Authority::generate().unwrap(), TempDir::new().unwrap(), Roster::default());
         let sockets = ["nn1", "nn2"].map(|name| {
             let network = network(&authority, Role::Namenode, name);
             let [clients, peers] = [(); 2].map(|()| network.listen("127.0.0.1:0").unwrap());

@@ -190,7 +190,10 @@ impl User {
         let Self::Add { name, groups, out } = self;
         let ClientConfig { roster, authority, credentials } = context.config()?;
         let authority = authority.context("only an administrator may add users; use the cluster's own client.toml")?;
-        ensure!(name != credentials.identity()?.name, "{name} would own the administrator's files; choose another name");
+        ensure!(
+            name != credentials.identity()?.name,
+            "{name} would own the administrator's files; choose another name"
+        );
         let holds_authority = ClientConfig::load(&out).is_ok_and(|existing| existing.authority.is_some());
         ensure!(!holds_authority, "{} is an administrator's file; give --out another name", out.display());
         let identity = Identity { role: Role::User, name, groups };

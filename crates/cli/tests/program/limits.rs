@@ -53,7 +53,8 @@ fn full_datanodes_refuse_a_write_lose_nothing_and_take_writes_again_after_a_remo
     let datanodes = ["dn1", "dn2"].map(|name| {
         cluster.kill(name).unwrap();
         let config = Blueprint::node_file(cluster.dir(), name.parse().unwrap());
-        let mut command = cluster.command(["datanode", "--capacity", "4MiB", "--listen", "127.0.0.1:0", "--data", name]);
+        let mut command =
+            cluster.command(["datanode", "--capacity", "4MiB", "--listen", "127.0.0.1:0", "--data", name]);
         Foreground(command.arg("--config").arg(config).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
     });
     let kept = random_bytes(3 << 20);

@@ -80,7 +80,11 @@ impl Connection {
         self.0.flush().await
     }
 
-    pub async fn receive<T: DeserializeOwned>(&mut self, values_max: usize, body_bytes_max: usize) -> io::Result<(T, Bytes)> {
+    pub async fn receive<T: DeserializeOwned>(
+        &mut self,
+        values_max: usize,
+        body_bytes_max: usize,
+    ) -> io::Result<(T, Bytes)> {
         if self.0.read_u32_le().await? != VERSION {
             return Err(io::Error::other("the other process runs another version of pactfs"));
         }

@@ -128,7 +128,9 @@ async fn match_glob(files: &Files, glob: &FsPath) -> Result<Vec<(FsPath, Stat)>>
             match ways_to.entry(folder_stat.inode).or_default() {
                 ways if ways.contains(&folder) => continue,
                 ways if ways.len() == WAYS_MAX => {
-                    return Err(Error::invalid(format!("{glob} reaches one folder through too many links, as {folder}")));
+                    return Err(Error::invalid(format!(
+                        "{glob} reaches one folder through too many links, as {folder}"
+                    )));
                 }
                 ways => ways.push(folder.clone()),
             }

@@ -210,7 +210,8 @@ impl LocalJob {
             if self.job.ships_files {
                 // It came in one frame, but the submitter can have changed it since.
                 let packed = self.client.read_range(&self.job.id.bundle(), 0, FRAME_BYTES_MAX as u64).await?;
-                (bundle, _) = wire::decode_within(&packed, wire::USER_VALUES_MAX).map_err(|why| Error::invalid(format!("the job's files: {why}")))?;
+                (bundle, _) = wire::decode_within(&packed, wire::USER_VALUES_MAX)
+                    .map_err(|why| Error::invalid(format!("the job's files: {why}")))?;
             }
             let (host, shop, user) = (&shop.host, shop.clone(), self.job.user.name.clone());
             Fallible::Ok(Arc::new(host.blocking(move || shop.premises.job_folder(&user, bundle)).await?))

@@ -89,7 +89,9 @@ fn a_glob_through_links_that_loop_is_refused() {
 
     target.cluster.sh("echo x | pactfs put - /deep/1/2/3/4/5/6/7/8/9/f");
     let input = format!("/deep{}/f", "/**".repeat(30));
-    target.cluster.sh(&format!(r#"printf 'name="b"\ninput=["{input}"]\noutput="/out"\nmap.command="cat"' > deep.toml"#));
+    target
+        .cluster
+        .sh(&format!(r#"printf 'name="b"\ninput=["{input}"]\noutput="/out"\nmap.command="cat"' > deep.toml"#));
     assert_eq!(target.cluster.sh("pactfs job run deep.toml > /dev/null; pactfs cat /out/part-00000"), "x\n");
 }
 

@@ -71,7 +71,9 @@ fn step(fuzzer: &mut Fuzzer) -> Step {
                 *pieces = vec![Piece { block_index: 0, offset: fuzzer.pick(&[0, 2]), bytes: fuzzer.pick(&[1, 3]) }];
             }
             // More copies than there are datanodes would rightly leave the cluster short of some.
-            Op::SetAttributes { change, .. } => change.copies = change.copies.filter(|copies| !(5..=8).contains(copies)),
+            Op::SetAttributes { change, .. } => {
+                change.copies = change.copies.filter(|copies| !(5..=8).contains(copies))
+            }
             _ => {}
         }
     }
@@ -169,7 +171,8 @@ async fn the_scheduler_takes_any_request_from_a_user_or_a_worker() {
             let mut updates: Vec<jobs::Update> = fuzzer.invent();
             for update in updates.iter_mut().filter(|_| !given.is_empty()) {
                 let real = fuzzer.pick(&given);
-                update.attempt = if fuzzer.one_in(2) { real } else { jobs::Attempt { job: real.job, ..update.attempt } };
+                update.attempt =
+                    if fuzzer.one_in(2) { real } else { jobs::Attempt { job: real.job, ..update.attempt } };
             }
             _ = call(&rogue, jobs::Request::Report { enrolment, updates }, Bytes::new()).await;
             _ = call(&eve, fuzzer.invent(), Bytes::new()).await;
