@@ -16,10 +16,11 @@ def now():
 
 
 class Recorder:
-    """Appends events from any thread."""
+    """Appends events from any thread. `logs` is a folder for what the processes print."""
 
     def __init__(self, folder):
-        Path(folder).mkdir(parents=True, exist_ok=True)
+        self.logs = Path(folder) / "logs"
+        self.logs.mkdir(parents=True, exist_ok=True)
         self._file = gzip.open(Path(folder) / "events.jsonl.gz", "xt", compresslevel=1)
         self._lock = threading.Lock()
         self.add("clock", wall=time.time())

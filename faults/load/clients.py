@@ -8,6 +8,7 @@ import signal
 import subprocess
 import threading
 from concurrent import futures
+from pathlib import Path
 
 # A client gives up after 30 s. Allow for its being paused, and for several retries inside one request.
 HANG_S = 150
@@ -72,7 +73,7 @@ class Batch:
         try:
             return reply.result(HANG_S)
         except futures.TimeoutError:
-            return {"ok": False, "error": "hung"}
+            return {"ok": False, "error": "hung", "message": f"its threads' states: {self._thread_states()}"}
 
     def end_input(self):
         with self._sending:
@@ -81,6 +82,11 @@ class Batch:
                 self.process.stdin.close()
             except BrokenPipeError:
                 pass
+
+    def _thread_states(self):
+        """Tells a client that is stopped (T) or spinning (R) from one that waits (S)."""
+        stats = Path(f"/proc/{self.process.pid}/task").glob("*/stat")
+        return "".join(stat.read_text().rpartition(") ")[2][0] for stat in stats)
 
     def _receive(self):
         with self.process.stdout as lines:
@@ -113,7 +119,9 @@ class Client:
                 if code != 1:
                     self._recorder.add("death", node=self.name, code=code, log="", excuse=None)
                 self._batch = None
-            self._batch = self._batch or Batch(self.program, stderr=subprocess.DEVNULL)
+            if not self._batch:
+                with open(self._recorder.logs / f"{self.name}.log", "ab") as log:
+                    self._batch = Batch(self.program, stderr=log)
             return self._batch
 
     def call(self, op, **fields):

@@ -17,7 +17,7 @@ THREADS_PER_CLIENT = 5
 THINK_S = 0.12
 TXNS_PER_GENERATION = 600
 GENERATIONS_KEPT = 12
-SLEEP_S = 30
+SLEEPERS, SLEEP_S = 12, 30
 WIND_DOWN_S = 180
 
 
@@ -33,7 +33,8 @@ class Load:
         self.name = f"check-{seed}-{int(time.time())}"
         self.root = f"/{self.name}"
         self.clients = [Client(name, runs, recorder) for name, runs in exposed.items()]
-        self.observer, self._prober, self._sleeper = (Client(n, program, recorder) for n in ["observer", "prober", "sleeper"])
+        self.observer, self._prober = Client("observer", program, recorder), Client("prober", program, recorder)
+        self._sleepers = [Client(f"sleeper{n + 1}", program, recorder) for n in range(SLEEPERS)]
         self.last_probe_sent = 0
         self._draw = random.Random(seed)
         self._stopping, self._given_up = threading.Event(), threading.Event()
@@ -50,7 +51,9 @@ class Load:
                 self._repeat(self._quick, client)
             for work in [self._slow, self._slow, self._under_run]:
                 self._repeat(work, client)
-        for work in [self._probe, self._sleep, self._outlive_abort, self._run_job, self._run_job, self._turn_over, self._tidy]:
+        for sleeper in self._sleepers:
+            self._repeat(self._sleep, sleeper)
+        for work in [self._probe, self._outlive_abort, self._run_job, self._run_job, self._turn_over, self._tidy]:
             self._repeat(work)
 
     def rush(self, seconds):
@@ -80,7 +83,7 @@ class Load:
     def close(self):
         self._stopping.set()
         self._given_up.set()
-        for client in [*self.clients, self.observer, self._prober, self._sleeper]:
+        for client in [*self.clients, *self._sleepers, self.observer, self._prober]:
             client.kill()
 
     def _repeat(self, work, *args):
@@ -127,17 +130,18 @@ class Load:
             txn = UnderRun(self.recorder, client, "run")
             self._settle(generation, draw, txn, generation.mixed_steps(draw), commit=draw.random() < 0.9)
 
-    def _sleep(self, draw):
+    def _sleep(self, draw, sleeper):
         """Is paused for longer than its lease while it holds tickets, then writes on and tries to commit."""
 
         def doze(txn, _draw):
             txn.flush()
-            self._sleeper.pause()
+            sleeper.pause()
             self._stopping.wait(SLEEP_S)
             self._ask(txn.txid)
-            self._sleeper.resume()
+            sleeper.resume()
 
-        self._interrupted(draw, self._sleeper, "sleeper", doze)
+        self._stopping.wait(draw.uniform(0, 3))
+        self._interrupted(draw, sleeper, "sleeper", doze)
 
     def _outlive_abort(self, draw):
         """Is aborted by an administrator while it holds tickets, then writes on and tries to commit."""

@@ -28,8 +28,8 @@ _starter = ThreadPoolExecutor(1)
 
 
 class Node:
-    def __init__(self, name, role, command, disk, log_path, recorder):
-        self.name, self.role, self.disk, self.log_path = name, role, disk, log_path
+    def __init__(self, name, role, command, disk, recorder):
+        self.name, self.role, self.disk, self.log_path = name, role, disk, recorder.logs / f"{name}.log"
         self.excuse = None  # Why it may stop by itself just now.
         self._command, self._recorder = command, recorder
         self._process = None
@@ -85,7 +85,7 @@ class Node:
 class Cluster:
     """Make this before any thread starts. `features` says which faults this machine can do."""
 
-    def __init__(self, binary, log_folder, recorder, isolate):
+    def __init__(self, binary, recorder, isolate):
         self.features = set()
         self._scratch = Path(tempfile.mkdtemp(prefix="pactfs-faults-"))
         self._closed = threading.Event()
@@ -105,12 +105,11 @@ class Cluster:
         self.program = Program(binary, keys / "client.toml")
         self.client_programs = {name: Program(binary, keys / "client.toml", self._prefix(name)) for name in CLIENTS}
 
-        log_folder.mkdir(parents=True, exist_ok=True)
         self.nodes = []
         for role, name in ((role, name) for role in names for name in names[role]):
             disk = self._make_disk(name, role)
             command = [*self._prefix(name), binary, role, "--config", keys / "nodes" / f"{name}.toml", *self._flags(name, role, disk)]
-            self.nodes.append(Node(name, role, list(map(str, command)), disk, log_folder / f"{name}.log", recorder))
+            self.nodes.append(Node(name, role, list(map(str, command)), disk, recorder))
 
     def start(self):
         for node in self.nodes:
