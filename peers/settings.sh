@@ -80,6 +80,9 @@ dfs.client.socketcache.capacity=256
 dfs.block.scanner.volume.bytes.per.second=0
 # A deleted run leaves the disks at once, and not during the next run.
 dfs.block.invalidate.limit=100000
+dfs.namenode.invalidate.work.pct.per.iteration=1
+dfs.namenode.redundancy.interval.seconds=1
+dfs.heartbeat.interval=1
 # A hot standby has little to replay when it takes over.
 dfs.ha.tail-edits.in-progress=true
 dfs.ha.tail-edits.period=100ms
@@ -157,14 +160,16 @@ mapreduce.client.completion.pollinterval=200
 mapreduce.fileoutputcommitter.algorithm.version=2
 END
 
+# Spark counts in half slots, so that a job may also ask to run two tasks in each.
 cat >"$DIR/conf/spark-defaults.conf" <<END
 spark.master spark://$LO:$((PORT + 70))
 spark.master.rest.enabled false
 spark.driver.host $LO
 spark.driver.bindAddress $LO
 spark.ui.enabled false
-spark.cores.max $SLOTS
-spark.executor.cores $((SLOTS / WORKERS))
+spark.cores.max $((2 * SLOTS))
+spark.task.cpus 2
+spark.executor.cores $((2 * SLOTS / WORKERS))
 spark.executor.memory $((SLOTS / WORKERS))g
 spark.executor.extraJavaOptions -Djava.net.preferIPv4Stack=true -XX:+UseParallelGC -XX:ParallelGCThreads=$((SLOTS / WORKERS)) -Xmn$((SLOTS / WORKERS * 384))m
 spark.executor.extraClassPath $DIR/conf

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
@@ -17,11 +18,15 @@ import org.apache.spark.SparkConf;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.resource.ResourceProfile;
+import org.apache.spark.resource.ResourceProfileBuilder;
+import org.apache.spark.resource.TaskResourceRequests;
 import scala.Tuple2;
 
 /**
  * SparkJobs PACTFS: takes the requests of {@link Night}, in one application with a FAIR pool for each
- * job. The way "own" runs {@link Tasks}; "pipe" runs the task programs of the executable PACTFS.
+ * job. The way "own" runs {@link Tasks}; "pipe" runs the task programs of the executable PACTFS;
+ * "own-2x" runs two tasks in each slot, so that one can compute while the other waits for HDFS.
  */
 public final class SparkJobs {
   private static final int PIPE_BYTES = 256 << 10;
@@ -30,11 +35,13 @@ public final class SparkJobs {
 
   public static void main(String[] args) throws Exception {
     try (JavaSparkContext spark = new JavaSparkContext(new SparkConf().setAppName("night"))) {
+      ResourceProfile halfSlot = new ResourceProfileBuilder().require(new TaskResourceRequests().cpus(1)).build();
       Bench.serve(new Night(fs(), (way, tasks, splits) -> {
         spark.setLocalProperty("spark.scheduler.pool", tasks.job().name());
         JavaRDD<byte[]> input = spark.parallelize(splits, splits.size()).map(split -> tasks.job().read(fs(), split));
         switch (way) {
-          case "own" -> runOwn(tasks, input);
+          case "own" -> runOwn(tasks, input, stage -> stage);
+          case "own-2x" -> runOwn(tasks, input, stage -> stage.withResources(halfSlot));
           case "pipe" -> runPiped(tasks, input, args[0]);
           default -> throw new IllegalArgumentException(way);
         }
@@ -42,11 +49,11 @@ public final class SparkJobs {
     }
   }
 
-  private static void runOwn(Tasks tasks, JavaRDD<byte[]> input) {
+  private static void runOwn(Tasks tasks, JavaRDD<byte[]> input, UnaryOperator<JavaRDD<byte[]>> booked) {
     if (tasks.job().kind() == Job.Kind.SCATTER) {
-      input.foreach(text -> tasks.writeLanes(fs(), TaskContext.getPartitionId(), tasks.deal(text)));
+      booked.apply(input).foreach(text -> tasks.writeLanes(fs(), TaskContext.getPartitionId(), tasks.deal(text)));
     } else {
-      write(tasks, shuffle(tasks, input.map(tasks::map)).map(tasks::reduce));
+      write(tasks, booked.apply(shuffle(tasks, booked.apply(input.map(tasks::map))).map(tasks::reduce)));
     }
   }
 
