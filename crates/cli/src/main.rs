@@ -2,6 +2,7 @@
 //!
 //! Tasks start it thousands of times a night, so it does nothing before it knows that the command needs it.
 
+mod allocator;
 mod batch;
 mod commands;
 mod context;
@@ -9,7 +10,7 @@ mod output;
 mod units;
 mod walk;
 
-use std::process::ExitCode;
+use std::io::Write;
 
 use clap::Parser;
 use pactfs_types::{Error, ErrorKind};
@@ -34,21 +35,27 @@ struct Arguments {
     context: Context,
 }
 
-/// Built without huge pages, which would cost each idle node 13 MiB or more, and each start half a millisecond.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator::new();
 
 const FAILED: u8 = 1;
 const OUTCOME_UNKNOWN: u8 = 3;
 
-fn main() -> ExitCode {
+fn main() {
     pactfs_jobs::become_warden_if_asked();
+    ALLOCATOR.warm_up();
     let Arguments { command, context } = Arguments::parse();
-    let Err(error) = command.run(&context) else { return ExitCode::SUCCESS };
+    let status = command.run(&context).map_or_else(complain, |()| 0);
+    _ = std::io::stdout().flush();
+    // SAFETY: this only ends the process. An ordinary exit would first hand memory back, a system call for each piece.
+    unsafe { libc::_exit(status.into()) }
+}
+
+fn complain(error: anyhow::Error) -> u8 {
     output::note(format_args!("pactfs: {error:#}"));
     match error.downcast_ref() {
-        Some(Error { kind: ErrorKind::Unknown, .. }) => OUTCOME_UNKNOWN.into(),
-        _ => FAILED.into(),
+        Some(Error { kind: ErrorKind::Unknown, .. }) => OUTCOME_UNKNOWN,
+        _ => FAILED,
     }
 }
 

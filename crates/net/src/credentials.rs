@@ -5,6 +5,7 @@ use std::fmt;
 use pactfs_types::{Identity, Role};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    PKCS_ED25519,
 };
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -41,7 +42,7 @@ pub struct Credentials {
 
 impl Authority {
     pub fn generate() -> Result<Self, BadCredentials> {
-        let key = KeyPair::generate().map_err(BadCredentials::from)?;
+        let key = KeyPair::generate_for(&PKCS_ED25519).map_err(BadCredentials::from)?;
         let mut params = CertificateParams::default();
         params.distinguished_name.push(DnType::CommonName, "pactfs cluster");
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
@@ -58,7 +59,7 @@ impl Authority {
             params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
             params.extended_key_usages.extend(serves.then_some(ExtendedKeyUsagePurpose::ServerAuth));
             let issuer = Issuer::from_ca_cert_pem(&self.certificate, KeyPair::from_pem(&self.key)?)?;
-            let key = KeyPair::generate()?;
+            let key = KeyPair::generate_for(&PKCS_ED25519)?;
             let certificate = params.signed_by(&key, &issuer)?.pem();
             Ok(Credentials { authority: self.certificate.clone(), certificate, key: key.serialize_pem() })
         };

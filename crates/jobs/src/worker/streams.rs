@@ -6,6 +6,8 @@
 use std::collections::VecDeque;
 use std::io::{self, PipeReader, PipeWriter, Write};
 use std::os::fd::OwnedFd;
+use std::sync::LazyLock;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use futures::FutureExt;
@@ -16,7 +18,7 @@ use pactfs_types::{Error, FsPath};
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 use tokio::net::unix::pipe::Receiver;
-use tokio::runtime::Handle;
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::oneshot;
 
 use super::setback::{Fallible, Setback};
@@ -24,6 +26,8 @@ use super::setback::{Fallible, Setback};
 /// Four times the default, for a quarter of the context switches. With more, a few dozen slots would pass the kernel's
 /// limit for an unprivileged user, after which every new pipe, the tasks' own included, is tiny.
 const PIPE_BYTES: usize = 256 << 10;
+/// Threads are reused, since a new one starts with no memory of its own and must fault all of it in.
+const THREAD_IDLE_MAX: Duration = Duration::from_secs(1);
 const STDERR_BYTES_MAX: usize = 8 << 10;
 /// A split's last record usually ends this soon after it, so that much is fetched along with it.
 const OVERHANG_BYTES: u64 = 4 << 10;
@@ -39,14 +43,15 @@ pub(super) fn wide_pipe() -> io::Result<(PipeReader, PipeWriter)> {
 pub(super) fn on_thread<T: Send + 'static>(
     work: impl FnOnce(&Handle) -> pactfs_records::Result<T> + Send + 'static,
 ) -> BoxFuture<'static, Fallible<T>> {
-    let ((done, result), runtime) = (oneshot::channel(), Handle::current());
-    let started = std::thread::Builder::new().name("records".to_owned()).spawn(move || _ = done.send(work(&runtime)));
-    let started = started.map(drop);
-    async move {
-        started?;
-        Ok(result.await.map_err(|_| Setback::Interrupted("a thread of the worker panicked".to_owned()))??)
-    }
-    .boxed()
+    static THREADS: LazyLock<Runtime> = LazyLock::new(|| {
+        let mut pool = Builder::new_current_thread();
+        pool.thread_name("records").max_blocking_threads(u32::MAX as usize).thread_keep_alive(THREAD_IDLE_MAX);
+        pool.build().expect("a runtime without drivers needs nothing of the system")
+    });
+    let runtime = Handle::current();
+    let result = THREADS.spawn_blocking(move || work(&runtime));
+    async move { Ok(result.await.map_err(|_| Setback::Interrupted("a thread of the worker panicked".to_owned()))??) }
+        .boxed()
 }
 
 /// A command's stdin, and whatever fills it.

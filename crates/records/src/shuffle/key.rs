@@ -59,13 +59,28 @@ fn padded<const N: usize>(text: &[u8]) -> [u8; N] {
 /// The lengths of the key and of the whole line that `text` begins with, if the line's newline is there.
 #[inline]
 pub fn measure_line(text: &[u8]) -> Option<(usize, usize)> {
+    // Counting jobs print hundreds of millions of lines that end before a search would have got going.
+    if let Some(word) = text.first_chunk().copied().map(u128::from_le_bytes) {
+        let newline = first_place_of(b'\n', word);
+        if newline < size_of_val(&word) {
+            return Some((first_place_of(b'\t', word).min(newline), newline + 1));
+        }
+    }
     let key_bytes = memchr::memchr2(b'\t', b'\n', text)?;
     Some((key_bytes, key_bytes + rest_of_line(&text[key_bytes..])?))
 }
 
+/// The index of the lowest byte of `word` that is `byte`, or 16.
+#[inline]
+fn first_place_of(byte: u8, word: u128) -> usize {
+    const ONES: u128 = u128::MAX / 0xff;
+    let differences = word ^ (ONES * u128::from(byte));
+    (differences.wrapping_sub(ONES) & !differences & (ONES << 7)).trailing_zeros() as usize / 8
+}
+
 /// The length of what follows a key, up to and including the newline.
 #[inline]
-pub fn rest_of_line(rest: &[u8]) -> Option<usize> {
+fn rest_of_line(rest: &[u8]) -> Option<usize> {
     // Values are often a digit or two, and looking is cheaper than starting a search.
     let newline = rest.iter().take(4).position(|&byte| byte == b'\n').or_else(|| memchr::memchr(b'\n', rest))?;
     Some(newline + 1)

@@ -1,12 +1,15 @@
 //! Sorting one map's output.
 //!
-//! Text stays where it arrived; what gets sorted is 16 bytes for each line, holding seven bytes of its key as an
+//! Text stays where it arrived; what gets sorted is 24 bytes for each line, holding seven bytes of its key as an
 //! integer. Lines that tie are given their next seven bytes and sorted again, so no comparison ever reads the text.
+//! A line that repeats the last one of its key is only counted, so a map that prints `word 1` sorts each word once.
 
 use std::io::{self, Read, Write};
 use std::ops::Range;
 
-use super::key::{DIGIT_BYTES, Digit, measure_line, rest_of_line};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::key::{DIGIT_BYTES, Digit, measure_line};
 use super::partition::{Indexer, section_of};
 use super::scratch::{ScratchFile, blame_scratch};
 use super::{Budget, Partition, Partitioning, RunIndex, WRITE_BYTES, merge};
@@ -16,7 +19,10 @@ use crate::{Error, LINE_BYTES_MAX, Result};
 const MEMORY_BYTES_MAX: usize = 2 << 30;
 const READ_BYTES: usize = 64 << 10;
 /// An entry, and the room that a stable sort wants beside it.
-const BYTES_PER_LINE: usize = 2 * size_of::<Entry>();
+const BYTES_PER_ENTRY: usize = 2 * size_of::<Entry>();
+/// Repeats are looked for from half this many lines on, and past this many only if they are common.
+const TRIAL_LINES: usize = 8 << 10;
+const LATEST_PLACES: usize = 32 << 10;
 
 /// Takes lines in any order, and writes them as one run.
 ///
@@ -44,7 +50,7 @@ pub struct Sorter {
 impl Sorter {
     pub fn new(partitioning: Partitioning, budget: Budget) -> Sorter {
         let sections = partitioning.sections();
-        let batch = Batch { text: Vec::new(), indexed_bytes: 0, lines: 0, sections: vec![Vec::new(); sections] };
+        let batch = Batch { sections: vec![Vec::new(); sections], ..Batch::default() };
         Sorter { partitioning, budget, batch, scratch: None, spilled: vec![Vec::new(); sections], lines: 0, bytes: 0 }
     }
 
@@ -159,35 +165,75 @@ struct Entry {
     digit: Digit,
     offset: u32,
     key_bytes: u32,
+    line_bytes: u32,
+    /// How often the line came.
+    count: u32,
 }
 
 /// The lines in memory.
+#[derive(Default)]
 struct Batch {
     text: Vec<u8>,
     /// Text beyond this is a line whose newline has not come yet.
     indexed_bytes: usize,
     lines: usize,
+    entries: usize,
     sections: Vec<Vec<Entry>>,
+    /// By a hash of the key, the section and index of the last entry made. All lines of a key meet in one place here,
+    /// so if that entry is of the same key it is that key's latest, and counting a repeat keeps the sort stable.
+    latest: Vec<(u32, u32)>,
 }
 
 impl Batch {
     fn memory_bytes(&self) -> usize {
-        self.text.len() + self.lines * BYTES_PER_LINE
+        self.text.len() + self.entries * BYTES_PER_ENTRY
     }
 
     fn index_new_lines(&mut self) -> u64 {
+        // Once this is false it stays so, since no more repeats are found.
+        let repeats_are_common = self.lines < TRIAL_LINES || self.entries < self.lines - self.lines / 8;
+        if repeats_are_common && self.lines >= TRIAL_LINES / 2 {
+            self.latest.resize(LATEST_PLACES, (u32::MAX, 0));
+        } else {
+            self.latest = Vec::new();
+        }
         let (mut offset, mut lines) = (self.indexed_bytes, 0);
         while let Some((key_bytes, line_bytes)) = measure_line(&self.text[offset..]) {
-            let line = &self.text[offset..];
-            let section = section_of(&line[..key_bytes], self.sections.len());
-            let digit = Digit::new(line, key_bytes);
-            self.sections[section].push(Entry { digit, offset: offset as u32, key_bytes: key_bytes as u32 });
+            let entry = Entry {
+                digit: Digit::new(&self.text[offset..], key_bytes),
+                offset: offset as u32,
+                key_bytes: key_bytes as u32,
+                line_bytes: line_bytes as u32,
+                count: 1,
+            };
+            self.add(entry);
             offset += line_bytes;
             lines += 1;
         }
         self.indexed_bytes = offset;
         self.lines += lines;
         lines as u64
+    }
+
+    #[inline]
+    fn add(&mut self, entry: Entry) {
+        let line = entry.line(&self.text);
+        let key = &line[..entry.key_bytes as usize];
+        if self.latest.is_empty() {
+            let section = section_of(key, self.sections.len());
+            self.sections[section].push(entry);
+        } else {
+            let (section, index) = &mut self.latest[xxh3_64(key) as usize % LATEST_PLACES];
+            let latest = self.sections.get_mut(*section as usize).map(|entries| &mut entries[*index as usize]);
+            if let Some(same) = latest.filter(|latest| latest.digit == entry.digit && latest.line(&self.text) == line) {
+                same.count += 1;
+                return;
+            }
+            *section = section_of(key, self.sections.len()) as u32;
+            *index = self.sections[*section as usize].len() as u32;
+            self.sections[*section as usize].push(entry);
+        }
+        self.entries += 1;
     }
 
     /// Writes the whole lines as a run and forgets them. Returns where each section ended.
@@ -200,18 +246,21 @@ impl Batch {
             sort_entries(&mut entries, &self.text);
             for entry in entries {
                 let line = entry.line(&self.text);
-                if pending.len() + line.len() > WRITE_BYTES {
-                    out.write_all(&pending).map_err(Error::Write)?;
-                    pending.clear();
+                for _ in 0..entry.count {
+                    if pending.len() + line.len() > WRITE_BYTES {
+                        out.write_all(&pending).map_err(Error::Write)?;
+                        pending.clear();
+                    }
+                    pending.extend_from_slice(line);
                 }
-                pending.extend_from_slice(line);
-                run_bytes += line.len() as u64;
+                run_bytes += line.len() as u64 * u64::from(entry.count);
             }
             ends.push(run_bytes);
         }
         out.write_all(&pending).map_err(Error::Write)?;
         self.text.drain(..self.indexed_bytes);
-        (self.indexed_bytes, self.lines) = (0, 0);
+        (self.indexed_bytes, self.lines, self.entries) = (0, 0, 0);
+        self.latest.clear();
         Ok(ends)
     }
 }
@@ -219,9 +268,7 @@ impl Batch {
 impl Entry {
     #[inline]
     fn line(self, text: &[u8]) -> &[u8] {
-        let line = &text[self.offset as usize..];
-        let key_bytes = self.key_bytes as usize;
-        &line[..key_bytes + rest_of_line(&line[key_bytes..]).expect("indexed lines are whole")]
+        &text[self.offset as usize..][..self.line_bytes as usize]
     }
 }
 
@@ -238,5 +285,30 @@ fn sort_entries(entries: &mut [Entry], text: &[u8]) {
         let ties = entries.chunk_by_mut(|a, b| a.digit == b.digit);
         unsorted
             .extend(ties.filter(|tie| tie.len() > 1 && !tie[0].digit.is_last()).map(|tie| (tie, depth + DIGIT_BYTES)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::super::key::key_of;
+    use super::*;
+
+    #[test]
+    fn counting_repeats_keeps_the_sort_stable_across_sections_and_spills() {
+        let mut random = SmallRng::seed_from_u64(1);
+        let mut line = || format!("{}\t{}\n", 90_000 / random.random_range(1..90_000), random.random_range(0..20) / 19);
+        let lines: Vec<String> = (0..200_000).map(|_| line()).collect();
+        for (parts, memory_bytes) in [(1, 64 << 20), (7, 64 << 20), (7, 600 << 10)] {
+            let budget = Budget { memory_bytes, scratch: std::env::temp_dir() };
+            let (mut sorter, mut run) = (Sorter::new(Partitioning::Hash { parts }, budget), Vec::new());
+            sorter.push(lines.concat().as_bytes()).unwrap();
+            sorter.finish(&mut run).unwrap();
+            let mut expected: Vec<&[u8]> = lines.iter().map(String::as_bytes).collect();
+            expected.sort_by_key(|line| (section_of(key_of(line), parts as usize), key_of(line)));
+            assert!(run == expected.concat());
+        }
     }
 }

@@ -1,0 +1,93 @@
+//! The program's allocator: mimalloc, behind a small area from which the first allocations are simply cut.
+//!
+//! mimalloc gives each size of object pages of its own. That suits a server, but a command that lives for a
+//! millisecond spends much of it touching those pages. Such a command never gets past the area, and a server loses it
+//! once.
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::cell::UnsafeCell;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use mimalloc::MiMalloc;
+
+const AREA_BYTES: usize = 512 << 10;
+const AREA_OBJECT_BYTES_MAX: usize = 64 << 10;
+const AREA_ALIGNMENT: usize = 4096;
+/// About what parsing a command line takes.
+const ALWAYS_USED_BYTES: usize = 384 << 10;
+
+#[repr(C, align(4096))]
+pub struct Allocator {
+    area: UnsafeCell<[u8; AREA_BYTES]>,
+    used: AtomicUsize,
+}
+
+// SAFETY: `used` hands each byte of the area to one caller at most, and the allocator itself never touches them.
+unsafe impl Sync for Allocator {}
+
+impl Allocator {
+    pub const fn new() -> Self {
+        Self { area: UnsafeCell::new([0; AREA_BYTES]), used: AtomicUsize::new(0) }
+    }
+
+    /// Has the kernel supply at once the pages that would otherwise cost a fault each.
+    pub fn warm_up(&self) {
+        // SAFETY: the range is ours and starts on a page, and this advice changes no byte. Older kernels refuse it.
+        unsafe { libc::madvise(self.area.get().cast(), ALWAYS_USED_BYTES, libc::MADV_POPULATE_WRITE) };
+    }
+
+    /// Bytes that nobody has had before, and that are therefore zero.
+    #[inline]
+    fn cut(&self, layout: Layout) -> Option<*mut u8> {
+        if layout.size() > AREA_OBJECT_BYTES_MAX || layout.align() > AREA_ALIGNMENT {
+            return None;
+        }
+        let start = |used: usize| used.next_multiple_of(layout.align());
+        let end = |used| Some(start(used) + layout.size()).filter(|&end| end <= AREA_BYTES);
+        let used = self.used.fetch_update(Relaxed, Relaxed, end).ok()?;
+        Some(self.area.get().cast::<u8>().wrapping_add(start(used)))
+    }
+
+    #[inline]
+    fn is_in_area(&self, object: *mut u8) -> bool {
+        object.addr().wrapping_sub(self.area.get().addr()) < AREA_BYTES
+    }
+}
+
+// SAFETY: objects cut from the area are aligned, disjoint and never reused. All others are mimalloc's from first to last.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's promises are passed on.
+        self.cut(layout).unwrap_or_else(|| unsafe { MiMalloc.alloc(layout) })
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's promises are passed on.
+        self.cut(layout).unwrap_or_else(|| unsafe { MiMalloc.alloc_zeroed(layout) })
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, object: *mut u8, layout: Layout) {
+        if !self.is_in_area(object) {
+            // SAFETY: it came from mimalloc.
+            unsafe { MiMalloc.dealloc(object, layout) }
+        }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, object: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        // SAFETY: the caller promises that `size` makes a valid layout, and that `object` has `layout.size()` bytes.
+        unsafe {
+            if !self.is_in_area(object) {
+                return MiMalloc.realloc(object, layout, size);
+            }
+            let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+            if !moved.is_null() {
+                object.copy_to_nonoverlapping(moved, layout.size().min(size));
+            }
+            moved
+        }
+    }
+}
