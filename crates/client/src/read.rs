@@ -11,7 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pactfs_types::datanode::ReadPermit;
 use pactfs_types::op::{Answer, FILE_BYTES_MAX, Located, Op, Piece, Step, StepResult};
-use pactfs_types::{BlockId, Error, Result};
+use pactfs_types::{BlockId, Error, ErrorKind, Result};
 
 use crate::backend::{Backend, View};
 use crate::blocks::OwnBytes;
@@ -185,6 +185,10 @@ impl Plan {
         let layout = match located.map(|mut answers| answers.pop()) {
             Ok(Some(Answer::Located(located))) => Ok(self.lay_out(range, located, reader).await?),
             Ok(_) => return Err(unexpected()),
+            // The answers before it may have been all that fit. If it is invalid itself, that shows when it comes first.
+            Err(error) if error.kind == ErrorKind::Invalid && !self.layouts.is_empty() => {
+                Ok(Layout { parts: Vec::new(), finished: false })
+            }
             Err(error) => Err(error),
         };
         self.layouts.push(layout);

@@ -3,6 +3,7 @@
 use std::io::{Read, Write};
 use std::process::Stdio;
 
+use pactfs_client::{Client, FileRange};
 use pactfs_cluster::{Blueprint, Settings};
 use pactfs_types::config::Layout;
 use serde_json::json;
@@ -109,4 +110,18 @@ fn a_namenode_is_added_and_the_coordinator_is_removed() {
     await_members(&rest);
     assert_eq!(cluster.cat("/f"), [b'x'; 14]);
     assert_eq!(cluster.json("fsck")["replicas_agree"], true);
+}
+
+#[tokio::test]
+async fn ranges_too_fragmented_for_one_answer_are_read_in_several() {
+    let cluster = Cluster::new();
+    let client = Client::connect(&cluster.client_config().unwrap(), Default::default()).unwrap();
+    let (path, txn) = ("/f".parse().unwrap(), client.begin().await.unwrap());
+    txn.create(&path).await.unwrap();
+    let writes = (0..4000).map(|nth| txn.write(&path, nth * 2, "x".into()));
+    futures::future::try_join_all(writes).await.unwrap();
+    let ranges = vec![FileRange { path, offset: 0, length: 6000 }; 400];
+    for read in txn.read_many(&ranges).await.unwrap() {
+        assert!(read.unwrap() == b"x\0".repeat(3000));
+    }
 }
