@@ -112,7 +112,7 @@ final class Bench {
 
   static void check(boolean ok, String what) {
     if (!ok) {
-      throw new IllegalStateException("failed: " + what);
+      throw new IllegalStateException("this check failed: " + what);
     }
   }
 }
