@@ -9,6 +9,7 @@
 //!             bundle            the files that the job ships
 //!             out/              $PACTFS_OUT
 //!             won/map-00017     made by the one attempt at that task that commits; note: its `Win`
+//!                               (the folder is `won-so-far` while the job may yet fall back: see `shuffle`)
 //!             published/        made by the transaction that renames `out`
 //! ```
 //!
@@ -23,6 +24,7 @@ use pactfs_types::{FsPath, User};
 use serde::{Deserialize, Serialize};
 
 use crate::Stage;
+use crate::shuffle::{Recipe, Shuffle};
 use crate::spec::Spec;
 
 /// One scheduler's unbroken hold on the lease. Each takeover yields a larger one.
@@ -51,6 +53,7 @@ pub struct Job {
     pub pin: String,
     pub ships_files: bool,
     pub submitted_ms: u64,
+    pub shuffle: Shuffle,
 }
 
 /// What a task's committed attempt did. The submitter could forge one, but would mislead only their own job.
@@ -60,6 +63,16 @@ pub struct Win {
     pub output_bytes: u64,
     /// Of a map whose output goes to reduces.
     pub run: Option<RunIndex>,
+    /// Of such a map, while its run is not in the filesystem.
+    pub shelved: Option<Recipe>,
+    /// Of a reduce that committed while some runs were not in the filesystem. It changed nothing but its part.
+    pub provisional: bool,
+}
+
+impl Win {
+    pub fn is_revoked_by_falling_back(&self) -> bool {
+        self.shelved.is_some() || self.provisional
+    }
 }
 
 pub fn leases() -> FsPath {
@@ -104,21 +117,30 @@ impl JobId {
         path(format_args!("active/{self}/work/out/part-{index:05}"))
     }
 
-    pub fn wins(self) -> FsPath {
-        path(format_args!("active/{self}/work/won"))
-    }
-
-    pub fn win(self, task: TaskId) -> FsPath {
-        path(format_args!("active/{self}/work/won/{}-{:05}", task.stage, task.index))
-    }
-
     pub fn published(self) -> FsPath {
         path(format_args!("active/{self}/work/published"))
     }
 }
 
+impl Job {
+    pub fn wins(&self) -> FsPath {
+        path(format_args!("active/{}/work/{}", self.id, self.wins_name()))
+    }
+
+    pub fn win(&self, task: TaskId) -> FsPath {
+        path(format_args!("active/{}/work/{}/{}-{:05}", self.id, self.wins_name(), task.stage, task.index))
+    }
+
+    fn wins_name(&self) -> &'static str {
+        match self.shuffle {
+            Shuffle::Workers => "won-so-far",
+            Shuffle::Filesystem => "won",
+        }
+    }
+}
+
 impl TaskId {
-    /// The task whose [`JobId::win`] has this name.
+    /// The task whose [`Job::win`] has this name.
     pub fn of_win(name: &str) -> Option<Self> {
         let (stage, index) = name.split_once('-')?;
         let stage = Stage::ALL.into_iter().find(|known| known.to_string() == stage)?;

@@ -12,7 +12,7 @@ use pactfs_types::{Error, FsPath, NodeName, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::job::{AttemptId, Job, JobId, TaskId, Term, Win};
-use crate::shuffle::ReduceInput;
+use crate::shuffle::{ReduceInput, Shuffle, Starved};
 use crate::spec::Mistake;
 use crate::{AttemptReport, JobStatus, SchedulerStatus};
 
@@ -87,10 +87,14 @@ impl From<Error> for Refusal {
 pub struct Enrol {
     pub worker: NodeName,
     pub host: String,
+    /// Where other workers reach it.
+    pub addr: Arc<str>,
     pub slots: u32,
     /// The latest that this worker has served, so that a deposed scheduler cannot win it back.
     pub term_seen: Term,
     pub held: Vec<Update>,
+    /// The maps whose runs it has.
+    pub shelves: Vec<(JobId, Vec<u32>)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,6 +111,7 @@ pub enum Order {
     Run(Assignment),
     /// Another attempt has won, or the job has ended.
     Stop(AttemptId),
+    /// Frees the job's runs too.
     Forget(JobId),
 }
 
@@ -114,6 +119,8 @@ pub enum Order {
 pub struct Attempt {
     pub id: AttemptId,
     pub job: JobId,
+    /// As it was when the attempt was made. If the job has fallen back since, nothing that the attempt did counts.
+    pub shuffle: Shuffle,
     pub task: TaskId,
     /// `PACTFS_ATTEMPT`.
     pub number: u32,
@@ -127,6 +134,13 @@ pub struct Assignment {
     pub input: Input,
     /// Whether an earlier attempt may have committed unheard, which is worth a look before running the command.
     pub maybe_won: bool,
+    pub recomputation: Option<Recomputation>,
+}
+
+/// The map has won, and only its run is wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recomputation {
+    pub save: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -177,7 +191,14 @@ pub struct Ending {
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub enum Verdict {
+    /// If the run is shelved, this worker holds it.
     Committed(Win),
+    /// Likewise.
+    Recomputed(Win),
+    /// A recomputation failed, or printed something else.
+    Mismatched(String),
+    /// Of a reduce.
+    Starved(Starved),
     /// Another attempt has committed this.
     Beaten(Win),
     Stopped,

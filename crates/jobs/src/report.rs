@@ -76,6 +76,8 @@ pub struct Counters {
     pub failed_attempts: u64,
     /// Attempts undone by a conflict, an expiry or a lost node.
     pub interrupted_attempts: u64,
+    /// Maps that had committed, and were run again because their output was lost with a worker.
+    pub recomputed_maps: u64,
 }
 
 /// One line of a job's timeline.
@@ -102,6 +104,8 @@ pub struct AttemptReport {
 pub enum AttemptOutcome {
     Running,
     Committed,
+    /// It printed again what its map had committed, after that was lost with a worker. It changed nothing.
+    Recomputed,
     /// By its own fault, which counts towards `max_attempts`.
     Failed,
     /// By a conflict, an expiry or a lost node.

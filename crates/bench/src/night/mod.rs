@@ -139,6 +139,7 @@ fn describe(report: Report, jobs: &[JobStatus]) -> Report {
         .with("failed_attempts", total(|job| job.counters.failed_attempts))
         .with("duplicate_attempts", total(|job| job.counters.duplicate_attempts))
         .with("interrupted_attempts", total(|job| job.counters.interrupted_attempts))
+        .with("recomputed_maps", total(|job| job.counters.recomputed_maps))
         .with("input_mib", total(|job| job.counters.input_bytes) >> 20)
         .with("shuffle_mib", total(|job| job.counters.shuffle_bytes) >> 20)
         .with("task_cpu_s", total(|job| job.counters.cpu_ms) as f64 / 1e3)

@@ -134,11 +134,12 @@ fn took(job: &JobStatus) -> String {
 fn describe(job: &JobStatus) -> String {
     let counted = job.counters;
     let attempts = format!(
-        "{} ({} running, {} failed, {} interrupted, {} duplicates, {} near their input)",
+        "{} ({} running, {} failed, {} interrupted, {} recomputed, {} duplicates, {} near their input)",
         job.attempts,
         job.attempts_running,
         counted.failed_attempts,
         counted.interrupted_attempts,
+        counted.recomputed_maps,
         counted.duplicate_attempts,
         counted.local_attempts
     );

@@ -106,7 +106,7 @@ pub struct DatanodeFlags {
 
 #[derive(Args)]
 pub struct WorkerFlags {
-    /// Scratch space for tasks
+    /// Scratch space for tasks, and for maps' output
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
     /// Tasks at once [default: one for each core]
@@ -268,17 +268,10 @@ impl Node {
         }
         let (slots, host) = (flags.slots.unwrap_or(cores() as u32), flags.host.clone().unwrap_or_else(host_name));
         let folder = std::path::absolute(flags.data.join("tasks"))?;
-        let mut config = WorkerConfig::new(self.config.name, self.config.roster.clone(), folder, slots, host);
+        let (roster, addr) = (self.config.roster.clone(), self.advertised_addr.clone());
+        let mut config = WorkerConfig::new(self.config.name, roster, folder, slots, host, addr);
         config.task_accounts.clone_from(&flags.task_accounts);
-        // A worker takes no calls. It listens, if asked to, only so that a probe can see that it is alive.
-        let probed = flags.flags.listen.is_some().then(|| self.listen()).transpose()?.map(|mut listener| {
-            Host::current().spawn(async move {
-                loop {
-                    listener.accept().await;
-                }
-            })
-        });
-        Ok(Box::new((Worker::start(Host::current(), self.network.clone(), config)?, disk, probed)))
+        Ok(Box::new((Worker::start(Host::current(), self.network.clone(), self.listen()?, config)?, disk)))
     }
 }
 

@@ -57,6 +57,13 @@ impl Sharing {
         let activity = self.shared.activity.lock();
         activity.in_progress > 0 || activity.last_answer.is_some_and(|answered| answered.elapsed() < BUSY_AFTERWARDS)
     }
+
+    /// Cuts the participants off, and says whether any of them made a request. If none did, none will be acted on.
+    pub fn close(self) -> bool {
+        let mut activity = self.shared.activity.lock();
+        activity.closed = true;
+        activity.in_progress > 0 || activity.last_answer.is_some()
+    }
 }
 
 impl Drop for Sharing {
@@ -90,6 +97,7 @@ struct Shared {
 struct Activity {
     in_progress: usize,
     last_answer: Option<Instant>,
+    closed: bool,
 }
 
 impl Shared {
@@ -98,11 +106,14 @@ impl Shared {
         let body_bytes_max = HELD_BYTES_MAX.max(self.describe().block_bytes as usize);
         loop {
             let (request, body) = connection.receive(wire::USER_VALUES_MAX, body_bytes_max).await?;
-            self.activity.lock().in_progress += 1;
+            match &mut *self.activity.lock() {
+                Activity { closed: true, .. } => return Ok(()),
+                activity => activity.in_progress += 1,
+            }
             let answer = self.answer(request, body).await;
             {
                 let mut activity = self.activity.lock();
-                *activity = Activity { in_progress: activity.in_progress - 1, last_answer: Some(Instant::now()) };
+                (activity.in_progress, activity.last_answer) = (activity.in_progress - 1, Some(Instant::now()));
             }
             match answer {
                 Ok((response, body)) => connection.send(&Ok::<_, Error>(response), &body).await?,

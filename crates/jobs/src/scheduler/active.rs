@@ -19,7 +19,7 @@ use super::progress::{Chore, JobProgress, Phase};
 use super::{lease, plan};
 use crate::job::{Job, JobId, Term};
 use crate::protocol::Refusal;
-use crate::shuffle::Routes;
+use crate::shuffle::{Routes, Shuffle};
 use crate::spec::{Lines, Mistake, Spec};
 use crate::waypoint::waypoint;
 use crate::{JobState, JobStatus};
@@ -167,7 +167,11 @@ impl Active {
             });
             let saves = unsaved.iter().map(|(job, unsaved)| async move {
                 if self.ledger.save(job, unsaved).await.is_ok() {
-                    self.step(|board| board.jobs.get_mut(&job.id).map(|job| drop(job.unsaved.drain(..unsaved.len()))));
+                    self.step(|board| {
+                        // If it has fallen back meanwhile, it has another list.
+                        let same = board.jobs.get_mut(&job.id).filter(|now| Arc::ptr_eq(&now.job, job));
+                        same.map(|job| drop(job.unsaved.drain(..unsaved.len())))
+                    });
                 }
             });
             join_all(saves).await;
@@ -195,7 +199,11 @@ impl Active {
         let id = JobId(self.ledger.term, self.jobs_made.fetch_add(1, Ordering::Relaxed));
         // The random part keeps users, who may name snapshots too, from taking the name first.
         let pin = format!("job-{id}-{:08x}", self.host.random() as u32);
-        let job = Job { id, spec, user, pin, ships_files: !bundle.is_empty(), submitted_ms: now(&self.host).wall_ms };
+        let on_workers =
+            spec.reduce.is_some() && std::env::var_os("PACTFS_SHUFFLE").is_none_or(|at| at != "filesystem");
+        let shuffle = if on_workers { Shuffle::Workers } else { Shuffle::Filesystem };
+        let (ships_files, submitted_ms) = (!bundle.is_empty(), now(&self.host).wall_ms);
+        let job = Job { id, spec, user, pin, ships_files, submitted_ms, shuffle };
         let named = Named { id, digest, nonce, status: JobProgress::new(Arc::new(job.clone()), false).status() };
         let stand_in = checked.as_ref().map(drop).map_err(|_| Error::invalid("the job was refused"));
         let holder = match self.ledger.create(&job, &named, &bundle, &stand_in).await {
@@ -232,18 +240,23 @@ impl Active {
     fn admit(self: &Arc<Self>, job: Job) {
         let job = Arc::new(job);
         self.step(|board| board.admit(job.clone()));
+        let inherited = job.id.0 != self.ledger.term;
+        self.start_preparing(job, inherited);
+    }
+
+    fn start_preparing(self: &Arc<Self>, job: Arc<Job>, inherited: bool) {
         self.spawn(|active| async move {
-            if let Err(error) = persist(&active.host, || active.prepare(&job)).await {
+            if let Err(error) = persist(&active.host, || active.prepare(&job, inherited)).await {
                 _ = active.retire(&job, JobState::Failed, Some(format!("cannot plan the job: {error}"))).await;
             }
         });
     }
 
-    async fn prepare(self: &Arc<Self>, job: &Job) -> Result<()> {
+    async fn prepare(self: &Arc<Self>, job: &Job, inherited: bool) -> Result<()> {
         let maps = plan::plan(&self.submitter(&job.user), job).await?;
         let (mut wins, mut timeline, mut after) = (Vec::new(), Vec::new(), None);
-        if job.id.0 != self.ledger.term {
-            wins = self.ledger.wins(job.id).await?;
+        if inherited {
+            wins = self.ledger.standing_wins(&self.submitter(&job.user), job).await?;
             loop {
                 let (page, next_after) = self.ledger.timeline(&job.spec.name, after).await?;
                 timeline.extend(page);
@@ -264,6 +277,10 @@ impl Active {
                 let routes = self.host.blocking(move || Routes::new(partitioning, runs)).await;
                 return self.step(|board| board.change_job(job.id, |job| job.install_routes(routes)));
             }
+            Chore::FallBack(map) => match self.fall_back(&job, map).await {
+                Ok(()) => return,
+                Err(error) => (JobState::Failed, Some(format!("cannot make good the output of map {map}: {error}"))),
+            },
             Chore::Fail(why) => (JobState::Failed, Some(why)),
             Chore::Publish => match self.ledger.publish(&self.submitter(&job.user), &job).await {
                 Ok(true) => (JobState::Published, None),
@@ -274,6 +291,17 @@ impl Active {
         if let Err(error) = self.retire(&job, state, error).await {
             tracing::error!(job = job.spec.name, %error, "cannot retire a job");
         }
+    }
+
+    async fn fall_back(self: &Arc<Self>, job: &Job, map: u32) -> Result<()> {
+        tracing::warn!(job = job.spec.name, map, "a lost run cannot be recomputed; redoing the work that rests on it");
+        let Some(unsaved) = self.step(|board| board.halt(job.id).map(|job| job.unsaved.clone())) else { return Ok(()) };
+        if let Some(job) = self.ledger.fall_back(job, map, &unsaved).await?.map(Arc::new)
+            && self.step(|board| board.readmit(job.clone()))
+        {
+            self.start_preparing(job, true);
+        }
+        Ok(())
     }
 
     /// Ends a job in `state`, unless it has ended otherwise, and tells those who wait for it.

@@ -17,7 +17,7 @@ use super::progress::{Chore, JobProgress, Phase, Share};
 use super::stragglers;
 use crate::job::{AttemptId, Job, JobId, TaskId, Term};
 use crate::protocol::{Assignment, Attempt, Ending, Enrol, Enrolment, Order, Progress, Update, Verdict};
-use crate::{AttemptOutcome, AttemptReport};
+use crate::{AttemptOutcome, AttemptReport, Stage};
 
 pub(super) const TICK: Duration = Duration::from_millis(50);
 /// After a takeover, the time that workers have to say what they are running before it is given to others.
@@ -93,6 +93,16 @@ impl Board {
         self.jobs.insert(job.id, JobProgress::new(job, inherited));
     }
 
+    /// Begins a job afresh that has fallen back. Returns false if it has ended meanwhile.
+    pub fn readmit(&mut self, job: Arc<Job>) -> bool {
+        let Some(former) = self.halt(job.id) else { return false };
+        let mut afresh = JobProgress::new(job, true);
+        afresh.verdict = former.verdict.clone();
+        self.fleet.forget(afresh.job.id);
+        self.jobs.insert(afresh.job.id, afresh);
+        true
+    }
+
     pub fn named(&self, name: &str) -> Option<&JobProgress> {
         self.jobs.get(self.names.get(name)?)
     }
@@ -137,12 +147,20 @@ impl Board {
     pub fn enrol(&mut self, enrol: Enrol) -> Enrolment {
         self.serial += 1;
         let enrolment = Enrolment { worker: enrol.worker, term: self.term, number: self.serial };
-        let mut worker = Worker::new(enrolment, enrol.host, enrol.slots, self.now.instant);
+        let mut worker = Worker::new(enrolment, enrol.host, enrol.addr.clone(), enrol.slots, self.now.instant);
         if let Some(former) = self.fleet.workers.remove(&enrol.worker) {
             (worker.load, worker.attempts) = (former.load, former.attempts);
         }
         let mut missing = worker.attempts.clone();
         self.fleet.workers.insert(enrol.worker, worker);
+        let mut concerned = self.strike_off(enrol.worker);
+        for (id, maps) in enrol.shelves {
+            self.remind(enrol.worker, id);
+            let Some(job) = self.jobs.get_mut(&id) else { continue };
+            maps.into_iter().for_each(|map| job.note_holder(map, enrol.worker, &enrol.addr));
+            concerned.push(id);
+        }
+        concerned.into_iter().for_each(|job| self.mind_runs(job));
         for update in enrol.held {
             missing.remove(&update.attempt.id);
             // The order may have been lost with the former enrolment.
@@ -166,6 +184,31 @@ impl Board {
         tracing::info!(worker = %enrolment.worker, attempts = worker.attempts.len(), "lost a worker");
         worker.attempts.clone().into_iter().for_each(|id| self.lose_attempt(id));
         self.fleet.workers.remove(&enrolment.worker);
+        self.strike_off(enrolment.worker).into_iter().for_each(|job| self.mind_runs(job));
+    }
+
+    /// Returns the jobs whose runs it held.
+    fn strike_off(&mut self, holder: NodeName) -> Vec<JobId> {
+        self.jobs.iter_mut().filter_map(|(&id, job)| job.runs.strike_off(holder).then_some(id)).collect()
+    }
+
+    fn mind_runs(&mut self, id: JobId) {
+        if !self.jobs[&id].runs.lost().is_empty() {
+            // They may be waiting for a paused holder, in the place of the recomputations.
+            let lacks_input =
+                |live: &&Live| live.attempt.job == id && live.attempt.task.stage == Stage::Reduce && !live.started;
+            let waiting: Vec<_> = self.live.values().filter(lacks_input).map(|live| live.attempt.id).collect();
+            waiting.into_iter().for_each(|reduce| self.stop(reduce));
+        }
+        self.change_job(id, JobProgress::mind_runs);
+    }
+
+    /// Makes sure that a worker that may hold a job's runs hears of its end.
+    fn remind(&mut self, worker: NodeName, id: JobId) {
+        match self.jobs.get(&id).map(|job| job.job.clone()) {
+            Some(job) => self.worker(worker).teach(&job),
+            None => self.worker(worker).order(Order::Forget(id)),
+        }
     }
 
     fn lose_attempt(&mut self, id: AttemptId) {
@@ -177,7 +220,9 @@ impl Board {
     pub fn update(&mut self, worker: NodeName, Update { attempt, progress }: Update) {
         let Attempt { id, job, task, .. } = attempt;
         if !self.live.contains_key(&id) {
-            if self.jobs.get(&job).is_some_and(|job| job.phase != Phase::Ending && job.may_have(task)) {
+            self.remind(worker, job);
+            let wants = |job: &JobProgress| job.phase != Phase::Ending && job.job.shuffle == attempt.shuffle;
+            if self.jobs.get(&job).is_some_and(|job| wants(job) && job.may_have(task)) {
                 self.open(attempt, worker);
             } else {
                 return self.worker(worker).order(Order::Stop(id));
@@ -206,7 +251,7 @@ impl Board {
             }
             Progress::Ended(ending) => self.end(attempt, worker, &ending),
         }
-        if self.job(job).task(task).won {
+        if self.job(job).is_done(task) {
             self.job(job).task(task).live.clone().into_iter().for_each(|loser| self.stop(loser));
         }
         self.change_job(job, |job| job.retry(task).or_else(|| job.advance()));
@@ -215,14 +260,35 @@ impl Board {
     fn end(&mut self, Attempt { id, job, task, .. }: Attempt, worker: NodeName, ending: &Ending) {
         let (outcome, reason) = match &ending.verdict {
             Verdict::Committed(_) => (AttemptOutcome::Committed, ""),
+            Verdict::Recomputed(_) => (AttemptOutcome::Recomputed, ""),
+            Verdict::Stopped if !self.job(job).is_done(task) => (AttemptOutcome::Interrupted, "its input was lost"),
             Verdict::Beaten(_) | Verdict::Stopped => (AttemptOutcome::Superseded, "another attempt won"),
             Verdict::Failed(why) => (AttemptOutcome::Failed, &why[..]),
-            Verdict::Conflicted(why) | Verdict::Interrupted(why) => (AttemptOutcome::Interrupted, &why[..]),
+            Verdict::Conflicted(why) | Verdict::Interrupted(why) | Verdict::Mismatched(why) => {
+                (AttemptOutcome::Interrupted, &why[..])
+            }
+            Verdict::Starved(starved) => (AttemptOutcome::Interrupted, &starved.to_string()[..]),
         };
         self.note_exit(id);
         self.close(id, outcome, reason, Some(ending));
         match &ending.verdict {
-            Verdict::Committed(win) | Verdict::Beaten(win) => self.job(job).note_win(task, win),
+            Verdict::Committed(win) | Verdict::Recomputed(win) => {
+                let (addr, job) = (self.worker(worker).addr.clone(), self.job(job));
+                job.note_win(task, win);
+                if win.shelved.is_some() {
+                    job.note_holder(task.index, worker, &addr);
+                }
+                if outcome == AttemptOutcome::Recomputed {
+                    job.runs.note_recomputed(task.index);
+                }
+            }
+            Verdict::Beaten(win) => self.job(job).note_win(task, win),
+            Verdict::Mismatched(_) => self.change_job(job, |job| job.note_mismatch(task.index)),
+            Verdict::Starved(starved) => {
+                if self.job(job).runs.strike_off(starved.holder) {
+                    self.mind_runs(job);
+                }
+            }
             Verdict::Interrupted(_) => {
                 let now = self.now.instant;
                 self.worker(worker).rest(now);
@@ -254,12 +320,13 @@ impl Board {
         }
     }
 
-    /// Gives one task to a worker: of the user with the fewest slots, and of that user's job with the fewest.
+    /// Gives one task to a worker: of the user with the fewest slots, and of that user's job with the fewest,
+    /// unless one has runs to recompute.
     fn assign_one(&mut self) -> Option<()> {
         let now = self.now.instant;
         let in_grace = now - self.began < ENROLMENT_GRACE;
         let wanting = self.jobs.values_mut().filter(|job| job.has_waiting_tasks() && !(job.inherited && in_grace));
-        let job = wanting.min_by_key(|job| (self.users[&job.job.user.name], job.share))?;
+        let job = wanting.min_by_key(|job| (self.users[&job.job.user.name], job.runs.lost().is_empty(), job.share))?;
         let roomiest = self.fleet.least_loaded(|worker| worker.has_room(now))?;
         let task = job.next_task(&roomiest.host)?;
         let better = match job.task(task).last_failure.as_ref().map(|(worker, _)| *worker) {
@@ -286,7 +353,7 @@ impl Board {
             if job.live_duplicates >= stragglers::duplicates_max(job.live_attempts)
                 || job.task(task).live.len() >= stragglers::attempts_max(typical)
                 || job.task(task).failures.len() >= failures_max
-                || job.task(task).won
+                || job.is_done(task)
             {
                 continue;
             }
@@ -314,12 +381,15 @@ impl Board {
         let job = self.jobs.get_mut(&id).expect("the caller found it");
         let worker = self.fleet.workers.get_mut(&name).expect("the caller found it");
         let (number, local) = (job.next_number(task), job.is_local(task, &worker.host));
-        let attempt = Attempt { id: AttemptId(self.term, self.serial), job: id, task, number, duplicate, local };
+        let shuffle = job.job.shuffle;
+        let attempt =
+            Attempt { id: AttemptId(self.term, self.serial), job: id, shuffle, task, number, duplicate, local };
         worker.teach(&job.job);
         worker.order(Order::Run(Assignment {
             attempt,
             input: job.input(task),
             maybe_won: number > 0 || job.inherited,
+            recomputation: job.runs.recomputation(task.index).filter(|_| task.stage == Stage::Map),
         }));
         self.open(attempt, name);
     }

@@ -26,6 +26,7 @@ pub(super) struct Fleet {
 pub(super) struct Worker {
     pub enrolment: Enrolment,
     pub host: String,
+    pub addr: Arc<str>,
     pub slots: u32,
     /// Its attempts that have a slot or wait for one.
     pub load: u32,
@@ -69,10 +70,11 @@ impl Fleet {
 }
 
 impl Worker {
-    pub fn new(enrolment: Enrolment, host: String, slots: u32, now: Instant) -> Self {
+    pub fn new(enrolment: Enrolment, host: String, addr: Arc<str>, slots: u32, now: Instant) -> Self {
         Self {
             enrolment,
             host,
+            addr,
             slots: slots.clamp(1, 1 << 16),
             load: 0,
             attempts: FxHashSet::default(),

@@ -6,6 +6,7 @@
 //! | after | the filesystem holds | the next scheduler |
 //! |---|---|---|
 //! | `create` | the job, its name and its pin | plans it, reads its wins, runs the rest |
+//! | `fall_back` | the job with another shuffle, and wins that no longer count | revokes those, and runs the rest |
 //! | `publish` | the output, and `work/published` | retires it as published |
 //! | `retire` | the final status and the timeline | never sees it |
 
@@ -21,13 +22,15 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::job::{self, AttemptId, Job, JobId, TaskId, Term, Win};
+use crate::shuffle::Shuffle;
 use crate::spec::Spec;
 use crate::waypoint::waypoint;
-use crate::{AttemptReport, JobState, JobStatus};
+use crate::{AttemptReport, JobState, JobStatus, Stage};
 
 const RETRY_GAP: Duration = Duration::from_millis(100);
 const NAMES_AT_ONCE: u32 = 512;
 const PAGES_AT_ONCE: u32 = 16;
+const REVOCATIONS_AT_ONCE: usize = 1024;
 
 pub(super) type Timeline = Vec<(AttemptId, AttemptReport)>;
 
@@ -78,8 +81,8 @@ impl Ledger {
                 give(job.id.work(), None),
                 folder(job.id.out(), 0o755),
                 give(job.id.out(), None),
-                folder(job.id.wins(), 0o700),
-                give(job.id.wins(), Some(COPIES_MIN)),
+                folder(job.wins(), 0o700),
+                give(job.wins(), Some(COPIES_MIN)),
             ]);
             if job.ships_files {
                 change.push(Op::Create { path: job.id.bundle(), if_exists: IfExists::Refuse, mode: Some(0o444) });
@@ -91,6 +94,51 @@ impl Ledger {
             Ok(named.clone())
         })
         .await
+    }
+
+    /// Gives up on the runs that workers hold, unless the one that was lost, of `map`, has been saved after all. Returns
+    /// the job as it then is, if it still runs.
+    pub async fn fall_back(&self, job: &Job, map: u32, unsaved: &Timeline) -> Result<Option<Job>> {
+        let name = &job::names().join(&job.spec.name)?;
+        self.transact(&self.client, |txn| async move {
+            let notes = [job.id.folder(), job.win(TaskId { stage: Stage::Map, index: map })];
+            let [job_note, win_note] = notes.map(|path| Op::ReadNote { path });
+            let [Some(current), win, published] =
+                self.look(&txn, [job_note, win_note, stat(job.id.published())]).await?
+            else {
+                return Ok(None);
+            };
+            let (mut current, mut step) = (note_in::<Job>(current)?, pages(name, unsaved)?);
+            let is_saved = win.map(note_in::<Win>).transpose()?.is_some_and(|win| win.shelved.is_none());
+            if current.shuffle == Shuffle::Workers && !is_saved && published.is_none() {
+                current.shuffle = Shuffle::Filesystem;
+                step.push(Op::Rename { from: job.wins(), to: current.wins(), replace: false });
+                step.push(Op::WriteNote { path: job.id.folder(), note: wire::encode(&current) });
+            }
+            waypoint("falling-back").await;
+            txn.commit_with(step).await?;
+            waypoint("fell-back").await;
+            Ok(Some(current))
+        })
+        .await
+    }
+
+    /// A job's wins, after removing with the submitter's rights those that it has revoked by falling back. Nothing is
+    /// handed out until this returns, so no task can win again while its old record or part is there.
+    pub async fn standing_wins(&self, submitter: &Client, job: &Job) -> Result<Vec<(TaskId, Win)>> {
+        let entries = self.client.list(&job.wins(), Detail::StatsAndNotes).await?;
+        let wins = entries.iter().filter_map(|entry| Some((TaskId::of_win(&entry.name)?, note_of::<Win>(entry).ok()?)));
+        let (revoked, standing): (Vec<_>, _) =
+            wins.partition(|(_, win)| job.shuffle == Shuffle::Filesystem && win.is_revoked_by_falling_back());
+        for wins in revoked.chunks(REVOCATIONS_AT_ONCE) {
+            let parts = wins.iter().filter(|(_, win)| win.provisional && win.output_bytes > 0);
+            let paths =
+                wins.iter().map(|(task, _)| job.win(*task)).chain(parts.map(|(task, _)| job.id.part(task.index)));
+            let mut step = vec![stat(job::lease(self.term))];
+            step.extend(paths.map(|path| Op::Remove { path, what: Removal::File }));
+            submitter.run(step).await?;
+        }
+        Ok(standing)
     }
 
     /// Renames the output into place with the submitter's rights. Returns false if the job was cancelled first.
@@ -178,11 +226,6 @@ impl Ledger {
             note_of(entry).inspect_err(|error| tracing::error!(job = entry.name, %error, "passing over a job")).ok()
         };
         Ok(entries.iter().filter_map(readable).collect())
-    }
-
-    pub async fn wins(&self, job: JobId) -> Result<Vec<(TaskId, Win)>> {
-        let entries = self.client.list(&job.wins(), Detail::StatsAndNotes).await?;
-        Ok(entries.iter().filter_map(|entry| Some((TaskId::of_win(&entry.name)?, note_of(entry).ok()?))).collect())
     }
 
     pub async fn named(&self, name: &str) -> Result<Named> {

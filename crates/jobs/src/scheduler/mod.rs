@@ -5,7 +5,7 @@
 //! | `lease` | who is active |
 //! | `ledger` | the transactions that make, publish and retire a job |
 //! | `plan` | cutting the input into tasks |
-//! | `board`, with `progress`, `fleet` and `stragglers` | all decisions, with no I/O |
+//! | `board`, with `progress`, `fleet`, `whereabouts` and `stragglers` | all decisions, with no I/O |
 //! | `active`, `service` | one term: its timers, chores and answers |
 
 mod active;
@@ -19,6 +19,7 @@ mod service;
 mod stragglers;
 #[cfg(test)]
 mod tests;
+mod whereabouts;
 
 use std::io;
 use std::sync::Arc;

@@ -2,6 +2,8 @@
 //!
 //! Workers may report on a job before it has been planned, as happens after a takeover. So the tables of tasks grow on
 //! demand, and what a predecessor left is merged into them.
+//!
+//! A job whose runs are lost goes back to its map stage until they are recomputed. Reduces that have their input carry on.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -13,6 +15,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 
 use super::plan::{MapTask, TASKS_MAX};
+use super::whereabouts::Whereabouts;
 use crate::job::{AttemptId, Job, TaskId, Win};
 use crate::protocol::Input;
 use crate::shuffle::Routes;
@@ -22,6 +25,8 @@ use crate::{AttemptOutcome, AttemptReport, Counters, JobState, JobStatus, Stage,
 pub(super) enum Chore {
     Route(Vec<RunIndex>),
     Publish,
+    /// The run of this map cannot be recomputed.
+    FallBack(u32),
     Fail(String),
 }
 
@@ -30,19 +35,20 @@ pub(super) enum Phase {
     Planning,
     Running(Stage),
     Routing,
-    /// No attempt is wanted any more.
+    /// No attempt is wanted any more: the job ends, or falls back and begins afresh.
     Ending,
 }
 
 pub(super) struct JobProgress {
     pub job: Arc<Job>,
     pub phase: Phase,
-    /// Whether an earlier scheduler ran part of it.
+    /// Whether part of it ran under an earlier scheduler, or before it fell back.
     pub inherited: bool,
     pub share: Share,
     pub live_attempts: u32,
     pub live_duplicates: u32,
     pub counters: Counters,
+    pub runs: Whereabouts,
     /// The end of the timeline, which the filesystem does not hold yet.
     pub unsaved: Vec<(AttemptId, AttemptReport)>,
     /// The final status, once that is durable.
@@ -72,7 +78,7 @@ struct StageTasks {
 
 #[derive(Default)]
 pub(super) struct Task {
-    pub won: bool,
+    won: bool,
     pub live: Vec<AttemptId>,
     /// By id, since a report may be repeated.
     pub failures: Vec<AttemptId>,
@@ -101,6 +107,7 @@ impl JobProgress {
             live_attempts: 0,
             live_duplicates: 0,
             counters: Counters::default(),
+            runs: Whereabouts::default(),
             unsaved: Vec::new(),
             verdict: watch::Sender::new(None),
             attempts: 0,
@@ -124,6 +131,11 @@ impl JobProgress {
         &mut tasks[task.index as usize]
     }
 
+    /// Whether it needs no more attempts.
+    pub fn is_done(&mut self, task: TaskId) -> bool {
+        self.task(task).won && !(task.stage == Stage::Map && self.runs.is_lost(task.index))
+    }
+
     fn task_count(&self, stage: Stage) -> u32 {
         match stage {
             Stage::Setup => self.job.spec.setup.is_some().into(),
@@ -137,7 +149,7 @@ impl JobProgress {
         &mut self,
         maps: Vec<MapTask>,
         wins: Vec<(TaskId, Win)>,
-        timeline: Vec<(AttemptId, AttemptReport)>,
+        mut timeline: Vec<(AttemptId, AttemptReport)>,
     ) -> Option<Chore> {
         if self.phase != Phase::Planning {
             return None;
@@ -155,11 +167,16 @@ impl JobProgress {
                 self.note_win(task, &win);
             }
         }
+        timeline.sort_by_key(|(_, report)| report.attempt);
         for (id, report) in timeline {
             let task = TaskId { stage: report.stage, index: report.task };
             if self.may_have(task) {
                 self.note_number(task, report.attempt);
                 self.tally(id, &report);
+                // If its win has been revoked, that was not the task's fault.
+                if report.outcome == AttemptOutcome::Committed {
+                    self.task(task).failures.clear();
+                }
             }
         }
         self.open(Stage::Setup)
@@ -173,7 +190,7 @@ impl JobProgress {
     fn open(&mut self, stage: Stage) -> Option<Chore> {
         (self.phase, self.queue) = (Phase::Running(stage), Queue::default());
         for (index, task) in (0..).zip(&self.stages[stage as usize].tasks) {
-            if !task.won && task.live.is_empty() {
+            if (!task.won || (stage == Stage::Map && self.runs.is_lost(index))) && task.live.is_empty() {
                 self.queue.waiting.insert(index);
                 for host in
                     self.maps.get(index as usize).filter(|_| stage == Stage::Map).map_or(&[][..], |map| &map.hosts)
@@ -188,12 +205,16 @@ impl JobProgress {
     /// Moves on if the running stage is complete.
     pub fn advance(&mut self) -> Option<Chore> {
         let Phase::Running(stage) = self.phase else { return None };
-        if self.stages[stage as usize].won < self.task_count(stage) {
-            return None;
-        }
+        let all_won = |stage: Stage| self.stages[stage as usize].won >= self.task_count(stage);
+        let needs_runs = !all_won(Stage::Reduce);
+        let lacks_runs = needs_runs && !self.runs.lost().is_empty();
         match stage {
+            Stage::Reduce if lacks_runs => self.open(Stage::Map),
+            _ if !all_won(stage) => None,
             Stage::Setup => self.open(Stage::Map),
-            Stage::Map if self.job.spec.reduce.is_some() => {
+            Stage::Map if lacks_runs => None,
+            Stage::Map if needs_runs && self.routes.is_some() => self.open(Stage::Reduce),
+            Stage::Map if needs_runs => {
                 self.phase = Phase::Routing;
                 let maps = &mut self.stages[Stage::Map as usize].tasks;
                 Some(Chore::Route(maps.iter_mut().map(|map| map.run.take().unwrap_or_default()).collect()))
@@ -203,6 +224,31 @@ impl JobProgress {
                 Some(Chore::Publish)
             }
         }
+    }
+
+    /// Sees to runs that may have just been lost or found.
+    pub fn mind_runs(&mut self) -> Option<Chore> {
+        for index in self.runs.lost().clone() {
+            // A map that has won cannot fail its job.
+            _ = self.retry(TaskId { stage: Stage::Map, index });
+        }
+        self.advance()
+    }
+
+    pub fn note_holder(&mut self, index: u32, holder: NodeName, addr: &Arc<str>) {
+        let map = TaskId { stage: Stage::Map, index };
+        self.runs.note_holder(index, holder, addr);
+        if self.is_done(map) {
+            self.stop_waiting(map);
+        }
+    }
+
+    pub fn note_mismatch(&mut self, map: u32) -> Option<Chore> {
+        if !self.runs.note_mismatch(map) || !matches!(self.phase, Phase::Running(_)) {
+            return None;
+        }
+        self.phase = Phase::Ending;
+        Some(Chore::FallBack(map))
     }
 
     pub fn has_waiting_tasks(&self) -> bool {
@@ -228,40 +274,45 @@ impl JobProgress {
     /// Sees to a task that may have been left with no attempt.
     pub fn retry(&mut self, id: TaskId) -> Option<Chore> {
         let (running, failures_max) = (self.phase == Phase::Running(id.stage), self.job.spec.max_attempts as usize);
-        let task = self.task(id);
-        if !running || task.won || !task.live.is_empty() {
+        let awaits_runs = id.stage == Stage::Reduce && self.phase == Phase::Running(Stage::Map);
+        if !(running || awaits_runs) || self.is_done(id) || !self.task(id).live.is_empty() {
             return None;
         }
-        if let Some((_, why)) = task.last_failure.clone().filter(|_| task.failures.len() >= failures_max) {
+        let task = self.task(id);
+        if let Some((_, why)) = task.last_failure.clone().filter(|_| !task.won && task.failures.len() >= failures_max) {
             self.phase = Phase::Ending;
             let times = if failures_max == 1 { "once".to_owned() } else { format!("{failures_max} times") };
             return Some(Chore::Fail(format!("{} failed {times}; the last attempt {why}", self.describe(id))));
         }
-        self.queue.waiting.insert(id.index);
-        self.queue.retries.push_back(id.index);
+        if running && self.queue.waiting.insert(id.index) {
+            self.queue.retries.push_back(id.index);
+        }
         None
     }
 
     fn describe(&self, task: TaskId) -> String {
         let name = format!("{} task {}", task.stage, task.index);
-        match self.input(task) {
-            Input::File { path, split: Some(split) } if split.end - split.start < split.file_bytes => {
+        match self.maps.get(task.index as usize).filter(|_| task.stage == Stage::Map) {
+            Some(MapTask { path, split: Some(split), .. }) if split.end - split.start < split.file_bytes => {
                 format!("{name} (bytes {} to {} of {path})", split.start, split.end)
             }
-            Input::File { path, .. } => format!("{name} ({path})"),
-            Input::Nothing | Input::Shuffle(_) => name,
+            Some(MapTask { path, .. }) => format!("{name} ({path})"),
+            None => name,
         }
     }
 
     /// Of a task of the running stage.
-    pub fn input(&self, task: TaskId) -> Input {
+    pub fn input(&mut self, task: TaskId) -> Input {
         match task.stage {
             Stage::Setup => Input::Nothing,
             Stage::Map => {
                 let map = &self.maps[task.index as usize];
                 Input::File { path: map.path.clone(), split: map.split }
             }
-            Stage::Reduce => Input::Shuffle(self.routes.as_ref().expect("routed before reducing").input(task.index)),
+            Stage::Reduce => {
+                let routes = self.routes.as_ref().expect("routed before reducing");
+                Input::Shuffle(routes.input(task.index, self.runs.directory()))
+            }
         }
     }
 
@@ -291,13 +342,21 @@ impl JobProgress {
     }
 
     pub fn note_win(&mut self, id: TaskId, win: &Win) {
-        let task = self.task(id);
-        if std::mem::replace(&mut task.won, true) {
+        let is_news = !std::mem::replace(&mut self.task(id).won, true);
+        match (id.stage, win.shelved) {
+            (Stage::Map, None) => self.runs.note_saved(id.index),
+            // Otherwise it may have been saved since.
+            (Stage::Map, Some(_)) if is_news => self.runs.note_shelved(id.index),
+            _ => {}
+        }
+        if self.is_done(id) {
+            self.stop_waiting(id);
+        }
+        if !is_news {
             return;
         }
-        task.run.clone_from(&win.run);
+        self.task(id).run.clone_from(&win.run);
         self.stages[id.stage as usize].won += 1;
-        self.stop_waiting(id);
         let Counters { input_bytes, shuffle_bytes, output_bytes, .. } = &mut self.counters;
         *input_bytes = input_bytes.saturating_add(if id.stage == Stage::Map { win.input_bytes } else { 0 });
         let produced = if win.run.is_some() { shuffle_bytes } else { output_bytes };
@@ -329,6 +388,7 @@ impl JobProgress {
         self.counters.cpu_ms = self.counters.cpu_ms.saturating_add(report.cpu_ms);
         self.counters.local_attempts += u64::from(report.local);
         self.counters.duplicate_attempts += u64::from(report.duplicate);
+        self.counters.recomputed_maps += u64::from(report.outcome == AttemptOutcome::Recomputed);
         self.counters.interrupted_attempts += u64::from(report.outcome == AttemptOutcome::Interrupted);
     }
 

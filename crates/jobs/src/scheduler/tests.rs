@@ -12,6 +12,7 @@ use super::progress::Chore;
 use crate::Stage;
 use crate::job::{AttemptId, Job, JobId, TaskId, Term, Win};
 use crate::protocol::{Attempt, Ending, Enrol, Enrolment, Order, Progress, Update, Verdict};
+use crate::shuffle::Shuffle;
 use crate::spec::Spec;
 
 const TERM: Term = Term(2);
@@ -46,8 +47,9 @@ impl Script {
     fn enrol(&mut self, name: &str, slots: u32, held: Vec<Update>) {
         let worker = name.parse().unwrap();
         self.holders.extend(held.iter().map(|update| (update.attempt.id, worker)));
+        let (host, addr, shelves) = (name.into(), name.into(), Vec::new());
         let enrolment =
-            self.step(|board| board.enrol(Enrol { worker, host: name.into(), slots, term_seen: TERM, held }));
+            self.step(|board| board.enrol(Enrol { worker, host, addr, slots, term_seen: TERM, held, shelves }));
         self.workers.push((enrolment, 0));
     }
 
@@ -55,7 +57,8 @@ impl Script {
         let text = format!("name = '{id}'\ninput = ['/in']\noutput = '/out'\nmax_attempts = 2\n[map]\ncommand = 'cat'");
         let (spec, user) =
             (Spec::parse(&text).unwrap().0, User { name: user.into(), groups: vec![], superuser: false });
-        let job = Job { id, spec, user, pin: String::new(), ships_files: false, submitted_ms: 0 };
+        let job =
+            Job { id, spec, user, pin: String::new(), ships_files: false, submitted_ms: 0, shuffle: Shuffle::Workers };
         self.step(|board| board.admit(Arc::new(job)));
     }
 
@@ -252,7 +255,7 @@ fn a_new_scheduler_runs_only_what_is_neither_won_nor_running() {
     let (mut script, job) = (Script::new(&[]), JobId(Term(1), 0));
     let attempt = |index| {
         let (id, task) = (AttemptId(Term(1), u64::from(index)), TaskId { stage: Stage::Map, index });
-        Attempt { id, job, task, number: 0, duplicate: false, local: false }
+        Attempt { id, job, shuffle: Shuffle::Workers, task, number: 0, duplicate: false, local: false }
     };
     let running = |index| vec![Update { attempt: attempt(index), progress: Progress::Running { asleep: false } }];
     script.admit(job, "ann");

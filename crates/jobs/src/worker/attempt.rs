@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use pactfs_client::{Sharing, Staged, TRANSACTION_VARIABLE, Transaction};
-use pactfs_records::{Budget, Partitioning, Sorter};
+use pactfs_records::{Budget, Partitioning, RunIndex, Sorter};
 use pactfs_types::op::{IfExists, Op, WriteAt};
 use pactfs_types::{ErrorKind, FsPath, wire};
 use parking_lot::Mutex;
@@ -27,7 +27,8 @@ use super::streams::{Feed, SplitSource, StderrTail, on_thread, store_all, wide_p
 use super::warden::{Exit, Launch};
 use super::{LocalJob, Shop};
 use crate::job::Win;
-use crate::protocol::{Assignment, Ending, Input, Progress, Verdict};
+use crate::protocol::{Assignment, Ending, Input, Progress, Recomputation, Verdict};
+use crate::shuffle::{Recipe, ReduceInput, Run};
 use crate::spec::Program;
 use crate::waypoint::waypoint;
 use crate::{Stage, shuffle};
@@ -51,6 +52,19 @@ struct Setting<'a> {
     sharing: &'a Sharing,
     folder: &'a AttemptFolder,
     account: Option<u32>,
+    /// `PACTFS_ATTEMPT`.
+    number: u32,
+}
+
+/// What an attempt's commands have left, if all of them succeeded.
+struct Ran {
+    txn: Transaction,
+    /// Whether they read or changed anything in it.
+    used_txn: bool,
+    input_bytes: u64,
+    printed: Printed,
+    /// Lasts as long as the attempt.
+    _folder: AttemptFolder,
 }
 
 /// What an attempt's last command printed.
@@ -80,22 +94,24 @@ impl Attempt {
             () = stop => Some(Verdict::Stopped),
         };
         self.report(verdict.map_or(Progress::Returned, |verdict| {
-            let duration = self.started.lock().map(|started| started.elapsed()).unwrap_or_default();
-            let (cpu_ms, stderr) = (self.cpu_ms.load(Ordering::Relaxed), self.stderr.text());
+            let (duration, cpu_ms, stderr) = (self.elapsed(), self.cpu_ms.load(Ordering::Relaxed), self.stderr.text());
             Progress::Ended(Arc::new(Ending { verdict, duration, cpu_ms, stderr }))
         }));
     }
 
     async fn reach_verdict(&self) -> Option<Verdict> {
-        if self.assignment.maybe_won
-            && let Ok(Some(win)) = self.find_win().await
-        {
-            return Some(Verdict::Beaten(win));
-        }
-        let verdict = match self.try_to_win().await {
-            Ok(win) => return Some(Verdict::Committed(win)),
+        let tried = match self.assignment.recomputation {
+            Some(recomputation) => self.recompute(recomputation).await,
+            None => self.try_to_win().await,
+        };
+        let verdict = match tried {
+            Ok(verdict) => return Some(verdict),
             Err(Setback::NoSlot) => return None,
+            Err(Setback::Starved(starved)) => return Some(Verdict::Starved(starved)),
             Err(Setback::Interrupted(why)) => return Some(Verdict::Interrupted(brief(why))),
+            Err(Setback::Conflicted(why) | Setback::Failed(why)) if self.assignment.recomputation.is_some() => {
+                return Some(Verdict::Mismatched(brief(why)));
+            }
             Err(Setback::Conflicted(why)) => Verdict::Conflicted(brief(why)),
             Err(Setback::Failed(why)) => Verdict::Failed(brief(why)),
         };
@@ -111,7 +127,17 @@ impl Attempt {
         }
     }
 
-    async fn try_to_win(&self) -> Fallible<Win> {
+    async fn try_to_win(&self) -> Fallible<Verdict> {
+        if self.assignment.maybe_won
+            && let Ok(Some(win)) = self.find_win().await
+        {
+            return Ok(Verdict::Beaten(win));
+        }
+        let ran = self.run_task(self.assignment.attempt.number).await?;
+        self.commit(ran).await.map(Verdict::Committed)
+    }
+
+    async fn run_task(&self, number: u32) -> Fallible<Ran> {
         let (txn, folder, feed) = tokio::try_join!(self.begin(), self.prepare_folder(), self.start_feed())?;
         let (folder, account) = folder;
         let sharing = txn.share(&folder.socket).map_err(|error| Setback::from(std::io::Error::other(error.message)))?;
@@ -122,7 +148,7 @@ impl Attempt {
         let slot = self.take_slot().await?;
         *self.started.lock() = Some(Instant::now());
         self.report(Progress::Running { asleep: false });
-        let setting = Setting { txn: &txn, sharing: &sharing, folder: &folder, account };
+        let setting = Setting { txn: &txn, sharing: &sharing, folder: &folder, account, number };
         // When a transaction ends under a command, the command fails too, and is not to blame.
         let ran = tokio::select! {
             biased;
@@ -130,10 +156,10 @@ impl Attempt {
             ran = self.run_commands(&setting, feed) => ran,
             timeout = self.time_out() => Err(timeout),
         };
-        drop((slot, sharing));
-        let (input_bytes, printed) = ran?;
+        drop(slot);
+        let (used_txn, (input_bytes, printed)) = (sharing.close(), ran?);
         self.report(Progress::Committing);
-        self.commit(&txn, input_bytes, printed).await
+        Ok(Ran { txn, used_txn, input_bytes, printed, _folder: folder })
     }
 
     async fn begin(&self) -> Fallible<Transaction> {
@@ -162,8 +188,9 @@ impl Attempt {
                 .await
             }
             (Input::Shuffle(input), _) => {
+                let depot = self.shop.depot.clone();
                 Feed::start(move |runtime, stdin| {
-                    input.merge_into(runtime, &job.client, job.job.id, &budget, stdin).map(drop)
+                    input.merge_into(runtime, &depot, &job.client, &job.job, &budget, stdin).map(drop)
                 })
                 .await
             }
@@ -246,7 +273,7 @@ impl Attempt {
         set("PACTFS_JOB", self.job.job.spec.name.clone().into());
         set("PACTFS_OUT", attempt.job.out().to_string().into());
         set("PACTFS_TASK", attempt.task.index.to_string().into());
-        set("PACTFS_ATTEMPT", attempt.number.to_string().into());
+        set("PACTFS_ATTEMPT", setting.number.to_string().into());
         if let Input::File { path, .. } = &self.assignment.input {
             set("PACTFS_INPUT", path.to_string().into());
         }
@@ -275,14 +302,14 @@ impl Attempt {
         }
     }
 
-    async fn commit(&self, txn: &Transaction, input_bytes: u64, printed: Printed) -> Fallible<Win> {
+    async fn commit(&self, Ran { txn, used_txn, input_bytes, printed, _folder }: Ran) -> Fallible<Win> {
         let create = |path| Op::Create { path, if_exists: IfExists::Refuse, mode: None };
         let write =
             |path: &FsPath, staged: Staged| (staged.bytes > 0).then(|| staged.write_op(path, WriteAt::Offset(0)));
         let (attempt, win_path) = (self.assignment.attempt, self.win_path());
         // Whichever attempt comes second finds this name taken, or conflicts on having seen it free.
         let mut step = vec![create(win_path.clone())];
-        let mut win = Win { input_bytes, ..Win::default() };
+        let (mut win, mut run_to_shelve) = (Win { input_bytes, ..Win::default() }, None);
         match printed {
             Printed::Part(staged) if staged.bytes > 0 => {
                 let part = attempt.job.part(attempt.task.index);
@@ -291,6 +318,11 @@ impl Attempt {
                 step.extend(write(&part, staged));
             }
             Printed::Part(_) | Printed::Nothing => {}
+            Printed::ForReduces(sorter) if !used_txn && attempt.shuffle.shelves(sorter.bytes(), self.elapsed()) => {
+                let (run, index) = self.stow(sorter).await?;
+                win.shelved = Some(Recipe { attempt: attempt.number, fingerprint: run.fingerprint });
+                (win.output_bytes, win.run, run_to_shelve) = (index.run_bytes(), Some(index), Some(run));
+            }
             Printed::ForReduces(sorter) => {
                 let files = txn.files();
                 let (staged, index) = on_thread(move |runtime| shuffle::store_run(runtime, &files, sorter)).await?;
@@ -298,15 +330,57 @@ impl Attempt {
                 step.extend(write(&win_path, staged));
             }
         }
+        if let Input::Shuffle(ReduceInput { holders, .. }) = &self.assignment.input {
+            if used_txn {
+                // What it changed cannot be taken back, so neither may the runs that it read.
+                self.shop.depot.have_saved(attempt.job, holders).await.map_err(Setback::Starved)?;
+            }
+            win.provisional = !used_txn && !holders.is_empty();
+        }
         step.push(Op::WriteNote { path: win_path, note: wire::encode(&win) });
         waypoint("task-committing").await;
         txn.commit_with(step).await?;
         waypoint("task-committed").await;
+        run_to_shelve.into_iter().for_each(|run| self.shelve(run));
         Ok(win)
     }
 
+    /// Runs a map that has won, for its run alone. Whatever it does in its transaction is dropped.
+    async fn recompute(&self, Recomputation { save }: Recomputation) -> Fallible<Verdict> {
+        let (job, task) = (self.job.job.id, self.assignment.attempt.task);
+        let gone = || Setback::Failed("found no record of the attempt that won".to_owned());
+        let mut win = self.find_win().await?.ok_or_else(gone)?;
+        let Some(recipe) = win.shelved else { return Ok(Verdict::Beaten(win)) };
+        let run = match self.run_task(recipe.attempt).await?.printed {
+            Printed::ForReduces(sorter) => Some(self.stow(sorter).await?.0),
+            Printed::Nothing | Printed::Part(_) => None,
+        };
+        let differs = || Setback::Failed("printed something other than the attempt that won".to_owned());
+        self.shelve(run.filter(|run| run.fingerprint == recipe.fingerprint).ok_or_else(differs)?);
+        if save {
+            let unsaved = |why| Setback::Failed(format!("could not save its output: {why}"));
+            self.shop.depot.save(job, vec![task.index]).await.map_err(unsaved)?;
+            win.shelved = None;
+        }
+        Ok(Verdict::Recomputed(win))
+    }
+
+    async fn stow(&self, sorter: Sorter) -> Fallible<(Run, RunIndex)> {
+        let depot = self.shop.depot.clone();
+        Ok(self.shop.host.blocking(move || depot.stow(sorter)).await?)
+    }
+
+    fn shelve(&self, run: Run) {
+        self.shop.depot.shelve(&self.job.job, &self.job.client, self.assignment.attempt.task.index, run);
+    }
+
+    /// Since it got its slot.
+    fn elapsed(&self) -> Duration {
+        self.started.lock().map(|started| started.elapsed()).unwrap_or_default()
+    }
+
     fn win_path(&self) -> FsPath {
-        self.assignment.attempt.job.win(self.assignment.attempt.task)
+        self.job.job.win(self.assignment.attempt.task)
     }
 
     fn budget(&self) -> Budget {

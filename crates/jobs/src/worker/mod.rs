@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pactfs_client::{Client, Options};
-use pactfs_host::{FRAME_BYTES_MAX, Host, Network, Task};
+use pactfs_host::{FRAME_BYTES_MAX, Host, Listener, Network, Task};
 use pactfs_types::config::Roster;
 use pactfs_types::{Error, NodeName, User, wire};
 use rustc_hash::FxHashMap;
@@ -35,6 +35,7 @@ use tokio::sync::{OnceCell, Semaphore};
 use crate::job::{Job, JobId, Term};
 use crate::link::SchedulerLink;
 use crate::protocol::{Enrol, Enrolment, Order, Request, Response, SILENCE_MAX};
+use crate::shuffle::Depot;
 use attempt::Attempt;
 use holdings::Holdings;
 use premises::{JobFolder, Premises};
@@ -48,27 +49,33 @@ const SESSION_KEPT: Duration = Duration::from_secs(30);
 pub struct WorkerConfig {
     pub name: NodeName,
     pub roster: Roster,
-    /// For tasks' working folders and sorts. Keep no keys in it.
+    /// For tasks' working folders, sorts and runs. Keep no keys in it.
     pub folder: PathBuf,
     pub slots: u32,
     /// The machine, as its datanodes name it.
     pub host: String,
+    /// Where other workers reach its listener.
+    pub addr: String,
     /// On a shared cluster: user and group ids that nothing else on this machine uses, other workers included. Each
     /// submitter's tasks run under one of their own. The worker must then run as root.
     pub task_accounts: Option<Range<u32>>,
     /// The memory that one sort or merge may use before it turns to the disk.
     pub sort_bytes: usize,
+    /// The memory for maps' runs that wait for their reduces. Further ones go to the disk.
+    pub shelf_bytes: usize,
 }
 
 impl WorkerConfig {
-    pub fn new(name: NodeName, roster: Roster, folder: PathBuf, slots: u32, host: String) -> Self {
-        Self { name, roster, folder, slots, host, task_accounts: None, sort_bytes: 64 << 20 }
+    pub fn new(name: NodeName, roster: Roster, folder: PathBuf, slots: u32, host: String, addr: String) -> Self {
+        let shelf_bytes = slots.min(16) as usize * (32 << 20);
+        Self { name, roster, folder, slots, host, addr, task_accounts: None, sort_bytes: 64 << 20, shelf_bytes }
     }
 }
 
-/// Runs until dropped. It listens on no port. Its program must call [`become_warden_if_asked`].
+/// Runs until dropped. Its program must call [`become_warden_if_asked`].
 pub struct Worker {
     shop: Arc<Shop>,
+    _serving: Task,
     _working: Task,
 }
 
@@ -80,6 +87,7 @@ struct Shop {
     premises: Premises,
     wardens: Wardens,
     holdings: Holdings,
+    depot: Arc<Depot>,
 }
 
 /// A job that has attempts on this worker.
@@ -100,7 +108,12 @@ struct Foreman {
 }
 
 impl Worker {
-    pub fn start(host: Host, network: Arc<dyn Network>, config: WorkerConfig) -> io::Result<Self> {
+    pub fn start(
+        host: Host,
+        network: Arc<dyn Network>,
+        listener: Box<dyn Listener>,
+        config: WorkerConfig,
+    ) -> io::Result<Self> {
         if config.slots == 0 {
             return Err(io::Error::other("a worker needs at least one slot"));
         }
@@ -111,13 +124,14 @@ impl Worker {
             premises: Premises::open(&host, &config)?,
             wardens: Wardens::default(),
             holdings: Holdings::default(),
+            depot: Arc::new(Depot::open(&host, &network, config.name, config.folder.join("runs"), config.shelf_bytes)?),
         });
         let options = Options { near: Some(config.host.clone()), ..Options::default() };
         let client = Client::new(host.clone(), network.clone(), &config.roster, options);
         let link = SchedulerLink::new(&host, &network, &config.roster);
         let foreman =
             Foreman { shop: shop.clone(), client, jobs: FxHashMap::default(), submitters: FxHashMap::default() };
-        Ok(Self { shop, _working: host.spawn(foreman.work(link, config)) })
+        Ok(Self { _serving: shop.depot.serve(listener), shop, _working: host.spawn(foreman.work(link, config)) })
     }
 }
 
@@ -133,7 +147,8 @@ impl Foreman {
         loop {
             let held = shop.holdings.all();
             let (worker, host, slots) = (config.name, config.host.clone(), config.slots);
-            let request = Request::Enrol(Enrol { worker, host, slots, term_seen, held: held.clone() });
+            let (addr, shelves) = (config.addr.as_str().into(), shop.depot.inventory());
+            let request = Request::Enrol(Enrol { worker, host, addr, slots, term_seen, held: held.clone(), shelves });
             let Ok(Response::Enrolled(enrolment)) = link.call(&request, Bytes::new(), 4 * SILENCE_MAX).await else {
                 tracing::warn!("no scheduler will enrol this worker; trying on");
                 shop.host.sleep(SILENCE_MAX / 10).await;
@@ -178,7 +193,10 @@ impl Foreman {
                 self.shop.host.detach(Attempt::new(self.shop.clone(), job.clone(), assignment).run(stop));
             }
             Order::Stop(attempt) => self.shop.holdings.stop(attempt),
-            Order::Forget(job) => _ = self.jobs.remove(&job),
+            Order::Forget(job) => {
+                self.jobs.remove(&job);
+                self.shop.depot.forget(job);
+            }
         }
     }
 

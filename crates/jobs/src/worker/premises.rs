@@ -3,6 +3,7 @@
 //! ```text
 //! FOLDER/accounts         the submitters seen so far, one a line; the line's number picks the account
 //! FOLDER/bin/pactfs       a link to this program, first on the tasks' PATH
+//! FOLDER/runs/            maps' output that does not fit in memory: see `shuffle`
 //! FOLDER/jobs/N/          one job; only its account may enter
 //!     files/              what it ships
 //!     ATTEMPT/            a working folder, with hard links to those files

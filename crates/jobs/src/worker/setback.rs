@@ -4,6 +4,8 @@ use std::io;
 
 use pactfs_types::{Error, ErrorKind};
 
+use crate::shuffle::Starved;
+
 pub(super) type Fallible<T> = Result<T, Setback>;
 
 /// Each reason reads on from "the attempt".
@@ -12,6 +14,7 @@ pub(super) enum Setback {
     Failed(String),
     Conflicted(String),
     Interrupted(String),
+    Starved(Starved),
     /// It waited too long for a slot.
     NoSlot,
 }
@@ -28,12 +31,13 @@ impl From<Error> for Setback {
     }
 }
 
-/// Trouble on the worker, unless it is the filesystem's error passed through `Read` or `Write`.
+/// Trouble on the worker, unless it is the filesystem's or a holder's error passed through `Read` or `Write`.
 impl From<io::Error> for Setback {
     fn from(error: io::Error) -> Self {
-        match error.downcast::<Error>() {
+        match error.downcast::<Error>().map_err(io::Error::downcast::<Starved>) {
             Ok(error) => error.into(),
-            Err(error) => {
+            Err(Ok(starved)) => Self::Starved(starved),
+            Err(Err(error)) => {
                 tracing::warn!(%error, "an attempt met trouble on this worker");
                 Self::Interrupted(format!("met trouble on its worker: {error}"))
             }

@@ -3,5 +3,6 @@
 mod answers;
 mod crashes;
 mod endings;
+mod lost_runs;
 mod rig;
 mod rights;

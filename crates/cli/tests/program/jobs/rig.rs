@@ -114,8 +114,7 @@ impl Rig {
     /// Waits until no job has left a file, a pin or a folder on a worker.
     #[track_caller]
     pub fn await_tidiness(&self) {
-        let left =
-            "pactfs ls /.pactfs/jobs/active; pactfs snapshot list --json; find cluster/*/tasks/jobs -mindepth 1 -prune";
+        let left = "pactfs ls /.pactfs/jobs/active; pactfs snapshot list --json; find cluster/*/tasks/{jobs,runs} -mindepth 1 -prune";
         eventually("temporary data was gone", || self.sh(left).trim() == "[]");
     }
 }

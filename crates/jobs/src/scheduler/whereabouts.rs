@@ -1,0 +1,110 @@
+//! Which workers hold a job's shelved runs, and so which runs are lost.
+//!
+//! None of this is stored: workers say what they hold when they enrol. A wrong picture costs a needless recomputation,
+//! or a reduce that is starved and tried again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use pactfs_types::NodeName;
+
+use crate::protocol::Recomputation;
+use crate::shuffle::Holder;
+
+/// One failure to recompute a run may be bad luck.
+const MISMATCHES_MAX: u32 = 2;
+
+#[derive(Default)]
+pub(super) struct Whereabouts {
+    /// By map. A holder may speak before its map's win is known.
+    runs: BTreeMap<u32, Run>,
+    /// The shelved runs with no holder.
+    lost: BTreeSet<u32>,
+    addrs: BTreeMap<NodeName, Arc<str>>,
+    /// What reduces are told, until something changes.
+    directory: Option<Arc<[Holder]>>,
+}
+
+#[derive(Default)]
+struct Run {
+    shelved: bool,
+    holders: Vec<NodeName>,
+    recomputed: bool,
+    mismatches: u32,
+}
+
+impl Whereabouts {
+    pub fn note_shelved(&mut self, map: u32) {
+        self.change(map, |run| run.shelved = true);
+    }
+
+    pub fn note_saved(&mut self, map: u32) {
+        if self.runs.contains_key(&map) {
+            self.change(map, |run| run.shelved = false);
+        }
+    }
+
+    pub fn note_holder(&mut self, map: u32, holder: NodeName, addr: &Arc<str>) {
+        self.addrs.insert(holder, addr.clone());
+        self.change(map, |run| run.holders.extend((!run.holders.contains(&holder)).then_some(holder)));
+    }
+
+    /// Returns whether it held anything.
+    pub fn strike_off(&mut self, holder: NodeName) -> bool {
+        if self.addrs.remove(&holder).is_none() {
+            return false;
+        }
+        let held = self.runs.iter().filter(|(_, run)| run.holders.contains(&holder));
+        for map in held.map(|(&map, _)| map).collect::<Vec<_>>() {
+            self.change(map, |run| run.holders.retain(|&other| other != holder));
+        }
+        true
+    }
+
+    /// Counts a recomputation that failed or printed something else. Returns whether the run is lost for good.
+    pub fn note_mismatch(&mut self, map: u32) -> bool {
+        self.change(map, |run| run.mismatches += 1);
+        self.is_lost(map) && self.runs[&map].mismatches >= MISMATCHES_MAX
+    }
+
+    pub fn note_recomputed(&mut self, map: u32) {
+        self.change(map, |run| run.recomputed = true);
+    }
+
+    pub fn is_lost(&self, map: u32) -> bool {
+        self.lost.contains(&map)
+    }
+
+    /// How to make good a map's run, if it is lost. One that is lost a second time is saved, so that a job ends even if
+    /// its workers cannot reach each other at all.
+    pub fn recomputation(&self, map: u32) -> Option<Recomputation> {
+        self.is_lost(map).then(|| Recomputation { save: self.runs[&map].recomputed })
+    }
+
+    pub fn lost(&self) -> &BTreeSet<u32> {
+        &self.lost
+    }
+
+    /// One holder for each shelved run. Call it only while none is lost.
+    pub fn directory(&mut self) -> Arc<[Holder]> {
+        let list = || {
+            let mut held = BTreeMap::<NodeName, Vec<u32>>::new();
+            for (&map, run) in self.runs.iter().filter(|(_, run)| run.shelved) {
+                held.entry(run.holders[0]).or_default().push(map);
+            }
+            held.into_iter().map(|(name, maps)| Holder { name, addr: self.addrs[&name].clone(), maps }).collect()
+        };
+        self.directory.get_or_insert_with(list).clone()
+    }
+
+    fn change(&mut self, map: u32, change: impl FnOnce(&mut Run)) {
+        let run = self.runs.entry(map).or_default();
+        change(run);
+        if run.shelved && run.holders.is_empty() {
+            self.lost.insert(map);
+        } else {
+            self.lost.remove(&map);
+        }
+        self.directory = None;
+    }
+}

@@ -1,0 +1,64 @@
+//! Which bytes each reduce reads, and from whom.
+//!
+//! Range split points are a function of all the runs' indexes, so every scheduler, and so every attempt, uses the same
+//! ones. A recomputed run has the same bytes, so only its holder changes.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use pactfs_records::{Partition, Partitioning, RunIndex};
+use pactfs_types::NodeName;
+use serde::{Deserialize, Serialize};
+
+/// What the scheduler works out once all maps have won.
+pub struct Routes {
+    runs: Vec<RunIndex>,
+    partitions: Vec<Partition>,
+}
+
+/// A worker, and the maps whose runs it has on its shelf.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holder {
+    pub name: NodeName,
+    pub addr: Arc<str>,
+    pub maps: Vec<u32>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReduceInput {
+    pub(super) partition: Partition,
+    /// In the order of their maps. None is empty.
+    pub(super) segments: Vec<Segment>,
+    /// Of all of the job's shelved runs, even those with nothing for this reduce. Any other run is saved.
+    pub holders: Arc<[Holder]>,
+}
+
+/// Some bytes of a map's run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Segment {
+    pub map: u32,
+    pub bytes: Range<u64>,
+}
+
+impl Routes {
+    /// `runs` are in the order of their maps.
+    pub fn new(partitioning: Partitioning, runs: Vec<RunIndex>) -> Self {
+        Self { partitions: partitioning.partitions(&runs), runs }
+    }
+
+    pub fn input(&self, reduce: u32, holders: Arc<[Holder]>) -> ReduceInput {
+        let partition = self.partitions[reduce as usize].clone();
+        let segments = (0..).zip(&self.runs).map(|(map, run)| Segment { map, bytes: run.locate(&partition) });
+        ReduceInput { segments: segments.filter(|segment| segment.length() > 0).collect(), partition, holders }
+    }
+}
+
+impl Segment {
+    pub fn length(&self) -> u64 {
+        self.bytes.end.saturating_sub(self.bytes.start)
+    }
+
+    pub fn first(&self, bytes: u64) -> Self {
+        Self { map: self.map, bytes: self.bytes.start..self.bytes.start + self.length().min(bytes) }
+    }
+}
