@@ -87,6 +87,9 @@ impl Kernel {
         let handle = FileHandle(self.tree.tick());
         self.files.lock().insert(handle, Arc::new(file));
         let flags = if access.write { FopenFlags::empty() } else { FopenFlags::FOPEN_NOFLUSH };
+        // On trial: past the page cache.
+        let is_direct = access.read != access.write && std::env::var_os("PACTFS_MOUNT_DIRECT").is_some();
+        let flags = if is_direct { flags | FopenFlags::FOPEN_DIRECT_IO } else { flags };
         Ok((OpenResponse::new(handle, flags), state.shown()))
     }
 }

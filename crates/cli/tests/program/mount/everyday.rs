@@ -1,0 +1,115 @@
+//! `pactfs mount`, and what two of them see of each other.
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Read, Write};
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use super::{Mounted, cluster, has_mounts};
+use crate::support::{eventually, random_bytes};
+
+#[test]
+fn what_one_mount_has_closed_another_sees_at_once() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let (here, there) = (Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there"));
+    for round in 0..100 {
+        // Every other round keeps the size.
+        let data = random_bytes(round / 2 * 7919 % 20_000);
+        fs::write(here.path("f"), &data).unwrap();
+        assert!(fs::read(there.path("f")).unwrap() == data, "round {round}");
+        if round % 10 == 9 {
+            fs::remove_file(here.path("f")).unwrap();
+            assert!(!there.path("f").exists());
+        }
+    }
+    fs::write(here.path("f"), "old").unwrap();
+    let (open, mut read) = (File::open(there.path("f")).unwrap(), [0; 3]);
+    open.read_exact_at(&mut read, 0).unwrap();
+    cluster.sh("printf new | pactfs write --offset 0 /f");
+    eventually("an open file shows the change", || open.read_exact_at(&mut read, 0).is_ok() && read == *b"new");
+}
+
+#[test]
+fn appends_from_two_mounts_all_land() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let _mounted = (Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there"));
+    cluster.sh("for m in here there; do for n in $(seq 50); do echo $m $n >> $m/log; done & done; wait");
+    assert_eq!(cluster.sh("sort -u here/log | wc -l; wc -l < there/log"), "100\n100\n");
+}
+
+#[test]
+fn a_file_that_another_mount_keeps_replacing_is_always_read_whole() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let (here, there) = (Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there"));
+    let replace = |round: u8| {
+        fs::write(here.path("next"), vec![round; 1000 * usize::from(round)]).unwrap();
+        fs::rename(here.path("next"), here.path("f")).unwrap();
+    };
+    replace(1);
+    let (mut first, done) = (File::open(there.path("f")).unwrap(), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !done.load(Ordering::Relaxed) {
+                let read = fs::read(there.path("f")).unwrap();
+                assert!(read == vec![read[0]; 1000 * usize::from(read[0])], "{} bytes of {}", read.len(), read[0]);
+            }
+        });
+        (2..200).for_each(replace);
+        done.store(true, Ordering::Relaxed);
+    });
+    let mut read = Vec::new();
+    first.read_to_end(&mut read).unwrap();
+    assert_eq!(read, [1; 1000]);
+}
+
+#[test]
+fn writes_to_a_file_that_another_has_replaced_fail_and_spare_the_new_one() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mounted = Mounted::new(&cluster, "mount");
+    let mut file = File::create(mounted.path("f")).unwrap();
+    cluster.sh("echo theirs | pactfs put - /next; pactfs mv /next /f");
+    file.write_all(b"mine").unwrap();
+    for _ in 0..2 {
+        assert_eq!(file.sync_all().unwrap_err().kind(), ErrorKind::StaleNetworkFileHandle);
+    }
+    assert_eq!(cluster.cat("/f"), b"theirs\n");
+}
+
+#[test]
+fn a_mount_has_its_users_rights_and_no_more() {
+    let Some(cluster) = cluster(&[]) else { return };
+    cluster.add_user("ann", "lab");
+    cluster.sh("echo x | pactfs put - /secret; pactfs chmod 600 /secret; echo x | pactfs put - /public");
+    cluster.sh("pactfs chmod 755 /");
+    let _mounted = Mounted::with_flags(&cluster, "mount", &["--cluster", "ann.toml"]);
+    for refused in ["cat mount/secret", ": >> mount/public", "touch mount/new", "rm -f mount/public"] {
+        cluster.try_sh(refused).failed(1, "Permission denied");
+    }
+    cluster.try_sh("chmod 666 mount/public").failed(1, "not permitted");
+    cluster.sh("test -r mount/public -a ! -w mount/public -a ! -r mount/secret");
+}
+
+#[test]
+fn it_ends_when_unmounted_and_commits_open_files_when_stopped() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mut mounted = Mounted::new(&cluster, "mount");
+    cluster.sh("fusermount3 -u mount");
+    assert!(mounted.process.wait().unwrap().success());
+
+    let mounted = Mounted::new(&cluster, "mount");
+    let mut file = File::create(mounted.path("f")).unwrap();
+    file.write_all(b"still open").unwrap();
+    drop(mounted);
+    assert!(!has_mounts(cluster.scratch()));
+    assert_eq!(cluster.cat("/f"), b"still open");
+}
+
+#[test]
+fn a_bad_folder_or_an_unreachable_cluster_says_what_to_do() {
+    let Some(cluster) = cluster(&[]) else { return };
+    cluster.try_sh("pactfs mount missing").failed(1, "mkdir");
+    cluster.try_sh("pactfs mount cluster").failed(1, "name an empty folder");
+    cluster.down().unwrap();
+    cluster.try_sh("mkdir mount; pactfs mount --timeout 200ms mount").failed(1, "pactfs status");
+    assert!(!has_mounts(cluster.scratch()));
+}

@@ -1,0 +1,54 @@
+//! `pactfs run --mount`.
+
+use super::{cluster, has_mounts};
+
+#[test]
+fn a_mounted_command_commits_wholly_or_not_at_all() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let script = "cd $PACTFS_MOUNT; mkdir d; echo 1 > d/a; pactfs cp /d/a /d/b; cat d/b; PACTFS_TXN= pactfs ls /";
+    let failed = cluster.try_sh(&format!("pactfs run --mount -- sh -c '{script}; exit 7'"));
+    assert_eq!(failed.stdout, b"1\n");
+    failed.failed(1, "changed nothing");
+    assert_eq!(cluster.sh("pactfs ls /"), "");
+    cluster.sh(&format!("mkdir tmp; TMPDIR=$PWD/tmp pactfs run --mount -- sh -c '{script}'; rmdir tmp"));
+    assert_eq!(cluster.sh("pactfs ls /d"), "a\nb\n");
+    assert!(!has_mounts(cluster.scratch()));
+}
+
+#[test]
+fn different_files_in_one_folder_do_not_conflict_but_a_listing_does() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let with_a_rival = |name: &str, also: &str| {
+        cluster.try_sh(&format!(
+            "pactfs run --mount -- sh -ec 'cd $PACTFS_MOUNT/d; stat . .. > /dev/null; sync .; {also}
+                echo mine > tmp.{name}; mv tmp.{name} {name}
+                PACTFS_TXN= pactfs run --mount -- sh -c \"echo theirs > \\$PACTFS_MOUNT/d/rival.{name}\"'"
+        ))
+    };
+    cluster.sh("pactfs mkdir /d");
+    with_a_rival("a", "true").succeeded();
+    with_a_rival("b", "ls").failed(1, "conflict on /d");
+    assert_eq!(cluster.sh("pactfs ls /d"), "a\nrival.a\nrival.b\n");
+}
+
+#[test]
+fn a_lost_write_stops_the_commit_even_if_the_command_ignores_it() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let script = "exec 3> $PACTFS_MOUNT/f; pactfs mv /f /g; echo lost >&3; exit 0";
+    cluster.try_sh(&format!("pactfs run --mount -- sh -c '{script}'")).failed(1, "could not write to /f");
+    assert_eq!(cluster.sh("pactfs ls /"), "");
+}
+
+#[test]
+fn a_removed_file_that_a_straggler_holds_open_is_not_committed() {
+    let Some(cluster) = cluster(&[]) else { return };
+    cluster.sh("pactfs run --mount -- sh -c 'cd $PACTFS_MOUNT; exec 3> f; rm f; sleep 1 > /dev/null 2>&1 &'");
+    assert_eq!(cluster.sh("pactfs ls /"), "");
+}
+
+#[test]
+fn within_a_transaction_it_mounts_that_one_and_passes_on_the_exit_code() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let inner = r#"pactfs run --mount --mount-at here -- sh -c "echo 1 > here/f; exit 9" || echo $?"#;
+    assert_eq!(cluster.sh(&format!("mkdir here; pactfs run -- sh -c '{inner}'; pactfs cat /f")), "9\n1\n");
+}
