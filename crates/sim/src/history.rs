@@ -110,6 +110,10 @@ impl<'a> Recorder<'a> {
         Self { history, number: records.len() - 1, files, txn }
     }
 
+    pub fn id(&self) -> TxnId {
+        self.txn.as_ref().expect("it is a transaction").id()
+    }
+
     pub async fn ask(&self, question: Question) -> Result<Reply> {
         let files = &self.files;
         let answer = match &question {

@@ -130,11 +130,13 @@ impl Nemesis {
 
     /// Makes trouble for as long as the run is to have it, and then mends everything.
     pub async fn run(self) {
-        let World { host, knobs, fabric, machines, .. } = &*self.world;
+        let World { dice, host, knobs, fabric, machines, wiretap, .. } = &*self.world;
         fabric.set_weather(self.weather);
+        wiretap.lock().sabotage_percent = dice.pick(&[0, 0, 5, 15]);
         _ = host.timeout(knobs.trouble, futures::future::join(self.strike_forever(), self.watch_recovery())).await;
         tracing::info!("healing");
         fabric.set_weather(knobs.calm);
+        wiretap.lock().sabotage_percent = 0;
         for machine in machines {
             machine.environment.disk_micros.store(knobs.disk_micros, Relaxed);
             machine.disk().set_full(false);
@@ -231,7 +233,7 @@ impl Nemesis {
             Fault::Censorship => {
                 let moment = dice.pick(&[dice.pick(&self.moments), dice.pick(&self.moments), Moment::Heartbeat]);
                 let (from, to) = dice.pick(&[(Some(name), None), (None, Some(name)), (Some(name), Some(other))]);
-                let fate = dice.pick(&[Fate::Lost, Fate::HeldUntil(self.world.executor.now() + lasts)]);
+                let fate = dice.pick(&[Fate::Lost, Fate::HeldFor(lasts)]);
                 let censor = self.world.wiretap.lock().appoint(Censor { moment, from, to, fate });
                 tracing::info!("{censor:?}");
                 host.sleep(lasts).await;
@@ -264,7 +266,7 @@ impl Nemesis {
                 self.world.start(name);
             }
             Fault::Rot if machine.role == Role::Datanode && self.claim_loss(machine) => {
-                machine.disk().with_image(|image| (0..dice.spread(1..=8)).for_each(|_| image.rot(dice)));
+                self.rot(machine, dice.spread(1..=8));
             }
             Fault::DeclaredLost if machine.role == Role::Namenode && self.claim_loss(machine) => {
                 // Nothing tells us when the last namenode has forgotten the declaration.
@@ -325,25 +327,28 @@ impl Nemesis {
 
     fn damage(&self, machine: &Machine) {
         let dice = &self.world.dice;
-        let mut backup = self.backups.lock().get(&machine.name).cloned().unwrap_or_default();
-        let what = machine.disk().with_image(|image| match dice.below(5) {
-            0 | 1 => {
-                *image = Image::default();
-                "empty disks"
-            }
-            2 | 3 => {
-                backup.lose_power(dice);
-                *image = backup;
-                "old disks"
-            }
-            _ => {
-                image.rot(dice);
-                "corrupt disks"
-            }
-        });
+        let backup = self.backups.lock().get(&machine.name).cloned().filter(|_| dice.percent(60));
+        let what = if dice.percent(20) {
+            self.rot(machine, 1);
+            "corrupt disks"
+        } else {
+            let what = if backup.is_some() { "old disks" } else { "empty disks" };
+            let mut other = backup.unwrap_or_default();
+            other.lose_power(dice);
+            machine.disk().with_image(|image| *image = other);
+            what
+        };
         tracing::info!(victim = %machine.name, "FAULT: {what}");
         self.world.count(format!("faults: {what}"));
-        machine.state.lock().blocks = None;
+        if machine.role == Role::Datanode {
+            machine.state.lock().blocks = None;
+            self.world.wiretap.lock().replaced_disk = Some(machine.name);
+        }
+    }
+
+    fn rot(&self, machine: &Machine, bits: u64) {
+        machine.disk().with_image(|image| (0..bits).for_each(|_| image.rot(&self.world.dice)));
+        self.world.wiretap.lock().has_a_datanode_rotted |= machine.role == Role::Datanode;
     }
 
     fn take_backups(&self) {

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::join_all;
 use pactfs_client::{Client, TO_THE_END};
 use pactfs_host::Host;
+use pactfs_types::coordinator::Request;
 use pactfs_types::op::WriteAt;
 use pactfs_types::{ErrorKind, FsPath, Result};
 
@@ -61,7 +62,7 @@ impl User<'_> {
     async fn write_at_once(&self) -> Result<()> {
         let txn = Recorder::begin(&self.world.history, &self.client, None).await?;
         let edits = self.edits(txn.number);
-        txn.commit(edits).await
+        self.world.check_commit(txn, edits).await
     }
 
     async fn read_and_write(&self) -> Result<()> {
@@ -79,7 +80,7 @@ impl User<'_> {
         match dice.below(10) {
             0 => txn.abort().await.map(drop),
             1 => Ok(()),
-            _ => txn.commit(Vec::new()).await,
+            _ => self.world.check_commit(txn, Vec::new()).await,
         }
     }
 
@@ -102,11 +103,14 @@ impl User<'_> {
         Recorder::query(&self.world.history, &self.client, at).ask(question).await.map(drop)
     }
 
-    /// Asks after somebody's recent transaction, or aborts it.
+    /// Asks after somebody's recent transaction, and may first abort it or end its session.
     async fn meddle(&self) -> Result<()> {
         let World { dice, history, .. } = self.world;
         let number = history.records().len().saturating_sub(dice.spread(1..=32) as usize);
         let Some(txn) = history.records().get(number).and_then(|record| record.txn) else { return Ok(()) };
+        if dice.percent(15) {
+            self.client.request(&Request::CloseSession { session: txn.session }).await?;
+        }
         match dice.percent(40) {
             true => history.learn(number, self.client.abort(txn)).await.map(drop),
             false => history.learn(number, self.client.outcome(txn)).await.map(drop),

@@ -15,7 +15,7 @@ use pactfs_store::Store;
 use pactfs_types::{Identity, NodeName, Role};
 use parking_lot::Mutex;
 
-use crate::check::deletions::Snapshots;
+use crate::check::copies::Snapshots;
 use crate::dice::Dice;
 use crate::history::History;
 use crate::knobs::{BLOCK_SERVICE, COORDINATOR_SERVICE, Knobs, PEER_SERVICE};

@@ -1,6 +1,6 @@
 //! The promises, each checked where it can be seen.
 
+pub mod copies;
 pub mod decisions;
-pub mod deletions;
 pub mod rest;
 pub mod serial;

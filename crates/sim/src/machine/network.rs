@@ -53,7 +53,7 @@ pub struct Passage<'a> {
 pub enum Fate {
     Unharmed,
     Lost,
-    HeldUntil(Duration),
+    HeldFor(Duration),
 }
 
 type Tap = Box<dyn Fn(Passage<'_>) -> Fate + Send + Sync>;
@@ -296,7 +296,7 @@ impl FrameSender for Sender {
         let held = match fate {
             Fate::Unharmed => Duration::ZERO,
             Fate::Lost => return,
-            Fate::HeldUntil(time) => time.saturating_sub(fabric.executor.now()),
+            Fate::HeldFor(time) => time,
         };
         if dice.percent(weather.repetition) {
             self.0.dispatch(frame.clone(), held + dice.millis(STRAGGLING_MS));

@@ -1,4 +1,4 @@
-//! At every deletion of a copy: nothing needs it.
+//! At every acknowledgment, each new block is on two disks. At every deletion of a copy, nothing needs it.
 //!
 //! What a snapshot needs is noted when we first hear of it. Reading that off the rows at the deletion would be too
 //! late, since a wrong deletion begins with dropping the very versions that would tell.
@@ -12,6 +12,8 @@ use pactfs_types::config::COPIES_MIN;
 use pactfs_types::coordinator::Grant;
 use pactfs_types::{BlockId, CopyId, NodeName, Position, Role, TxnId};
 
+use crate::history::Recorder;
+use crate::model::Edit;
 use crate::nemesis::DATANODE_LOSSES;
 use crate::world::World;
 
@@ -46,6 +48,25 @@ impl Snapshots {
 }
 
 impl World {
+    /// Runs a commit, and looks at the disks if it is acknowledged.
+    pub async fn check_commit(&self, txn: Recorder<'_>, last: Vec<Edit>) -> pactfs_types::Result<()> {
+        let losses = || (self.counted(DATANODE_LOSSES), self.wiretap.lock().may_hide_a_loss());
+        let (id, before) = (txn.id(), losses());
+        txn.commit(last).await?;
+        let needed = usize::from(COPIES_MIN) - usize::from(before.1 || losses() != before);
+        let rows = self.decided_rows();
+        let mut blocks = View::newest(&rows).blocks(None).map(|(block, _)| block).filter(|block| block.txn == id);
+        if let Some(block) = blocks.find(|block| self.good_copies(*block) < needed) {
+            self.fail(format!("{id} is acknowledged with block {block} on {} disks", self.good_copies(block)));
+        }
+        Ok(())
+    }
+
+    fn good_copies(&self, block: BlockId) -> usize {
+        let held = self.all(Role::Datanode).filter_map(|machine| machine.blocks()?.held(block));
+        held.filter(|held| held.condition == Condition::Good).count()
+    }
+
     pub fn check_deletion(&self, datanode: NodeName, copy: CopyId) -> Result<(), String> {
         let (rows, block) = (self.decided_rows(), copy.block);
         let view = View::newest(&rows);
@@ -61,8 +82,7 @@ impl World {
         if row.lists(datanode, copy.nonce) {
             return Err("the block's row lists it".into());
         }
-        let held = self.all(Role::Datanode).filter_map(|machine| machine.blocks()?.held(block));
-        let left = held.filter(|held| held.condition == Condition::Good).count();
+        let left = self.good_copies(block);
         // The keeper may be counting on a copy that is lost, and cannot know it yet.
         let needed = usize::from(COPIES_MIN) - usize::from(self.counted(DATANODE_LOSSES) > 0);
         if left < needed { Err(format!("only {left} others are left")) } else { Ok(()) }
