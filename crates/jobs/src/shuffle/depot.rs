@@ -35,7 +35,7 @@ const SAVES_AT_ONCE: usize = 8;
 /// A request to save is answered after this long in any case, so that silence means trouble with the holder.
 const SAVE_HOLD_TIME: Duration = Duration::from_secs(1);
 /// Giving up costs the recomputation of all that the holder has, and the scheduler notices a paused one sooner.
-const CALL_TIME_MAX: Duration = Duration::from_secs(5);
+const CALL_TIME_MAX: Duration = Duration::from_secs(15);
 
 struct Shelves;
 
@@ -209,6 +209,11 @@ impl Depot {
             Ok(())
         };
         stream::iter(0..holders.len()).map(ask).buffer_unordered(HOLDERS_AT_ONCE).try_collect().await
+    }
+
+    /// Where to begin among `count` requests, so that a job's reduces do not all queue at the same few holders.
+    pub(super) fn any_of(&self, count: usize) -> usize {
+        self.host.random() as usize % count.max(1)
     }
 
     async fn call(&self, holder: &Holder, request: &Request) -> Result<(Response, Bytes), Starved> {

@@ -111,6 +111,8 @@ impl Sources<'_> {
             errands[*index].bytes += segment.length();
             errands[*index].segments.push(segment);
         }
+        let first = self.depot.any_of(errands.len());
+        errands.rotate_left(first);
         errands
     }
 

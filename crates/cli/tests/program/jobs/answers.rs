@@ -64,6 +64,17 @@ fn shuffles_sort_and_group() {
 }
 
 #[test]
+fn a_partition_may_be_larger_than_a_workers_memory() {
+    let rig = Rig::new(2, 1);
+    (0..4).for_each(|map| rig.put(&format!("/in/{map}"), "x\n"));
+    // Of each worker's two runs of 20 MB, the second goes to its disk.
+    let stages = "map.command = \"seq -f '%0999.0f' $PACTFS_TASK 4 79999\"\n\
+                  reduce = { command = \"cmp - <(seq -f '%0999.0f' 0 79999) && echo same\", tasks = 1 }";
+    assert_eq!(rig.run("large", "/in", stages), "same\n");
+    rig.await_tidiness();
+}
+
+#[test]
 fn tasks_get_what_they_are_promised() {
     let rig = Rig::new(1, 2);
     for name in ["a.txt", "b.txt", "c.log", ".hidden.txt", "sub/d.txt"] {

@@ -1,5 +1,7 @@
 //! The board's decisions, scripted with a clock that we turn by hand.
 
+mod lost_runs;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +13,7 @@ use super::plan::MapTask;
 use super::progress::Chore;
 use crate::Stage;
 use crate::job::{AttemptId, Job, JobId, TaskId, Term, Win};
-use crate::protocol::{Attempt, Ending, Enrol, Enrolment, Order, Progress, Update, Verdict};
+use crate::protocol::{Attempt, Ending, Enrol, Enrolment, Order, Progress, Recomputation, Update, Verdict};
 use crate::shuffle::Shuffle;
 use crate::spec::Spec;
 
@@ -25,13 +27,23 @@ struct Script {
     workers: Vec<(Enrolment, u64)>,
     holders: FxHashMap<AttemptId, NodeName>,
     stopped: Vec<AttemptId>,
+    recomputations: Vec<Recomputation>,
+    forgotten: Vec<JobId>,
 }
 
 impl Script {
     fn new(slots: &[u32]) -> Self {
         let (board, now) = (Board::new(TERM, Now::default()), Now::default());
-        let mut script =
-            Self { board, now, chores: vec![], workers: vec![], holders: Default::default(), stopped: vec![] };
+        let mut script = Self {
+            board,
+            now,
+            chores: vec![],
+            workers: vec![],
+            holders: Default::default(),
+            stopped: vec![],
+            recomputations: vec![],
+            forgotten: vec![],
+        };
         for (number, &slots) in slots.iter().enumerate() {
             script.enrol(&format!("w{number}"), slots, Vec::new());
         }
@@ -45,16 +57,24 @@ impl Script {
     }
 
     fn enrol(&mut self, name: &str, slots: u32, held: Vec<Update>) {
+        self.enrol_with_shelves(name, slots, held, Vec::new());
+    }
+
+    fn enrol_with_shelves(&mut self, name: &str, slots: u32, held: Vec<Update>, shelves: Vec<(JobId, Vec<u32>)>) {
         let worker = name.parse().unwrap();
         self.holders.extend(held.iter().map(|update| (update.attempt.id, worker)));
-        let (host, addr, shelves) = (name.into(), name.into(), Vec::new());
+        let (host, addr) = (name.into(), name.into());
         let enrolment =
             self.step(|board| board.enrol(Enrol { worker, host, addr, slots, term_seen: TERM, held, shelves }));
         self.workers.push((enrolment, 0));
     }
 
     fn admit(&mut self, id: JobId, user: &str) {
-        let text = format!("name = '{id}'\ninput = ['/in']\noutput = '/out'\nmax_attempts = 2\n[map]\ncommand = 'cat'");
+        self.admit_stages(id, user, "map.command = 'cat'");
+    }
+
+    fn admit_stages(&mut self, id: JobId, user: &str, stages: &str) {
+        let text = format!("name = '{id}'\ninput = ['/in']\noutput = '/out'\nmax_attempts = 2\n{stages}");
         let (spec, user) =
             (Spec::parse(&text).unwrap().0, User { name: user.into(), groups: vec![], superuser: false });
         let job =
@@ -90,9 +110,11 @@ impl Script {
                     Order::Run(assignment) => {
                         self.holders.insert(assignment.attempt.id, enrolment.worker);
                         attempts.push(assignment.attempt);
+                        self.recomputations.extend(assignment.recomputation);
                     }
                     Order::Stop(id) => self.stopped.push(id),
-                    Order::Learn(_) | Order::Forget(_) => {}
+                    Order::Forget(job) => self.forgotten.push(job),
+                    Order::Learn(_) => {}
                 }
             }
         }
