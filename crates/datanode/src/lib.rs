@@ -20,6 +20,7 @@ pub mod store;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use pactfs_host::{Disk, Host, Listener, Network, Task};
 use pactfs_net::{CoordinatorLink, serve};
@@ -35,7 +36,7 @@ use crate::store::BlockStore;
 
 /// A running datanode. It stops when dropped.
 pub struct Datanode {
-    store: Arc<BlockStore>,
+    service: Arc<Service>,
     _tasks: Vec<Task>,
 }
 
@@ -62,6 +63,8 @@ impl Datanode {
             receipt_key: config.receipt_key,
             gate: gate.clone(),
             store: store.clone(),
+            received_bytes: Default::default(),
+            sent_bytes: Default::default(),
         });
         let reporter = Reporter {
             host: host.clone(),
@@ -74,8 +77,9 @@ impl Datanode {
             incarnation,
             filesystem,
         };
+        let served = service.clone();
         let mut tasks = vec![
-            serve(&host, listener, move |call| service.clone().answer(call)),
+            serve(&host, listener, move |call| served.clone().answer(call)),
             host.spawn(reporter.run()),
             host.spawn(store.clone().tidy()),
         ];
@@ -83,11 +87,16 @@ impl Datanode {
             let scrub = scrub::scrub(host.clone(), store.clone(), tunables.scrub_bytes_per_s, tunables.scrub_pause);
             tasks.push(host.spawn(scrub));
         }
-        Ok(Self { store, _tasks: tasks })
+        Ok(Self { service, _tasks: tasks })
     }
 
     /// What the datanode holds, for tests and the simulator to inspect.
     pub fn store(&self) -> &Arc<BlockStore> {
-        &self.store
+        &self.service.store
+    }
+
+    /// The bytes of blocks that it has been sent, and has sent, since it started.
+    pub fn traffic_bytes(&self) -> (u64, u64) {
+        (self.service.received_bytes.load(Ordering::Relaxed), self.service.sent_bytes.load(Ordering::Relaxed))
     }
 }

@@ -1,6 +1,7 @@
 //! Answers clients and other datanodes. Each request may come twice, and is then answered alike.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use pactfs_host::Host;
@@ -22,6 +23,8 @@ pub struct Service {
     pub receipt_key: Key,
     pub gate: Arc<Gate>,
     pub store: Arc<BlockStore>,
+    pub received_bytes: AtomicU64,
+    pub sent_bytes: AtomicU64,
 }
 
 impl Service {
@@ -36,6 +39,7 @@ impl Service {
 
     async fn put(&self, bearer: Bearer, put: Put, data: Bytes) -> Result<Response, Refusal> {
         let block = self.gate.admit_put(&put.ticket, bearer, self.host.now())?;
+        self.received_bytes.fetch_add(data.len() as u64, Ordering::Relaxed);
         let whole = Whole { block, bytes: put.block_bytes, checksum: Some(put.block_sum) };
         let part = Part::new(whole, put.offset, data)?;
         if part.sums() != put.chunk_sums {
@@ -61,6 +65,7 @@ impl Service {
             Ok((block, range.offset..range.offset.saturating_add(range.bytes)))
         };
         let (results, body) = self.store.read(ranges.iter().map(admit).collect()).await;
+        self.sent_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
         Reply::with_body(Ok(Response::Ranges(results)), body)
     }
 

@@ -31,7 +31,7 @@ impl Shared {
         })
     }
 
-    fn space(&self) -> Space {
+    pub fn space(&self) -> Space {
         let counters = self.view().counters();
         let mut space = Space {
             files: counters.files,

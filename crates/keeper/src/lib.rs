@@ -168,6 +168,10 @@ impl Keeper {
         self.shared.registry.read().describe()
     }
 
+    pub fn space(&self) -> pactfs_types::keeper::Space {
+        self.shared.space()
+    }
+
     pub fn census(&self) -> Census {
         let under_replicated_blocks = self.shared.view().counters().under_replicated_blocks;
         let registry = self.shared.registry.read();

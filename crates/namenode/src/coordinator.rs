@@ -10,6 +10,7 @@ use pactfs_replica::{Deposed, Leadership};
 use pactfs_store::Store;
 use pactfs_types::config::check_copies;
 use pactfs_types::coordinator::{self as protocol, ALLOCATION_MAX, Outcome, Refusal, Request, Response, Status};
+use pactfs_types::figures::Commits;
 use pactfs_types::ticket::{Bearer, Key, Validity, WriteTicket};
 use pactfs_types::{
     BlockId, Error, FilesystemId, Identity, NAME_BYTES_MAX, NodeName, Position, TxnId, User, check_name,
@@ -37,6 +38,7 @@ pub(crate) struct Coordinator {
     pub ticket_key: Key,
     /// Where losers wait for their turn, so that only one at a time holds up the pipeline.
     pub turn: tokio::sync::Mutex<()>,
+    pub commits: parking_lot::Mutex<Commits>,
     took_over: Instant,
     served_before: ServedTime,
 }
@@ -86,6 +88,7 @@ impl Coordinator {
                 ticket_key: config.key.for_tickets(),
                 served_before: ledger::served_time(View::newest(store)),
                 turn: tokio::sync::Mutex::new(()),
+                commits: Default::default(),
                 config,
                 leadership,
                 pipeline,
@@ -207,6 +210,7 @@ impl Coordinator {
         status.datanodes_live = census.live;
         status.datanodes_dead = census.dead;
         status.under_replicated_blocks = census.under_replicated_blocks;
+        status.commits = Some(Box::new(self.commits.lock().clone()));
     }
 
     /// Whether a decided batch has recorded the end of `txn`.

@@ -210,7 +210,7 @@ impl Coordinator {
         mut results: Vec<StepResult>,
         again: Option<Arc<[Step]>>,
     ) -> Result<Executed, Refusal> {
-        let mut losses = 0;
+        let (asked, mut losses) = (self.host.now(), 0);
         let verdict = loop {
             let (this, txn) = (self.clone(), open.clone());
             let turn = again.clone().filter(|steps| losses >= LOSSES_BEFORE_TURN && is_brief(steps));
@@ -245,10 +245,13 @@ impl Coordinator {
         };
         match verdict {
             Verdict::Committed => {
+                let latency = self.host.now() - asked;
+                self.commits.lock().record(latency);
                 ended(&mut progress, Outcome::Committed);
                 Ok(progress.answered(Executed::Committed { results: Some(results) }))
             }
             Verdict::Aborted(error) => {
+                self.commits.lock().conflicts += u64::from(error.kind == ErrorKind::Conflict);
                 ended(&mut progress, Outcome::Aborted);
                 Err(error.into())
             }

@@ -27,6 +27,7 @@ use pactfs_net::{Call, Reply, serve};
 use pactfs_replica::Replica;
 use pactfs_store::Store;
 use pactfs_types::coordinator::{self as protocol, Refusal, Request, Response, Status};
+use pactfs_types::keeper::Space;
 use pactfs_types::{Error, Identity, NodeName, Reign, Role};
 use parking_lot::RwLock;
 use tokio::sync::Notify;
@@ -46,6 +47,7 @@ pub struct PeerSide {
 
 /// Runs until dropped.
 pub struct Namenode {
+    node: Arc<Node>,
     _reigns: Task,
     _server: Task,
 }
@@ -83,11 +85,21 @@ impl Namenode {
             took_over: Notify::new(),
         });
         let reigns = host.spawn(node.clone().reign_whenever_elected());
+        let served = node.clone();
         let server = serve(&host, listener, move |call: Call<protocol::Coordinator>| {
-            let node = node.clone();
+            let node = served.clone();
             async move { Reply::new(node.answer(call).await) }
         });
-        Ok(Self { _reigns: reigns, _server: server })
+        Ok(Self { node, _reigns: reigns, _server: server })
+    }
+
+    pub fn status(&self) -> Status {
+        self.node.status()
+    }
+
+    /// Only the coordinator knows.
+    pub fn space(&self) -> Option<Space> {
+        Some(self.node.coordinator()?.keeper.space())
     }
 }
 
@@ -154,6 +166,7 @@ impl Node {
             datanodes_live: 0,
             datanodes_dead: 0,
             under_replicated_blocks: 0,
+            commits: None,
         };
         if let Some(coordinator) = self.coordinator() {
             status.writable = replica.writable;

@@ -77,6 +77,11 @@ impl Credentials {
         identity_in(&CertificateDer::from_pem_slice(self.certificate.as_bytes()).map_err(BadCredentials::from)?)
     }
 
+    /// The authority's certificate, this identity's, and its key, for other programs that speak TLS.
+    pub fn pem(&self) -> [&str; 3] {
+        [&self.authority, &self.certificate, &self.key]
+    }
+
     /// The same as its authority's.
     pub fn cluster_id(&self) -> String {
         fingerprint(&self.authority)

@@ -7,11 +7,15 @@ mod channel;
 mod credentials;
 mod framing;
 mod link;
+mod pass;
 mod server;
 mod tls;
+mod visitor;
 
 pub use channel::{CallError, Channel};
 pub use credentials::{Authority, BadCredentials, Credentials};
 pub use link::{CoordinatorLink, LinkError};
+pub use pass::BadPass;
 pub use server::{Call, Hangup, Reply, serve};
 pub use tls::TlsNetwork;
+pub use visitor::{Approach, Stream, Visitor};

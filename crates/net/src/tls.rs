@@ -6,14 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pactfs_host::{BoxFuture, Connection, Listener, Network};
-use pactfs_types::Identity;
+use pactfs_types::{Identity, Role};
 use rustix::net::sockopt;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use tokio::io::BufReader;
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
@@ -22,9 +22,16 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::credentials::{BadCredentials, Credentials, NODE_HOST_NAME, identity_in};
 use crate::framing;
+use crate::visitor::{Approach, Stream, Visitor};
 
 /// The version of everything on the wire. Peers of different versions fail in the handshake.
 const WIRE_VERSION: &[u8] = b"pactfs/1";
+const HTTP: &[u8] = b"http/1.1";
+/// HTTP on behalf of someone else.
+const TUNNEL: &[u8] = b"pactfs-tunnel/1";
+/// The first byte of every TLS connection.
+const HANDSHAKE_RECORD: u8 = 22;
+const VISITORS_WAITING_MAX: usize = 64;
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 const HANDSHAKES_MAX: usize = 2048;
 const LISTEN_BACKLOG: u32 = 4096;
@@ -38,6 +45,7 @@ pub struct TlsNetwork {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
     runtime: Handle,
+    visitors: Option<mpsc::Sender<Visitor>>,
 }
 
 impl TlsNetwork {
@@ -53,7 +61,26 @@ impl TlsNetwork {
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
             runtime,
+            visitors: None,
         })
+    }
+
+    /// Those who come for HTTP to any port that this network listens on from now on. Otherwise they are hung up on.
+    pub fn visitors(&mut self) -> mpsc::Receiver<Visitor> {
+        let (arrivals, visitors) = mpsc::channel(VISITORS_WAITING_MAX);
+        self.visitors = Some(arrivals);
+        visitors
+    }
+
+    /// A stream that the node at `addr`, which must have `role`, takes for an unknown visitor's.
+    pub async fn tunnel_to(&self, addr: &str, role: Role) -> io::Result<impl Stream + use<>> {
+        let mut config = ClientConfig::clone(self.connector.config());
+        config.alpn_protocols = vec![TUNNEL.to_vec()];
+        let stream = timeout(HANDSHAKE_TIME_MAX, dial(Arc::new(config).into(), addr)).await??;
+        if peer_of(&stream)?.role != role {
+            return Err(io::Error::other(format!("{addr} is not a {}", role.name())));
+        }
+        Ok(stream)
     }
 }
 
@@ -78,7 +105,7 @@ fn configs(credentials: &Credentials) -> Result<(ClientConfig, ServerConfig), Bo
         .with_safe_default_protocol_versions()?
         .with_client_cert_verifier(verifier)
         .with_single_cert(chain, key)?;
-    server.alpn_protocols = vec![WIRE_VERSION.to_vec()];
+    server.alpn_protocols = [WIRE_VERSION, TUNNEL, HTTP].map(<[u8]>::to_vec).into();
     server.send_tls13_tickets = 0;
     Ok((client, server))
 }
@@ -90,15 +117,8 @@ impl Network for TlsNetwork {
 
     fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Connection>> {
         let (connector, addr) = (self.connector.clone(), addr.to_owned());
-        let dialing = self.runtime.spawn(async move {
-            let dial = async {
-                let socket = prepare(TcpStream::connect(addr).await?)?;
-                let name = ServerName::try_from(NODE_HOST_NAME).expect("a valid name");
-                let tls = connector.connect_with(name, socket, |tls| tls.set_buffer_limit(Some(SOCKET_WRITE_BYTES)));
-                established(tls.await?.into())
-            };
-            timeout(HANDSHAKE_TIME_MAX, dial).await?
-        });
+        let dialing =
+            self.runtime.spawn(async move { established(timeout(HANDSHAKE_TIME_MAX, dial(connector, &addr)).await??) });
         Box::pin(async move { dialing.await? })
     }
 
@@ -115,7 +135,7 @@ impl Network for TlsNetwork {
             bind().map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {addr}: {error}")))?;
         let addr = socket.local_addr()?.to_string();
         let (proved, peers) = mpsc::channel(64);
-        self.runtime.spawn(accept_all(socket, self.acceptor.clone(), proved));
+        self.runtime.spawn(accept_all(socket, self.acceptor.clone(), proved, self.visitors.clone()));
         Ok(Box::new(TlsListener { addr, peers }))
     }
 }
@@ -142,7 +162,12 @@ impl Listener for TlsListener {
 }
 
 /// Shakes hands with many peers at once, so that a silent one holds up nobody.
-async fn accept_all(listener: TcpListener, acceptor: TlsAcceptor, proved: mpsc::Sender<Connection>) {
+async fn accept_all(
+    listener: TcpListener,
+    acceptor: TlsAcceptor,
+    proved: mpsc::Sender<Connection>,
+    visitors: Option<mpsc::Sender<Visitor>>,
+) {
     let handshakes = Arc::new(Semaphore::new(HANDSHAKES_MAX));
     loop {
         let permit = handshakes.clone().acquire_owned().await.expect("never closed");
@@ -159,19 +184,46 @@ async fn accept_all(listener: TcpListener, acceptor: TlsAcceptor, proved: mpsc::
                 continue;
             }
         };
-        let (acceptor, proved) = (acceptor.clone(), proved.clone());
+        let (acceptor, proved, visitors) = (acceptor.clone(), proved.clone(), visitors.clone());
         tokio::spawn(async move {
-            let handshake = async {
-                let tls = acceptor.accept_with(prepare(socket)?, |tls| tls.set_buffer_limit(Some(SOCKET_WRITE_BYTES)));
-                established(tls.await?.into())
-            };
+            let handshake = greet(socket, acceptor);
             match timeout(HANDSHAKE_TIME_MAX, handshake).await.unwrap_or_else(|late| Err(late.into())) {
-                Ok(connection) => _ = proved.send(connection).await,
+                Ok(Arrival::Peer(connection)) => _ = proved.send(connection).await,
+                // Never waited for, so that a crowd of visitors keeps no peer out.
+                Ok(Arrival::Visitor(visitor)) => _ = visitors.map(|visitors| visitors.try_send(visitor)),
                 Err(error) => tracing::debug!(%from, %error, "handshake failed"),
             }
             drop(permit);
         });
     }
+}
+
+enum Arrival {
+    Peer(Connection),
+    Visitor(Visitor),
+}
+
+async fn greet(socket: TcpStream, acceptor: TlsAcceptor) -> io::Result<Arrival> {
+    let mut socket = prepare(socket)?;
+    if socket.fill_buf().await?.first() != Some(&HANDSHAKE_RECORD) {
+        let from_here = socket.get_ref().peer_addr()?.ip().to_canonical().is_loopback();
+        let approach = if from_here { Approach::Private } else { Approach::Exposed };
+        return Ok(Arrival::Visitor(Visitor { stream: Box::new(socket), approach }));
+    }
+    let stream: TlsStream<_> =
+        acceptor.accept_with(socket, |tls| tls.set_buffer_limit(Some(SOCKET_WRITE_BYTES))).await?.into();
+    let approach = match stream.get_ref().1.alpn_protocol() {
+        Some(WIRE_VERSION) => return established(stream).map(Arrival::Peer),
+        Some(TUNNEL) => Approach::Private,
+        _ => Approach::Certified(peer_of(&stream)?),
+    };
+    Ok(Arrival::Visitor(Visitor { stream: Box::new(stream), approach }))
+}
+
+async fn dial(connector: TlsConnector, addr: &str) -> io::Result<TlsStream<BufReader<TcpStream>>> {
+    let socket = prepare(TcpStream::connect(addr).await?)?;
+    let name = ServerName::try_from(NODE_HOST_NAME).expect("a valid name");
+    Ok(connector.connect_with(name, socket, |tls| tls.set_buffer_limit(Some(SOCKET_WRITE_BYTES))).await?.into())
 }
 
 fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
@@ -183,10 +235,15 @@ fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
 }
 
 fn established(stream: TlsStream<BufReader<TcpStream>>) -> io::Result<Connection> {
-    let (_, tls) = stream.get_ref();
-    let certificate = tls.peer_certificates().and_then(<[_]>::first);
-    let certificate = certificate.filter(|_| tls.alpn_protocol() == Some(WIRE_VERSION));
-    let certificate = certificate.ok_or_else(|| io::Error::other("the peer does not speak this version of pactfs"))?;
-    let peer = identity_in(certificate).map_err(io::Error::other)?;
+    if stream.get_ref().1.alpn_protocol() != Some(WIRE_VERSION) {
+        return Err(io::Error::other("the peer does not speak this version of pactfs"));
+    }
+    let peer = peer_of(&stream)?;
     Ok(framing::connection(stream, peer))
+}
+
+fn peer_of(stream: &TlsStream<BufReader<TcpStream>>) -> io::Result<Identity> {
+    let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+    identity_in(certificate.ok_or_else(|| io::Error::other("the peer showed no certificate"))?)
+        .map_err(io::Error::other)
 }

@@ -13,6 +13,8 @@ use crate::peers::{Links, Node, Peers};
 
 /// Runs until dropped.
 pub struct Arbiter {
+    linked: Arc<Linked>,
+    namenodes: Vec<NodeName>,
     _tasks: Vec<Task>,
 }
 
@@ -31,7 +33,13 @@ impl Arbiter {
         let peers = Peers::new(&host, network, Role::Arbiter, &config)?;
         let arbiter = Mutex::new(pactfs_commit::Arbiter::new(peers.me, Names::of(&config.roster), config.settings));
         let (links, dialers) = peers.links();
-        Ok(Self { _tasks: peers.run(listener, dialers, &Arc::new(Linked { arbiter, links })) })
+        let linked = Arc::new(Linked { arbiter, links });
+        let namenodes = config.roster.namenodes.iter().map(|namenode| namenode.name).collect();
+        Ok(Self { _tasks: peers.run(listener, dialers, &linked), linked, namenodes })
+    }
+
+    pub fn namenodes_heard(&self) -> usize {
+        self.namenodes.iter().filter(|&&namenode| self.linked.hears(namenode)).count()
     }
 }
 

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::Layout;
 use crate::datanode::DatanodeInfo;
+use crate::figures::Commits;
 use crate::op::{Step, StepResult};
 use crate::ticket::{Claim, Receipt, Signed, WriteTicket};
 use crate::{Error, NodeName, Position, Reign, SessionId, TxnId, User, keeper, wire};
@@ -220,4 +221,6 @@ pub struct Status {
     pub datanodes_live: u32,
     pub datanodes_dead: u32,
     pub under_replicated_blocks: u64,
+    /// None unless `from` is serving as coordinator.
+    pub commits: Option<Box<Commits>>,
 }

@@ -6,6 +6,7 @@ pub mod config;
 pub mod coordinator;
 pub mod datanode;
 mod error;
+pub mod figures;
 mod identity;
 mod ids;
 pub mod keeper;

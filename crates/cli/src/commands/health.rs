@@ -17,7 +17,7 @@ use crate::output::{self, list, or_dash, row, table};
 use crate::units::size;
 
 /// `status` must answer quickly just when things are broken, so it does not wait out a scheduler's absence.
-const SCHEDULER_PATIENCE: Duration = Duration::from_secs(2);
+pub const SCHEDULER_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Subcommand)]
 #[command(defer = true)]
@@ -52,7 +52,8 @@ impl Health {
 }
 
 async fn status(context: &Context, client: &Client) -> Result<()> {
-    let has_schedulers = !context.config()?.roster.schedulers.is_empty();
+    let roster = context.config()?.roster;
+    let has_schedulers = !roster.schedulers.is_empty();
     let jobs = context.jobs(SCHEDULER_PATIENCE.min(context.timeout))?;
     let ask_scheduler = async { if has_schedulers { jobs.scheduler_status().await.ok() } else { None } };
     let (status, scheduling) = tokio::join!(client.status(), ask_scheduler);
@@ -63,6 +64,7 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
     let scheduler = scheduling.as_ref().map(|it| it.scheduler);
     let (workers, jobs) = scheduling.map_or_else(Default::default, |it| (it.workers, it.jobs.len()));
     let (slots, busy_slots) = workers.iter().fold((0, 0), |(all, busy), it| (all + it.slots, busy + it.busy_slots));
+    let dashboard = super::dashboard::url(&roster, scheduler);
     let report = json!({
         "coordinator": status.coordinator,
         "members": status.members,
@@ -80,7 +82,7 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
         "block_size": status.layout.block_bytes,
         "copies": status.layout.copies,
         "advice": status.advice,
-        "dashboard": null,
+        "dashboard": dashboard,
     });
     context.report(&report, || {
         let rows = [
@@ -96,6 +98,7 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
             row!["blocks", format!("{} under-replicated", status.under_replicated_blocks)],
             row!["scheduler", or_dash(scheduler)],
             row!["workers", format!("{} live, {busy_slots} of {slots} slots busy, {jobs} jobs", workers.len())],
+            row!["dashboard", or_dash(dashboard.map(|url| format!("{url}; `pactfs dashboard` lets you in")))],
         ];
         table(rows.into_iter().chain(status.advice.iter().map(|advice| row!["to do", advice])))
     })

@@ -2,7 +2,9 @@
 
 mod admin;
 mod cluster;
+mod dashboard;
 mod edit;
+mod figures;
 mod get;
 mod health;
 mod inspect;
@@ -56,6 +58,8 @@ pub enum Command {
     Job(job::Job),
     #[command(flatten)]
     Health(health::Health),
+    /// Print the link that opens the dashboard in a browser, with your rights
+    Dashboard(dashboard::Dashboard),
     #[command(subcommand)]
     Admin(admin::Admin),
     #[command(subcommand)]
@@ -98,6 +102,7 @@ impl Command {
             Self::Txn(txn) => context.with_client(One, async |client| txn.run(context, client).await),
             Self::Job(job) => crate::context::block_on(One, job.run(context)),
             Self::Health(health) => context.with_client(One, async |client| health.run(context, client).await),
+            Self::Dashboard(dashboard) => crate::context::block_on(One, dashboard.run(context)),
             Self::Admin(admin) => context.with_client(One, async |client| admin.run(context, client).await),
             Self::Cluster(cluster) => cluster.run(context),
             Self::Init(init) => init.run(context),

@@ -2,7 +2,6 @@
 //!
 //! A node has no orderly way to stop: it must survive a crash anyway, so a signal simply ends the process.
 
-use std::any::Any;
 use std::io::IsTerminal;
 use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
@@ -16,16 +15,19 @@ use pactfs_cluster::{NodeConfig, Secrets};
 use pactfs_datanode::Datanode;
 use pactfs_host::{Host, Listener, LocalDisk, Network};
 use pactfs_jobs::{Scheduler, SchedulerConfig, Worker, WorkerConfig};
+use pactfs_monitor::{Dashboard, Site};
 use pactfs_namenode::{Namenode, PeerSide};
-use pactfs_net::TlsNetwork;
+use pactfs_net::{TlsNetwork, Visitor};
 use pactfs_replica::Arbiter;
 use pactfs_store::Store;
 use pactfs_types::Role;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc;
 use tracing_subscriber::EnvFilter;
 
+use super::figures::Measured;
 use crate::context::{Context, cores, host_name};
 use crate::{output, units};
 
@@ -81,9 +83,12 @@ pub struct Flags {
     /// Threads for the network and for computing
     #[arg(long, value_name = "N")]
     threads: Option<std::num::NonZeroUsize>,
-    /// What to log on stderr, such as `debug` or `info,pactfs_replica=debug`. With --json, logs are JSON
+    /// What to log on stderr, such as `debug` or `info,pactfs_replica=debug`
     #[arg(long, value_name = "FILTER", env = "PACTFS_LOG", default_value = "info")]
     log: String,
+    /// `json` logs one object a line, as --json does
+    #[arg(long, value_name = "FORMAT", env = "PACTFS_LOG_FORMAT", default_value = "text", value_parser = ["text", "json"])]
+    log_format: String,
 }
 
 #[derive(Args)]
@@ -132,21 +137,26 @@ impl Serve {
             Self::Scheduler(flags) => (Role::Scheduler, flags, 2),
             Self::Worker(worker) => (Role::Worker, &worker.flags, cores().clamp(2, 4)),
         };
-        start_logging(&flags.log, context.json)?;
+        start_logging(&flags.log, context.json || flags.log_format == "json")?;
         stop_on_panic();
         raise_open_file_limit();
         let runtime = runtime(role.name(), flags.threads.map_or(threads, usize::from))?;
         let _entered = runtime.enter();
-        let node = Node::load(role, flags)?;
-        let _running = match &self {
+        let (node, visitors) = Node::load(role, flags)?;
+        let running: Running = match &self {
             Self::Namenode { data, peer_listen, .. } => node.start_namenode(data, peer_listen.as_deref())?,
             Self::Arbiter(_) => {
-                Box::new(Arbiter::start(Host::current(), node.network.clone(), node.listen()?, node.replica_config())?)
+                Arc::new(Arbiter::start(Host::current(), node.network.clone(), node.listen()?, node.replica_config())?)
             }
             Self::Datanode(flags) => node.start_datanode(flags)?,
             Self::Scheduler(_) => node.start_scheduler()?,
             Self::Worker(flags) => node.start_worker(flags)?,
         };
+        let dashboard = (role == Role::Scheduler)
+            .then(|| Dashboard::start(Host::current(), node.network.clone(), node.config.roster.clone()));
+        let (credentials, measured) = (node.config.credentials.clone(), running.clone());
+        let site = Site { credentials, measure: Box::new(move |metrics| measured.measure(metrics)), dashboard };
+        let _site = site.serve(&Host::current(), visitors);
         tracing::info!(name = %node.config.name, role = role.name(), listen = node.listen_addr, "started");
         // `cluster up` waits for this line.
         output::print(&format!("{} has started", node.config.name))?;
@@ -168,13 +178,13 @@ struct Node {
     advertised_addr: String,
 }
 
-/// Serves for as long as it is kept.
-type Running = Box<dyn Any>;
+type Running = Arc<dyn Measured>;
 
 impl Node {
-    fn load(role: Role, flags: &Flags) -> Result<Node> {
+    fn load(role: Role, flags: &Flags) -> Result<(Node, mpsc::Receiver<Visitor>)> {
         let config = NodeConfig::load(&flags.config)?;
-        let network: Arc<dyn Network> = Arc::new(TlsNetwork::new(&config.credentials)?);
+        let mut network = TlsNetwork::new(&config.credentials)?;
+        let visitors = network.visitors();
         let (name, actual_role) = (config.name, network.identity().role.name());
         ensure!(
             actual_role == role.name(),
@@ -200,7 +210,7 @@ impl Node {
         };
         let port = split_addr(&advertised_addr).map_or(port, |(_, port)| port);
         let listen_addr = with_port(flags.listen.as_deref().unwrap_or("0.0.0.0"), port);
-        Ok(Node { config, network, listen_addr, advertised_addr })
+        Ok((Node { config, network: Arc::new(network), listen_addr, advertised_addr }, visitors))
     }
 
     fn listen(&self) -> Result<Box<dyn Listener>> {
@@ -231,7 +241,7 @@ impl Node {
         let listener = listen(&*network, peer_listen.or(next_port.as_deref()).unwrap_or_default())?;
         let peers = PeerSide { host: Host::on_tokio(peer_runtime.clone()), network, listener };
         let config = pactfs_namenode::Config::new(self.config.roster.clone(), master_key, self.config.layout);
-        Ok(Box::new(Namenode::start(Host::current(), self.listen()?, peers, disk, store, config)?))
+        Ok(Arc::new(Namenode::start(Host::current(), self.listen()?, peers, disk, store, config)?))
     }
 
     fn start_datanode(&self, flags: &DatanodeFlags) -> Result<Running> {
@@ -253,12 +263,12 @@ impl Node {
             capacity_bytes: flags.capacity,
             tunables: Default::default(),
         };
-        Ok(Box::new(Datanode::start(Host::current(), self.network.clone(), listener, disk, config)?))
+        Ok(Arc::new(Datanode::start(Host::current(), self.network.clone(), listener, disk, config)?))
     }
 
     fn start_scheduler(&self) -> Result<Running> {
         let config = SchedulerConfig::new(self.config.name, self.config.roster.clone());
-        Ok(Box::new(Scheduler::start(Host::current(), self.network.clone(), self.listen()?, config)?))
+        Ok(Arc::new(Scheduler::start(Host::current(), self.network.clone(), self.listen()?, config)?))
     }
 
     fn start_worker(&self, flags: &WorkerFlags) -> Result<Running> {
@@ -271,7 +281,9 @@ impl Node {
         let (roster, addr) = (self.config.roster.clone(), self.advertised_addr.clone());
         let mut config = WorkerConfig::new(self.config.name, roster, folder, slots, host, addr);
         config.task_accounts.clone_from(&flags.task_accounts);
-        Ok(Box::new((Worker::start(Host::current(), self.network.clone(), self.listen()?, config)?, disk)))
+        // A worker's folder is claimed for as long as the process lives.
+        std::mem::forget(disk);
+        Ok(Arc::new(Worker::start(Host::current(), self.network.clone(), self.listen()?, config)?))
     }
 }
 

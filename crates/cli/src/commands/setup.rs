@@ -1,5 +1,8 @@
 //! `init`, `node` and `user`: making the files that hold keys. None of them talks to a cluster.
 
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
@@ -183,11 +186,34 @@ pub enum User {
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
+    /// Write your own credentials as the PEM files that Prometheus and curl take
+    #[command(after_help = "Example:\n  pactfs user pem --cluster prometheus.toml --dir /etc/prometheus/pactfs")]
+    Pem {
+        #[arg(long)]
+        dir: PathBuf,
+    },
 }
 
 impl User {
     pub fn run(self, context: &Context) -> Result<()> {
-        let Self::Add { name, groups, out } = self;
+        match self {
+            Self::Add { name, groups, out } => Self::add(context, name, groups, out),
+            Self::Pem { dir } => Self::write_pem(context, &dir),
+        }
+    }
+
+    fn write_pem(context: &Context, dir: &Path) -> Result<()> {
+        let files = ["authority.pem", "certificate.pem", "key.pem"].map(|name| dir.join(name));
+        for (file, text) in files.iter().zip(context.config()?.credentials.pem()) {
+            let create = |()| File::options().write(true).create(true).truncate(true).mode(0o600).open(file);
+            let written =
+                std::fs::create_dir_all(dir).and_then(create).and_then(|mut it| it.write_all(text.as_bytes()));
+            written.with_context(|| format!("cannot write {}", file.display()))?;
+        }
+        context.report(&files, || format!("Wrote {}", output::list(files.iter().map(|file| file.display()))))
+    }
+
+    fn add(context: &Context, name: String, groups: Vec<String>, out: PathBuf) -> Result<()> {
         let ClientConfig { roster, authority, credentials } = context.config()?;
         let authority = authority.context("only an administrator may add users; use the cluster's own client.toml")?;
         ensure!(

@@ -31,6 +31,7 @@ use pactfs_types::NodeName;
 use pactfs_types::config::Roster;
 use parking_lot::Mutex;
 
+use crate::SchedulerStatus;
 use crate::protocol::{Refusal, Scheduling};
 use active::Active;
 use lease::Candidate;
@@ -49,6 +50,7 @@ impl SchedulerConfig {
 
 /// Runs until dropped.
 pub struct Scheduler {
+    active: Arc<Mutex<Option<Arc<Active>>>>,
     _serving: Task,
     _scheduling: Task,
 }
@@ -64,7 +66,7 @@ impl Scheduler {
             return Err(io::Error::other(format!("no scheduler in the roster is called {}", config.name)));
         }
         let current: Arc<Mutex<Option<Arc<Active>>>> = Arc::default();
-        let served = current.clone();
+        let (served, watched) = (current.clone(), current.clone());
         let serving = serve::<Scheduling, _, _>(&host, listener, move |call| {
             let active = served.lock().clone();
             async move {
@@ -88,6 +90,12 @@ impl Scheduler {
                 }
             }
         });
-        Ok(Self { _serving: serving, _scheduling: scheduling })
+        Ok(Self { active: watched, _serving: serving, _scheduling: scheduling })
+    }
+
+    /// None for a standby.
+    pub fn status(&self) -> Option<SchedulerStatus> {
+        let active = self.active.lock().clone();
+        active.map(|active| active.overview())
     }
 }

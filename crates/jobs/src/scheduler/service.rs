@@ -34,7 +34,6 @@ impl Active {
             (_, Request::Enrol(_) | Request::Poll { .. } | Request::Report { .. } | Request::Watch) => {
                 Err(refused().into())
             }
-            // A namenode's dashboard may ask too.
             (_, Request::Overview) => Ok(Response::Overview(self.overview())),
             (_, Request::Submit { spec, nonce }) => {
                 let named = self.submit(user()?, &spec, body, nonce).await?;
@@ -91,7 +90,7 @@ impl Active {
         })
     }
 
-    fn overview(&self) -> SchedulerStatus {
+    pub(super) fn overview(&self) -> SchedulerStatus {
         self.read(|board| SchedulerStatus {
             scheduler: self.name,
             workers: (board.fleet.workers.values())

@@ -32,6 +32,7 @@ use pactfs_types::{Error, NodeName, User, wire};
 use rustc_hash::FxHashMap;
 use tokio::sync::{OnceCell, Semaphore};
 
+use crate::WorkerStatus;
 use crate::job::{Job, JobId, Term};
 use crate::link::SchedulerLink;
 use crate::protocol::{Enrol, Enrolment, Order, Request, Response, SILENCE_MAX};
@@ -74,6 +75,8 @@ impl WorkerConfig {
 
 /// Runs until dropped. Its program must call [`become_warden_if_asked`].
 pub struct Worker {
+    name: NodeName,
+    slots: u32,
     shop: Arc<Shop>,
     _serving: Task,
     _working: Task,
@@ -131,7 +134,19 @@ impl Worker {
         let link = SchedulerLink::new(&host, &network, &config.roster);
         let foreman =
             Foreman { shop: shop.clone(), client, jobs: FxHashMap::default(), submitters: FxHashMap::default() };
-        Ok(Self { _serving: shop.depot.serve(listener), shop, _working: host.spawn(foreman.work(link, config)) })
+        let (name, slots) = (config.name, config.slots);
+        Ok(Self {
+            name,
+            slots,
+            _serving: shop.depot.serve(listener),
+            shop,
+            _working: host.spawn(foreman.work(link, config)),
+        })
+    }
+
+    pub fn status(&self) -> WorkerStatus {
+        let busy_slots = self.slots.saturating_sub(self.shop.slots.available_permits() as u32);
+        WorkerStatus { name: self.name, slots: self.slots, busy_slots }
     }
 }
 

@@ -1,0 +1,71 @@
+//! What a coordinator counts for those who watch it. Nothing is ever decided by these.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// The upper bounds of the buckets of latency. One more bucket takes the rest.
+pub const LATENCY_BOUNDS_US: [u64; 23] = [
+    250, 500, 750, 1_000, 1_500, 2_000, 3_000, 5_000, 7_500, 10_000, 15_000, 20_000, 30_000, 50_000, 75_000, 100_000,
+    150_000, 250_000, 500_000, 1_000_000, 2_000_000, 5_000_000, 10_000_000,
+];
+
+/// The writing transactions that have asked to commit since a reign began.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commits {
+    /// Those that committed, by the time from their validation until every member had them.
+    pub by_latency: [u64; LATENCY_BOUNDS_US.len() + 1],
+    pub latency_sum_us: u64,
+    pub conflicts: u64,
+}
+
+impl Commits {
+    pub fn record(&mut self, latency: Duration) {
+        let latency_us = latency.as_micros() as u64;
+        self.by_latency[LATENCY_BOUNDS_US.partition_point(|&bound| bound < latency_us)] += 1;
+        self.latency_sum_us += latency_us;
+    }
+
+    pub fn committed(&self) -> u64 {
+        self.by_latency.iter().sum()
+    }
+
+    /// What has been added to `earlier`, which is of the same reign.
+    pub fn since(&self, earlier: &Self) -> Self {
+        Self {
+            by_latency: std::array::from_fn(|at| self.by_latency[at].saturating_sub(earlier.by_latency[at])),
+            latency_sum_us: self.latency_sum_us.saturating_sub(earlier.latency_sum_us),
+            conflicts: self.conflicts.saturating_sub(earlier.conflicts),
+        }
+    }
+
+    /// The latency that this share of commits stayed within, supposing that each bucket's are evenly spread.
+    pub fn quantile_us(&self, share: f64) -> Option<u64> {
+        let (mut rank, mut low) = (share * self.committed() as f64, 0);
+        for (at, &count) in self.by_latency.iter().enumerate() {
+            let high = LATENCY_BOUNDS_US.get(at).copied().unwrap_or(low);
+            if count > 0 && rank <= count as f64 {
+                return Some(low + ((high - low) as f64 * rank / count as f64) as u64);
+            }
+            (rank, low) = (rank - count as f64, high);
+        }
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quantiles_cover_only_what_is_new() {
+        let mut commits = Commits::default();
+        assert_eq!(commits.quantile_us(0.5), None);
+        commits.record(Duration::from_secs(60));
+        let earlier = commits.clone();
+        assert_eq!(earlier.quantile_us(0.99), Some(10_000_000));
+        (1..=100).for_each(|ms| commits.record(Duration::from_millis(ms)));
+        let new = commits.since(&earlier);
+        assert_eq!([0.5, 0.99].map(|share| new.quantile_us(share)), [Some(50_000), Some(99_000)]);
+    }
+}

@@ -1,0 +1,173 @@
+"""The operations on files, written once for a client, a transaction and a snapshot."""
+
+from __future__ import annotations
+
+import json
+import os
+import posixpath
+from collections.abc import Callable
+from typing import IO, Any, BinaryIO, Literal, TextIO, overload
+
+from . import _io, _native, errors
+from ._records import Stat, record
+
+Path = str | os.PathLike[str]
+Data = bytes | bytearray | memoryview
+BinaryMode = Literal["rb", "wb", "xb", "ab", "r+b", "w+b", "x+b", "a+b", "rb+", "wb+", "xb+", "ab+"]
+TextMode = Literal["r", "w", "x", "a", "r+", "w+", "x+", "a+", "rt", "wt", "xt", "at"]
+
+
+class Files:
+    """The filesystem. Each call takes effect wholly or not at all, and any number of threads may make them.
+
+    Paths are absolute.
+    """
+
+    def __init__(self, native: _native.Files) -> None:
+        self._native = native
+
+    def at(self, snapshot: str) -> Files:
+        """The filesystem at a named snapshot, for reading."""
+        return Files(self._native.at(snapshot))
+
+    def stat(self, path: Path, *, follow_symlinks: bool = True) -> Stat:
+        return record(Stat, json.loads(self._native.stat(os.fspath(path), follow_symlinks)))
+
+    def exists(self, path: Path) -> bool:
+        """True for a symbolic link too, wherever it points."""
+        try:
+            self._native.stat(os.fspath(path), False)
+        except (errors.NotFound, errors.NotADirectory):
+            return False
+        return True
+
+    def listdir(self, path: Path) -> list[str]:
+        """The names in a folder, sorted bytewise."""
+        return [entry["name"] for entry in json.loads(self._native.list(os.fspath(path), False))]
+
+    def scandir(self, path: Path) -> dict[str, Stat]:
+        """As `listdir`, with what each name stands for."""
+        entries = json.loads(self._native.list(os.fspath(path), True))
+        return {entry["name"]: record(Stat, entry["stat"]) for entry in entries}
+
+    def read(self, path: Path, offset: int = 0, length: int | None = None) -> bytes:
+        """Cut short at the end of the file."""
+        return self._native.read(os.fspath(path), offset, length)
+
+    def put(self, path: Path, data: Data) -> None:
+        """Makes `data` the file's whole content, and makes its missing parents."""
+        self._native.put(os.fspath(path), _as_bytes(data))
+
+    def write(self, path: Path, offset: int, data: Data) -> None:
+        """Creates the file if it is missing, but not its parents. A gap reads as zeros."""
+        self._native.write(os.fspath(path), offset, _as_bytes(data))
+
+    def append(self, path: Path, data: Data) -> None:
+        """Writes wherever the file ends at commit, so appends never conflict. Creates the file if it is missing."""
+        self._native.append(os.fspath(path), _as_bytes(data))
+
+    def truncate(self, path: Path, size: int) -> None:
+        self._native.truncate(os.fspath(path), size)
+
+    def mkdir(self, path: Path, *, parents: bool = False) -> None:
+        """With `parents`, as `mkdir -p`."""
+        self._native.mkdir(os.fspath(path), parents)
+
+    def rename(self, source: Path, target: Path, *, replace: bool = True) -> None:
+        """As rename(2). Without `replace`, fails if `target` exists."""
+        self._native.rename(os.fspath(source), os.fspath(target), replace)
+
+    def copy(self, source: Path, target: Path, *, recursive: bool = False) -> None:
+        """Shares blocks, and copies no bytes. Replaces a file, never a folder."""
+        self._native.copy(os.fspath(source), os.fspath(target), recursive)
+
+    def remove(self, path: Path, *, recursive: bool = False) -> None:
+        """Removes a file, a link or an empty folder; or with `recursive`, anything."""
+        self._native.remove(os.fspath(path), recursive)
+
+    def link(self, target: Path, path: Path) -> None:
+        self._native.link(os.fspath(target), os.fspath(path))
+
+    def symlink(self, target: Path, path: Path) -> None:
+        self._native.symlink(os.fspath(target), os.fspath(path))
+
+    def chmod(self, path: Path, mode: int) -> None:
+        self._native.chmod(os.fspath(path), mode)
+
+    def chown(self, path: Path, owner: str | None = None, group: str | None = None) -> None:
+        self._native.chown(os.fspath(path), owner, group)
+
+    def create_snapshot(self, name: str) -> None:
+        self._native.create_snapshot(name)
+
+    def delete_snapshot(self, name: str) -> None:
+        self._native.delete_snapshot(name)
+
+    @overload
+    def open(self, path: Path, mode: BinaryMode, *, buffering: int = ..., parents: bool = ...) -> BinaryIO: ...
+
+    @overload
+    def open(
+        self,
+        path: Path,
+        mode: TextMode = ...,
+        *,
+        buffering: int = ...,
+        parents: bool = ...,
+        encoding: str = ...,
+        newline: str | None = ...,
+    ) -> TextIO: ...
+
+    def open(
+        self,
+        path: Path,
+        mode: str = "r",
+        *,
+        buffering: int = -1,
+        parents: bool = False,
+        encoding: str = "utf-8",
+        newline: str | None = None,
+    ) -> IO[Any]:
+        """As Python's `open`, and seekable. With `parents`, a new file's missing folders are made.
+
+        Outside a transaction, a file reads as it was when it was opened, and what is written to it appears all at
+        once when it closes; or never, if an exception leaves its `with` block.
+        """
+        letters = [letter for letter in mode if letter in "rwxa"]
+        if len(letters) != 1 or not set(mode) <= set("rwxa+bt") or {"b", "t"} <= set(mode):
+            raise ValueError(f"invalid mode: {mode!r}")
+        raw = self._open_raw(os.fspath(path), letters[0], "+" in mode, parents)
+        file = _io.wrap(raw, "b" not in mode, buffering, encoding, newline)
+        self._opened(file)
+        return file
+
+    def _open_raw(self, path: str, letter: str, both_ways: bool, parents: bool) -> _io.Raw:
+        if letter != "r" and not both_ways:
+            # Closing decides. These checks only spare the caller a long write that is doomed already.
+            if letter == "x" and self.exists(path):
+                raise errors._of("exists", f"{path} exists")
+            if not parents:
+                self.stat(posixpath.dirname(path) or path)
+            return _io.Blind(_native.Writer(self._native, path, letter, parents), path, letter + "b")
+        files, commit = self._for_updating() if both_ways else (self._native.consistent(), None)
+        if letter == "r":
+            # It takes the snapshot and checks the path, and puts no byte in the read set.
+            files.read(path, 0, 0)
+        else:
+            _native.Writer(files, path, letter, parents).finish()
+        raw = _io.Transactional(files, path, letter + "b" + "+" * both_ways, commit)
+        if letter == "a":
+            raw.seek(0, os.SEEK_END)
+        return raw
+
+    def _for_updating(self) -> tuple[_native.Files, Callable[[], None] | None]:
+        """The transaction in which a file is read and written, and what closing that file must do."""
+        return self._native, None
+
+    def _opened(self, file: IO[Any]) -> None:
+        """Told of each file, for a transaction to close."""
+
+
+def _as_bytes(data: Data) -> bytes:
+    # Not bytes(data), which makes zeros of an int.
+    return data if isinstance(data, bytes) else bytes(memoryview(data))

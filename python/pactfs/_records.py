@@ -1,0 +1,57 @@
+"""What the cluster reports. The fields are those of the program's `--json`; all times are advisory."""
+
+from dataclasses import dataclass
+from typing import Any, Literal, TypeVar
+
+Record = TypeVar("Record", "Stat", "JobStatus", "Attempt")
+
+
+@dataclass(frozen=True)
+class Stat:
+    kind: Literal["file", "dir", "symlink"]
+    size: int
+    mode: int
+    owner: str
+    group: str
+    copies: int
+    target: str | None
+    """What a symbolic link points at."""
+    mtime_ns: int
+    links: int
+
+
+@dataclass(frozen=True)
+class JobStatus:
+    name: str
+    user: str
+    state: Literal["queued", "running", "published", "failed", "cancelled"]
+    output: str
+    tasks: int
+    tasks_done: int
+    attempts: int
+    attempts_running: int
+    counters: dict[str, int]
+    submitted_ms: int
+    ended_ms: int | None
+    error: str | None
+    """Why it failed. Only its owner is told."""
+
+
+@dataclass(frozen=True)
+class Attempt:
+    stage: Literal["setup", "map", "reduce"]
+    task: int
+    attempt: int
+    worker: str
+    duplicate: bool
+    started_ms: int
+    duration_ms: int
+    cpu_ms: int
+    outcome: Literal["running", "committed", "failed", "interrupted", "superseded"]
+    reason: str
+    stderr: str
+    """The end of what its commands wrote there."""
+
+
+def record(kind: type[Record], fields: dict[str, Any]) -> Record:
+    return kind(**{name: fields[name] for name in kind.__dataclass_fields__})

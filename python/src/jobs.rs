@@ -1,0 +1,65 @@
+//! Submitting jobs and watching them.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use pactfs_host::{Host, Network};
+use pactfs_jobs::{JobClient, Submission};
+use pactfs_net::TlsNetwork;
+use pactfs_types::{Error, Result};
+use pyo3::prelude::*;
+
+use crate::runtime::Local;
+use crate::{config, json, timeout};
+
+#[pyclass(frozen)]
+pub struct Jobs(Local<JobClient>);
+
+#[pymethods]
+impl Jobs {
+    #[new]
+    fn new(cluster: Option<PathBuf>, timeout_s: f64) -> PyResult<Self> {
+        Local::make(|| {
+            let config = config(cluster)?;
+            let network = TlsNetwork::new(&config.credentials).map_err(|error| Error::invalid(error.to_string()))?;
+            let network: Arc<dyn Network> = Arc::new(network);
+            Ok(JobClient::new(&Host::current(), &network, &config.roster, timeout(timeout_s)?))
+        })
+        .map(Self)
+    }
+
+    fn submit_file(&self, py: Python, spec: PathBuf) -> PyResult<String> {
+        self.0.call(py, async |jobs| jobs.submit(&Submission::load(&spec)?).await).map(json)
+    }
+
+    /// The spec's `files` are relative to the working folder.
+    fn submit_json(&self, py: Python, spec: &str) -> PyResult<String> {
+        self.0.call(py, async |jobs| jobs.submit(&Submission::parse(&as_toml(spec)?, ".".as_ref())?).await).map(json)
+    }
+
+    fn wait(&self, py: Python, name: &str) -> PyResult<String> {
+        self.0.call(py, |jobs| jobs.wait(name, |_| {})).map(json)
+    }
+
+    fn status(&self, py: Python, name: &str) -> PyResult<String> {
+        self.0.call(py, |jobs| jobs.status(name)).map(json)
+    }
+
+    fn cancel(&self, py: Python, name: &str) -> PyResult<String> {
+        self.0.call(py, |jobs| jobs.cancel(name)).map(json)
+    }
+
+    fn attempts(&self, py: Python, name: &str) -> PyResult<String> {
+        self.0.call(py, |jobs| jobs.attempts(name)).map(json)
+    }
+
+    fn list(&self, py: Python) -> PyResult<String> {
+        self.0.call(py, |jobs| jobs.list()).map(json)
+    }
+}
+
+fn as_toml(spec: &str) -> Result<String> {
+    let table: toml::Table =
+        serde_json::from_str(spec).map_err(|error| Error::invalid(format!("the spec: {error}")))?;
+    Ok(table.to_string())
+}

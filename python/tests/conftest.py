@@ -1,0 +1,91 @@
+"""A real local cluster, which `scripts/test` has built the program for."""
+
+import json
+import os
+import shutil
+import subprocess
+import time
+import uuid
+from pathlib import Path
+
+import pytest
+
+import pactfs
+
+PROGRAM = os.environ.get("PACTFS_PROGRAM") or shutil.which("pactfs")
+# Only a hang should reach this, even on two busy cores.
+PATIENCE_S = 120
+
+
+class Cluster:
+    def __init__(self, folder: Path):
+        self.folder = folder
+        self.file = str(folder / "client.toml")
+
+    def __enter__(self):
+        assert PROGRAM, "put pactfs on PATH, or name it in PACTFS_PROGRAM"
+        self.run("cluster", "up", "--dir", self.folder, "--block-size", "64KiB", "--slots", "2")
+        return self
+
+    def __exit__(self, *_):
+        self.run("cluster", "down", "--dir", self.folder)
+        shutil.rmtree(self.folder)
+
+    def start(self, *args, file=None, **options):
+        environment = {**os.environ, "PACTFS_CLUSTER": str(file or self.file)}
+        return subprocess.Popen([PROGRAM, *map(str, args)], env=environment, text=True, **options)
+
+    def run(self, *args, code=0, file=None):
+        process = self.start(*args, file=file, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        stdout, stderr = process.communicate(timeout=PATIENCE_S)
+        assert process.returncode == code, stderr
+        return stdout
+
+    def json(self, *args, file=None):
+        return json.loads(self.run(*args, "--json", file=file))
+
+    def nodes(self):
+        return self.json("cluster", "ps", "--dir", self.folder)
+
+    def kill(self, name):
+        self.run("cluster", "kill", "--dir", self.folder, name)
+
+    def add_user(self, name):
+        self.run("user", "add", name, "--out", self.folder / f"{name}.toml")
+        return str(self.folder / f"{name}.toml")
+
+
+def eventually(probe):
+    deadline = time.monotonic() + PATIENCE_S
+    while not (found := probe()):
+        assert time.monotonic() < deadline, "it never came true"
+        time.sleep(0.05)
+    return found
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    """Shared by all tests, so none may harm it."""
+    with Cluster(tmp_path_factory.mktemp("cluster")) as cluster:
+        os.environ["PACTFS_CLUSTER"] = cluster.file
+        yield cluster
+
+
+@pytest.fixture
+def own_cluster(tmp_path):
+    with Cluster(tmp_path / "cluster") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def client(cluster):
+    with pactfs.connect(cluster.file) as client:
+        yield client
+
+
+@pytest.fixture
+def home(client):
+    """A new folder."""
+    folder = f"/test-{uuid.uuid4().hex}"
+    client.mkdir(folder)
+    return folder

@@ -1,0 +1,49 @@
+import sys
+
+import pytest
+
+import pactfs
+
+# Its first attempt writes, and then fails.
+TASK = """
+import os, sys, pactfs
+pactfs.connect().append(os.environ["PACTFS_OUT"] + "/attempts", os.environ["PACTFS_ATTEMPT"].encode())
+sys.stdout.write(sys.stdin.read().upper())
+sys.exit("bad luck" if os.environ["PACTFS_ATTEMPT"] == "0" else 0)
+"""
+
+
+def test_a_python_task_joins_its_attempt(client, home, tmp_path):
+    (tmp_path / "task.py").write_text(TASK)
+    client.put(f"{home}/in", b"b\na\nb\n")
+    spec = {
+        "name": home[1:],
+        "input": [f"{home}/in"],
+        "output": f"{home}/out",
+        "duplicates": False,
+        "map": {"command": f"{sys.executable} task.py", "files": [tmp_path / "task.py"]},
+        "reduce": {"command": "uniq", "tasks": 1},
+    }
+    job = client.jobs.run(spec)
+    assert (job.state, job.tasks, job.attempts) == ("published", 2, 3)
+    assert (client.read(f"{home}/out/part-00000"), client.read(f"{home}/out/attempts")) == (b"A\nB\n", b"1")
+    assert [it.stderr.strip() for it in client.jobs.attempts(job.name) if it.outcome == "failed"] == ["bad luck"]
+    assert job.name in [it.name for it in client.jobs.list()]
+    assert not client.jobs.cancel(job.name)
+
+
+def test_a_job_that_fails_or_is_cancelled_raises(client, home, tmp_path):
+    client.put(f"{home}/in", b"a\n")
+    spec, name = tmp_path / "job.toml", home[1:]
+    head = f"name = '{name}'\ninput = ['{home}/in']\noutput = '{home}/out'\nmax_attempts = 1\n"
+    spec.write_text(head + "map.command = 'echo oops >&2; false'")
+    with pytest.raises(pactfs.JobFailed, match="oops"):
+        client.jobs.run(spec)
+
+    spec.write_text(head + "map.command = 'sleep 600'")
+    client.jobs.submit(spec)
+    assert client.jobs.cancel(name) and client.jobs.status(name).state == "cancelled"
+    with pytest.raises(pactfs.JobFailed, match="cancelled"):
+        client.jobs.wait(name)
+    with pytest.raises(ValueError, match="unknown field"):
+        client.jobs.submit({"nmae": "typo"})
