@@ -82,6 +82,12 @@ impl Standing {
     pub fn rank(&self) -> (Epoch, Position) {
         (self.log_epoch, self.last.position)
     }
+
+    /// Whether this log may be caught up to `decided`. A store whose own log was lost stands at a mark that no log
+    /// holds, so taking it would cut the batches that follow, voted for or not. Only a log that never voted may.
+    pub fn may_catch_up_to(&self, decided: Mark) -> bool {
+        decided.born != Epoch::default() || decided.position == Position(0) || self.log_epoch == Epoch::default()
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -129,7 +129,7 @@ impl Namenode {
         let ours = self.member.stored().standing();
         let peers =
             self.detector.reachable().filter_map(|heard| Some((heard.process.name, heard.report.disk?.standing)));
-        let peers = peers.filter(|(_, theirs)| {
+        let peers = peers.filter(|(_, theirs)| ours.may_catch_up_to(theirs.decided)).filter(|(_, theirs)| {
             // With a later log epoch and less decided, it may be that we hold another history altogether.
             theirs.decided.position > ours.decided.position
                 || (theirs.log_epoch > ours.log_epoch && theirs.decided != ours.decided)

@@ -45,7 +45,8 @@ async fn step(shared: &Arc<Shared>, caller: &mut Caller, ours: &Standing) -> Opt
         Response::Batches(tail) if tail.entries.is_empty() => shared.host.sleep(shared.config.settings.tick).await,
         Response::Batches(tail) => shared.with(|core| core.node.learn(ours, &tail)),
         Response::NeedCheckpoint => {
-            let (import, mark) = download(shared, caller).await?;
+            // The source may have restarted without its log since we chose it.
+            let (import, mark) = download(shared, caller).await.filter(|(_, mark)| ours.may_catch_up_to(*mark))?;
             replace_store(shared, import, mark, ours).await?;
         }
         _ => return None,

@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join;
 use pactfs_client::Client;
+use pactfs_host::Disk;
 use pactfs_namespace::View;
 use pactfs_types::{CopyId, ErrorKind, FsPath, Identity, Role};
 
@@ -103,5 +104,33 @@ fn a_corrupt_copy_that_was_kept_as_the_last_hope_is_replaced_after_a_failover() 
         world.machine(coordinator).kill();
         world.machines.iter().for_each(|machine| world.start(machine.name));
         until(&world, || world.check_blocks_at_rest().is_ok()).await;
+    });
+}
+
+#[test]
+fn nobody_gives_up_a_sound_log_for_the_store_of_a_namenode_that_has_lost_its_own() {
+    play(6, |world| async move {
+        let (client, file) = (world.client(Role::User), path("/file"));
+        client.put(&file, "first".into()).await.unwrap();
+        let namenodes: Vec<_> = world.all(Role::Namenode).collect();
+        for outsider in &namenodes[2..] {
+            world.host.sleep(2 * SECOND).await;
+            outsider.kill();
+        }
+        client.put(&file, "second".into()).await.unwrap();
+
+        // After a restart the other member does not know that its last batch was decided, so it seems to be behind.
+        let (damaged, sound) = (namenodes[0], namenodes[1]);
+        world.host.sleep(2 * SECOND).await;
+        damaged.state.lock().store.as_ref().unwrap().flush().unwrap();
+        [damaged, sound].iter().for_each(|member| member.kill());
+        for name in damaged.disk().list("log").unwrap() {
+            damaged.disk().remove(&format!("log/{name}")).unwrap();
+        }
+        [damaged, sound].iter().for_each(|member| world.start(member.name));
+        world.host.sleep(2 * SECOND).await;
+
+        namenodes.iter().for_each(|namenode| world.start(namenode.name));
+        assert_eq!(client.read(&file).await.unwrap(), "second");
     });
 }
