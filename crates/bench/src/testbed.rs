@@ -116,7 +116,7 @@ impl Drop for Testbed {
 }
 
 fn options() -> Options {
-    Options { timeout: TIMEOUT, ..Options::default() }
+    Options { timeout: TIMEOUT, ..Options::from_env() }
 }
 
 /// Drops `work` on Ctrl-C or SIGTERM, which stops its cluster.

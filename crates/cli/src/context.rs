@@ -59,7 +59,7 @@ impl Context {
     pub fn client(&self) -> Result<Client, Error> {
         Client::connect(
             &self.config()?,
-            Options { timeout: self.timeout, near: Some(host_name()), ..Options::default() },
+            Options { timeout: self.timeout, near: Some(host_name()), ..Options::from_env() },
         )
     }
 

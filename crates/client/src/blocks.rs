@@ -252,7 +252,8 @@ impl Blocks {
             (self.clone(), block.copies, data.clone(), self.session_uploads.subscribe());
         let task = self.cluster.host.spawn(async move {
             let _held = (room, running);
-            let mut upload = Upload::new(blocks.tickets.clone(), blocks.id(index), sent, copies, Vec::new());
+            let content = blocks.cluster.codec.compress(blocks.id(index), sent).await;
+            let mut upload = Upload::new(blocks.tickets.clone(), blocks.id(index), content, copies, Vec::new());
             if let Err(error) = upload.until_settled().await {
                 blocks.state.lock().failure.get_or_insert(error);
             } else if !upload.is_finished() {

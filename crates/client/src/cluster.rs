@@ -11,6 +11,7 @@ use pactfs_types::{Error, Result};
 
 use crate::Options;
 use crate::blocks::Budgets;
+use crate::codec::Codec;
 use crate::datanodes::Datanodes;
 
 /// How long a question for every namenode waits for one that is silent.
@@ -22,6 +23,7 @@ pub struct Cluster {
     pub link: CoordinatorLink,
     pub datanodes: Arc<Datanodes>,
     pub budgets: Budgets,
+    pub codec: Codec,
 }
 
 impl Cluster {
@@ -29,7 +31,8 @@ impl Cluster {
         let options = Arc::new(options);
         let link = CoordinatorLink::new(&host, &network, roster);
         let datanodes = Datanodes::new(host.clone(), network, link.clone(), options.clone());
-        Arc::new(Self { budgets: Budgets::new(&options), host, options, link, datanodes })
+        let codec = Codec::new(host.clone(), options.compress);
+        Arc::new(Self { budgets: Budgets::new(&options), codec, host, options, link, datanodes })
     }
 
     /// When to give up on something begun now.

@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 pub const CLUSTER_VARIABLE: &str = "PACTFS_CLUSTER";
 /// The environment variable that names the socket of a [shared](crate::Transaction::share) transaction.
 pub const TRANSACTION_VARIABLE: &str = "PACTFS_TXN";
+/// The environment variable that, set to `off`, clears [`Options::compress`].
+const COMPRESSION_VARIABLE: &str = "PACTFS_COMPRESSION";
 
 /// The contents of a `client.toml`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -76,6 +78,15 @@ pub struct Options {
     pub buffer_bytes_max: u32,
     /// The most bytes of whole blocks on their way to datanodes; but three blocks may go at once whatever their size.
     pub upload_bytes_max: u32,
+    /// Whether to compress what this client writes. It reads either kind.
+    pub compress: bool,
+}
+
+impl Options {
+    /// The defaults, but without compression if `PACTFS_COMPRESSION` is `off`.
+    pub fn from_env() -> Self {
+        Self { compress: std::env::var_os(COMPRESSION_VARIABLE).is_none_or(|value| value != "off"), ..Self::default() }
+    }
 }
 
 impl Default for Options {
@@ -92,6 +103,7 @@ impl Default for Options {
             last_copies_grace: Duration::from_millis(25),
             buffer_bytes_max: 64 << 20,
             upload_bytes_max: 48 << 20,
+            compress: true,
         }
     }
 }

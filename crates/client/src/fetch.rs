@@ -2,7 +2,8 @@
 //!
 //! Ranges are widened to whole chunks and merged into spans, and the spans given to one datanode share a request.
 //! A span whose copy is bad, missing or stalled moves to its next copy. No byte is returned before its chunk's sum,
-//! which the writer made, has been checked.
+//! which the writer made, has been checked. A chunk that passes and yet does not decompress is the same in every
+//! copy, so no other is tried.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -10,10 +11,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use pactfs_compression::StoredChunks;
 use pactfs_types::datanode::{BlockRange, GET_BYTES_MAX, ReadPermit, Refusal, Request, Response};
 use pactfs_types::{BlockId, NodeName, Result, checksum};
 
 use crate::cluster::Cluster;
+use crate::codec::Codec;
 use crate::datanodes::{CallFailure, Lane, Peer};
 use crate::race::{Progress, Race};
 
@@ -69,7 +72,29 @@ pub async fn fetch(
     });
     let mut fetch = Fetch { sources, spans: spans.collect(), gets: Vec::new(), calls: Race::new() };
     fetch.run().await;
-    Ok(wants.iter().map(|want| fetch.cut_out(want)).collect())
+    let spans = decompress(&cluster.codec, fetch.spans).await;
+    Ok(wants.iter().map(|want| cut_out(&spans, want)).collect())
+}
+
+/// A span, and its bytes as they were written.
+type Fetched = (Want, Result<Bytes, Miss>);
+
+async fn decompress(codec: &Codec, spans: Vec<Span>) -> Vec<Fetched> {
+    let stored = spans.iter().filter_map(|span| span.result.clone().ok()).collect();
+    let mut decompressed = codec.decompress(stored).await.into_iter();
+    let mut next = |_| decompressed.next().expect("one result for each span").ok_or(Miss::NoGoodCopy);
+    spans.into_iter().map(|span| (span.want, span.result.and_then(&mut next))).collect()
+}
+
+fn cut_out(spans: &[Fetched], Want { block, range }: &Want) -> Result<Vec<Bytes>, Miss> {
+    let first = spans.partition_point(|(span, _)| (span.block, span.range.end) <= (*block, range.start));
+    let within = |(span, _): &&Fetched| span.block == *block && span.range.start < range.end;
+    let parts = spans[first..].iter().take_while(within).map(|(span, data)| {
+        let Range { start, end } = span.range;
+        let cut = (range.start.max(start) - start) as usize..(range.end.min(end) - start) as usize;
+        data.as_ref().map(|data| data.slice(cut)).map_err(Miss::clone)
+    });
+    parts.collect()
 }
 
 /// The fewest spans of whole chunks that hold all the wants, in order.
@@ -108,7 +133,7 @@ struct Span {
     want: Want,
     untried: Vec<Arc<Peer>>,
     calls_running: u32,
-    result: Result<Bytes, Miss>,
+    result: Result<StoredChunks, Miss>,
 }
 
 struct Get {
@@ -189,14 +214,12 @@ impl Fetch<'_> {
             let span = &mut self.spans[index];
             let Want { block, range } = &span.want;
             let result = match ranges.as_ref().map(|ranges| &ranges[place]) {
-                Ok(Ok(sums)) => {
-                    let data = body.split_to(range.len().min(body.len()));
-                    if data.len() == range.len() && checksum::matches(*block, range.start, &data, sums) {
-                        Ok(data)
-                    } else {
+                Ok(Ok(table)) => {
+                    let stored = body.split_to(checksum::stored_bytes(table).min(body.len()));
+                    StoredChunks::verified(*block, range.clone(), table.clone(), stored).ok_or_else(|| {
                         tracing::warn!(%block, datanode = %peer.name, "a copy fails its checksum");
-                        Err(Miss::NoGoodCopy)
-                    }
+                        Miss::NoGoodCopy
+                    })
                 }
                 Ok(Err(Refusal::NoCopy | Refusal::Corrupt)) => Err(Miss::NoGoodCopy),
                 Ok(Err(refusal)) => not_now(refusal),
@@ -207,16 +230,5 @@ impl Fetch<'_> {
                 span.result = result;
             }
         }
-    }
-
-    fn cut_out(&self, Want { block, range }: &Want) -> Result<Vec<Bytes>, Miss> {
-        let first = self.spans.partition_point(|span| (span.want.block, span.want.range.end) <= (*block, range.start));
-        let within = |span: &&Span| span.want.block == *block && span.want.range.start < range.end;
-        let parts = self.spans[first..].iter().take_while(within).map(|span| {
-            let Range { start, end } = span.want.range;
-            let cut = (range.start.max(start) - start) as usize..(range.end.min(end) - start) as usize;
-            span.result.as_ref().map(|data| data.slice(cut)).map_err(Miss::clone)
-        });
-        parts.collect()
     }
 }

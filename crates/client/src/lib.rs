@@ -41,6 +41,7 @@ mod blocks;
 mod change;
 mod client;
 mod cluster;
+mod codec;
 mod config;
 mod datanodes;
 mod driver;

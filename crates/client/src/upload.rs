@@ -5,19 +5,20 @@
 //! the cluster makes them later.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use pactfs_host::Instant;
 use pactfs_net::CallError;
-use pactfs_types::checksum::{CHUNK_BYTES, block_sum, chunk_sums};
 use pactfs_types::config::{COPIES_MAX, COPIES_MIN};
-use pactfs_types::datanode::{PART_BYTES, Put, ReadPermit, Refusal, Request, Response};
+use pactfs_types::datanode::{Put, ReadPermit, Refusal, Request, Response};
 use pactfs_types::ticket::{Receipt, Signed, WriteTicket};
 use pactfs_types::{BlockId, Error, NodeName, Result};
 
 use crate::cluster::unexpected;
+use crate::codec::StoredBlock;
 use crate::datanodes::{CallFailure, Lane, Peer};
 use crate::fetch::{Miss, Source, Want, fetch};
 use crate::race::{Progress, Race};
@@ -35,7 +36,7 @@ type Stored = Result<Signed<Receipt>, CallFailure>;
 pub struct Upload {
     tickets: Arc<Tickets>,
     id: BlockId,
-    content: Arc<Content>,
+    content: Arc<StoredBlock>,
     copies: u8,
     receipts: Vec<Signed<Receipt>>,
     ticket: Option<Signed<WriteTicket>>,
@@ -48,20 +49,19 @@ pub struct Upload {
     last_failure: Option<(NodeName, CallFailure)>,
 }
 
-struct Content {
-    data: Bytes,
-    chunk_sums: Vec<u32>,
-    block_sum: u32,
-}
-
 impl Upload {
     /// `receipts` are for copies that exist already.
-    pub fn new(tickets: Arc<Tickets>, id: BlockId, data: Bytes, copies: u8, receipts: Vec<Signed<Receipt>>) -> Self {
-        let chunk_sums: Vec<u32> = chunk_sums(id, 0, &data).collect();
+    pub fn new(
+        tickets: Arc<Tickets>,
+        id: BlockId,
+        content: StoredBlock,
+        copies: u8,
+        receipts: Vec<Signed<Receipt>>,
+    ) -> Self {
         Self {
             tickets,
             id,
-            content: Arc::new(Content { data, block_sum: block_sum(&chunk_sums), chunk_sums }),
+            content: Arc::new(content),
             copies,
             receipts,
             ticket: None,
@@ -219,21 +219,18 @@ impl Upload {
 }
 
 /// Sends one copy.
-async fn put(peer: Arc<Peer>, ticket: Signed<WriteTicket>, content: Arc<Content>) -> Stored {
-    let block_bytes = content.data.len() as u32;
-    let put_part = |offset: u32| {
-        let end = block_bytes.min(offset + PART_BYTES);
-        let chunk_sums =
-            content.chunk_sums[(offset / CHUNK_BYTES) as usize..end.div_ceil(CHUNK_BYTES) as usize].to_vec();
-        let part = Put { ticket: ticket.clone(), block_bytes, block_sum: content.block_sum, offset, chunk_sums };
-        let (peer, body) = (&peer, content.data.slice(offset as usize..end as usize));
-        async move { peer.call(Lane::Write, &Request::Put(part), body).await }
+async fn put(peer: Arc<Peer>, ticket: Signed<WriteTicket>, content: Arc<StoredBlock>) -> Stored {
+    let StoredBlock { ref parts, bytes: block_bytes, checksum: block_sum } = *content;
+    let put_part = |number: usize| {
+        let (offset, chunks) = (parts[number].range().start, parts[number].table().to_vec());
+        let request = Request::Put(Put { ticket: ticket.clone(), block_bytes, block_sum, offset, chunks });
+        let (peer, body) = (&peer, parts[number].body().clone());
+        async move { peer.call(Lane::Write, &request, body).await }
     };
-    let offsets = (0..block_bytes).step_by(PART_BYTES as usize);
-    let mut answers = stream::iter(offsets).map(put_part).buffer_unordered(PARTS_AT_ONCE);
+    let mut answers = stream::iter(0..parts.len()).map(put_part).buffer_unordered(PARTS_AT_ONCE);
     while let Some(answer) = answers.next().await {
         if let (Response::Stored(receipt), _) = answer? {
-            let expected = (ticket.claim.block, peer.name, block_bytes, content.block_sum);
+            let expected = (ticket.claim.block, peer.name, block_bytes, block_sum);
             let Receipt { copy, datanode, bytes, checksum, .. } = receipt.claim;
             let fits = (copy.block, datanode, bytes, checksum) == expected;
             return if fits { Ok(receipt) } else { Err(CallFailure::Lost(CallError::Malformed)) };
@@ -253,7 +250,8 @@ pub async fn restore(
     data: Option<Bytes>,
 ) -> Result<Vec<Signed<Receipt>>> {
     let cluster = &tickets.cluster;
-    let (bytes, deadline, mut tries) = (old.first().ok_or_else(unexpected)?.claim.bytes, cluster.deadline(), 0);
+    let Receipt { bytes, checksum, .. } = old.first().ok_or_else(unexpected)?.claim;
+    let (deadline, mut tries) = (cluster.deadline(), 0);
     let holders: Vec<NodeName> = old.iter().map(|receipt| receipt.claim.datanode).collect();
     loop {
         cluster.datanodes.refresh(deadline).await?;
@@ -273,21 +271,27 @@ pub async fn restore(
         };
         match read_back {
             Ok(data) => {
+                let content = cluster.codec.compress(id, data).await;
+                // Compression repeats itself. Should it ever not, a block must still not get copies that differ.
+                if content.checksum != checksum {
+                    return Err(lost(id, &"it cannot be made again as it was"));
+                }
                 // If the datanodes stand by receipts that the coordinator will not count, only another copy helps.
                 let copies = copies.max(signed.len() as u8 + 1).min(COPIES_MAX);
-                let mut upload = Upload::new(tickets.clone(), id, data, copies, signed);
+                let mut upload = Upload::new(tickets.clone(), id, content, copies, signed);
                 upload.until_settled().await?;
                 upload.finish().await;
                 return Ok(upload.receipts);
             }
             Err(Miss::NotNow(_)) if cluster.host.now() < deadline => tries += 1,
-            Err(miss) => {
-                let advice = "run the transaction again";
-                return Err(Error::unavailable(format!("block {id} was lost before its commit ({miss}); {advice}")));
-            }
+            Err(miss) => return Err(lost(id, &miss)),
         }
         cluster.host.sleep(backoff::pause(&cluster.host, tries + 2)).await;
     }
+}
+
+fn lost(block: BlockId, why: &dyn fmt::Display) -> Error {
+    Error::unavailable(format!("block {block} was lost before its commit ({why}); run the transaction again"))
 }
 
 async fn sign_again(holders: impl Iterator<Item = Arc<Peer>>, ticket: &Signed<WriteTicket>) -> Vec<Signed<Receipt>> {

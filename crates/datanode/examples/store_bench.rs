@@ -13,6 +13,7 @@ use clap::{Parser, ValueEnum};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use hdrhistogram::Histogram;
+use pactfs_compression::StoredChunks;
 use pactfs_datanode::Tunables;
 use pactfs_datanode::store::{BlockStore, Part, Whole};
 use pactfs_host::{Disk, Host, LocalDisk};
@@ -87,7 +88,10 @@ impl Run {
     async fn put(&self, store: usize, whole: Whole) -> (usize, CopyId) {
         let put_part = |offset| async move {
             let data = self.data.slice(..whole.part_bytes(offset) as usize);
-            self.stores[store].put(Part::new(whole, offset, data).unwrap()).await.unwrap()
+            self.stores[store]
+                .put(Part::of(whole, &StoredChunks::uncompressed(whole.block, offset, data)).unwrap())
+                .await
+                .unwrap()
         };
         let parts = stream::iter((0..whole.bytes).step_by(PART_BYTES as usize)).map(put_part).buffered(4);
         (store, parts.collect::<Vec<_>>().await.into_iter().flatten().next().expect("the block is whole").copy)

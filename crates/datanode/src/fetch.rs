@@ -2,14 +2,17 @@
 //!
 //! Each piece is tried at each of its holders in turn, so two copies that are rotten in different places can still
 //! yield a good one. Only a few pieces are in memory at a time, whatever the block's size.
+//!
+//! Repair passes chunks on as they are stored. Compaction cuts across them, so it decompresses and compresses anew.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use futures::{StreamExt, stream};
+use pactfs_compression::StoredChunks;
 use pactfs_host::{Host, Network};
 use pactfs_net::Channel;
 use pactfs_types::config::BLOCK_BYTES_MAX;
@@ -48,21 +51,24 @@ impl Fetcher {
             return held.vouch().map(drop).map_err(|refusal| refusal.to_string());
         }
         let (whole, pieces) = plan(fetch).ok_or("the order's ranges lie outside their sources, or make no block")?;
-        let read = |piece: Piece| self.read_anywhere(&fetch.sources[piece.source], piece.range);
+        let read = |piece: Piece| async move {
+            self.read_anywhere(&fetch.sources[piece.source], piece.range.clone())
+                .await
+                .map(|chunks| (chunks, piece.range))
+        };
         let mut pieces = stream::iter(pieces).map(read).buffered(PIECES_IN_FLIGHT);
-        let (mut offset, mut gathered) = (0, BytesMut::new());
+        let (mut offset, mut gathered) = (0, Vec::new());
         while let Some(piece) = pieces.next().await {
-            let (piece, part_bytes) = (piece?, whole.part_bytes(offset) as usize);
-            let data = if piece.len() == part_bytes {
-                piece
-            } else {
-                gathered.extend_from_slice(&piece);
-                if gathered.len() < part_bytes {
+            let (mut chunks, range) = piece?;
+            if fetch.checksum.is_none() {
+                gathered = self.gather(gathered, chunks, range).await?;
+                if gathered.len() < whole.part_bytes(offset) as usize {
                     continue;
                 }
-                gathered.split().freeze()
-            };
-            let stored = async { self.store.put(Part::new(whole, offset, data)?).await };
+                let data = Bytes::from(std::mem::take(&mut gathered));
+                chunks = self.host.blocking(move || StoredChunks::compress(whole.block, offset, data)).await;
+            }
+            let stored = async { self.store.put(Part::of(whole, &chunks)?).await };
             if stored.await.map_err(|refusal| refusal.to_string())?.is_some() {
                 return Ok(());
             }
@@ -71,33 +77,43 @@ impl Fetcher {
         Err("the sources were so slow that the first parts were thrown away".to_owned())
     }
 
-    async fn read_anywhere(&self, source: &Source, range: Range<u32>) -> Result<Bytes, String> {
+    /// Adds `range` of a block, out of the `chunks` that hold it.
+    async fn gather(&self, mut gathered: Vec<u8>, chunks: StoredChunks, range: Range<u32>) -> Result<Vec<u8>, String> {
+        let is_quick = !chunks.is_compressed() || chunks.table().len() <= 2;
+        let add = move || {
+            let data = chunks.decompress().ok_or("the writer of a source stored chunks that do not decompress")?;
+            gathered.extend_from_slice(&data[(range.start - chunks.range().start) as usize..][..range.len()]);
+            Ok(gathered)
+        };
+        if is_quick { add() } else { self.host.blocking(add).await }
+    }
+
+    /// The whole chunks that hold `range`.
+    async fn read_anywhere(&self, source: &Source, range: Range<u32>) -> Result<StoredChunks, String> {
         let mut why = "no datanode holds it".to_owned();
         for addr in &source.addrs {
             match self.read(addr, source, range.clone()).await {
-                Ok(bytes) => return Ok(bytes),
+                Ok(chunks) => return Ok(chunks),
                 Err(failure) => why = format!("at {addr}: {failure}"),
             }
         }
         Err(format!("cannot read block {}: {why}", source.ticket.claim.block))
     }
 
-    async fn read(&self, addr: &str, source: &Source, range: Range<u32>) -> Result<Bytes, String> {
-        let chunks = checksum::whole_chunks(range.clone(), source.block_bytes);
+    async fn read(&self, addr: &str, source: &Source, range: Range<u32>) -> Result<StoredChunks, String> {
+        let chunks = checksum::whole_chunks(range, source.block_bytes);
         let permit = ReadPermit::Reader(source.ticket.clone());
         let request = Request::Get(vec![BlockRange { permit, offset: chunks.start, bytes: chunks.end - chunks.start }]);
         let answer = self.channel(addr).call_with_body(&request, Bytes::new(), self.timeout).await;
         let (response, body) = answer.map_err(|error| error.to_string())?;
-        let sums = match response {
+        let table = match response {
             Ok(Response::Ranges(mut results)) if results.len() == 1 => results.remove(0),
             Ok(_) => return Err("the answer was not the range asked for".to_owned()),
             Err(refusal) => Err(refusal),
         };
-        let sums = sums.map_err(|refusal| refusal.to_string())?;
-        if body.len() != chunks.len() || !checksum::matches(source.ticket.claim.block, chunks.start, &body, &sums) {
-            return Err("the bytes do not match their sums".to_owned());
-        }
-        Ok(body.slice((range.start - chunks.start) as usize..(range.end - chunks.start) as usize))
+        let table = table.map_err(|refusal| refusal.to_string())?;
+        let verified = StoredChunks::verified(source.ticket.claim.block, chunks, table, body);
+        verified.ok_or_else(|| "the bytes do not match their sums".to_owned())
     }
 
     fn channel(&self, addr: &str) -> Channel<Datanode> {

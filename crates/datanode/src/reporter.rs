@@ -86,6 +86,7 @@ impl Reporting {
             incarnation: node.incarnation,
             location: node.location.clone(),
             used_bytes: usage.used_bytes,
+            uncompressed_bytes: usage.uncompressed_bytes,
             free_bytes: usage.free_bytes,
             load: usage.load,
             news: news.clone(),

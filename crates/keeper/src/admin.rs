@@ -43,6 +43,7 @@ impl Shared {
         };
         for datanode in self.registry.read().all().filter(|datanode| datanode.presence == Presence::Reporting) {
             space.used_bytes = space.used_bytes.saturating_add(datanode.gauges.used_bytes);
+            space.uncompressed_bytes = space.uncompressed_bytes.saturating_add(datanode.gauges.uncompressed_bytes);
             space.free_bytes = space.free_bytes.saturating_add(datanode.gauges.free_bytes);
         }
         space

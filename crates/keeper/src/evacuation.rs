@@ -191,7 +191,9 @@ impl Shared {
         let used_bytes: f64 = serving().map(|it| it.gauges.used_bytes as f64).sum();
         let mean_fullness = used_bytes / serving().map(|it| it.gauges.capacity_bytes()).sum::<f64>().max(1.0);
         let limit = mean_fullness + f64::from(within_percent) / 100.0;
-        let excess = |it: &Datanode| (it.name, ((it.gauges.fullness() - limit) * it.gauges.capacity_bytes()) as u64);
+        let excess = |&Datanode { name, gauges, .. }| {
+            (name, gauges.uncompressed(((gauges.fullness() - limit) * gauges.capacity_bytes()) as u64))
+        };
         // Blocks move whole, so an excess of a block or two cannot be cured, only passed round.
         let slack_bytes = 2 * u64::from(self.layout.block_bytes);
         let excesses: BTreeMap<_, _> = serving().map(excess).filter(|&(_, bytes)| bytes > slack_bytes).collect();

@@ -59,16 +59,23 @@ impl Site {
 #[derive(Clone, Copy, Debug)]
 pub struct Gauges {
     pub used_bytes: u64,
+    pub uncompressed_bytes: u64,
     pub free_bytes: u64,
     pub load: u32,
 }
 
 impl Gauges {
     /// Until its first report, a datanode is taken to have room.
-    const UNKNOWN: Self = Self { used_bytes: 0, free_bytes: 1 << 40, load: 0 };
+    const UNKNOWN: Self = Self { used_bytes: 0, uncompressed_bytes: 0, free_bytes: 1 << 40, load: 0 };
 
     pub fn of(report: &Report) -> Self {
-        Self { used_bytes: report.used_bytes, free_bytes: report.free_bytes, load: report.load }
+        let Report { used_bytes, uncompressed_bytes, free_bytes, load, .. } = *report;
+        Self { used_bytes, uncompressed_bytes, free_bytes, load }
+    }
+
+    /// How many bytes of blocks, as their rows count them, lie in so many of this disk.
+    pub fn uncompressed(&self, stored_bytes: u64) -> u64 {
+        (stored_bytes as f64 * (self.uncompressed_bytes as f64 / self.used_bytes.max(1) as f64).max(1.0)) as u64
     }
 
     pub fn capacity_bytes(self) -> f64 {

@@ -167,12 +167,16 @@ impl User<'_> {
         self.world.dice.spread(1..=if self.world.dice.percent(5) { 100_000 } else { 500 }) - 1
     }
 
-    /// Now and then of several blocks.
+    /// Now and then of several blocks, with stretches that compress and stretches that do not.
     fn data(&self) -> Data {
         let dice = &self.world.dice;
         let bytes = if dice.percent(3) { dice.within(40_000..=140_000) } else { dice.spread(1..=300) } as usize;
         let words: Vec<_> = (0..bytes.div_ceil(8)).map(|_| dice.roll().to_le_bytes()).collect();
-        Data(words.as_flattened()[..bytes].to_vec().into())
+        let mut data = words.as_flattened()[..bytes].to_vec();
+        for stretch in data.chunks_mut(25_000).filter(|stretch| stretch.len() > 100 && stretch[0] % 3 > 0) {
+            stretch.iter_mut().for_each(|byte| *byte &= 0x0f);
+        }
+        Data(data.into())
     }
 
     /// The name of one of the last snapshots that anyone tried to make.

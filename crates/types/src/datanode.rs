@@ -1,7 +1,9 @@
-//! What clients, and datanodes that copy from each other, ask of a datanode. Block bytes travel as the call's body.
+//! What clients, and datanodes that copy from each other, ask of a datanode. The stored bytes of chunks travel
+//! as the call's body.
 
 use serde::{Deserialize, Serialize};
 
+use crate::checksum::Chunk;
 use crate::ticket::{ReadTicket, Receipt, Signed, WriteTicket};
 use crate::{NodeName, wire};
 
@@ -35,8 +37,7 @@ pub struct Put {
     pub block_bytes: u32,
     pub block_sum: u32,
     pub offset: u32,
-    /// Of this part's chunks.
-    pub chunk_sums: Vec<u32>,
+    pub chunks: Vec<Chunk>,
 }
 
 /// Whole chunks of a block; see [`crate::checksum::whole_chunks`].
@@ -58,8 +59,8 @@ pub enum ReadPermit {
 pub enum Response {
     PartTaken,
     Stored(Signed<Receipt>),
-    /// For each range, the sums of its chunks as the writer made them.
-    Ranges(Vec<Result<Vec<u32>, Refusal>>),
+    /// For each range, its chunks as the writer described them.
+    Ranges(Vec<Result<Vec<Chunk>, Refusal>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -48,6 +48,8 @@ pub struct Report {
     pub incarnation: Incarnation,
     pub location: Location,
     pub used_bytes: u64,
+    /// The sizes of the blocks whose copies take `used_bytes`.
+    pub uncompressed_bytes: u64,
     /// What it can still store. Zero takes it out of placement.
     pub free_bytes: u64,
     /// How many reads and writes it is serving or has queued.
@@ -232,6 +234,8 @@ pub struct Space {
     pub awaiting_reclaim_bytes: u64,
     /// On the disks of live datanodes.
     pub used_bytes: u64,
+    /// Of the copies that take `used_bytes`, before compression; as are all the figures above that one.
+    pub uncompressed_bytes: u64,
     pub free_bytes: u64,
 }
 

@@ -156,7 +156,9 @@ async fn await_reclaim(admin: &Client) -> Result<()> {
         };
         // Sums and rounding to the disk's pages take a little beside each copy.
         let allowed = copies * (space.live_bytes + space.live_bytes / 100 + space.blocks * 8192);
-        if space.pinned_bytes + space.awaiting_reclaim_bytes == 0 && space.used_bytes <= allowed {
+        // Orphans could hide in what compression saves, so the copies are also counted as they were written.
+        let held_bytes = space.used_bytes.max(space.uncompressed_bytes);
+        if space.pinned_bytes + space.awaiting_reclaim_bytes == 0 && held_bytes <= allowed {
             return Ok(());
         }
         ensure!(start.elapsed() < Duration::from_secs(60), "orphans are still there after a minute: {space:?}");

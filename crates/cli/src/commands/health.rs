@@ -171,7 +171,8 @@ async fn df(context: &Context, client: &Client) -> Result<()> {
             row!["live", size(space.live_bytes), format!("in {} files; each block counts once", space.files)],
             row!["pinned", size(space.pinned_bytes), "kept only for snapshots and open transactions"],
             row!["awaiting reclaim", size(space.awaiting_reclaim_bytes), "copies about to be deleted"],
-            row!["used", size(space.used_bytes), "on live datanodes, all copies counted"],
+            row!["copies", size(space.uncompressed_bytes), "on live datanodes, before compression"],
+            row!["used", size(space.used_bytes), "by those copies on the disks"],
             row!["free", size(space.free_bytes), "on live datanodes"],
         ]);
         let rows = datanodes.iter().map(|it| {

@@ -1,8 +1,9 @@
-use pactfs_client::{FileRange, TO_THE_END};
+use pactfs_client::{FileRange, Options, TO_THE_END};
 use pactfs_types::ErrorKind;
+use pactfs_types::checksum::Chunk;
 
 use crate::stage::{BLOCK_BYTES, Mood, Stage, patient};
-use crate::{noise, path};
+use crate::{noise, path, text};
 
 #[tokio::test]
 async fn one_good_copy_is_enough_and_with_none_the_error_names_the_file() {
@@ -15,6 +16,36 @@ async fn one_good_copy_is_enough_and_with_none_the_error_names_the_file() {
     stage.world().disks[2].mood = Mood::Rotten;
     let error = stage.client.read(&path("/reads")).await.unwrap_err();
     assert!(error.kind == ErrorKind::Corrupt && error.message.contains("/reads"), "{error}");
+}
+
+#[tokio::test]
+async fn text_is_stored_compressed_unless_that_is_turned_off_and_reads_the_same_in_any_range() {
+    for compress in [true, false] {
+        let stage = Stage::new("aaa", Options { compress, ..patient() });
+        let data = [text(40 * BLOCK_BYTES + 40_000), noise(2 * BLOCK_BYTES), text(5000)].concat();
+        stage.client.put(&path("/a"), data.clone().into()).await.unwrap();
+        let stored: usize = stage.world().disks[0].blocks.values().map(|stored| stored.body.len()).sum();
+        assert!(if compress { stored < data.len() * 2 / 3 } else { stored == data.len() });
+
+        assert_eq!(stage.client.read(&path("/a")).await.unwrap(), data);
+        let range = |nth: u64| FileRange { path: path("/a"), offset: nth * 26_003, length: nth * 401 + 1 };
+        let ranges: Vec<_> = (0..100).map(range).collect();
+        for (range, read) in ranges.iter().zip(stage.client.read_many(&ranges).await.unwrap()) {
+            assert_eq!(read.unwrap(), data[range.offset as usize..][..range.length as usize]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_chunk_with_a_true_sum_that_does_not_decompress_is_corrupt() {
+    let stage = Stage::new("aaa", patient());
+    stage.client.put(&path("/forged"), text(9000)).await.unwrap();
+    for (block, stored) in stage.world().disks.iter_mut().flat_map(|disk| &mut disk.blocks) {
+        stored.body = noise(4000);
+        stored.table = vec![Chunk::of(*block, 0, &stored.body)];
+    }
+    let error = stage.client.read(&path("/forged")).await.unwrap_err();
+    assert!(error.kind == ErrorKind::Corrupt && error.message.contains("/forged"), "{error}");
 }
 
 #[tokio::test]

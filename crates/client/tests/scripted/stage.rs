@@ -11,6 +11,7 @@ use bytes::Bytes;
 use pactfs_client::{Client, Options};
 use pactfs_host::{Host, Network, Task};
 use pactfs_net::{Authority, Call, Reply, TlsNetwork, serve};
+use pactfs_types::checksum::{CHUNK_BYTES, Chunk};
 use pactfs_types::config::{BLOCK_BYTES_MIN, Layout, NamenodeAddress, Roster};
 use pactfs_types::coordinator::{Coordinator, Execute, Executed, Grant, Outcome, Refusal, Request, Response};
 use pactfs_types::datanode::{self, Datanode, DatanodeInfo, ReadPermit};
@@ -38,11 +39,17 @@ pub enum Mood {
     Rotten,
 }
 
+pub struct Stored {
+    pub bytes: u32,
+    pub table: Vec<Chunk>,
+    pub body: Bytes,
+}
+
 #[derive(Default)]
 pub struct Disk {
     pub mood: Mood,
     pub incarnation: u64,
-    pub blocks: BTreeMap<BlockId, Bytes>,
+    pub blocks: BTreeMap<BlockId, Stored>,
     pub gets: usize,
 }
 
@@ -151,7 +158,8 @@ async fn act_datanode(world: Arc<Mutex<World>>, place: usize, call: Call<Datanod
     let disk = &mut world.disks[place];
     match call.request {
         datanode::Request::Put(put) => {
-            disk.blocks.insert(put.ticket.claim.block, call.body);
+            disk.blocks
+                .insert(put.ticket.claim.block, Stored { bytes: put.block_bytes, table: put.chunks, body: call.body });
             Reply::new(disk.sign(name, put.ticket.claim.block))
         }
         datanode::Request::SignAgain(ticket) => Reply::new(disk.sign(name, ticket.claim.block)),
@@ -161,28 +169,29 @@ async fn act_datanode(world: Arc<Mutex<World>>, place: usize, call: Call<Datanod
 
 impl Disk {
     fn sign(&self, datanode: NodeName, block: BlockId) -> Result<datanode::Response, datanode::Refusal> {
-        let data = self.blocks.get(&block).ok_or(datanode::Refusal::NoCopy)?;
-        let checksum = checksum::block_sum(&checksum::chunk_sums(block, 0, data).collect::<Vec<_>>());
+        let stored = self.blocks.get(&block).ok_or(datanode::Refusal::NoCopy)?;
+        let checksum = checksum::block_sum(&stored.table);
         let (copy, incarnation) = (CopyId { block, nonce: 0 }, Incarnation(self.incarnation));
-        let receipt = Receipt { copy, bytes: data.len() as u32, checksum, datanode, incarnation };
+        let receipt = Receipt { copy, bytes: stored.bytes, checksum, datanode, incarnation };
         Ok(datanode::Response::Stored(KEY.sign(receipt)))
     }
 
     fn get(&mut self, ranges: &[datanode::BlockRange]) -> Reply<Datanode> {
         self.gets += 1;
         let mut body = Vec::new();
-        let sums = ranges.iter().map(|range| {
+        let tables = ranges.iter().map(|range| {
             let block = match &range.permit {
                 ReadPermit::Reader(ticket) => ticket.claim.block,
                 ReadPermit::Writer(ticket) => ticket.claim.block,
             };
-            let data = self.blocks.get(&block).ok_or(datanode::Refusal::NoCopy)?;
-            let data = &data[range.offset as usize..][..range.bytes as usize];
-            body.extend_from_slice(data);
+            let stored = self.blocks.get(&block).ok_or(datanode::Refusal::NoCopy)?;
+            let (before, rest) = stored.table.split_at((range.offset / CHUNK_BYTES) as usize);
+            let table = &rest[..range.bytes.div_ceil(CHUNK_BYTES) as usize];
+            body.extend_from_slice(&stored.body[checksum::stored_bytes(before)..][..checksum::stored_bytes(table)]);
             *body.last_mut().unwrap() ^= u8::from(self.mood == Mood::Rotten);
-            Ok(checksum::chunk_sums(block, range.offset, data).collect())
+            Ok(table.to_vec())
         });
-        Reply::with_body(Ok(datanode::Response::Ranges(sums.collect())), body.into())
+        Reply::with_body(Ok(datanode::Response::Ranges(tables.collect())), body.into())
     }
 }
 

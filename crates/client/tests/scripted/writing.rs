@@ -4,10 +4,10 @@ use pactfs_client::Options;
 use pactfs_types::ErrorKind;
 
 use crate::stage::{BLOCK_BYTES, Mood, Stage, patient};
-use crate::{noise, path};
+use crate::{noise, path, text};
 
 fn block_lengths(stage: &Stage) -> Vec<usize> {
-    stage.world().disks[0].blocks.values().map(|block| block.len()).collect()
+    stage.world().disks[0].blocks.values().map(|block| block.bytes as usize).collect()
 }
 
 #[tokio::test]
@@ -102,16 +102,16 @@ async fn with_room_on_one_datanode_only_nothing_is_committed() {
 
 #[tokio::test]
 async fn copies_on_restarted_datanodes_are_signed_again_and_lost_ones_are_made_again() {
-    for disks_wiped in [0, 2] {
+    for (disks_wiped, data) in [0, 2].into_iter().flat_map(|wiped| [(wiped, noise(1000)), (wiped, text(50_000))]) {
         let stage = Stage::new("aaa", patient());
         let txn = stage.client.begin().await.unwrap();
-        txn.put(&path("/a"), noise(1000)).await.unwrap();
+        txn.put(&path("/a"), data.clone()).await.unwrap();
         txn.flush().await.unwrap();
         stage.world().disks.iter_mut().for_each(|disk| disk.incarnation += 1);
         stage.world().disks[..disks_wiped].iter_mut().for_each(|disk| disk.blocks.clear());
         txn.commit().await.unwrap();
         assert_eq!(stage.copies(), [1, 1, 1]);
-        assert_eq!(stage.client.read(&path("/a")).await.unwrap(), noise(1000));
+        assert_eq!(stage.client.read(&path("/a")).await.unwrap(), data);
     }
 }
 

@@ -7,7 +7,7 @@ use pactfs_types::datanode::Refusal;
 use pactfs_types::keeper::StoredCopy;
 use pactfs_types::{BlockId, CopyId};
 
-use super::record::{Place, Record, footprint};
+use super::record::{Place, Record, Size};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Condition {
@@ -53,7 +53,7 @@ impl Entry {
 
 impl Record {
     pub fn stored(&self) -> StoredCopy {
-        StoredCopy { copy: self.copy, bytes: self.place.bytes, checksum: self.checksum }
+        StoredCopy { copy: self.copy, bytes: self.place.size.bytes, checksum: self.checksum }
     }
 }
 
@@ -68,7 +68,9 @@ pub struct Index {
     pub events: Events,
     /// The footprints of all copies.
     pub copies_bytes: u64,
-    /// The footprints that uploads will have when they are whole.
+    /// The sizes of their blocks.
+    pub uncompressed_bytes: u64,
+    /// The footprints that uploads may have when they are whole.
     pub uploads_bytes: u64,
 }
 
@@ -96,25 +98,26 @@ impl Index {
 
     pub fn insert(&mut self, Record { copy, checksum, place }: Record) {
         let entry = Entry { nonce: copy.nonce, checksum, place, condition: Condition::Good };
-        self.copies_bytes += footprint(place.bytes);
+        self.copies_bytes += place.size.footprint();
+        self.uncompressed_bytes += u64::from(place.size.bytes);
         // Only a disk that lost a synced write holds two. One of them stays unused until the other is deleted.
         if let Some(twin) = self.copies.insert(copy.block, entry) {
-            self.copies_bytes -= footprint(twin.place.bytes);
+            self.uncount(twin.place.size);
         }
     }
 
     /// Claims a block that the store does not hold.
-    pub fn begin_upload(&mut self, block: BlockId, bytes: u32) -> Result<(), Refusal> {
+    pub fn begin_upload(&mut self, block: BlockId, size: Size) -> Result<(), Refusal> {
         if !self.uploads.insert(block) {
             return Err(other_content(block));
         }
-        self.uploads_bytes += footprint(bytes);
+        self.uploads_bytes += size.footprint();
         Ok(())
     }
 
-    pub fn end_upload(&mut self, block: BlockId, bytes: u32) {
+    pub fn end_upload(&mut self, block: BlockId, size: Size) {
         assert!(self.uploads.remove(&block), "block {block} was not being uploaded");
-        self.uploads_bytes -= footprint(bytes);
+        self.uploads_bytes -= size.footprint();
     }
 
     /// Notes how a read of `copy` went. If it has been doomed meanwhile, the read may have met its hole.
@@ -137,7 +140,12 @@ impl Index {
 
     pub fn remove(&mut self, record: &Record) {
         self.copies.remove(&record.copy.block).expect("a doomed copy stays until it is removed");
-        self.copies_bytes -= footprint(record.place.bytes);
+        self.uncount(record.place.size);
+    }
+
+    fn uncount(&mut self, size: Size) {
+        self.copies_bytes -= size.footprint();
+        self.uncompressed_bytes -= u64::from(size.bytes);
     }
 
     fn undoomed(&mut self, copy: CopyId) -> Option<&mut Entry> {

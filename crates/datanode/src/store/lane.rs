@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use pactfs_host::{File, Instant};
-use pactfs_types::checksum::{self, CHUNK_BYTES};
+use pactfs_types::checksum::{self, CHUNK_BYTES, Chunk};
 use pactfs_types::datanode::{PART_BYTES, Refusal};
 use pactfs_types::keeper::StoredCopy;
 use pactfs_types::{BlockId, CopyId};
@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 
 use super::index::{Condition, other_content};
 use super::part::{Part, Whole, wrong_checksum};
-use super::record::{Place, Record, footprint};
+use super::record::{PAGE_BYTES, Place, Record, Size, pages_of};
 use super::segments::Segments;
 use super::{BlockStore, warn_if_unfreed};
 
@@ -28,7 +28,7 @@ pub const LANES: usize = 3;
 const SMALL_BYTES_MAX: u32 = 256 << 10;
 /// The first of a group waits for the last, so a long queue is cut into several.
 const GROUP_BYTES_MAX: u64 = 8 << 20;
-/// Each holds the sums of its block in memory: 32 KiB at most.
+/// Each holds the table of its block in memory: 16 KiB at most.
 const UPLOADS_MAX: usize = 4096;
 
 /// The copy, if the part's block is now whole and durable.
@@ -52,7 +52,8 @@ struct Upload {
     whole: Whole,
     place: Place,
     file: Arc<dyn File>,
-    sums: Vec<u32>,
+    table: Vec<Chunk>,
+    pages_written: u16,
     /// A bit for each part that has yet to come.
     parts_missing: u64,
     touched: Instant,
@@ -130,7 +131,7 @@ impl Lane {
 }
 
 fn cost(part: &Part) -> u64 {
-    footprint(part.data.len() as u32)
+    u64::from(pages_of(part)) * PAGE_BYTES
 }
 
 struct Writer<'a> {
@@ -143,7 +144,7 @@ impl Writer<'_> {
     fn take(&mut self, part: &Part) -> Result<Taken, Refusal> {
         let block = part.whole.block;
         if !self.uploads.contains_key(&block)
-            && let Some(stored) = self.begin(part.whole)?
+            && let Some(stored) = self.begin(part)?
         {
             return Ok(Taken::Answer(Some(stored)));
         }
@@ -159,8 +160,8 @@ impl Writer<'_> {
     }
 
     /// Begins an upload, unless the store has the block already.
-    fn begin(&mut self, whole: Whole) -> Result<Option<StoredCopy>, Refusal> {
-        let Whole { block, bytes, checksum } = whole;
+    fn begin(&mut self, part: &Part) -> Result<Option<StoredCopy>, Refusal> {
+        let (whole @ Whole { block, bytes, checksum }, size) = (part.whole, Size::to_hold(part));
         let disk_free_bytes = self.store.disk_free_bytes();
         let mut index = self.store.index.lock();
         if let Some(held) = index.get(block) {
@@ -171,37 +172,41 @@ impl Writer<'_> {
                 _ => Err(other_content(block)),
             };
         }
-        if footprint(bytes) > self.store.room(&index, disk_free_bytes) {
+        if size.footprint() > self.store.room(&index, disk_free_bytes) {
             return Err(Refusal::Full);
         }
         if index.uploads() >= UPLOADS_MAX && bytes > PART_BYTES {
             return Err(Refusal::Busy);
         }
-        index.begin_upload(block, bytes)?;
+        index.begin_upload(block, size)?;
         drop(index);
 
-        let (place, file) = self.store.segments.reserve(self.lane, bytes).map_err(|error| {
-            self.store.index.lock().end_upload(block, bytes);
+        let (place, file) = self.store.segments.reserve(self.lane, size).map_err(|error| {
+            self.store.index.lock().end_upload(block, size);
             self.store.refuse_write(error)
         })?;
-        let sums = vec![0; bytes.div_ceil(CHUNK_BYTES) as usize];
+        let table = vec![Chunk::default(); bytes.div_ceil(CHUNK_BYTES) as usize];
         let parts_missing = u64::MAX >> (u64::BITS - bytes.div_ceil(PART_BYTES));
         let touched = self.store.host.now();
-        self.uploads.insert(block, Upload { whole, place, file, sums, parts_missing, touched, unflushed: false });
+        let upload = Upload { whole, place, file, table, pages_written: 0, parts_missing, touched, unflushed: false };
+        self.uploads.insert(block, upload);
         Ok(None)
     }
 
     fn abandon(&mut self, block: BlockId) {
         let upload = self.uploads.remove(&block).expect("only an upload is abandoned");
-        self.store.index.lock().end_upload(block, upload.whole.bytes);
+        self.store.index.lock().end_upload(block, upload.place.size);
         warn_if_unfreed(self.store.segments.release(&[upload.place]));
     }
 
     fn commit(&mut self, mut waiting: Vec<(BlockId, oneshot::Sender<Outcome>)>) {
+        let mut reserved = Vec::new();
         let finish = |(block, _): &(BlockId, _)| {
-            let Upload { place, file, sums, .. } = self.uploads.remove(block)?;
+            let Upload { mut place, file, table, pages_written, .. } = self.uploads.remove(block)?;
+            reserved.push((*block, place.size));
+            place.size.pages = pages_written;
             let copy = CopyId { block: *block, nonce: self.store.host.random() as u32 };
-            Some((Record { copy, checksum: checksum::block_sum(&sums), place }, file))
+            Some((Record { copy, checksum: checksum::block_sum(&table), place }, file))
         };
         let mut copies: Vec<_> = waiting.iter().filter_map(finish).collect();
         copies.sort_unstable_by_key(|(record, _)| record.place);
@@ -209,8 +214,8 @@ impl Writer<'_> {
         // `waiting` is only borrowed, so that after a failed fsync nobody hears anything before the process halts.
         let committed = Segments::commit(&copies, || {
             let mut index = self.store.index.lock();
+            reserved.into_iter().for_each(|(block, size)| index.end_upload(block, size));
             for (record, _) in &copies {
-                index.end_upload(record.copy.block, record.place.bytes);
                 index.insert(*record);
                 index.events.stored.push(record.copy);
             }
@@ -240,7 +245,7 @@ impl Upload {
     /// Whether this part has yet to be written. A repeat must be the same as the first.
     fn is_new(&self, part: &Part) -> Result<bool, Refusal> {
         let missing = self.parts_missing & bit(part) != 0;
-        if part.whole == self.whole && (missing || self.sums[first_chunk(part)..].starts_with(&part.sums)) {
+        if part.whole == self.whole && (missing || self.table[first_chunk(part)..].starts_with(part.chunks.table())) {
             Ok(missing)
         } else {
             Err(other_content(part.whole.block))
@@ -248,25 +253,24 @@ impl Upload {
     }
 
     fn write(&mut self, part: &Part, refuse: impl Fn(io::Error) -> Refusal) -> Result<(), Refusal> {
-        self.place.write_data(&*self.file, part.offset, &part.data).map_err(&refuse)?;
-        self.sums[first_chunk(part)..][..part.sums.len()].copy_from_slice(&part.sums);
+        self.place.write(&*self.file, part).map_err(refuse)?;
+        self.table[first_chunk(part)..][..part.chunks.table().len()].copy_from_slice(part.chunks.table());
+        self.pages_written += pages_of(part);
         self.parts_missing &= !bit(part);
         self.unflushed = true;
-        if self.parts_missing != 0 {
-            return Ok(());
-        }
-        if self.whole.checksum.is_some_and(|checksum| checksum != checksum::block_sum(&self.sums)) {
+        let is_wrong = |checksum| checksum != checksum::block_sum(&self.table);
+        if self.parts_missing == 0 && self.whole.checksum.is_some_and(is_wrong) {
             return Err(wrong_checksum(self.whole.block));
         }
-        self.place.write_sums(&*self.file, &self.sums).map_err(refuse)
+        Ok(())
     }
 }
 
 fn bit(part: &Part) -> u64 {
     const { assert!(pactfs_types::config::BLOCK_BYTES_MAX / PART_BYTES <= u64::BITS) };
-    1 << (part.offset / PART_BYTES)
+    1 << (part.offset() / PART_BYTES)
 }
 
 fn first_chunk(part: &Part) -> usize {
-    (part.offset / CHUNK_BYTES) as usize
+    (part.offset() / CHUNK_BYTES) as usize
 }

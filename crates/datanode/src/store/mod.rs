@@ -21,7 +21,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use pactfs_host::{Disk, Host};
-use pactfs_types::checksum::CHUNK_BYTES;
+use pactfs_types::checksum::{CHUNK_BYTES, Chunk};
 use pactfs_types::datanode::Refusal;
 use pactfs_types::keeper::StoredCopy;
 use pactfs_types::{BlockId, CopyId};
@@ -64,13 +64,15 @@ pub struct BlockStore {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Usage {
     pub used_bytes: u64,
+    /// The sizes of the blocks whose copies take `used_bytes`.
+    pub uncompressed_bytes: u64,
     pub free_bytes: u64,
     /// Reads and writes that are waiting for the disk.
     pub load: u32,
 }
 
-/// For each range that was asked for, the sums of its chunks; and the bytes of those that succeeded, end to end.
-pub type Ranges = (Vec<Result<Vec<u32>, Refusal>>, Bytes);
+/// For each range that was asked for, its chunks; and the stored bytes of those that succeeded, end to end.
+pub type Ranges = (Vec<Result<Vec<Chunk>, Refusal>>, Bytes);
 
 impl BlockStore {
     /// Recovers what the disk holds, which blocks the caller. [`BlockStore::tidy`] must then be kept running.
@@ -185,6 +187,7 @@ impl BlockStore {
         let index = self.index.lock();
         Usage {
             used_bytes: index.copies_bytes,
+            uncompressed_bytes: index.uncompressed_bytes,
             free_bytes: self.room(&index, self.disk_free_bytes.load(Ordering::Relaxed)),
             load: (queued + index.uploads() + DISK_READS_MAX - self.disk_reads.available_permits()) as u32,
         }
@@ -229,14 +232,15 @@ impl BlockStore {
     }
 
     /// Any trouble is left for [`Self::read_from_disk`] to name.
-    fn read_cached(&self, (block, range): &(BlockId, Range<u32>), out: &mut Vec<u8>) -> Option<Vec<u32>> {
-        let record = self.index.lock().readable(*block).filter(|record| is_whole_chunks(range, record.place.bytes))?;
+    fn read_cached(&self, (block, range): &(BlockId, Range<u32>), out: &mut Vec<u8>) -> Option<Vec<Chunk>> {
+        let record =
+            self.index.lock().readable(*block).filter(|record| is_whole_chunks(range, record.place.size.bytes))?;
         record.read(&*self.segments.file_if_open(record.place.segment)?, range.clone(), Reach::Cache, out).ok()
     }
 
-    fn read_from_disk(&self, (block, range): (BlockId, Range<u32>), out: &mut Vec<u8>) -> Result<Vec<u32>, Refusal> {
+    fn read_from_disk(&self, (block, range): (BlockId, Range<u32>), out: &mut Vec<u8>) -> Result<Vec<Chunk>, Refusal> {
         let record = self.index.lock().readable(block).ok_or(Refusal::NoCopy)?;
-        let bytes = record.place.bytes;
+        let bytes = record.place.size.bytes;
         if !is_whole_chunks(&range, bytes) {
             return Err(Refusal::Invalid(format!("{range:?} is not whole chunks of a block of {bytes} bytes")));
         }

@@ -1,8 +1,9 @@
 //! A part of a block on its way in. Whoever has a [`Part`] knows that it fits its block and matches its sums.
 
 use bytes::Bytes;
+use pactfs_compression::StoredChunks;
 use pactfs_types::BlockId;
-use pactfs_types::checksum;
+use pactfs_types::checksum::{self, Chunk};
 use pactfs_types::config::BLOCK_BYTES_MAX;
 use pactfs_types::datanode::{PART_BYTES, Refusal};
 
@@ -18,30 +19,34 @@ pub struct Whole {
 #[derive(Clone, Debug)]
 pub struct Part {
     pub(super) whole: Whole,
-    pub(super) offset: u32,
-    pub(super) sums: Vec<u32>,
-    pub(super) data: Bytes,
+    pub(super) chunks: StoredChunks,
 }
 
 impl Part {
-    pub fn new(whole: Whole, offset: u32, data: Bytes) -> Result<Self, Refusal> {
+    pub fn new(whole: Whole, offset: u32, table: Vec<Chunk>, body: Bytes) -> Result<Self, Refusal> {
         let Whole { block, bytes, checksum } = whole;
         if !(1..=BLOCK_BYTES_MAX).contains(&bytes) {
             return Err(Refusal::Invalid(format!("a block has 1 to {BLOCK_BYTES_MAX} bytes, not {bytes}")));
         }
-        if offset >= bytes || !offset.is_multiple_of(PART_BYTES) || data.len() != whole.part_bytes(offset) as usize {
-            let why = format!("{} bytes at {offset} are not a part of a block of {bytes}", data.len());
-            return Err(Refusal::Invalid(why));
+        if offset >= bytes || !offset.is_multiple_of(PART_BYTES) {
+            return Err(Refusal::Invalid(format!("no part of a block of {bytes} bytes starts at {offset}")));
         }
-        let sums: Vec<u32> = checksum::chunk_sums(block, offset, &data).collect();
-        if bytes <= PART_BYTES && checksum.is_some_and(|checksum| checksum != checksum::block_sum(&sums)) {
+        let Some(chunks) = StoredChunks::verified(block, offset..offset + whole.part_bytes(offset), table, body) else {
+            return Err(Refusal::Invalid(format!("the part of block {block} does not match the sums sent with it")));
+        };
+        if bytes <= PART_BYTES && checksum.is_some_and(|checksum| checksum != checksum::block_sum(chunks.table())) {
             return Err(wrong_checksum(block));
         }
-        Ok(Self { whole, offset, sums, data })
+        Ok(Self { whole, chunks })
     }
 
-    pub fn sums(&self) -> &[u32] {
-        &self.sums
+    /// As [`Part::new`], for chunks that are to be stored just as they are.
+    pub fn of(whole: Whole, chunks: &StoredChunks) -> Result<Self, Refusal> {
+        Self::new(whole, chunks.range().start, chunks.table().to_vec(), chunks.body().clone())
+    }
+
+    pub(super) fn offset(&self) -> u32 {
+        self.chunks.range().start
     }
 }
 

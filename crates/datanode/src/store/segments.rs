@@ -17,7 +17,7 @@ use pactfs_host::{Disk, File};
 use parking_lot::Mutex;
 
 use super::lane::LANES;
-use super::record::{PAGE_BYTES, Place, Record};
+use super::record::{PAGE_BYTES, Place, Record, Size};
 use super::slot::{self, SLOTS, Slot, TABLE_BYTES};
 
 const FOLDER: &str = "segments";
@@ -91,8 +91,8 @@ impl Segments {
         unswept.iter().filter(|(_, gaps)| !gaps.is_empty()).try_for_each(|(segment, gaps)| self.punch(*segment, gaps))
     }
 
-    /// A place to write a block of `bytes`, until it is released.
-    pub fn reserve(&self, lane: usize, bytes: u32) -> io::Result<(Place, Arc<dyn File>)> {
+    /// A place to write a block, until it is released.
+    pub fn reserve(&self, lane: usize, size: Size) -> io::Result<(Place, Arc<dyn File>)> {
         let mut filling = self.filling[lane].lock();
         if let Some(full) = filling.take_if(|next| next.slot >= self.copies_max || next.offset >= SEGMENT_BYTES_MAX) {
             self.let_go(full.segment, 1)?;
@@ -101,7 +101,7 @@ impl Segments {
             Some(next) => next,
             none => none.insert(self.start_segment()?),
         };
-        let place = Place { segment: next.segment, slot: next.slot, page: (next.offset / PAGE_BYTES) as u32, bytes };
+        let place = Place { segment: next.segment, slot: next.slot, page: (next.offset / PAGE_BYTES) as u32, size };
         next.slot += 1;
         next.offset = place.span().end;
         *self.state.lock().holders.get_mut(&place.segment).expect("the lane holds its segment") += 1;

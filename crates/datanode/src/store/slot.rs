@@ -1,8 +1,8 @@
 //! The table at the head of a segment, which has a slot for each copy.
 //!
 //! ```text
-//!  0        8     16      20      24         28      32     36        40         63      64
-//!  │session │ seq │ index │ nonce │ checksum │ bytes │ page │ version │ crc, pad │ mark  │
+//!  0        8     16      20      24         28      32     36        38      40         63      64
+//!  │session │ seq │ index │ nonce │ checksum │ bytes │ page │ version │ pages │ crc, pad │ mark  │
 //! ```
 //!
 //! Numbers are little-endian. The CRC covers what comes before it, and the slot's own segment and number. A slot
@@ -15,7 +15,7 @@ use std::io;
 
 use pactfs_types::{BlockId, CopyId, SessionId, TxnId};
 
-use super::record::{Place, Record};
+use super::record::{Place, Record, Size};
 
 pub const SLOTS: u32 = 1024;
 pub const SLOT_BYTES: usize = 64;
@@ -24,7 +24,7 @@ pub const EMPTY: [u8; SLOT_BYTES] = [0; SLOT_BYTES];
 /// Eight bits away from an unset mark.
 pub const MARK: u8 = 0xff;
 
-const VERSION: u32 = 1;
+const VERSION: u16 = 2;
 const CRC_AT: usize = 40;
 const MARK_AT: usize = SLOT_BYTES - 1;
 
@@ -46,7 +46,8 @@ pub fn encode(&Record { copy: CopyId { block, nonce }, checksum, place }: &Recor
     let mut slot = EMPTY;
     slot[..8].copy_from_slice(&block.txn.session.0.to_le_bytes());
     slot[8..16].copy_from_slice(&block.txn.seq.to_le_bytes());
-    let words = [block.index, nonce, checksum, place.bytes, place.page, VERSION];
+    let version_and_pages = u32::from(VERSION) | u32::from(place.size.pages) << 16;
+    let words = [block.index, nonce, checksum, place.size.bytes, place.page, version_and_pages];
     slot[16..CRC_AT].copy_from_slice(words.map(u32::to_le_bytes).as_flattened());
     let crc = crc(place.segment, place.slot, &slot);
     slot[CRC_AT..][..4].copy_from_slice(&crc.to_le_bytes());
@@ -60,12 +61,13 @@ pub fn decode(segment: u32, number: u32, slot: &[u8; SLOT_BYTES]) -> io::Result<
     if *slot == EMPTY || word(CRC_AT) != crc(segment, number, slot) {
         return Ok(None);
     }
-    if word(36) != VERSION {
-        let why = format!("segment {segment} has format {}, not {VERSION}; run the pactfs that wrote it", word(36));
+    let (version, pages) = (word(36) as u16, (word(36) >> 16) as u16);
+    if version != VERSION {
+        let why = format!("segment {segment} has format {version}, not {VERSION}; run the pactfs that wrote it");
         return Err(io::Error::other(why));
     }
     let block = BlockId { txn: TxnId { session: SessionId(long(0)), seq: long(8) }, index: word(16) };
-    let place = Place { segment, slot: number, bytes: word(28), page: word(32) };
+    let place = Place { segment, slot: number, page: word(32), size: Size { bytes: word(28), pages } };
     let record = Record { copy: CopyId { block, nonce: word(20) }, checksum: word(24), place };
     Ok(Some(Slot { record, marked: slot[MARK_AT] == MARK }))
 }

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use pactfs_compression::StoredChunks;
 use pactfs_datanode::{Config, Datanode, Tunables};
 use pactfs_host::{Host, Network, Task};
 use pactfs_net::{Authority, Call, Channel, Reply, TlsNetwork, serve};
@@ -14,7 +15,7 @@ use pactfs_types::coordinator::{self, Coordinator};
 use pactfs_types::datanode::{self, BlockRange, Put, ReadPermit, Refusal, Request, Response};
 use pactfs_types::keeper::{News, Orders, Report, Turn};
 use pactfs_types::ticket::{Bearer, Key, ReadTicket, Receipt, Signed, Validity, WriteTicket};
-use pactfs_types::{FilesystemId, Identity, NodeName, Reign, Role, checksum};
+use pactfs_types::{FilesystemId, Identity, NodeName, Reign, Role};
 use tokio::sync::{Mutex, mpsc, oneshot};
 
 use crate::disk::TestDisk;
@@ -180,7 +181,7 @@ impl Node {
         let mut response = Response::PartTaken;
         for number in block.parts() {
             let request = Request::Put(put_request(block, number, ticket.clone()));
-            response = self.call(request, block.part_data(number)).await?.0;
+            response = self.call(request, block.stored(number).body().clone()).await?.0;
         }
         Ok(self.receipt(response))
     }
@@ -204,8 +205,9 @@ impl Node {
         let (Response::Ranges(mut results), body) = self.call(request, Bytes::new()).await? else {
             panic!("no ranges")
         };
-        let sums = results.remove(0).inspect_err(|_| assert!(body.is_empty()))?;
-        assert!(body == block.data && checksum::matches(block.id, 0, &body, &sums));
+        let table = results.remove(0).inspect_err(|_| assert!(body.is_empty()))?;
+        let stored = StoredChunks::verified(block.id, 0..block.data.len() as u32, table, body);
+        assert!(stored.unwrap().decompress().unwrap() == block.data);
         Ok(())
     }
 
@@ -220,6 +222,6 @@ pub fn put_request(block: &Block, number: usize, ticket: Signed<WriteTicket>) ->
         block_bytes: block.data.len() as u32,
         block_sum: block.whole().checksum.unwrap(),
         offset: number as u32 * datanode::PART_BYTES,
-        chunk_sums: block.part(number).sums().to_vec(),
+        chunks: block.stored(number).table().to_vec(),
     }
 }

@@ -6,7 +6,7 @@ use pactfs_types::CopyId;
 use pactfs_types::datanode::Refusal;
 
 use crate::disk::TestDisk;
-use crate::support::{Block, MIB, TestStore, eventually};
+use crate::support::{Block, CHUNK, MIB, TestStore, eventually};
 
 const SEGMENT: &str = "segments/00000000";
 const TABLE_BYTES: usize = 64 << 10;
@@ -51,8 +51,17 @@ async fn check(store: &TestStore, blocks: &[Block], promised: &Promised, step: u
 
 #[tokio::test]
 async fn a_power_cut_at_any_step_keeps_every_promise_and_leaks_no_space() {
+    cut_power_at_each_step(Block::new).await;
+}
+
+#[tokio::test]
+async fn a_power_cut_does_no_more_harm_to_compressed_copies() {
+    cut_power_at_each_step(Block::text).await;
+}
+
+async fn cut_power_at_each_step(make: fn(u64, usize) -> Block) {
     let sizes = [100, 9000, 4096, 30_000, 1, MIB + 9000, 300_000, 5000, 70_000, 10, 20, 30];
-    let blocks: Vec<_> = sizes.into_iter().zip(0..).map(|(bytes, seq)| Block::new(seq, bytes)).collect();
+    let blocks: Vec<_> = sizes.into_iter().zip(0..).map(|(bytes, seq)| make(seq, bytes)).collect();
     for step in 0.. {
         let disk = TestDisk::default();
         disk.state().cut_power_at = Some(step);
@@ -94,8 +103,8 @@ async fn what_a_killed_process_left_unsynced_is_synced_before_the_next_vouches_f
 }
 
 /// A disk with three copies in one segment, which has been restarted once and so is all marked.
-async fn settled_disk(bytes: usize) -> (TestDisk, Vec<Block>) {
-    let (disk, blocks) = (TestDisk::default(), Vec::from_iter((0..3).map(|seq| Block::new(seq, bytes))));
+async fn settled_disk(make: fn(u64, usize) -> Block, bytes: usize) -> (TestDisk, Vec<Block>) {
+    let (disk, blocks) = (TestDisk::default(), Vec::from_iter((0..3).map(|seq| make(seq, bytes))));
     let store = TestStore::open(disk.clone());
     for block in &blocks {
         store.save(block).await.unwrap();
@@ -107,18 +116,23 @@ async fn settled_disk(bytes: usize) -> (TestDisk, Vec<Block>) {
 
 #[tokio::test]
 async fn a_restart_reads_tables_and_no_data() {
-    let disk = settled_disk(200_000).await.0.state().after_kill();
+    let disk = settled_disk(Block::new, 200_000).await.0.state().after_kill();
     assert_eq!(TestStore::open(disk.clone()).copies(None).count(), 3);
     assert_eq!(disk.state().bytes_read, TABLE_BYTES as u64);
 }
 
 #[tokio::test]
 async fn a_flipped_bit_anywhere_costs_one_copy_at_most_and_is_never_served() {
-    let (disk, blocks) = settled_disk(9000).await;
+    flip_each_bit(Block::new, 9000).await;
+    flip_each_bit(Block::text, 2 * CHUNK + 5000).await;
+}
+
+async fn flip_each_bit(make: fn(u64, usize) -> Block, bytes: usize) {
+    let (disk, blocks) = settled_disk(make, bytes).await;
     let every_bit_of_four_slots = 0..4 * 64 * 8;
     let data = (TABLE_BYTES * 8..disk.content(SEGMENT).len() * 8).step_by(1009);
-    let sums = (TABLE_BYTES + 9000) * 8..(TABLE_BYTES + 9008) * 8;
-    for bit in every_bit_of_four_slots.chain(data).chain(sums) {
+    let lengths_and_sums = TABLE_BYTES * 8..(TABLE_BYTES + 8 * bytes.div_ceil(CHUNK)) * 8;
+    for bit in every_bit_of_four_slots.chain(data).chain(lengths_and_sums) {
         let rotten = disk.state().after_kill();
         rotten.flip_bit(SEGMENT, bit / 8, bit % 8);
         let store = TestStore::open(rotten);

@@ -69,10 +69,14 @@ impl TestDisk {
 
     /// Flips a bit of the stored bytes that start as `data` does.
     pub fn rot(&self, data: &[u8]) {
-        let find = |name: &String| self.content(name).chunks(4096).position(|page| page.starts_with(&data[..64]));
+        // They follow a table of chunks that starts on a page.
+        let in_page = |page: &[u8]| (8..=256).step_by(8).find(|&at| page.get(at..at + 64) == Some(&data[..64]));
+        let find = |name: &String| {
+            self.content(name).chunks(4096).enumerate().find_map(|(nth, page)| Some(nth * 4096 + in_page(page)?))
+        };
         let names = self.list("segments").unwrap().into_iter().map(|name| format!("segments/{name}"));
-        let (page, name) = names.filter_map(|name| Some((find(&name)?, name))).next().expect("the bytes are stored");
-        self.flip_bit(&name, page * 4096 + 100, 3);
+        let (at, name) = names.filter_map(|name| Some((find(&name)?, name))).next().expect("the bytes are stored");
+        self.flip_bit(&name, at + 100, 3);
     }
 
     /// The pages of all files that are not zeros.

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use pactfs_datanode::Tunables;
+use pactfs_datanode::store::{Part, Whole};
+use pactfs_types::checksum::Chunk;
 use pactfs_types::datanode::Refusal;
 use pactfs_types::keeper::{Check, Checked, Fetch, News, Orders, Source, SourceRange, Verdict};
 use pactfs_types::{CopyId, Identity, Role};
@@ -172,8 +174,21 @@ async fn a_fetch_with_the_wrong_checksum_or_impossible_ranges_stores_nothing() {
 }
 
 #[tokio::test]
+async fn a_repair_keeps_chunks_as_they_are_stored_even_if_compaction_can_make_nothing_of_them() {
+    let (cluster, block) = (Cluster::new(), Block::new(1, 9000));
+    let (holder, node) = (cluster.ready_node("dn1").await, cluster.ready_node("dn2").await);
+    let (whole, nonsense) = (Whole { checksum: None, ..block.whole() }, block.data.slice(..5000));
+    let forged = Part::new(whole, 0, vec![Chunk::of(block.id, 0, &nonsense)], nonsense).unwrap();
+    let checksum = holder.datanode.store().put(forged).await.unwrap().map(|stored| stored.checksum);
+
+    let repair = Fetch { checksum, ..repair(&block, &node, &[&holder.addr]) };
+    assert!(!run_fetch(&node, Fetch { block: Block::new(2, 0).id, checksum: None, ..repair.clone() }).await);
+    assert!(run_fetch(&node, repair).await);
+}
+
+#[tokio::test]
 async fn compaction_gathers_unaligned_ranges_from_here_and_elsewhere() {
-    let (cluster, far, near) = (Cluster::new(), Block::new(1, 2 * MIB), Block::new(2, 5000));
+    let (cluster, far, near) = (Cluster::new(), Block::text(1, 2 * MIB), Block::new(2, 5000));
     let (holder, node) = (cluster.ready_node("dn1").await, cluster.ready_node("dn2").await);
     holder.put(&far).await.unwrap();
     put_judged(&node, &near, Verdict::Keep).await;
@@ -189,4 +204,5 @@ async fn compaction_gathers_unaligned_ranges_from_here_and_elsewhere() {
     };
     assert!(run_fetch(&node, fetch).await);
     assert_eq!(node.get(&gathered).await, Ok(()));
+    assert!(node.datanode.store().usage().used_bytes < 3 * MIB as u64 / 2);
 }

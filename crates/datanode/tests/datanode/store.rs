@@ -6,15 +6,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use pactfs_compression::StoredChunks;
 use pactfs_datanode::Tunables;
 use pactfs_datanode::store::{Condition, Part, Whole};
 use pactfs_host::{BoxFuture, Disk, Host, Instant, LocalDisk, Runtime, Space};
 use pactfs_types::CopyId;
+use pactfs_types::checksum::{CHUNK_BYTES, Chunk};
 use pactfs_types::datanode::{PART_BYTES, Refusal};
 use parking_lot::Mutex;
 
 use crate::disk::TestDisk;
-use crate::support::{Block, MIB, TestStore, eventually};
+use crate::support::{Block, CHUNK, MIB, TestStore, eventually};
 
 fn is_invalid<T>(result: Result<T, Refusal>) -> bool {
     matches!(result, Err(Refusal::Invalid(_)))
@@ -23,8 +25,9 @@ fn is_invalid<T>(result: Result<T, Refusal>) -> bool {
 #[tokio::test]
 async fn blocks_of_awkward_sizes_come_back_from_a_real_disk_before_and_after_a_restart() {
     let folder = tempfile::tempdir().unwrap();
-    let sizes = [1, 4092, 4093, 4096, 8192, 8193, 65536, MIB - 1, MIB, MIB + 1, 3 * MIB];
-    let blocks: Vec<_> = sizes.into_iter().zip(0..).map(|(bytes, seq)| Block::new(seq, bytes)).collect();
+    let sizes = [1, 4088, 4089, 4096, CHUNK, CHUNK + 1, 65536, MIB - 1, MIB, MIB + 1, 3 * MIB];
+    let both_kinds = |(bytes, seq): (usize, u64)| [Block::new(2 * seq, bytes), Block::text(2 * seq + 1, bytes)];
+    let blocks: Vec<_> = sizes.into_iter().zip(0..).flat_map(both_kinds).collect();
     let store = TestStore::open(LocalDisk::claim(folder.path(), "test").unwrap());
     let copies = join_all(blocks.iter().map(|block| store.save(block))).await;
     for block in &blocks {
@@ -88,7 +91,7 @@ async fn parts_may_come_twice_and_in_any_order_but_may_not_change() {
     }
     assert_eq!(store.load(&block).await, Err(Refusal::NoCopy));
 
-    let changed = Part::new(block.whole(), 0, block.part_data(1)).unwrap();
+    let changed = block.changed_part(0, block.part_data(1));
     assert!(is_invalid(store.put(changed).await));
     assert!(is_invalid(store.put(block.impostor(2 * MIB).part(1)).await));
     assert!(is_invalid(store.save(&block.impostor(10)).await));
@@ -104,7 +107,7 @@ async fn parts_that_do_not_add_up_to_their_checksum_are_thrown_away() {
     let store = TestStore::open(TestDisk::default());
     let block = Block::new(1, 2 * MIB);
     assert_eq!(store.put(block.part(0)).await, Ok(None));
-    assert!(is_invalid(store.put(Part::new(block.whole(), PART_BYTES, block.part_data(0)).unwrap()).await));
+    assert!(is_invalid(store.put(block.changed_part(PART_BYTES, block.part_data(0))).await));
     assert_eq!(store.usage().load, 0);
     store.save(&block).await.unwrap();
 }
@@ -112,25 +115,50 @@ async fn parts_that_do_not_add_up_to_their_checksum_are_thrown_away() {
 #[test]
 fn a_part_must_fit_its_block() {
     let whole = |bytes| Whole { bytes, checksum: None, ..Block::new(1, 1).whole() };
+    let zeros = |offset, bytes| StoredChunks::uncompressed(whole(1).block, offset, Bytes::from(vec![0; bytes]));
     let (part, big) = (PART_BYTES, 64 << 20);
     let misfits =
-        [(0, 0, 0), (big + 1, 0, MIB), (u32::MAX, 0, MIB), (10, 0, 9), (10, 0, 11), (big, 8192, MIB), (part, part, 0)];
+        [(0, 0, 0), (big + 1, 0, MIB), (u32::MAX, 0, MIB), (10, 0, 11), (big, CHUNK_BYTES, MIB), (part, part, 0)];
     for (block_bytes, offset, bytes) in misfits {
-        assert!(is_invalid(Part::new(whole(block_bytes), offset, Bytes::from(vec![0; bytes]))));
+        assert!(is_invalid(Part::of(whole(block_bytes), &zeros(offset, bytes))));
     }
-    assert!(is_invalid(Part::new(Block::new(1, 10).whole(), 0, Bytes::from(vec![0; 10]))));
+    assert!(is_invalid(Part::of(Block::new(1, 10).whole(), &zeros(0, 10))));
+    // A body that is shorter or longer than its table says, and a chunk of no bytes.
+    for (described, sent) in [(10, 9), (9, 10), (0, 0)] {
+        let table = vec![Chunk::of(whole(10).block, 0, &vec![0; described])];
+        assert!(is_invalid(Part::new(whole(10), 0, table, Bytes::from(vec![0; sent]))));
+    }
 }
 
 #[tokio::test]
 async fn only_whole_chunks_within_the_block_are_read() {
     let store = TestStore::open(TestDisk::default());
-    let block = Block::new(1, 20_000);
+    let block = Block::text(1, 80_000);
     store.save(&block).await.unwrap();
-    assert_eq!(store.load_range(&block, 8192..16_384).await, Ok(block.data.slice(8192..16_384)));
-    assert_eq!(store.load_range(&block, 16_384..20_000).await, Ok(block.data.slice(16_384..)));
-    for range in [1..8192, 0..100, 16_384..24_576, 24_576..32_768] {
+    assert_eq!(store.load_range(&block, 32_768..65_536).await, Ok(block.data.slice(32_768..65_536)));
+    assert_eq!(store.load_range(&block, 65_536..80_000).await, Ok(block.data.slice(65_536..)));
+    for range in [1..32_768, 0..100, 65_536..98_304, 98_304..131_072] {
         assert!(is_invalid(store.load_range(&block, range).await));
     }
+}
+
+#[tokio::test]
+async fn compressed_copies_count_for_the_pages_that_they_take_also_after_a_restart() {
+    let disk = TestDisk::default();
+    let store = TestStore::open(disk.clone());
+    for block in [Block::text(1, 4096), Block::text(2, MIB), Block::text(3, 2 * MIB + 9000)] {
+        store.save(&block).await.unwrap();
+    }
+    let usage = store.usage();
+    assert_eq!(usage.uncompressed_bytes as usize, 3 * MIB + 13_096);
+    assert!(usage.used_bytes < usage.uncompressed_bytes * 2 / 3);
+    // Each segment has one page of slots besides.
+    assert_eq!(usage.used_bytes as usize / 4096, disk.pages_in_use() - disk.list("segments").unwrap().len());
+
+    let restarted = TestStore::open(disk.state().after_kill());
+    assert_eq!(restarted.usage().used_bytes, usage.used_bytes);
+    store.copies(None).for_each(|held| store.doom(held.stored.copy));
+    eventually("nothing is left", || disk.pages_in_use() == 0 && store.usage().uncompressed_bytes == 0).await;
 }
 
 #[tokio::test]
@@ -157,14 +185,14 @@ async fn a_late_order_to_delete_cannot_hit_a_later_copy() {
 #[tokio::test]
 async fn rot_is_refused_and_told_once_while_the_other_chunks_are_still_served() {
     let disk = TestDisk::default();
-    let (store, block) = (TestStore::open(disk.clone()), Block::new(1, 20_000));
+    let (store, block) = (TestStore::open(disk.clone()), Block::new(1, 80_000));
     let copy = store.save(&block).await.unwrap();
     disk.rot(&block.data);
     assert_eq!(store.load(&block).await, Err(Refusal::Corrupt));
     assert_eq!(store.verify(copy).await, Err(Refusal::Corrupt));
     assert_eq!(store.save(&block).await, Err(Refusal::Corrupt));
     assert_eq!(store.take_events().corrupt, [copy]);
-    assert_eq!(store.load_range(&block, 8192..20_000).await, Ok(block.data.slice(8192..)));
+    assert_eq!(store.load_range(&block, CHUNK_BYTES..80_000).await, Ok(block.data.slice(CHUNK..)));
 }
 
 #[tokio::test]

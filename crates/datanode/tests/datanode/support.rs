@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use pactfs_compression::StoredChunks;
 use pactfs_datanode::Tunables;
 use pactfs_datanode::store::{BlockStore, Part, Whole};
 use pactfs_host::{Disk, Host, Task};
@@ -14,6 +15,7 @@ use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 
 pub const MIB: usize = 1 << 20;
+pub const CHUNK: usize = checksum::CHUNK_BYTES as usize;
 
 #[derive(Clone)]
 pub struct Block {
@@ -29,22 +31,38 @@ impl Block {
         Self { id: BlockId { txn: TxnId { session: SessionId(7), seq }, index: 0 }, data: data.into() }
     }
 
+    /// As [`Block::new`], but two chunks in three compress.
+    pub fn text(seq: u64, bytes: usize) -> Self {
+        let block = Self::new(seq, bytes);
+        let narrow = |(at, byte): (usize, &u8)| if at / CHUNK % 3 == 1 { *byte } else { b'a' + byte % 8 };
+        Self { data: block.data.iter().enumerate().map(narrow).collect(), ..block }
+    }
+
     /// Other bytes under the same id.
     pub fn impostor(&self, bytes: usize) -> Self {
         Self { id: self.id, ..Self::new(u64::MAX, bytes) }
     }
 
     pub fn whole(&self) -> Whole {
-        let sums: Vec<_> = checksum::chunk_sums(self.id, 0, &self.data).collect();
-        Whole { block: self.id, bytes: self.data.len() as u32, checksum: Some(checksum::block_sum(&sums)) }
+        let stored = StoredChunks::compress(self.id, 0, self.data.clone());
+        Whole { block: self.id, bytes: self.data.len() as u32, checksum: Some(checksum::block_sum(stored.table())) }
     }
 
     pub fn part_data(&self, number: usize) -> Bytes {
         self.data.slice(number * MIB..self.data.len().min((number + 1) * MIB))
     }
 
+    pub fn stored(&self, number: usize) -> StoredChunks {
+        StoredChunks::compress(self.id, number as u32 * PART_BYTES, self.part_data(number))
+    }
+
     pub fn part(&self, number: usize) -> Part {
-        Part::new(self.whole(), number as u32 * PART_BYTES, self.part_data(number)).unwrap()
+        Part::of(self.whole(), &self.stored(number)).unwrap()
+    }
+
+    /// A part with true sums, but of other bytes than this block has at `offset`.
+    pub fn changed_part(&self, offset: u32, data: Bytes) -> Part {
+        Part::of(self.whole(), &StoredChunks::uncompressed(self.id, offset, data)).unwrap()
     }
 
     pub fn parts(&self) -> Range<usize> {
@@ -84,8 +102,9 @@ impl TestStore {
     }
 
     pub async fn load_range(&self, block: &Block, range: Range<u32>) -> Result<Bytes, Refusal> {
-        let (mut results, body) = self.read(vec![Ok((block.id, range))]).await;
-        results.remove(0).map(|_| body)
+        let (mut results, body) = self.read(vec![Ok((block.id, range.clone()))]).await;
+        let stored = StoredChunks::verified(block.id, range, results.remove(0)?, body).expect("it matches its sums");
+        Ok(stored.decompress().unwrap())
     }
 
     /// Reads a block, which must yield the right bytes or none.

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use pactfs_datanode::Tunables;
+use pactfs_types::checksum::{CHUNK_BYTES, Chunk};
 use pactfs_types::datanode::{BlockRange, GET_BYTES_MAX, Put, ReadPermit, Refusal, Request, Response};
 use pactfs_types::keeper::{Orders, Turn};
 use pactfs_types::ticket::{Bearer, Key, Signed, TICKET_LIFE_MS, Validity, WriteTicket};
@@ -9,7 +10,7 @@ use pactfs_types::{FilesystemId, Identity, Reign, Role};
 
 use crate::cluster::{Cluster, MASTER_KEY, NOW, alice, orders, put_request, read_ticket};
 use crate::disk::TestDisk;
-use crate::support::{Block, MIB};
+use crate::support::{Block, CHUNK, MIB};
 
 #[tokio::test]
 async fn a_ticket_earns_a_receipt_and_a_repeat_earns_the_same() {
@@ -138,15 +139,16 @@ async fn copies_without_a_label_are_not_offered_to_whoever_asks_first() {
 #[tokio::test]
 async fn malformed_puts_and_gets_are_refused_and_store_nothing() {
     let node = Cluster::new().ready_node("dn1").await;
-    let block = Block::new(1, 20_000);
+    let block = Block::new(1, 80_000);
     let good = put_request(&block, 0, node.write_ticket(&block, NOW));
     let puts = [
         Put { block_bytes: 0, ..good.clone() },
         Put { block_bytes: u32::MAX, ..good.clone() },
         Put { block_sum: !good.block_sum, ..good.clone() },
         Put { offset: u32::MAX, ..good.clone() },
-        Put { chunk_sums: Vec::new(), ..good.clone() },
-        Put { chunk_sums: vec![1, 2, 3], ..good },
+        Put { chunks: Vec::new(), ..good.clone() },
+        Put { chunks: good.chunks.iter().map(|&chunk| Chunk { sum: 1, ..chunk }).collect(), ..good.clone() },
+        Put { chunks: vec![Chunk { stored_bytes: u32::MAX, sum: 1 }; 3], ..good },
     ];
     for put in puts {
         assert!(matches!(node.call(Request::Put(put), block.data.clone()).await, Err(Refusal::Invalid(_))));
@@ -159,8 +161,8 @@ async fn malformed_puts_and_gets_are_refused_and_store_nothing() {
     for ranges in [vec![range(0, u32::MAX); 2], vec![range(0, GET_BYTES_MAX + 1)], vec![range(0, 0); 5000]] {
         assert!(matches!(node.call(Request::Get(ranges), Bytes::new()).await, Err(Refusal::Invalid(_))));
     }
-    let ranges = vec![range(8192, 8192), range(u32::MAX, 8192), range(0, 8192)];
+    let ranges = vec![range(CHUNK_BYTES, CHUNK_BYTES), range(u32::MAX, CHUNK_BYTES), range(0, CHUNK_BYTES)];
     let Ok((Response::Ranges(results), body)) = node.call(Request::Get(ranges), Bytes::new()).await else { panic!() };
     assert!(matches!(results[..], [Ok(_), Err(Refusal::Invalid(_)), Ok(_)]));
-    assert_eq!(body, [&block.data[8192..16_384], &block.data[..8192]].concat());
+    assert_eq!(body, [&block.data[CHUNK..2 * CHUNK], &block.data[..CHUNK]].concat());
 }

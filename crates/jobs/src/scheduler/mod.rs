@@ -75,7 +75,7 @@ impl Scheduler {
             }
         });
         let scheduling = host.clone().spawn(async move {
-            let client = Client::new(host.clone(), network.clone(), &config.roster, Options::default());
+            let client = Client::new(host.clone(), network.clone(), &config.roster, Options::from_env());
             loop {
                 let term =
                     Candidate { host: &host, network: &network, client: &client, config: &config }.acquire().await;

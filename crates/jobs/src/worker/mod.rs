@@ -129,7 +129,7 @@ impl Worker {
             holdings: Holdings::default(),
             depot: Arc::new(Depot::open(&host, &network, config.name, config.folder.join("runs"), config.shelf_bytes)?),
         });
-        let options = Options { near: Some(config.host.clone()), ..Options::default() };
+        let options = Options { near: Some(config.host.clone()), ..Options::from_env() };
         let client = Client::new(host.clone(), network.clone(), &config.roster, options);
         let link = SchedulerLink::new(&host, &network, &config.roster);
         let foreman =

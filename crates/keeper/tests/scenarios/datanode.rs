@@ -90,6 +90,7 @@ impl Datanode {
             incarnation: self.incarnation,
             location: self.location.clone(),
             used_bytes,
+            uncompressed_bytes: used_bytes,
             free_bytes: DISK_BYTES - used_bytes,
             load: 0,
             news: News { stored, ..self.news.clone() },
