@@ -5,6 +5,7 @@ use pactfs_jobs::protocol::{self as jobs, Scheduling};
 use pactfs_types::coordinator::Renewal;
 use pactfs_types::datanode::ReadPermit;
 use pactfs_types::keeper::Report;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::*;
 
@@ -183,5 +184,41 @@ async fn the_scheduler_takes_any_request_from_a_user_or_a_worker() {
     tokio::task::yield_now().await;
     target.cluster.sh(r#"printf 'name="last"\ninput=["/a"]\noutput="/last"\nmap.command="cat"' > last.toml"#);
     target.cluster.sh("pactfs job run last.toml");
+    target.assert_unharmed();
+}
+
+/// What a task may say to the worker that owns its transaction, as in the client's `join/protocol.rs`.
+#[derive(Debug, serde::Serialize, serde::Deserialize)]
+enum Action {
+    Describe,
+    Run(Vec<Step>),
+    Apply { ops: Step, small_writes: Vec<(usize, usize)> },
+    Store { copies: Option<u8> },
+    Flush,
+    Read(Vec<pactfs_client::FileRange>),
+}
+
+#[tokio::test]
+async fn the_owner_of_a_transaction_takes_any_request_from_a_participant() {
+    let (target, mut fuzzer) = (Target::new(), Fuzzer::default());
+    let eve = pactfs_client::ClientConfig::load(target.cluster.add_user("eve", "guests")).unwrap();
+    let client = pactfs_client::Client::connect(&eve, Default::default()).unwrap();
+    let socket = target.cluster.scratch().join("txn");
+    for _ in rounds(20) {
+        let txn = client.begin().await.unwrap();
+        _ = txn.put(&path("/a"), "some bytes".into()).await;
+        let _sharing = txn.share(&socket).unwrap();
+        let mut stream = tokio::net::UnixStream::connect(&socket).await.unwrap();
+        for _ in 0..100 {
+            let (at, action) = (fuzzer.one_in(20).then_some("a"), fuzzer.invent::<Action>());
+            let (message, body) = (pactfs_types::wire::encode(&(at, &action)), vec![7; fuzzer.pick(&[0, 3, 70_000])]);
+            let prefix = [1, message.len() as u32, body.len() as u32].map(u32::to_le_bytes);
+            stream.write_all(&[prefix.as_flattened(), &message, &body].concat()).await.unwrap();
+            stream.read_u32_le().await.unwrap_or_else(|error| panic!("{error}: {action:?}"));
+            let rest = u64::from(stream.read_u32_le().await.unwrap() + stream.read_u32_le().await.unwrap());
+            tokio::io::copy(&mut (&mut stream).take(rest), &mut tokio::io::sink()).await.unwrap();
+        }
+        _ = txn.commit().await;
+    }
     target.assert_unharmed();
 }
