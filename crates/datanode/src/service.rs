@@ -39,7 +39,7 @@ impl Service {
 
     async fn put(&self, bearer: Bearer, put: Put, body: Bytes) -> Result<Response, Refusal> {
         let block = self.gate.admit_put(&put.ticket, bearer, self.host.now())?;
-        self.received_bytes.fetch_add(data.len() as u64, Ordering::Relaxed);
+        self.received_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
         let whole = Whole { block, bytes: put.block_bytes, checksum: Some(put.block_sum) };
         let part = Part::new(whole, put.offset, put.chunks, body)?;
         Ok(self.store.put(part).await?.map_or(Response::PartTaken, |stored| self.receipt(stored)))
