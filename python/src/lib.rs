@@ -34,7 +34,7 @@ impl Client {
     fn new(cluster: Option<PathBuf>, timeout_s: f64) -> PyResult<Self> {
         let near = Some(rustix::system::uname().nodename().to_string_lossy().into_owned());
         Local::make(|| {
-            let options = Options { timeout: timeout(timeout_s)?, near, ..Options::default() };
+            let options = Options { timeout: timeout(timeout_s)?, near, ..Options::from_env() };
             pactfs_client::Client::connect(&config(cluster)?, options)
         })
         .map(Self)

@@ -27,6 +27,8 @@ Example:
   echo hello | pactfs put - /notes/first && pactfs cat /notes/first
   pactfs cluster down --dir /tmp/demo
 
+Data is compressed as it is written, unless the writer has PACTFS_COMPRESSION=off.
+
 Exit codes: 0 done, 1 failed and nothing changed, 2 bad usage, 3 outcome unknown.")]
 struct Arguments {
     #[command(subcommand)]

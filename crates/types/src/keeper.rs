@@ -232,9 +232,9 @@ pub struct Space {
     pub pinned_bytes: u64,
     /// Of copies that are doomed, and that their datanodes have yet to delete.
     pub awaiting_reclaim_bytes: u64,
-    /// On the disks of live datanodes.
+    /// On the disks of live datanodes. Only this and `free_bytes` count bytes as they are stored, compressed.
     pub used_bytes: u64,
-    /// Of the copies that take `used_bytes`, before compression; as are all the figures above that one.
+    /// Of the copies that take `used_bytes`.
     pub uncompressed_bytes: u64,
     pub free_bytes: u64,
 }
