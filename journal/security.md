@@ -25,7 +25,7 @@ the tests in `crates/cli/tests/program/hostile`, which speak the protocols direc
 |---|---|
 | `forgery.rs` | forged, doubled and altered receipts, and another transaction's; stolen, altered and replayed tickets; another's session; each role's operations without the role |
 | `nonsense.rs` | well-formed requests with extreme values, at a coordinator (from a user and a datanode), a datanode, a scheduler (from a user and a worker) and the owner of a transaction (from a participant) |
-| `decoders.rs` | damaged messages, checkpoints, job specs, jobs' inputs, indexes of runs, credentials, batch lines, and the data folders of namenodes and datanodes |
+| `decoders.rs` | damaged messages, compressed chunks, checkpoints, job specs, jobs' inputs, indexes of runs, credentials, batch lines, and the data folders of namenodes and datanodes |
 | `exhaustion.rs` | small requests that cost much |
 
 Strangers are tried in `crates/net/tests`, expired tickets in `crates/datanode/tests`, a task that reaches for its
@@ -37,7 +37,8 @@ serde deserializer that reads nothing and makes up whatever it is asked for. It 
 One longer run, after the fixes below: `PACTFS_FUZZ=20 PACTFS_FUZZ_SEED=1 cargo test -p pactfs --test program -- hostile::decoders
 hostile::nonsense`, 243 s on four shared cores, with overflow checks on. That is 2 million damaged messages, 400,000
 specs, 40,000 requests each to a coordinator and a datanode, 6,000 transactions, and 120 damaged data folders. It found
-nothing. The participant's test came later, and was run for as long by itself.
+nothing. The participant's test came later, and was run for as long by itself. Compression came later still, and has had
+only the ordinary run.
 
 ## What was found
 

@@ -62,6 +62,20 @@ fn checkpoints() {
     }
 }
 
+/// Sums prove only that the bytes are their writer's, and a writer may be hostile.
+#[test]
+fn compressed_chunks() {
+    let (mut fuzzer, block) = (Fuzzer::default(), Default::default());
+    let good = StoredChunks::compress(block, 0, "to be or not to be ".repeat(500).into());
+    assert!(good.is_compressed());
+    for _ in rounds(20_000) {
+        let body = Bytes::from(fuzzer.damage(good.body()));
+        let table = vec![checksum::Chunk::of(block, 0, &body)];
+        let read = StoredChunks::verified(block, good.range(), table, body).and_then(|chunks| chunks.decompress());
+        assert!(read.is_none_or(|read| read.len() == good.range().len()));
+    }
+}
+
 #[test]
 fn job_specs() {
     let (mut fuzzer, folder) = (Fuzzer::default(), tempfile::tempdir().unwrap());

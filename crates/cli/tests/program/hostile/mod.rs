@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pactfs_cluster::Settings;
+use pactfs_compression::StoredChunks;
 use pactfs_host::{Host, Network};
 use pactfs_net::{Channel, TlsNetwork};
 use pactfs_types::coordinator::{Coordinator, Execute, Executed, Refusal, Request, Response, Start};
@@ -131,9 +132,9 @@ impl Peer<'_> {
 }
 
 fn put(ticket: &Signed<WriteTicket>, data: &[u8]) -> datanode::Request {
-    let chunk_sums: Vec<u32> = checksum::chunk_sums(ticket.claim.block, 0, data).collect();
-    let (block_bytes, block_sum) = (data.len() as u32, checksum::block_sum(&chunk_sums));
-    datanode::Request::Put(Put { ticket: ticket.clone(), block_bytes, block_sum, offset: 0, chunk_sums })
+    let chunks = StoredChunks::uncompressed(ticket.claim.block, 0, data.to_vec().into()).table().to_vec();
+    let (block_bytes, block_sum) = (data.len() as u32, checksum::block_sum(&chunks));
+    datanode::Request::Put(Put { ticket: ticket.clone(), block_bytes, block_sum, offset: 0, chunks })
 }
 
 fn path(text: &str) -> FsPath {
