@@ -59,7 +59,11 @@ enum Name {
     Stream,
     /// Writes and reads 256 MiB through `pactfs mount`, and through the client library
     #[command(after_help = "Example:\n  pactfs bench mount")]
-    Mount,
+    Mount {
+        /// How many files share those bytes, all in use at once
+        #[arg(long, default_value = "1")]
+        files: std::num::NonZeroU8,
+    },
     /// Sorts 2 GB of 100-byte records
     #[command(after_help = "Example:\n  pactfs bench sort --scale 0.5")]
     Sort,
@@ -78,7 +82,7 @@ impl Bench {
                 Name::Storm { troubled } => storm::run(&testbed()?, troubled, seed, self.scale).await,
                 Name::Meta => meta::run(&testbed()?, self.scale).await,
                 Name::Stream => stream::run(&testbed()?, seed, self.scale).await,
-                Name::Mount => mount::run(&testbed()?, seed, self.scale).await,
+                Name::Mount { files } => mount::run(&testbed()?, files.get().into(), seed, self.scale).await,
                 Name::Sort => sort::run(&testbed()?, seed, self.scale).await,
             }
         };

@@ -1,4 +1,4 @@
-//! One large file written and read back through `pactfs mount`, and by turns through the client library.
+//! Large files written and read back through `pactfs mount`, and by turns through the client library.
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read, Write};
@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
+use futures::future::try_join_all;
 use pactfs_client::TRANSACTION_VARIABLE;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
@@ -16,41 +17,52 @@ use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::stream::Stream;
-use crate::testbed::{Testbed, computing};
+use crate::testbed::{Testbed, computing, in_parallel};
 use crate::{Report, scaled};
 
-const FILE_MIB: usize = 256;
+const TOTAL_MIB: usize = 256;
 /// Of each read(2) and write(2). It is what the mount's files give as their block size.
 const CALL_BYTES: usize = 1 << 20;
 const ROUNDS: usize = 5;
 
-pub async fn run(testbed: &Testbed, seed: u64, scale: f64) -> Result<Report> {
+pub async fn run(testbed: &Testbed, files: usize, seed: u64, scale: f64) -> Result<Report> {
     let admin = testbed.admin()?;
     admin.mkdir_all(&testbed.root).await?;
-    let mut content = vec![0; scaled(FILE_MIB, scale) << 20];
-    SmallRng::seed_from_u64(seed).fill_bytes(&mut content);
-    let native = Arc::new(Stream { client: admin.clone(), path: testbed.path("file"), content: content.into() });
+    let (file_bytes, mut random) = (scaled(TOTAL_MIB, scale).div_ceil(files) << 20, SmallRng::seed_from_u64(seed));
+    let streams = Vec::from_iter((0..files).map(|n| {
+        let mut content = vec![0; file_bytes];
+        random.fill_bytes(&mut content);
+        Arc::new(Stream { client: admin.clone(), path: testbed.path(&n.to_string()), content: content.into() })
+    }));
     let mount = Mount::start(testbed)?;
-    let (file, content) = (mount.folder.join(&native.path.as_str()[1..]), &native.content);
-    let through_mount = async |work: fn(PathBuf, Bytes) -> Result<()>| {
-        let (file, content) = (file.clone(), content.clone());
-        computing(move || work(file, content)).await?
+    let through_mount = |work: fn(PathBuf, Bytes) -> Result<()>| {
+        timed(
+            streams
+                .iter()
+                .map(|stream| {
+                    let (file, content) = (mount.folder.join(&stream.path.as_str()[1..]), stream.content.clone());
+                    async move { computing(move || work(file, content)).await? }
+                })
+                .collect(),
+        )
     };
+    let remove_all = async || try_join_all(streams.iter().map(|stream| admin.remove(&stream.path))).await;
 
+    // Each reads what the other wrote.
     let mut seconds: [Vec<f64>; 4] = Default::default();
     for _ in 0..ROUNDS {
-        seconds[0].push(timed(native.clone().write()).await?);
+        seconds[0].push(timed(streams.iter().map(|stream| stream.clone().write()).collect()).await?);
         testbed.settle(&admin).await?;
-        seconds[1].push(timed(through_mount(read_back)).await?);
-        admin.remove(&native.path).await?;
-        seconds[2].push(timed(through_mount(write)).await?);
+        seconds[1].push(through_mount(read_back).await?);
+        remove_all().await?;
+        seconds[2].push(through_mount(write).await?);
         testbed.settle(&admin).await?;
-        seconds[3].push(timed(native.clone().read_back(content.clone())).await?);
-        admin.remove(&native.path).await?;
+        seconds[3].push(timed(streams.iter().map(|it| it.clone().read_back(it.content.clone())).collect()).await?);
+        remove_all().await?;
     }
     let [native_write, read, write, native_read] = seconds.map(|mut seconds| {
         seconds.sort_by(f64::total_cmp);
-        content.len() as f64 / 1e6 / seconds[ROUNDS / 2]
+        (files * file_bytes) as f64 / 1e6 / seconds[ROUNDS / 2]
     });
 
     drop(mount);
@@ -62,9 +74,9 @@ pub async fn run(testbed: &Testbed, seed: u64, scale: f64) -> Result<Report> {
         .with("mount_read_mb_s", read))
 }
 
-async fn timed(work: impl Future<Output = Result<()>>) -> Result<f64> {
+async fn timed(work: Vec<impl Future<Output = Result<()>> + Send + 'static>) -> Result<f64> {
     let start = Instant::now();
-    work.await.map(|()| start.elapsed().as_secs_f64())
+    in_parallel(work.len(), work).await.map(|_| start.elapsed().as_secs_f64())
 }
 
 fn write(path: PathBuf, content: Bytes) -> Result<()> {

@@ -2,6 +2,9 @@
 //!
 //! The cluster names owners and groups, and the kernel numbers them. A name that this machine knows gets its number,
 //! and any other shows as the mounting user's. That is for show only: the coordinator decides who may do what.
+//!
+//! A transaction shows everything as the mounting user's. It may be in a user namespace that has no other user, and the
+//! kernel refuses to change a file whose owner it cannot name.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -14,13 +17,19 @@ use rustc_hash::FxHashMap;
 /// The most that the kernel sends in one write, and so what programs are told to use.
 pub const TRANSFER_BYTES: u32 = 1 << 20;
 
-#[derive(Default)]
+type Numbers = Mutex<FxHashMap<String, Option<u32>>>;
+
 pub struct Accounts {
-    users: Mutex<FxHashMap<String, u32>>,
-    groups: Mutex<FxHashMap<String, u32>>,
+    shows_owners: bool,
+    users: Numbers,
+    groups: Numbers,
 }
 
 impl Accounts {
+    pub fn new(shows_owners: bool) -> Self {
+        Self { shows_owners, users: Mutex::default(), groups: Mutex::default() }
+    }
+
     pub fn attributes(&self, ino: INodeNo, stat: &Stat) -> FileAttr {
         let mtime = to_time(stat.mtime_ns);
         FileAttr {
@@ -59,16 +68,19 @@ impl Accounts {
     }
 
     fn uid(&self, name: &str) -> u32 {
-        number(&self.users, name, || User::from_name(name).ok().flatten().map_or(Uid::current(), |it| it.uid).into())
+        let look_up = || User::from_name(name).ok().flatten().map(|user| user.uid.into());
+        self.number(&self.users, name, look_up).unwrap_or_else(|| Uid::current().into())
     }
 
     fn gid(&self, name: &str) -> u32 {
-        number(&self.groups, name, || Group::from_name(name).ok().flatten().map_or(Gid::current(), |it| it.gid).into())
+        let look_up = || Group::from_name(name).ok().flatten().map(|group| group.gid.into());
+        self.number(&self.groups, name, look_up).unwrap_or_else(|| Gid::current().into())
     }
-}
 
-fn number(known: &Mutex<FxHashMap<String, u32>>, name: &str, look_up: impl FnOnce() -> u32) -> u32 {
-    *known.lock().entry(name.to_owned()).or_insert_with(|| name.parse().unwrap_or_else(|_| look_up()))
+    fn number(&self, known: &Numbers, name: &str, look_up: impl FnOnce() -> Option<u32>) -> Option<u32> {
+        let mut known = self.shows_owners.then(|| known.lock())?;
+        *known.entry(name.to_owned()).or_insert_with(|| name.parse().ok().or_else(look_up))
+    }
 }
 
 pub fn file_type(kind: Kind) -> FileType {

@@ -37,6 +37,8 @@ pub struct State {
     pub handles: usize,
     /// `None` unless the file is open, and after its own writes have outdated it.
     version: Option<Arc<Version>>,
+    /// Whether `version` lacks a change that we know of. Those who have it open may read on, but nobody may join them.
+    is_behind: bool,
     /// Whether the file has no name left, and exists only in `version`.
     pub is_private: bool,
     draft: Option<Draft>,
@@ -52,6 +54,7 @@ impl State {
             changed_at: 0,
             handles: 0,
             version: None,
+            is_behind: false,
             is_private: false,
             draft: None,
             drafted_at: 0,
@@ -69,7 +72,7 @@ impl State {
     }
 
     fn adopt(&mut self, version: Version, stat: Stat) {
-        (self.version, self.stat) = (Some(Arc::new(version)), stat);
+        (self.version, self.is_behind, self.stat) = (Some(Arc::new(version)), false, stat);
     }
 
     fn private_version(&self) -> Option<&Arc<Version>> {
@@ -155,6 +158,7 @@ impl Tree {
             state.stat = stat;
             return Ok(());
         }
+        state.is_behind = true;
         self.renew_version(node, state).await.or_else(|fault| if fault == Fault::STALE { Ok(()) } else { Err(fault) })
     }
 
@@ -222,7 +226,7 @@ impl Tree {
                 Ok((version, stat)) if stat.inode == state.stat.inode => state.adopt(version, stat),
                 // The file was replaced since the kernel looked it up. A reader may have either one, and must not be
                 // sent round again, since the kernel goes only twice and the file may be replaced all the time.
-                Ok(_) | Err(Fault::STALE) if !access.write && state.version.is_some() => {}
+                Ok(_) | Err(Fault::STALE) if !access.write && state.version.is_some() && !state.is_behind => {}
                 Ok((version, stat)) if !access.write && state.handles == 0 && stat.kind == Kind::File => {
                     self.nodes.lock().retire(node.number);
                     state.adopt(version, stat);

@@ -57,7 +57,8 @@ struct OpenFolder {
 
 impl Kernel {
     pub fn new(tree: Arc<Tree>, notifier: Arc<OnceLock<Notifier>>) -> Self {
-        Self { tree, notifier, accounts: Accounts::default(), files: Mutex::default(), folders: Mutex::default() }
+        let accounts = Accounts::new(!tree.is_transaction());
+        Self { tree, notifier, accounts, files: Mutex::default(), folders: Mutex::default() }
     }
 
     fn entry(&self, (node, stat): (Arc<Node>, Stat)) -> EntryResponse {
@@ -87,9 +88,6 @@ impl Kernel {
         let handle = FileHandle(self.tree.tick());
         self.files.lock().insert(handle, Arc::new(file));
         let flags = if access.write { FopenFlags::empty() } else { FopenFlags::FOPEN_NOFLUSH };
-        // On trial: past the page cache.
-        let is_direct = access.read != access.write && std::env::var_os("PACTFS_MOUNT_DIRECT").is_some();
-        let flags = if is_direct { flags | FopenFlags::FOPEN_DIRECT_IO } else { flags };
         Ok((OpenResponse::new(handle, flags), state.shown()))
     }
 }

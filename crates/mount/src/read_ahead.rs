@@ -1,6 +1,6 @@
 //! Fetching ahead of a sequential reader.
 //!
-//! The kernel's own read-ahead is 128 KiB, far too little to cover a request to the coordinator and one to a datanode.
+//! The kernel's own read-ahead is usually 128 KiB, far too little to cover a request to the coordinator and one to a datanode.
 //! Ours starts only once a reader has shown itself sequential, because in a transaction all that is fetched counts as
 //! read, and can conflict.
 
@@ -19,9 +19,10 @@ const WINDOW_BYTES: u64 = 1 << 20;
 /// Over all of a mount's readers.
 pub const WINDOWS_MAX: usize = 256;
 const AHEAD_BYTES_MAX: u64 = 16 << 20;
+const BEHIND_BYTES_MAX: u64 = 4 << 20;
 const STREAK_BYTES_MIN: u64 = 256 << 10;
-/// The kernel's requests overtake each other, so a read this near the last one continues it.
-const DISORDER_BYTES_MAX: u64 = 512 << 10;
+/// The kernel's requests overtake each other, so a read within this many of its own lengths continues a streak.
+const DISORDER_READS_MAX: u64 = 8;
 
 /// Gives `None` if it failed. Dropping its last clone cancels it.
 type Fetch = Shared<RemoteHandle<Option<Bytes>>>;
@@ -44,12 +45,13 @@ impl ReadAhead {
         range: Range<u64>,
         budget: &Arc<Semaphore>,
     ) -> impl Future<Output = Option<Bytes>> + use<> {
-        if version.serial != self.version || range.start.abs_diff(self.streak_end) > DISORDER_BYTES_MAX {
+        let disorder_bytes = DISORDER_READS_MAX * (range.end - range.start);
+        if version.serial != self.version || range.start.abs_diff(self.streak_end) > disorder_bytes {
             *self = Self { version: version.serial, ..Self::default() };
         }
         self.streak_end = self.streak_end.max(range.end);
         self.streak_bytes += range.end - range.start;
-        self.windows.retain(|offset, _| offset + WINDOW_BYTES + DISORDER_BYTES_MAX > range.start);
+        self.windows.retain(|offset, _| offset + BEHIND_BYTES_MAX > range.start);
         if self.streak_bytes >= STREAK_BYTES_MIN {
             let end = version.size.min(range.end + (self.streak_bytes * 4).min(AHEAD_BYTES_MAX));
             windows_of(range.start..end).try_for_each(|offset| self.start(version, offset, budget));

@@ -12,6 +12,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, Result, anyhow, bail};
 use fuser::asynchronous::AsyncAdapter;
 use fuser::{Config, MountOption, Session, SessionUnmounter};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
@@ -22,6 +23,7 @@ use crate::tree::Tree;
 const DEVICE: &str = "/dev/fuse";
 /// They only read requests and start their tasks.
 const THREADS: usize = 2;
+const KERNEL_READ_AHEAD_KIB: u32 = 2048;
 
 /// Dropping it unmounts, and loses the writes that were not yet committed.
 pub struct Mount {
@@ -48,6 +50,7 @@ impl Mount {
             let advice = "mounting takes a folder of your own, and root or fusermount3 (the package is fuse3)";
             anyhow!("cannot mount {}: {}; {advice}", folder.display(), error.to_string().trim())
         })?;
+        _ = widen_read_ahead(&folder);
         notifier.get_or_init(|| session.notifier());
         let (unmounter, (serves, serving)) = (session.unmount_callable(), watch::channel(()));
         std::thread::spawn(move || {
@@ -98,6 +101,14 @@ fn check_device() -> Result<()> {
         _ => "load the kernel's module with `modprobe fuse`, or start the container with `--device /dev/fuse`",
     };
     bail!("a mount needs {DEVICE}: {error}; {advice}. `pactfs get` and `pactfs put` work without it")
+}
+
+/// Only root may. Everyone else's reads arrive 128 KiB at a time, which is slower.
+fn widen_read_ahead(folder: &Path) -> io::Result<()> {
+    // With this flag the kernel does not ask us.
+    let stat = statx(CWD, folder, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+    let setting = format!("/sys/class/bdi/{}:{}/read_ahead_kb", stat.stx_dev_major, stat.stx_dev_minor);
+    fs::write(setting, KERNEL_READ_AHEAD_KIB.to_string())
 }
 
 /// A shell that unmounts the folder if we die. It waits for its stdin to close, which the kernel then sees to.

@@ -27,9 +27,13 @@ fn cluster_with(settings: Settings, programs: &[&str]) -> Option<Cluster> {
             None => return Some(Cluster::with(settings)),
         },
     };
-    // Not through `eprintln!`, which the harness would hide.
-    _ = writeln!(std::io::stderr(), "SKIPPED {}: {lack}", std::thread::current().name().unwrap_or("a test"));
+    skip(&lack);
     None
+}
+
+fn skip(why: &str) {
+    // Not through `eprintln!`, which the harness would hide.
+    _ = writeln!(std::io::stderr(), "SKIPPED {}: {why}", std::thread::current().name().unwrap_or("a test"));
 }
 
 fn cluster(programs: &[&str]) -> Option<Cluster> {

@@ -1,6 +1,10 @@
 //! `pactfs run --mount`.
 
-use super::{cluster, has_mounts};
+use pactfs_cluster::Settings;
+use pactfs_types::Role;
+
+use super::{cluster, cluster_with, has_mounts, skip};
+use crate::support::{PROGRAM, small};
 
 #[test]
 fn a_mounted_command_commits_wholly_or_not_at_all() {
@@ -51,4 +55,29 @@ fn within_a_transaction_it_mounts_that_one_and_passes_on_the_exit_code() {
     let Some(cluster) = cluster(&[]) else { return };
     let inner = r#"pactfs run --mount --mount-at here -- sh -c "echo 1 > here/f; exit 9" || echo $?"#;
     assert_eq!(cluster.sh(&format!("mkdir here; pactfs run -- sh -c '{inner}'; pactfs cat /f")), "9\n1\n");
+}
+
+/// The submitter's name is also a local account's, which the task's user namespace lacks.
+#[test]
+fn a_task_under_an_account_of_its_own_can_mount() {
+    let Some(cluster) = cluster_with(Settings { schedulers: 1, workers: 1, ..small() }, &["setpriv"]) else { return };
+    let may_mount = "setpriv --reuid 61010 --regid 61010 --clear-groups sh -c ': <> /dev/fuse && unshare -Urm true'";
+    if cluster.try_sh(may_mount).code != Some(0) {
+        return skip("it takes root, and a machine where other accounts have /dev/fuse and user namespaces");
+    }
+    let worker = cluster.ps().into_iter().find(|node| node.role == Role::Worker).unwrap().name;
+    cluster.kill(&worker).unwrap();
+    cluster.add_user("daemon", "daemon");
+    cluster.put("/in", b"x\n");
+    let command = "cd $PACTFS_MOUNT$PACTFS_OUT; id -u > f; cat >> f; mv f g";
+    let spec =
+        format!("name = 'job'\ninput = ['/in']\noutput = '/out'\nmap = {{ mount = true, command = '{command}' }}");
+    std::fs::write(cluster.scratch().join("job.toml"), spec).unwrap();
+    // The build folder may be closed to other accounts.
+    cluster.sh(&format!(
+        "chmod 755 .; cp {PROGRAM} pactfs
+        ./pactfs worker --config $(find cluster -name {worker}.toml) --data shared --task-accounts 61010-61019 &
+        trap 'kill -9 $!' EXIT; pactfs --cluster daemon.toml job run job.toml"
+    ));
+    assert_eq!(cluster.cat("/out/g"), b"61010\nx\n");
 }
