@@ -73,11 +73,9 @@ class Load:
         for thread in self._threads:
             thread.join()
         for generation in [self._current, *self._retired]:
-            for _ in range(3):
-                if self._audit(generation):
-                    break
-            else:
+            if not any(self._audit(generation) for _ in range(3)):
                 self.recorder.add("unreadable", path=generation.root)
+                break  # The run has failed, and each of the rest might take minutes to say so again.
         timer.cancel()
 
     def close(self):
