@@ -41,7 +41,7 @@ Example:
   pactfs init --dir keys --namenode a,b,c --arbiter d,e --scheduler a,b --datanodes 20 --workers 20
 
 Then copy keys/nodes/NAME.toml, and nothing else, to each node's machine.
-Default ports: namenode 7000 and 7001, arbiter 7002, datanode 7003, scheduler 7004.")]
+Default ports: namenode 7000 and 7001, arbiter 7002, datanode 7003, scheduler 7004, worker 7005.")]
 pub struct Init {
     /// Where to write them. Keep this folder private, and keep a copy
     #[arg(long)]
