@@ -13,8 +13,6 @@ use mimalloc::MiMalloc;
 const AREA_BYTES: usize = 512 << 10;
 const AREA_OBJECT_BYTES_MAX: usize = 64 << 10;
 const AREA_ALIGNMENT: usize = 4096;
-/// About what parsing a command line takes.
-const ALWAYS_USED_BYTES: usize = 384 << 10;
 
 #[repr(C, align(4096))]
 pub struct Allocator {
@@ -28,12 +26,6 @@ unsafe impl Sync for Allocator {}
 impl Allocator {
     pub const fn new() -> Self {
         Self { area: UnsafeCell::new([0; AREA_BYTES]), used: AtomicUsize::new(0) }
-    }
-
-    /// Has the kernel supply at once the pages that would otherwise cost a fault each.
-    pub fn warm_up(&self) {
-        // SAFETY: the range is ours and starts on a page, and this advice changes no byte. Older kernels refuse it.
-        unsafe { libc::madvise(self.area.get().cast(), ALWAYS_USED_BYTES, libc::MADV_POPULATE_WRITE) };
     }
 
     /// Bytes that nobody has had before, and that are therefore zero.

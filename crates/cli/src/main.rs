@@ -12,10 +12,10 @@ mod walk;
 
 use std::io::Write;
 
-use clap::Parser;
+use clap::{Parser, Subcommand};
 use pactfs_types::{Error, ErrorKind};
 
-use crate::commands::Command;
+use crate::commands::{Command, FileCommand};
 use crate::context::Context;
 
 /// A distributed filesystem in which every change is a transaction, and map/reduce on top of it.
@@ -37,6 +37,24 @@ struct Arguments {
     context: Context,
 }
 
+/// The same, for the file commands alone. Merely describing all the others would be a tenth of their running time.
+#[derive(Parser)]
+struct FileArguments {
+    #[command(subcommand)]
+    command: FileCommand,
+    #[command(flatten)]
+    context: Context,
+}
+
+fn arguments() -> Arguments {
+    let is_file_command =
+        std::env::args_os().nth(1).is_some_and(|word| word.to_str().is_some_and(FileCommand::has_subcommand));
+    match is_file_command.then(FileArguments::try_parse) {
+        Some(Ok(FileArguments { command, context })) => Arguments { command: Command::File(command), context },
+        _ => Arguments::parse(),
+    }
+}
+
 #[global_allocator]
 static ALLOCATOR: allocator::Allocator = allocator::Allocator::new();
 
@@ -45,8 +63,7 @@ const OUTCOME_UNKNOWN: u8 = 3;
 
 fn main() {
     pactfs_jobs::become_warden_if_asked();
-    ALLOCATOR.warm_up();
-    let Arguments { command, context } = Arguments::parse();
+    let Arguments { command, context } = arguments();
     let status = command.run(&context).map_or_else(complain, |()| 0);
     _ = std::io::stdout().flush();
     // SAFETY: this only ends the process. An ordinary exit would first hand memory back, a system call for each piece.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use pactfs_types::coordinator::{Grant, Held, Outcome, Request};
-use pactfs_types::op::{Piece, Step, StepResult};
+use pactfs_types::op::{Answer, Piece, Step, StepResult};
 use pactfs_types::ticket::Signed;
 use pactfs_types::{Error, ErrorKind, Reign, Result, TxnId, wire};
 use parking_lot::Mutex;
@@ -21,11 +21,14 @@ use crate::backend::Edit;
 use crate::backoff;
 use crate::blocks::Blocks;
 use crate::cluster::unexpected;
+use crate::proven::{Prospect, Proven};
 use crate::request_log::{Entry, Failure, Reply, RequestLog};
 use crate::session::{Account, Session};
 
 /// Callers share a request only up to this many operations, which bounds both it and its answer.
 const SHARED_OPS_MAX: usize = 64;
+/// So many writes of two operations, and the one that waits for them, fill a request.
+const UNSENT_WRITES_MAX: usize = SHARED_OPS_MAX / 2 - 1;
 const REQUEST_BYTES_MAX: usize = 48 << 20;
 /// The other half is for receipts.
 const REQUEST_VALUES_MAX: usize = wire::USER_VALUES_MAX / 2;
@@ -48,6 +51,7 @@ struct State {
     first_sent_in: Option<Reign>,
     grant: Option<Signed<Grant>>,
     queue: VecDeque<Waiting>,
+    proven: Proven,
     /// The commit's step, until the queue before it has drained.
     last_step: Option<Step>,
     /// Here while no task is sending, and with that task otherwise.
@@ -63,8 +67,8 @@ enum Phase {
 
 struct Waiting {
     steps: Vec<Step>,
-    /// Dropped unanswered if the transaction ends.
-    answer: oneshot::Sender<Vec<StepResult>>,
+    /// Dropped unanswered if the transaction ends. Steps that were certain to succeed have been answered already.
+    answer: Option<oneshot::Sender<Vec<StepResult>>>,
 }
 
 enum Work {
@@ -81,6 +85,7 @@ impl Driver {
             first_sent_in: None,
             grant: None,
             queue: VecDeque::new(),
+            proven: Proven::default(),
             last_step: None,
             idle_log,
         };
@@ -110,17 +115,25 @@ impl Driver {
         check_size(&edits)?;
         let room = self.blocks.room_for(&edits).await;
         let (answer, answered) = oneshot::channel();
-        {
+        let prospect = {
             let mut state = self.state.lock();
             self.check_open(&state)?;
             let steps = self.blocks.complete(edits, room)?;
-            state.queue.push_back(Waiting { steps, answer });
+            let prospect = state.proven.judge(&steps);
+            if matches!(prospect, Prospect::Certain) && state.queue.len() < UNSENT_WRITES_MAX {
+                let results = steps.iter().map(|step| Ok(vec![Answer::Done; step.len()])).collect();
+                state.queue.push_back(Waiting { steps, answer: None });
+                return Ok(results);
+            }
+            state.queue.push_back(Waiting { steps, answer: Some(answer) });
             self.wake(&mut state);
+            prospect
+        };
+        let results = answered.await.map_err(|oneshot::Canceled| self.refusal())?;
+        if let (Prospect::Trial(trial), [Ok(_)]) = (prospect, &results[..]) {
+            self.state.lock().proven.confirm(trial);
         }
-        match answered.await {
-            Ok(results) => Ok(results),
-            Err(oneshot::Canceled) => Err(self.refusal()),
-        }
+        Ok(results)
     }
 
     pub async fn store(&self, block: Bytes, copies: Option<u8>) -> Result<Piece> {
@@ -313,16 +326,19 @@ impl Driver {
         let counts: Vec<usize> = callers.iter().map(|caller| caller.steps.len()).collect();
         let steps = callers.iter_mut().flat_map(|caller| caller.steps.drain(..)).collect();
         let failure = match self.execute(log, Entry { steps, receipts: Vec::new() }, false).await {
-            Ok(Reply::Open(results)) => match results.iter().find_map(fatal_error) {
-                Some(error) => Failure::GaveUp(error),
-                None => {
-                    let mut results = results.into_iter();
-                    for (caller, count) in callers.into_iter().zip(counts) {
-                        _ = caller.answer.send(results.by_ref().take(count).collect());
+            Ok(Reply::Open(results)) => {
+                let mut results = results.into_iter();
+                let shares: Vec<Vec<_>> = counts.iter().map(|&count| results.by_ref().take(count).collect()).collect();
+                match callers.iter().zip(&shares).find_map(|(caller, share)| caller.fatal_error(share)) {
+                    Some(error) => Failure::GaveUp(error),
+                    None => {
+                        let waiting =
+                            callers.into_iter().zip(shares).filter_map(|(it, share)| Some((it.answer?, share)));
+                        waiting.for_each(|(answer, share)| _ = answer.send(share));
+                        return Ok(());
                     }
-                    return Ok(());
                 }
-            },
+            }
             Ok(Reply::Committed | Reply::NeedCopies(_)) => Failure::GaveUp(unexpected()),
             Err(failure) => failure,
         };
@@ -389,8 +405,16 @@ impl State {
     }
 }
 
-fn fatal_error(result: &StepResult) -> Option<Error> {
-    result.as_ref().err().filter(|error| error.kind.ends_transaction()).cloned()
+impl Waiting {
+    /// An error after which the transaction must not commit, as it must not without a write that was reported done.
+    fn fatal_error(&self, results: &[StepResult]) -> Option<Error> {
+        let mut errors = results.iter().filter_map(|result| result.as_ref().err());
+        errors.find_map(|error| match self.answer {
+            _ if error.kind.ends_transaction() => Some(error.clone()),
+            None => Some(Error::unavailable(format!("an earlier write failed after all: {error}"))),
+            Some(_) => None,
+        })
+    }
 }
 
 /// A request too large to send would otherwise cost the whole transaction.

@@ -48,6 +48,7 @@ mod driver;
 mod fetch;
 mod files;
 mod join;
+mod proven;
 mod race;
 mod read;
 mod reader;

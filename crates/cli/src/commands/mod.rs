@@ -21,29 +21,16 @@ use clap::{CommandFactory, Subcommand};
 
 pub use inspect::Description;
 
-use crate::context::{Context, Threads};
+use crate::context::Context;
+use crate::context::Threads::{Many, One};
 use crate::{Arguments, batch, output};
 
 // `defer` builds the flags of only the command that was typed, which shortens every start.
 #[derive(Subcommand)]
 #[command(defer = true)]
 pub enum Command {
-    /// List a folder, one name a line, sorted bytewise
-    Ls(inspect::Ls),
-    /// Describe a file, folder or link
-    Stat(inspect::Stat),
-    /// Add up the sizes of the files in a tree. `df` says what the disks hold
-    Du(inspect::Du),
-    /// Print files
-    Cat(get::Cat),
-    /// Copy a file or a tree to this machine
-    Get(get::Get),
-    /// Store a local file, a tree or stdin, making missing parents. Replaces a file, never a folder
-    Put(put::Put),
-    /// Write stdin into a file, creating it if it is missing
-    Write(put::Write),
     #[command(flatten)]
-    Edit(edit::Edit),
+    File(FileCommand),
     /// Run a command as one transaction: exit 0 commits, and anything else aborts
     Run(run::Run),
     /// Show the filesystem as a folder, until interrupted. Closing a file commits it
@@ -83,9 +70,30 @@ pub enum Command {
     Completions { shell: clap_complete::Shell },
 }
 
-impl Command {
+/// The commands that tasks call.
+#[derive(Subcommand)]
+#[command(defer = true)]
+pub enum FileCommand {
+    /// List a folder, one name a line, sorted bytewise
+    Ls(inspect::Ls),
+    /// Describe a file, folder or link
+    Stat(inspect::Stat),
+    /// Add up the sizes of the files in a tree. `df` says what the disks hold
+    Du(inspect::Du),
+    /// Print files
+    Cat(get::Cat),
+    /// Copy a file or a tree to this machine
+    Get(get::Get),
+    /// Store a local file, a tree or stdin, making missing parents. Replaces a file, never a folder
+    Put(put::Put),
+    /// Write stdin into a file, creating it if it is missing
+    Write(put::Write),
+    #[command(flatten)]
+    Edit(edit::Edit),
+}
+
+impl FileCommand {
     pub fn run(self, context: &Context) -> Result<()> {
-        use Threads::{Many, One};
         match self {
             Self::Ls(ls) => context.with_files(One, async |files| ls.run(context, files).await),
             Self::Stat(stat) => context.with_files(One, async |files| stat.run(context, files).await),
@@ -95,6 +103,14 @@ impl Command {
             Self::Put(put) => context.with_files(Many, async |files| put.run(files).await),
             Self::Write(write) => context.with_files(Many, async |files| write.run(files).await),
             Self::Edit(edit) => context.with_files(One, async |files| edit.run(files).await),
+        }
+    }
+}
+
+impl Command {
+    pub fn run(self, context: &Context) -> Result<()> {
+        match self {
+            Self::File(command) => command.run(context),
             Self::Run(run) => run.run(context),
             Self::Mount(mount) => mount.run(context),
             Self::Batch(batch) => batch.run(context),
