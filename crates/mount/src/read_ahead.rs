@@ -5,6 +5,7 @@
 //! read, and can conflict.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -71,11 +72,11 @@ impl ReadAhead {
 
     /// Gives `None` once the budget is spent.
     fn start(&mut self, version: &Arc<Version>, offset: u64, budget: &Arc<Semaphore>) -> Option<()> {
-        if !self.windows.contains_key(&offset) {
+        if let Entry::Vacant(window) = self.windows.entry(offset) {
             let (room, version) = (budget.clone().try_acquire_owned().ok()?, version.clone());
             let (work, fetch) = async move { version.read(offset..offset + WINDOW_BYTES).await.ok() }.remote_handle();
             tokio::spawn(work);
-            self.windows.insert(offset, (fetch.shared(), room));
+            window.insert((fetch.shared(), room));
         }
         Some(())
     }

@@ -1,0 +1,74 @@
+# The mount
+
+Every figure is from a 32-core virtual machine that was compiling and testing other things (load 70 to 120), with all nodes on it.
+Choices without figures are reasoned, not measured.
+
+## Large reads and writes: the target is met only for writes
+
+The aim was half the client library's speed. On so busy a machine a FUSE request is mostly three waits for a core, so we also ran
+cluster, mount and benchmark under `chrt -r 1`, to stand in for a quiet one. `pactfs bench mount --scale 0.5` at fc0d1ab, MB/s, two runs:
+
+| | library write | mount write | library read | mount read |
+|---|---|---|---|---|
+| 1 file, real-time priority | 425, 466 | 423, 453 | 3,840, 3,049 | 899, 976 |
+| 8 files, real-time priority | 489, 486 | 448, 474 | 5,230, 4,621 | 2,065, 2,174 |
+| 1 file, ordinary priority | 283, 287 | 114, 132 | 369, 473 | 177, 195 |
+| 8 files, ordinary priority | 348, 377 | 181, 164 | 663, 603 | 386, 357 |
+
+Given cores, writes are level with the library, since both wait for the disk; without, they are about half. **Reads are a quarter to a
+third of the library's for one file, and 40 to 47% for eight.** Nothing has been measured on a quiet machine.
+
+We expected the round trips to be the limit, and direct I/O to lift it. One reader of a 200 MiB file, real-time priority, median of five;
+`pactfs cat` read it at 1,375 MB/s:
+
+| MB/s, by size of read(2) | 1 MiB | 128 KiB | 8 KiB | the reader's own CPU |
+|---|---|---|---|---|
+| page cache, the kernel's usual 128 KiB read-ahead | 744 | 757 | 734 | 75% |
+| page cache, 4 MiB read-ahead | 965 | 1,054 | 949 | 64 to 87% |
+| direct I/O (2c61f3b, `PACTFS_MOUNT_DIRECT=1`) | 1,029 | 568 | 51 | 25% |
+
+With the page cache the *reader* is nearly out of CPU, presumably allocating and filling pages, so about 1 GB/s is one thread's limit
+here whatever we do. Direct I/O did no better with large reads, and was 14 times slower with the small ones that zlib makes.
+We **kept the page cache**, and widen its read-ahead to 2 MiB where we may, which is as root; the first table has that.
+
+Not tried: pushing pages into the cache from our own threads (`FUSE_NOTIFY_STORE`), which would take that work off the reader. A push
+waits for any page that a pending read has locked, so a mount killed at that moment could wait for itself for good. Still worth trying:
+answering a read whose bytes are at hand on the thread that received it, which saves one wake-up in three.
+
+## Paths and inodes
+
+The kernel names files by number, and our operations name them by path, because permissions and conflicts follow paths. Remembering
+paths alone lets a write land in whatever has since taken the name. Operations by inode would need a second way to check rights, and
+rows for files that are open but removed. We added one operation instead, `Expect { path, inode }`, at the head of each step. The price is
+that a writer gets `ESTALE` if *another* mount renames its file. `Expect` also lets an owner write whatever the mode, as NFS does: git and tar
+create read-only files and then fill them.
+
+## Files removed while open
+
+An open file on an everyday mount is read in a transaction that never commits, so its blocks stay whoever removes it. After a removal
+it is also *written* there. NFS's rename to a hidden name would show to others, and be left by a crash. A mounted transaction has no
+second transaction, so it does rename; nobody else can see that, and the name is removed before the commit.
+
+## What the kernel may cache
+
+No names, so that a commit is seen at once: a stat two folders deep took 3.8 ms on the busy machine, and making a small file 24 ms. Stats for
+20 ms, or every read(2) would ask the coordinator. No write-back cache, under which the kernel trusts its own size over another mount's.
+Folders' names could be cached safely, since `Expect` catches a stale one; that is the next thing to try for deep trees.
+
+## Nothing stays mounted
+
+`fusermount3`'s `auto_unmount` does not serve. A worker's warden kills that helper with the rest of the task, a task's account cannot run a
+set-uid program, and before 3.15 (Debian 12 has 3.14) it fails for ordinary users. So `run --mount` uses a mount namespace, which the kernel
+clears away itself, and the everyday mount leaves a shell waiting on a pipe. Rereading the code, we found that in a user namespace the kernel
+would refuse to write files whose owner has a local number but no mapping there; a transaction now shows every file as its user's.
+
+## What was tried on it
+
+The tests compare both mounts with the local disk under tar, rsync, git and fio (verified random writes, by `pwrite` and `mmap`); run bwa, samtools and
+bcftools in transactions; and kill coordinators, a datanode, the mount and a worker. By hand, once each:
+
+- A Snakemake 9 workflow of bwa, samtools and bcftools, with temporary and protected outputs, gave the same calls on the local disk and under
+  both mounts (11 s, 14 s and 14 s, all at once), and then found nothing to do.
+- SQLite in WAL mode, on one everyday mount, passed its integrity check.
+- An everyday mount was paused for 24 s. An open reader carried on; a file with uncommitted writes failed at `close`; new files worked.
+- As an ordinary user, the everyday mount was gone after both SIGTERM and SIGKILL.
