@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use aws_lc_rs::signature::Ed25519KeyPair;
+use base64::prelude::{BASE64_STANDARD, Engine};
 use pactfs_types::{Identity, Role};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
@@ -78,8 +80,13 @@ impl Credentials {
     }
 
     /// The authority's certificate, this identity's, and its key, for other programs that speak TLS.
-    pub fn pem(&self) -> [&str; 3] {
-        [&self.authority, &self.certificate, &self.key]
+    pub fn pem(&self) -> Result<[String; 3], BadCredentials> {
+        // rcgen writes version 2 of PKCS#8, which OpenSSL 3.0 cannot read.
+        let key = KeyPair::from_pem(&self.key).map_err(BadCredentials::from)?;
+        let key = Ed25519KeyPair::from_pkcs8(key.serialized_der()).map_err(BadCredentials::from)?;
+        let key = BASE64_STANDARD.encode(key.to_pkcs8v1().map_err(BadCredentials::from)?);
+        let key = format!("-----BEGIN PRIVATE KEY-----\n{key}\n-----END PRIVATE KEY-----\n");
+        Ok([self.authority.clone(), self.certificate.clone(), key])
     }
 
     /// The same as its authority's.

@@ -204,7 +204,7 @@ impl User {
 
     fn write_pem(context: &Context, dir: &Path) -> Result<()> {
         let files = ["authority.pem", "certificate.pem", "key.pem"].map(|name| dir.join(name));
-        for (file, text) in files.iter().zip(context.config()?.credentials.pem()) {
+        for (file, text) in files.iter().zip(context.config()?.credentials.pem()?) {
             let create = |()| File::options().write(true).create(true).truncate(true).mode(0o600).open(file);
             let written =
                 std::fs::create_dir_all(dir).and_then(create).and_then(|mut it| it.write_all(text.as_bytes()));
