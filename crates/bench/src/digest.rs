@@ -4,10 +4,11 @@ use std::iter::Sum;
 use std::ops::AddAssign;
 
 use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The same for the same lines in any order, and different if one is changed, missing or there twice.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Digest {
     lines: u64,
     sum: u64,
@@ -46,6 +47,7 @@ pub(crate) fn key_of(line: &[u8]) -> &[u8] {
 }
 
 /// What one output file holds.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Summary {
     pub digest: Digest,
     /// The first and last key, if the lines are sorted by key.

@@ -1,8 +1,9 @@
-//! `pactfs bench`. Every benchmark makes new data from a seed, uses only the public client, and checks every answer.
+//! `pactfs bench`. Every benchmark makes new data, speaks only the public protocols, and checks every answer.
 
 mod digest;
 mod meta;
 mod mount;
+mod namespace;
 mod night;
 mod place;
 mod programs;
@@ -16,6 +17,8 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
+use pactfs_cluster::Settings;
+use pactfs_types::config::Layout;
 
 pub use crate::programs::Program;
 pub use crate::report::Report;
@@ -46,11 +49,10 @@ enum Name {
     Night(night::Options),
     /// 6,000 tasks at once each write two files and rename their folder, and 40 jobs publish
     #[command(after_help = "Example:\n  pactfs bench storm --troubled")]
-    Storm {
-        /// Kills the coordinator halfway
-        #[arg(long)]
-        troubled: bool,
-    },
+    Storm(storm::Options),
+    /// Grows a namespace of synthetic block records, and measures rates, memory, disk and recoveries at each size
+    #[command(after_help = "Example:\n  pactfs bench namespace --files 1000000,10000000")]
+    Namespace(namespace::Options),
     /// Creates, stats and renames by 512 callers, in one hot folder and spread over 512
     #[command(after_help = "Example:\n  pactfs bench meta")]
     Meta,
@@ -75,11 +77,17 @@ impl Bench {
         anyhow::ensure!(self.scale > 0.0 && self.scale <= 1000.0, "--scale must be above 0, and at most 1000");
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
         eprintln!("seed {seed}");
-        let testbed = || Testbed::open(cluster, self.dir.clone(), self.block_kib.saturating_mul(1024));
+        let layout = Layout { block_bytes: self.block_kib.saturating_mul(1024), ..Layout::default() }.check()?;
+        let settings = match self.name {
+            Name::Namespace(_) => Settings { datanodes: 0, schedulers: 0, workers: 0, layout, ..Settings::default() },
+            _ => Settings { datanodes: 8, workers: 4, layout, ..Settings::default() },
+        };
+        let testbed = || Testbed::open(cluster, self.dir.clone(), &settings);
         let work = async {
             match self.name {
                 Name::Night(options) => night::run(testbed, options, seed, self.scale).await,
-                Name::Storm { troubled } => storm::run(&testbed()?, troubled, seed, self.scale).await,
+                Name::Storm(options) => storm::run(&testbed()?, options, seed, self.scale).await,
+                Name::Namespace(options) => namespace::run(&testbed()?, options).await,
                 Name::Meta => meta::run(&testbed()?, self.scale).await,
                 Name::Stream => stream::run(&testbed()?, seed, self.scale).await,
                 Name::Mount { files } => mount::run(&testbed()?, files.get().into(), seed, self.scale).await,

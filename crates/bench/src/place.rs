@@ -1,10 +1,13 @@
 //! A benchmark's folder, in the filesystem or on the local disk.
 
+use std::fs::File;
+use std::io::{Read, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use anyhow::Result;
 use bytes::Bytes;
-use pactfs_client::Client;
+use pactfs_client::Files;
 use pactfs_types::FsPath;
 use pactfs_types::op::Detail;
 
@@ -13,7 +16,7 @@ use crate::testbed::{computing, in_parallel};
 
 #[derive(Clone)]
 pub enum Place {
-    Cluster(Client, FsPath),
+    Cluster(Files, FsPath),
     Local(PathBuf),
 }
 
@@ -25,6 +28,38 @@ impl Place {
                 let file = root.join(file);
                 tokio::fs::create_dir_all(file.parent().expect("it is below the root")).await?;
                 Ok(computing(move || std::fs::write(file, content)).await??)
+            }
+        }
+    }
+
+    pub async fn make_folder(&self, folder: &str) -> Result<()> {
+        match self {
+            Self::Cluster(client, root) => Ok(client.mkdir_all(&root.join(folder)?).await?),
+            Self::Local(root) => Ok(tokio::fs::create_dir_all(root.join(folder)).await?),
+        }
+    }
+
+    /// The file must exist.
+    pub async fn write_at(&self, file: &str, offset: usize, bytes: Vec<u8>) -> Result<()> {
+        match self {
+            Self::Cluster(client, root) => Ok(client.write(&root.join(file)?, offset as u64, bytes.into()).await?),
+            Self::Local(root) => {
+                let file = File::options().write(true).open(root.join(file))?;
+                Ok(computing(move || file.write_all_at(&bytes, offset as u64)).await??)
+            }
+        }
+    }
+
+    /// Cut short at the end of the file.
+    pub async fn read_range(&self, file: &str, offset: usize, length: usize) -> Result<Bytes> {
+        match self {
+            Self::Cluster(client, root) => {
+                Ok(client.read_range(&root.join(file)?, offset as u64, length as u64).await?)
+            }
+            Self::Local(root) => {
+                let (mut file, mut bytes) = (File::open(root.join(file))?, Vec::new());
+                file.seek(SeekFrom::Start(offset as u64))?;
+                computing(move || file.take(length as u64).read_to_end(&mut bytes).map(|_| Ok(bytes.into()))).await??
             }
         }
     }

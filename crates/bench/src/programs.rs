@@ -35,6 +35,11 @@ pub enum Program {
         /// In pactfs when run inside a transaction, and otherwise local
         file: String,
     },
+    /// Makes or reads the pieces of a night's data that stdin lists
+    Errands {
+        /// The night's folder
+        root: String,
+    },
 }
 
 impl Program {
@@ -66,6 +71,7 @@ impl Program {
                 lanes.iter_mut().try_for_each(Write::flush)?;
             }
             Self::Pile { file } => pile(&file)?,
+            Self::Errands { root } => crate::night::run_as_task(root.parse()?, &mut out)?,
         }
         Ok(out.flush()?)
     }

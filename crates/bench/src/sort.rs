@@ -21,7 +21,7 @@ const REDUCES: usize = 32;
 
 pub async fn run(testbed: &Testbed, seed: u64, scale: f64) -> Result<Report> {
     let (admin, root, records) = (testbed.admin()?, &testbed.root, scaled(RECORDS / FILES, scale));
-    let place = Place::Cluster(admin.clone(), root.clone());
+    let place = Place::Cluster(admin.files(), root.clone());
     let files = (0..FILES).map(|file| {
         let place = place.clone();
         async move {

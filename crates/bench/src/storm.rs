@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use clap::Args;
 use pactfs_client::Client;
 use pactfs_types::FsPath;
 use pactfs_types::op::{Detail, IfExists, Op, WriteAt};
@@ -23,6 +24,16 @@ const CLIENTS: usize = 8;
 const FILE_BYTES: usize = 64 << 10;
 const FILES: [&str; 2] = ["a", "b"];
 
+#[derive(Args, Debug)]
+pub(crate) struct Options {
+    /// Kills the coordinator halfway
+    #[arg(long)]
+    troubled: bool,
+    /// Starts at this second since 1970, so that drivers on many machines make one storm
+    #[arg(long, value_name = "SECOND")]
+    start_at: Option<u64>,
+}
+
 struct Storm {
     root: FsPath,
     clients: Vec<Client>,
@@ -35,13 +46,13 @@ struct Storm {
     halfway: Notify,
 }
 
-pub async fn run(testbed: &Testbed, troubled: bool, seed: u64, scale: f64) -> Result<Report> {
+pub async fn run(testbed: &Testbed, options: Options, seed: u64, scale: f64) -> Result<Report> {
     let (tasks, admin) = (scaled(TASKS, scale), testbed.admin()?);
     let mut noise = vec![0; FILE_BYTES + FILES.len() * tasks];
     SmallRng::seed_from_u64(seed).fill_bytes(&mut noise);
     let storm = Arc::new(Storm {
         root: testbed.root.clone(),
-        clients: (0..CLIENTS).map(|_| testbed.admin()).collect::<Result<_>>()?,
+        clients: (0..scaled(CLIENTS, scale).min(CLIENTS)).map(|_| testbed.admin()).collect::<Result<_>>()?,
         noise: noise.into(),
         commit_waits: Latencies::default(),
         acknowledged: Default::default(),
@@ -53,6 +64,11 @@ pub async fn run(testbed: &Testbed, troubled: bool, seed: u64, scale: f64) -> Re
     }
     let coordinator = admin.status().await?.coordinator.context("the cluster has no coordinator")?;
 
+    if let Some(second) = options.start_at {
+        let start = SystemTime::UNIX_EPOCH + Duration::from_secs(second);
+        tokio::time::sleep(start.duration_since(SystemTime::now()).context("--start-at has passed")?).await;
+    }
+
     let start = Instant::now();
     let work = async {
         in_parallel(tasks, (0..tasks).map(|task| storm.clone().run_task(task))).await?;
@@ -60,7 +76,7 @@ pub async fn run(testbed: &Testbed, troubled: bool, seed: u64, scale: f64) -> Re
         anyhow::Ok(start.elapsed())
     };
     let fault = async {
-        if troubled {
+        if options.troubled {
             let cluster = testbed.local()?.clone();
             storm.halfway.notified().await;
             computing(move || cluster.kill(&coordinator)).await??;
@@ -81,13 +97,17 @@ pub async fn run(testbed: &Testbed, troubled: bool, seed: u64, scale: f64) -> Re
 }
 
 impl Storm {
+    fn client(&self, number: usize) -> &Client {
+        &self.clients[number % self.clients.len()]
+    }
+
     fn content(&self, task: usize, file: usize) -> Bytes {
         self.noise.slice(task * FILES.len() + file..).slice(..FILE_BYTES)
     }
 
     async fn run_task(self: Arc<Self>, task: usize) -> Result<()> {
         let attempt = self.root.join(&format!("attempts/{task}"))?;
-        let txn = self.clients[task % CLIENTS].begin().await?;
+        let txn = self.client(task).begin().await?;
         let mut change = txn.change().await?;
         change.push(Op::Mkdir { path: attempt.clone(), parents: false, mode: None });
         for (file, name) in FILES.into_iter().enumerate() {
@@ -110,11 +130,11 @@ impl Storm {
 
     async fn publish(self: Arc<Self>, job: usize) -> Result<()> {
         let (from, to) = (self.root.join(&format!("jobs/{job}"))?, self.root.join(&format!("published/{job}"))?);
-        Ok(self.clients[job % CLIENTS].rename(&from, &to).await?)
+        Ok(self.client(job).rename(&from, &to).await?)
     }
 
     async fn check(self: Arc<Self>, job: usize, tasks: usize) -> Result<()> {
-        let (client, folder) = (&self.clients[job % CLIENTS], self.root.join(&format!("published/{job}"))?);
+        let (client, folder) = (self.client(job), self.root.join(&format!("published/{job}"))?);
         let own_tasks = (job..tasks).step_by(JOBS);
         ensure!(client.list(&folder, Detail::Names).await?.len() == own_tasks.len(), "{folder} has the wrong names");
         for task in own_tasks {

@@ -11,7 +11,6 @@ use pactfs_cluster::{LocalCluster, Settings};
 use pactfs_host::{Host, Network};
 use pactfs_jobs::JobClient;
 use pactfs_net::TlsNetwork;
-use pactfs_types::config::Layout;
 use pactfs_types::op::AttributeChange;
 use pactfs_types::{FsPath, Identity, Role};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -24,6 +23,8 @@ pub(crate) struct Testbed {
     pub config: ClientConfig,
     /// A folder in the filesystem that nothing else uses.
     pub root: FsPath,
+    /// The folder of the cluster's client file, which for its administrator holds all keys.
+    pub keys: PathBuf,
     /// Known only if the cluster is on this machine, where its nodes can be killed.
     local: Option<LocalCluster>,
     own: bool,
@@ -31,24 +32,23 @@ pub(crate) struct Testbed {
 }
 
 impl Testbed {
-    pub fn open(client_file: Option<PathBuf>, dir: Option<PathBuf>, block_bytes: u32) -> Result<Self> {
+    pub fn open(client_file: Option<PathBuf>, dir: Option<PathBuf>, settings: &Settings) -> Result<Self> {
         // Hundreds of analysts each have their own connections.
         let open_files = getrlimit(Resource::Nofile).maximum;
         _ = setrlimit(Resource::Nofile, Rlimit { current: open_files, maximum: open_files });
         let root = format!("/bench-{:08x}", rand::random::<u32>()).parse()?;
         let program = std::env::current_exe()?;
         if let Some(file) = client_file {
-            let local = LocalCluster::open(file.parent().unwrap_or(Path::new(".")), &program).ok();
-            return Ok(Self { config: ClientConfig::load(file)?, root, local, own: false, _scratch: None });
+            let keys = file.parent().unwrap_or(Path::new(".")).to_owned();
+            let local = LocalCluster::open(&keys, &program).ok();
+            return Ok(Self { config: ClientConfig::load(file)?, root, keys, local, own: false, _scratch: None });
         }
         let scratch = dir.is_none().then(|| TempDir::with_prefix("pactfs-bench-")).transpose()?;
         let dir = dir.or(scratch.as_ref().map(|scratch| scratch.path().to_owned())).expect("one or the other");
-        let layout = Layout { block_bytes, ..Layout::default() }.check()?;
-        let settings = Settings { datanodes: 8, workers: 4, layout, ..Settings::default() };
-        let cluster = LocalCluster::open_or_create(&dir, &program, &settings)?;
+        let cluster = LocalCluster::open_or_create(&dir, &program, settings)?;
         let config = cluster.client_config()?;
         cluster.up()?;
-        Ok(Self { config, root, local: Some(cluster), own: true, _scratch: scratch })
+        Ok(Self { config, root, keys: dir, local: Some(cluster), own: true, _scratch: scratch })
     }
 
     pub fn local(&self) -> Result<&LocalCluster> {

@@ -249,7 +249,11 @@ impl LocalCluster {
 
 fn plan(dir: &Path, settings: &Settings) -> Result<Blueprint> {
     let Settings { namenodes, arbiters, datanodes, schedulers, workers, slots, layout } = *settings;
-    ensure!(datanodes >= COPIES_MIN.into(), "each block needs {COPIES_MIN} datanodes; give at least that many");
+    // With none, it holds only names until some are added.
+    ensure!(
+        datanodes == 0 || datanodes >= COPIES_MIN.into(),
+        "each block needs {COPIES_MIN} datanodes; give at least that many"
+    );
     let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
     let slots = slots.unwrap_or(cores.div_ceil(workers.max(1)));
     let mut blueprint = Blueprint::new(layout)?;

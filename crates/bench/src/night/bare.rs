@@ -18,6 +18,7 @@ use pactfs_records::{
 use tokio::sync::Semaphore;
 
 use super::check;
+use super::errands::Crew;
 use super::plan::{Job, Kind, Plan, SPLIT_BYTES, Tools};
 use crate::Report;
 use crate::place::Place;
@@ -32,7 +33,7 @@ pub async fn run(plan: &Plan, export: Option<PathBuf>) -> Result<Report> {
     let scratch = tempfile::TempDir::with_prefix("pactfs-bench-")?;
     let root = std::path::absolute(export.as_deref().unwrap_or(scratch.path()))?;
     let place = Place::Local(root.clone());
-    let expected = super::load(plan, &place).await?;
+    let expected = super::load(plan, &place, Crew::Driver).await?;
     let line = |job: &Job| format!("{}\t{:?}\t{}\t{}\n", job.name, job.kind, job.maps, job.reduces).to_lowercase();
     fs::write(root.join("jobs.tsv"), plan.jobs.iter().map(line).collect::<String>())?;
     // Writing the input back is no part of the night.
@@ -44,7 +45,7 @@ pub async fn run(plan: &Plan, export: Option<PathBuf>) -> Result<Report> {
     try_join_all(jobs.map(BareJob::run)).await?;
     let seconds = start.elapsed().as_secs_f64();
 
-    check::all(plan, expected, &place).await?;
+    check::all(plan, expected, &place, Crew::Driver).await?;
     eprintln!("all {} outputs are right", plan.jobs.len());
     let report = Report::new("seconds", seconds).with("tasks", plan.tasks());
     // Nobody commits or waits, but scripts expect the fields of any night.

@@ -4,15 +4,15 @@
 //! tasks' programs or with the engine.
 
 use std::io::Write;
+use std::ops::{AddAssign, Range};
 
-use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, RngCore, SeedableRng};
 use rustc_hash::FxHashMap;
-use xxhash_rust::xxh3::xxh3_64;
+use serde::{Deserialize, Serialize};
 
-use super::plan::{Job, Kind, SPLIT_BYTES};
+use super::plan::{CELLS_PER_SPLIT, Job, Kind, SPLIT_BYTES};
 use crate::digest::Digest;
 use crate::programs::{KMER_BASES, KMER_STEP, LANES};
 
@@ -22,36 +22,50 @@ const AMPLICONS: usize = 20_000;
 const READ_BASES: usize = 100;
 const CHROMOSOMES: usize = 24;
 /// Each line of a patch job changes part of a cell of its own, so tasks share the file and its blocks but no bytes.
-const CELL_BYTES: usize = 8 << 10;
-const CELLS_PER_SPLIT: usize = 32;
+pub const CELL_BYTES: usize = 8 << 10;
 const PATCH_LINE_BYTES: usize = SPLIT_BYTES / CELLS_PER_SPLIT;
 
+#[derive(Clone)]
 pub enum Expected {
     /// These lines, each part sorted by key.
     Counts(Digest),
     /// These lines, sorted across the parts.
     Sorted(Digest),
-    /// One file with this hash.
-    Patched(u64),
+    /// One file with these cells.
+    Patched(Digest),
     Lanes([Digest; LANES]),
 }
 
-/// Makes one job's input, any number of files at once.
+/// Makes any file of one job's input.
 pub struct Source {
-    pub job: Job,
+    job: Job,
     /// Words, or the sequences that reads are of.
     vocabulary: Vec<Vec<u8>>,
     /// For each line of a patch job, its cell.
     cells: Vec<usize>,
-    tally: Mutex<Tally>,
 }
 
-#[derive(Default)]
-struct Tally {
+/// What went into some of a job's input files.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Tally {
     /// How often each entry of the vocabulary was drawn.
     draws: Vec<u64>,
     lanes: [Digest; LANES],
-    patched: Vec<u8>,
+    /// The patched cells.
+    cells: Digest,
+}
+
+impl AddAssign for Tally {
+    fn add_assign(&mut self, other: Self) {
+        self.draws.resize(other.draws.len(), 0);
+        self.draws.iter_mut().zip(other.draws).for_each(|(total, count)| *total += count);
+        self.lanes.iter_mut().zip(other.lanes).for_each(|(total, digest)| *total += digest);
+        self.cells += other.cells;
+    }
+}
+
+pub fn digest_of_cell(cell: usize, bytes: &[u8]) -> Digest {
+    Digest::of(&[&cell.to_le_bytes(), bytes].concat())
 }
 
 /// A rank below `count`, with a chance in inverse proportion to it.
@@ -74,28 +88,36 @@ impl Source {
             Kind::Kmers => (0..AMPLICONS).map(|_| letters(random, b"ACGT", READ_BASES)).collect(),
             Kind::Sort | Kind::Patch | Kind::Scatter => Vec::new(),
         };
-        let mut cells: Vec<usize> = (0..job.maps * CELLS_PER_SPLIT).filter(|_| job.kind == Kind::Patch).collect();
+        let mut cells: Vec<usize> = (0..job.cells()).collect();
         cells.shuffle(random);
-        let tally = Tally { draws: vec![0; vocabulary.len()], ..Tally::default() };
-        let source = Self { job, vocabulary, cells, tally: Mutex::new(tally) };
-        source.tally.lock().patched = source.reference().unwrap_or_default();
-        source
+        Self { job, vocabulary, cells }
     }
 
-    /// The file that a patch job clones.
-    pub fn reference(&self) -> Option<Vec<u8>> {
-        let mut bytes = vec![0; self.cells.len() * CELL_BYTES];
-        SmallRng::seed_from_u64(!self.job.seed).fill_bytes(&mut bytes);
-        (!bytes.is_empty()).then_some(bytes)
+    /// The offset and bytes of an input file's share of the file that a patch job clones.
+    pub fn reference(&self, file: usize) -> Option<(usize, Vec<u8>)> {
+        let cells = (self.job.kind == Kind::Patch).then(|| self.patch_lines_of(file))?;
+        Some((cells.start * CELL_BYTES, Vec::from_iter(cells.map(|cell| self.reference_cell(cell))).concat()))
+    }
+
+    fn patch_lines_of(&self, file: usize) -> Range<usize> {
+        let splits = self.job.splits_of(file);
+        splits.start * CELLS_PER_SPLIT..splits.end * CELLS_PER_SPLIT
+    }
+
+    fn reference_cell(&self, cell: usize) -> Vec<u8> {
+        let mut bytes = vec![0; CELL_BYTES];
+        SmallRng::seed_from_u64(!self.job.seed ^ cell as u64).fill_bytes(&mut bytes);
+        bytes
     }
 
     /// The file stops just short of its last split's end. Records cross the ends of the others.
-    pub fn make_file(&self, file: usize) -> Vec<u8> {
+    pub fn make_file(&self, file: usize) -> (Vec<u8>, Tally) {
         let random = &mut SmallRng::seed_from_u64(self.job.seed.wrapping_add(file as u64 + 1));
         let splits = self.job.splits_of(file);
         let mut text = Vec::with_capacity(splits.len() * SPLIT_BYTES);
         let enough = text.capacity() - 1024;
         let (mut draws, mut lanes) = (vec![0; self.vocabulary.len()], [Digest::default(); LANES]);
+        let mut cells = Digest::default();
         let mut draw = |random: &mut SmallRng| {
             let rank = zipf(random, draws.len());
             draws[rank] += 1;
@@ -126,15 +148,12 @@ impl Source {
                 }
             }
             Kind::Patch => {
-                for &cell in &self.cells[splits.start * CELLS_PER_SPLIT..splits.end * CELLS_PER_SPLIT] {
-                    self.add_patch(&mut text, cell, random);
+                for &cell in &self.cells[self.patch_lines_of(file)] {
+                    cells += self.add_patch(&mut text, cell, random);
                 }
             }
         }
-        let mut tally = self.tally.lock();
-        tally.draws.iter_mut().zip(draws).for_each(|(total, count)| *total += count);
-        tally.lanes.iter_mut().zip(lanes).for_each(|(total, digest)| *total += digest);
-        text
+        (text, Tally { draws, lanes, cells })
     }
 
     /// Returns the alignment's lane, and the digest of the line that it becomes in the output.
@@ -157,7 +176,8 @@ impl Source {
     }
 
     /// A line of an offset, and as many tracks of 1 to 7 KiB as make it about [`PATCH_LINE_BYTES`] long.
-    fn add_patch(&self, text: &mut Vec<u8>, cell: usize, random: &mut SmallRng) {
+    /// Returns the digest of the cell once it is patched.
+    fn add_patch(&self, text: &mut Vec<u8>, cell: usize, random: &mut SmallRng) -> Digest {
         let tracks = (PATCH_LINE_BYTES / random.random_range(1 << 10..7 << 10)).max(5);
         let length = (PATCH_LINE_BYTES - 64) / tracks;
         let offset = cell * CELL_BYTES + random.random_range(0..=CELL_BYTES - length);
@@ -170,13 +190,13 @@ impl Source {
             text.extend_from_slice(&track);
         }
         text.push(b'\n');
-        let patched = &mut self.tally.lock().patched[offset..];
-        patched.iter_mut().zip(sums).for_each(|(byte, sum)| *byte = byte.wrapping_add(sum));
+        let mut patched = self.reference_cell(cell);
+        patched[offset % CELL_BYTES..].iter_mut().zip(sums).for_each(|(byte, sum)| *byte = byte.wrapping_add(sum));
+        digest_of_cell(cell, &patched)
     }
 
-    /// Once every file has been made.
-    pub fn expected(&self) -> Expected {
-        let tally = self.tally.lock();
+    /// `tally` is that of all files.
+    pub fn expected(&self, tally: &Tally) -> Expected {
         match self.job.kind {
             Kind::Words | Kind::Kmers => {
                 let mut counts = FxHashMap::<&[u8], u64>::default();
@@ -190,7 +210,7 @@ impl Source {
                 Expected::Counts(counts.into_iter().map(line).sum())
             }
             Kind::Sort => Expected::Sorted(tally.lanes.into_iter().sum()),
-            Kind::Patch => Expected::Patched(xxh3_64(&tally.patched)),
+            Kind::Patch => Expected::Patched(tally.cells),
             Kind::Scatter => Expected::Lanes(tally.lanes),
         }
     }

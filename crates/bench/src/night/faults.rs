@@ -33,6 +33,15 @@ impl Progress {
         }
     }
 
+    /// For whoever makes the nodes of other machines fail.
+    pub async fn print_marks(&self, start: Instant) -> Result<()> {
+        for percent in [15, 35, 50, 70, 85, 95] {
+            self.reach(percent).await?;
+            eprintln!("{:6.2} s  {percent}% of the tasks are done", start.elapsed().as_secs_f64());
+        }
+        Ok(())
+    }
+
     async fn reach(&self, percent: u64) -> Result<()> {
         while self.tasks_done.lock().values().sum::<u64>() * 100 < self.tasks * percent {
             tokio::time::sleep(POLL_PAUSE).await;

@@ -4,11 +4,11 @@ mod bare;
 mod bystanders;
 mod check;
 mod data;
+mod errands;
 mod faults;
 mod plan;
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -20,7 +20,9 @@ use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::keeper;
 
 use self::bystanders::Bystanders;
-use self::data::Expected;
+use self::data::{Expected, Source, Tally};
+pub(crate) use self::errands::run_as_task;
+use self::errands::{Crew, Errand, Finding};
 use self::faults::Progress;
 use self::plan::{Kind, Plan, USERS};
 use crate::Report;
@@ -29,12 +31,15 @@ use crate::testbed::{Testbed, computing, cores, in_parallel};
 
 #[derive(Args, Debug)]
 pub(crate) struct Options {
-    /// Attempts fail and sleep, and nodes are paused and killed
+    /// Attempts fail and sleep, and nodes are paused and killed; on other machines by you, at the marks printed
     #[arg(long)]
     troubled: bool,
     /// Runs the same programs on local files, with no cluster
     #[arg(long, conflicts_with = "troubled")]
     bare: bool,
+    /// Has the workers make the input and read the output, which for many machines is much sooner done
+    #[arg(long, conflicts_with = "bare")]
+    spread: bool,
     /// Runs only the jobs of these kinds, as for a comparison with a system that cannot run the others
     #[arg(long, value_delimiter = ',')]
     kinds: Vec<Kind>,
@@ -67,9 +72,10 @@ pub(crate) async fn run(
     }
     let testbed = testbed()?;
     let admin = testbed.admin()?;
-    let place = Place::Cluster(admin.clone(), testbed.root.clone());
+    let place = Place::Cluster(admin.files(), testbed.root.clone());
     eprintln!("making the input of {} jobs and {} tasks", plan.jobs.len(), plan.tasks());
-    let expected = load(&plan, &place).await?;
+    let crew = if options.spread { Crew::Workers(&testbed) } else { Crew::Driver };
+    let expected = load(&plan, &place, crew).await?;
     testbed.make_public(&admin, "results").await?;
     let bystanders = Bystanders::gather(&testbed, &plan).await?;
     let users = (0..USERS).map(|user| testbed.jobs(Some(&format!("user{user}")))).collect::<Result<Vec<_>>>()?;
@@ -88,7 +94,13 @@ pub(crate) async fn run(
         Ok(status)
     }));
     let timed = async { Ok((jobs.await?, start.elapsed())) };
-    let faults = async { if options.troubled { faults::inject(&testbed, &progress, start).await } else { Ok(()) } };
+    let faults = async {
+        match testbed.local() {
+            Ok(_) if options.troubled => faults::inject(&testbed, &progress, start).await,
+            Ok(_) => Ok(()),
+            Err(_) => progress.print_marks(start).await,
+        }
+    };
     let ((statuses, time), ()) = tokio::try_join!(timed, faults)?;
 
     let report = describe(Report::new("seconds", time.as_secs_f64()), &statuses);
@@ -100,35 +112,34 @@ pub(crate) async fn run(
     if let Some(file) = options.timeline {
         write_timeline(&testbed, &statuses, &file).await?;
     }
-    check::all(&plan, expected, &place).await?;
+    eprintln!("the last output was published after {:.2} s; checking", time.as_secs_f64());
+    check::all(&plan, expected, &place, crew).await?;
     eprintln!("all {} outputs are right", plan.jobs.len());
     testbed.clean_up(&admin).await?;
     Ok(report)
 }
 
 /// Makes every job's input, and returns what its output must be.
-async fn load(plan: &Plan, place: &Place) -> Result<Vec<Expected>> {
-    let sources = plan.jobs.iter().cloned().map(|job| computing(move || Arc::new(data::Source::new(job))));
-    let sources = in_parallel(cores(), sources).await?;
-    let files = sources.iter().flat_map(|source| (0..source.job.files()).map(move |file| (source.clone(), file)));
-    let stores = files.map(|(source, file)| {
-        let place = place.clone();
-        async move {
-            let name = source.job.input_file(file);
-            place.write(&name, computing(move || source.make_file(file)).await?).await
+async fn load(plan: &Plan, place: &Place, crew: Crew<'_>) -> Result<Vec<Expected>> {
+    let mut errands = Vec::new();
+    for job in &plan.jobs {
+        place.make_folder(&job.input_folder()).await?;
+        if job.kind == Kind::Patch {
+            place.write(&job.reference_file(), Vec::new()).await?;
         }
-    });
-    in_parallel(cores(), stores).await?;
-    let finish = sources.into_iter().map(|source| {
-        let place = place.clone();
-        async move {
-            if let Some(reference) = source.reference() {
-                place.write(&source.job.reference_file(), reference).await?;
+        errands.extend((0..job.files()).map(|file| Errand::Make { job: job.clone(), file }));
+    }
+    let mut findings = crew.run(errands, place).await?.into_iter();
+    let expectations = plan.jobs.iter().cloned().map(|job| {
+        let mut total = Tally::default();
+        for finding in findings.by_ref().take(job.files()) {
+            if let Finding::Made(tally) = finding {
+                total += tally;
             }
-            computing(move || source.expected()).await
         }
+        computing(move || Source::new(job).expected(&total))
     });
-    in_parallel(cores(), finish).await
+    in_parallel(cores(), expectations).await
 }
 
 fn describe(report: Report, jobs: &[JobStatus]) -> Report {

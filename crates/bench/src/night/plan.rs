@@ -10,12 +10,14 @@ use clap::ValueEnum;
 use pactfs_types::FsPath;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use serde::{Deserialize, Serialize};
 
 use crate::programs::LANES;
 use crate::scaled;
 
 pub const USERS: usize = 8;
 pub const SPLIT_BYTES: usize = 1 << 20;
+pub const CELLS_PER_SPLIT: usize = 32;
 const SPLITS_PER_FILE: usize = 16;
 const MAPS_PER_JOB: usize = 128;
 /// With 5,120 maps and 8 setups, these make 6,000 tasks.
@@ -26,7 +28,7 @@ const SLEEPERS: usize = 12;
 /// No task is made to fail so often that its job would.
 const FAILURES_MAX: u32 = 3;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 pub enum Kind {
     Words,
     Kmers,
@@ -42,7 +44,7 @@ pub struct Plan {
     pub jobs: Vec<Job>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Job {
     pub name: String,
     pub kind: Kind,
@@ -50,7 +52,9 @@ pub struct Job {
     pub seed: u64,
     pub maps: usize,
     pub reduces: usize,
+    #[serde(skip)]
     map_troubles: Troubles,
+    #[serde(skip)]
     reduce_troubles: Troubles,
 }
 
@@ -151,9 +155,18 @@ impl Job {
         file * SPLITS_PER_FILE..((file + 1) * SPLITS_PER_FILE).min(self.maps)
     }
 
+    /// Of a patch job's shared file.
+    pub fn cells(&self) -> usize {
+        if self.kind == Kind::Patch { self.maps * CELLS_PER_SPLIT } else { 0 }
+    }
+
     /// This and the other paths are relative to the night's folder.
+    pub fn input_folder(&self) -> String {
+        format!("input/{}", self.name)
+    }
+
     pub fn input_file(&self, file: usize) -> String {
-        format!("input/{}/{file:05}", self.name)
+        format!("{}/{file:05}", self.input_folder())
     }
 
     pub fn reference_file(&self) -> String {
