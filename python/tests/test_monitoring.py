@@ -56,7 +56,8 @@ class Page:
 @pytest.fixture
 def page():
     browser, driver = shutil.which("chromium"), shutil.which("chromedriver")
-    assert browser and driver, "install chromium and chromium-driver"
+    if not (browser and driver):
+        pytest.skip("install chromium and chromium-driver")
     options = webdriver.ChromeOptions()
     options.binary_location = browser
     options.set_capability("goog:loggingPrefs", {"browser": "ALL"})

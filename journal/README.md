@@ -1,0 +1,37 @@
+# The journal
+
+One entry for each decision: the problem, the options with their numbers, the choice, and what went wrong on the way. Each
+says what was measured and what was only reasoned. Figures are of the code at that time, and many were taken on a busy
+machine, as their entries say.
+
+| metadata | the question |
+|---|---|
+| [election](election.md) | How do we go on without a node, if not by a majority vote? |
+| [log-and-catch-up](log-and-catch-up.md) | How does a checked protocol survive real disks and long logs? |
+| [concurrency-control](concurrency-control.md) | How are transactions serializable with no locks? |
+| [database](database.md) | A B-tree or a merge tree? |
+| [client-resume](client-resume.md) | How does an open transaction outlive its coordinator? |
+
+| blocks | the question |
+|---|---|
+| [block-store](block-store.md) | A file for each block, or segments? |
+| [tickets](tickets.md) | What can a datanode judge without a clock? |
+| [client-uploads](client-uploads.md) | Is that datanode paused, or only busy? |
+| [compression](compression.md) | Which codec, and where? |
+| [block-references](block-references.md) | When can nothing reach a block? |
+| [reclaim-and-repair](reclaim-and-repair.md) | What do datanodes delete and copy, and on whose word? |
+
+| jobs | the question |
+|---|---|
+| [jobs-exactly-once](jobs-exactly-once.md) | How does a job happen once, whoever dies? |
+| [scheduling](scheduling.md) | How are slots kept busy with short tasks, and stragglers found? |
+| [shuffle](shuffle.md) | Maps' output in the filesystem, or on the workers? |
+| [splitting-and-sorting](splitting-and-sorting.md) | Where does a record start, and how are ranges chosen? |
+
+| the whole | the question |
+|---|---|
+| [one-program](one-program.md) | Can one program be both a server and a quick command? |
+| [mount](mount.md) | How do unmodified programs take part in a transaction? |
+| [python-and-dashboard](python-and-dashboard.md) | How is it reached from Python, and from a browser? |
+| [security](security.md) | What can a hostile peer do? |
+| [fair-peers](fair-peers.md) | What is a fair comparison with Spark, MapReduce and HDFS? |

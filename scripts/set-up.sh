@@ -1,0 +1,42 @@
+# Sourced by the other scripts, from the repository's root. It installs what building needs, and only what is missing.
+
+# Installs Debian packages, as root or through sudo. Fails if it cannot.
+install_packages() {
+    (($#)) || return 0
+    local apt=(env DEBIAN_FRONTEND=noninteractive apt-get -qq)
+    command -v apt-get > /dev/null || return 1
+    ((EUID == 0)) || { command -v sudo > /dev/null && apt=(sudo "${apt[@]}"); } || return 1
+    echo "Installing $*" >&2
+    "${apt[@]}" update && "${apt[@]}" install --yes --no-install-recommends "$@" > /dev/null
+}
+
+# Each argument is PROGRAM:PACKAGE, or one name for both. Fails, naming the packages, if some are still missing.
+install_programs() {
+    local need missing=()
+    for need; do
+        command -v "${need%:*}" > /dev/null || missing+=("${need#*:}")
+    done
+    install_packages "${missing[@]}" || { echo "Missing, and could not be installed: ${missing[*]}" >&2; return 1; }
+}
+
+has_rust() {
+    local wanted found
+    wanted=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
+    found=$(cargo --version 2> /dev/null | cut -d ' ' -f 2)
+    [[ $found ]] && printf '%s\n' "$wanted" "$found" | sort --check=quiet --version-sort
+}
+
+install_programs cc:build-essential || exit 1
+
+has_rust || PATH=${CARGO_HOME:-$HOME/.cargo}/bin:$PATH
+if ! has_rust; then
+    echo "Installing Rust for $(id -un), with rustup" >&2
+    if command -v rustup > /dev/null; then
+        rustup toolchain install stable --no-self-update
+    else
+        command -v curl > /dev/null || install_packages curl ca-certificates
+        curl --proto '=https' --tlsv1.2 -sSf https://sh.rustup.rs | sh -s -- -y --no-modify-path
+    fi
+    export RUSTUP_TOOLCHAIN=stable
+    has_rust || { echo "pactfs needs a recent Rust: see https://rustup.rs" >&2; exit 1; }
+fi
