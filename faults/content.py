@@ -9,7 +9,7 @@ import zlib
 
 WRITES_PER_TXN = 100
 ELEMENT_BYTES = 16
-JOB_MAPS, JOB_REDUCES = 6, 3
+JOB_MAPS, JOB_REDUCES, MARK_KEYS = 6, 3, 12
 
 
 def writer_of(token):

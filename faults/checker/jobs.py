@@ -1,6 +1,7 @@
 """A job's output appears whole and once, and of each task's attempts exactly one commits."""
 
 import collections
+import re
 
 import content
 
@@ -34,10 +35,18 @@ def _problems(job):
         return
     if seen != [[f"part-{n:05}" for n in range(content.JOB_REDUCES)]]:
         yield f"did not appear whole and stay: {job['sightings']}"
-    if sorted(winners) != TASKS:
-        yield f"lacks the side effects of some task: {job['effects']}"
-    expected = {**content.job_answer(job["number"]), **dict.fromkeys(job["effects"], 1)}
-    expected = collections.Counter(f"{count} {word}" for word, count in expected.items())
     got = collections.Counter(" ".join(line.split()) for line in job["lines"])
+    marks = sorted({mark[0] for line in got if (mark := re.search(r"\b[mr]\d+\.\d+\.\d+", line))})
+    if [mark.split(".")[0] for mark in marks] != TASKS:
+        yield f"does not come from exactly one run of each task: {marks}"
+    if job["effects"] != [mark for mark in marks if mark[0] in job["stages_with_effects"]]:
+        yield f"has the output of {marks}, but the side effects of {job['effects']}"
+    expected = collections.Counter(expected_lines(job["number"], marks))
     if got != expected:
         yield f"has a wrong output: it lacks {list(expected - got)[:8]} and has {list(got - expected)[:8]}"
+
+
+def expected_lines(job, marks):
+    counts = [f"{count} {word}" for word, count in content.job_answer(job).items()]
+    from_maps = [f"1 {mark}#{n}" for mark in marks if mark[0] == "m" for n in range(content.MARK_KEYS)]
+    return counts + from_maps + [f"1 {mark}" for mark in marks if mark[0] == "r"]

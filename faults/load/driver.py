@@ -14,6 +14,7 @@ from load.transaction import Alone, Labelled, UnderRun
 from record import now
 
 THREADS_PER_CLIENT = 5
+JOBS_AT_ONCE = 3
 THINK_S = 0.12
 TXNS_PER_GENERATION = 600
 GENERATIONS_KEPT = 12
@@ -53,7 +54,7 @@ class Load:
                 self._repeat(work, client)
         for sleeper in self._sleepers:
             self._repeat(self._sleep, sleeper)
-        for work in [self._probe, self._outlive_abort, self._run_job, self._run_job, self._turn_over, self._tidy]:
+        for work in [self._probe, self._outlive_abort, self._turn_over, self._tidy, *[self._run_job] * JOBS_AT_ONCE]:
             self._repeat(work)
 
     def rush(self, seconds):

@@ -1,7 +1,9 @@
 """One recorded job: a word count whose attempts fail, straggle and leave side effects.
 
-Every attempt draws a mark, creates a file of that name outside the output, and prints the mark too. So the record shows
-which attempts' side effects were committed, and which attempts the output came from.
+Every attempt draws a mark and prints it, a map under enough keys to reach every reduce. In some stages it also creates
+a file of that name outside the output. So the record shows which attempts each part came from, and whose side effects
+were committed. A map with no side effect may be run again when its worker is lost, and in half the jobs it then prints
+another mark.
 """
 
 import subprocess
@@ -19,9 +21,9 @@ output = "{root}/out"
 max_attempts = {max_attempts}
 [map]
 command = '''
-mark=m$PACTFS_TASK.$PACTFS_ATTEMPT.$RANDOM
-echo "$mark" | pactfs put - "{root}/effects/$mark" || exit 1
-awk -v mark="$mark" '{{ print $1 "\t1" }} END {{ print mark "\t1" }}' || exit 1
+mark=m$PACTFS_TASK.$PACTFS_ATTEMPT.{map_draws}
+{map_effect}
+awk -v mark="$mark" '{{ print $1 "\t1" }} END {{ for (n = 0; n < {mark_keys}; n++) print mark "#" n "\t1" }}' || exit 1
 [ "$PACTFS_TASK" = {doomed_task} ] && exit 1
 [ "$PACTFS_ATTEMPT.$PACTFS_TASK" = 0.1 ] && exit 1
 [ "$PACTFS_ATTEMPT.$PACTFS_TASK" = 0.2 ] && sleep {straggle_s}
@@ -30,11 +32,13 @@ sleep 0.$((RANDOM % 5))
 [reduce]
 command = '''
 mark=r$PACTFS_TASK.$PACTFS_ATTEMPT.$RANDOM
-echo "$mark" | pactfs put - "{root}/effects/$mark" || exit 1
+{reduce_effect}
+[ "$PACTFS_ATTEMPT.$PACTFS_TASK" = 0.1 ] && sleep {refetch_s} && exit 1
 cut -f1 | uniq -c && sleep 0.$((RANDOM % 5)) && echo "1 $mark"
 '''
 tasks = {reduces}
 """
+EFFECT = 'echo "$mark" | pactfs put - "{root}/effects/$mark" || exit 1'
 ENDED = ("published", "failed", "cancelled")
 
 
@@ -44,6 +48,10 @@ class Job:
         self._name, self._root = f"{load.name}-{number}", f"{load.root}/job-{number}"
         self._plan = draw.choices(["finish", "cancel", "doomed"], [7, 2, 1])[0]
         self._cancel_after_s, self._straggle_s = draw.uniform(0, 3), draw.choice([0, 0, 2, 6])
+        self._stages_with_effects = draw.choice(["", "", "r", "m", "mr"])
+        self._map_draws = draw.choice(["$RANDOM", "0"])
+        # One reduce fails late, and so fetches its input again after the others have committed.
+        self._refetch_s = draw.choice([0, 1, 3])
         self._cancel_code = None
         self._sightings = []
 
@@ -66,7 +74,7 @@ class Job:
         output = [self._insist("read", path=f"{self._root}/out/{part}").get("data", b"") for part in parts or []]
         self._load.recorder.add(
             "job", number=self._number, start=start, plan=self._plan, state=state, wait_code=wait_code,
-            cancel_code=self._cancel_code, sightings=self._sightings,
+            cancel_code=self._cancel_code, stages_with_effects=self._stages_with_effects, sightings=self._sightings,
             lines=b"".join(output).decode(errors="replace").splitlines(),
             effects=self._insist("list", path=f"{self._root}/effects").get("names", []),
         )  # fmt: skip
@@ -74,9 +82,11 @@ class Job:
 
     def _spec(self):
         doomed = self._plan == "doomed"
+        effects = {stage: EFFECT.format(root=self._root) for stage in self._stages_with_effects}
         return SPEC.format(
             name=self._name, root=self._root, max_attempts=2 if doomed else 1000, doomed_task=3 if doomed else "none",
-            straggle_s=self._straggle_s, reduces=content.JOB_REDUCES,
+            straggle_s=self._straggle_s, refetch_s=self._refetch_s, reduces=content.JOB_REDUCES, mark_keys=content.MARK_KEYS,
+            map_draws=self._map_draws, map_effect=effects.get("m", ""), reduce_effect=effects.get("r", ""),
         )  # fmt: skip
 
     def _watch(self):

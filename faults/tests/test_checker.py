@@ -5,6 +5,7 @@ import zlib
 
 import content
 from checker.history import History
+from checker.jobs import expected_lines
 from checker.report import violations
 
 
@@ -186,14 +187,15 @@ class Outcomes(Case):
 class Jobs(Case):
     PARTS = ["part-00000", "part-00001", "part-00002"]
     EFFECTS = [f"m{n}.0.7" for n in range(6)] + [f"r{n}.0.7" for n in range(3)]
-    LINES = [f"   {count} {word}" for word, count in content.job_answer(1).items()] + [f"1 {mark}" for mark in EFFECTS]
+    LINES = expected_lines(1, EFFECTS)
 
     def job(self, **changes):
-        good = dict(plan="finish", state="published", wait_code=0, cancel_code=None, sightings=[None, self.PARTS])
+        good = dict(plan="finish", state="published", wait_code=0, cancel_code=None, stages_with_effects="mr", sightings=[None, self.PARTS])
         return dict(event="job", number=1, start=0, at=1, **{**good, "effects": self.EFFECTS, "lines": self.LINES, **changes})
 
     def test_a_good_job_passes(self):
         self.check("", self.job())
+        self.check("", self.job(stages_with_effects="", effects=[]))
 
     def test_bad_jobs(self):
         for changes in [
@@ -203,6 +205,7 @@ class Jobs(Case):
             dict(lines=self.LINES + self.LINES[:1]),
             dict(effects=[*self.EFFECTS, "m0.1.8"], lines=[*self.LINES, "1 m0.1.8"]),
             dict(effects=["m0.1.8", *self.EFFECTS[1:]]),
+            dict(stages_with_effects="", effects=[], lines=[line.replace("m0.0.7#3", "m0.0.8#3") for line in self.LINES]),
             dict(plan="cancel", cancel_code=0),
             dict(plan="cancel", cancel_code=0, state="cancelled", wait_code=1),
             dict(state="failed", wait_code=1, sightings=[None]),
