@@ -9,8 +9,8 @@ use pactfs_host::{Disk, replace_file};
 use pactfs_types::FilesystemId;
 
 const FILE: &str = "filesystem";
-/// The file has the same line several times, so that rot in one leaves the others.
-const LINES: usize = 3;
+/// The file has the same line over several sectors, so that rot in some leaves others.
+const LINES: usize = 64;
 const LINE_BYTES: usize = 26;
 
 fn line(FilesystemId(id): FilesystemId) -> String {
@@ -22,19 +22,12 @@ pub fn swear(disk: &dyn Disk, filesystem: FilesystemId) -> io::Result<()> {
     replace_file(disk, FILE, line(filesystem).repeat(LINES).as_bytes())
 }
 
-/// If every line is damaged, they will hardly be so in the same bit.
-fn mend(lines: &[&[u8]]) -> Option<Vec<u8>> {
-    let [a, b, c] = <[_; LINES]>::try_from(lines).ok()?;
-    Some((0..LINE_BYTES).map(|at| a[at] & b[at] | a[at] & c[at] | b[at] & c[at]).collect())
-}
-
 pub fn recover(disk: &dyn Disk, holds_copies: bool) -> io::Result<Option<FilesystemId>> {
     let content = match disk.open(FILE) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
         file => file?.read_all()?,
     };
-    let lines: Vec<_> = content.chunks_exact(LINE_BYTES).collect();
-    let intact = lines.iter().copied().chain(mend(&lines).as_deref()).find_map(|found| {
+    let intact = content.chunks_exact(LINE_BYTES).find_map(|found| {
         let filesystem = FilesystemId(u64::from_str_radix(str::from_utf8(&found[..16]).ok()?, 16).ok()?);
         (line(filesystem).as_bytes() == found).then_some(filesystem)
     });

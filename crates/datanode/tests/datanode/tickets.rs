@@ -112,8 +112,8 @@ async fn another_filesystem_can_neither_read_nor_reclaim_even_after_rot_in_the_l
     let node = cluster.ready_node("dn1").await;
     let copy = node.put(&block).await.unwrap().copy;
     let rotten = node.disk.state().after_kill();
-    // One in each of its lines.
-    [14, 30, 70].into_iter().for_each(|byte| rotten.flip_bit("filesystem", byte, 0));
+    // The same bit of each of its first lines.
+    (14..400).step_by(26).for_each(|byte| rotten.flip_bit("filesystem", byte, 0));
 
     for node in [node, cluster.start("dn1", rotten, Tunables::default()).unwrap()] {
         let foreign = Orders { filesystem: FilesystemId(43), delete: vec![copy], ..orders() };

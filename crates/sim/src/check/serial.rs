@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 
 use pactfs_types::coordinator::Outcome;
 
-use crate::history::{NEVER, Record, Stamp};
+use crate::history::{NEVER, Record, Stamp, Telling};
 use crate::model::{Edit, Model, Step};
 
 /// `order` is the content of the order file, once no transaction can commit any more.
@@ -32,24 +32,20 @@ pub fn check(records: &[Record], order: &[u8]) -> Result<(), String> {
 /// A transaction that only read has no outcome worth the name: its commit is acknowledged without being recorded.
 fn check_tellings(record: &Record, has_committed: bool) -> Result<(), String> {
     let writes = record.commit.is_some() || record.steps.iter().any(|(step, _)| matches!(step, Step::Change(_)));
-    let finals = record.told.iter().filter(|told| told.outcome != Outcome::Open);
+    // A client that gives up before its commit has left knows the outcome before the coordinator does.
+    let is_own = |told: &Telling| record.commit.as_ref().is_some_and(|(asked, _)| told.asked == *asked);
+    let finals = record.told.iter().filter(|told| match told.outcome {
+        Outcome::Committed => true,
+        Outcome::Aborted => !is_own(told),
+        Outcome::Open => false,
+    });
     let settled = finals.map(|told| told.answered).min().unwrap_or(NEVER);
     record.told.iter().filter(|_| writes).try_for_each(|told| match told.outcome {
         Outcome::Committed if !has_committed => Err("was acknowledged, and is lost".to_owned()),
         Outcome::Aborted if has_committed => Err("committed, though someone was told that it never would".to_owned()),
-        Outcome::Open if told.asked > settled && !was_only_given_up(record) => {
-            Err("was open again after its end".to_owned())
-        }
+        Outcome::Open if told.asked > settled => Err("was open again after its end".to_owned()),
         _ => Ok(()),
     })
-}
-
-/// A client that gives up before its commit has left knows the outcome before the coordinator does.
-fn was_only_given_up(record: &Record) -> bool {
-    let mut finals = record.told.iter().filter(|told| told.outcome == Outcome::Aborted).peekable();
-    let own = record.commit.as_ref().map(|(asked, _)| *asked);
-    let last_open = record.told.iter().filter(|told| told.outcome == Outcome::Open).map(|told| told.asked).max();
-    finals.peek().is_some() && finals.all(|told| Some(told.asked) == own || Some(told.answered) > last_open)
 }
 
 struct Row {
