@@ -7,12 +7,32 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::UnsafeCell;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use mimalloc::MiMalloc;
 
 const AREA_BYTES: usize = 512 << 10;
 const AREA_OBJECT_BYTES_MAX: usize = 64 << 10;
 const AREA_ALIGNMENT: usize = 4096;
+const RETURN_MEMORY_EVERY: Duration = Duration::from_secs(10);
+
+/// Keeps handing free memory back to the kernel. mimalloc does that only in a thread that allocates, so a node that
+/// fell idle would keep all that it last used. It walks the heap, and so is not for a large one.
+pub async fn return_unused_memory() {
+    unsafe extern "C" {
+        safe fn mi_collect(force: bool);
+    }
+    loop {
+        tokio::time::sleep(RETURN_MEMORY_EVERY).await;
+        for _ in 0..tokio::runtime::Handle::current().metrics().num_workers() {
+            // A thread can return only its own pages. While this one is held, idle ones take the other turns.
+            tokio::spawn(async {
+                mi_collect(true);
+                std::thread::sleep(Duration::from_millis(1));
+            });
+        }
+    }
+}
 
 #[repr(C, align(4096))]
 pub struct Allocator {

@@ -29,7 +29,7 @@ use tracing_subscriber::EnvFilter;
 
 use super::figures::Measured;
 use crate::context::{Context, cores, host_name};
-use crate::{output, units};
+use crate::{allocator, output, units};
 
 const REPLICA_THREADS: usize = 2;
 /// Threads for the disk end this soon after their work, so that an idle node has few.
@@ -157,6 +157,9 @@ impl Serve {
         let (credentials, measured) = (node.config.credentials.clone(), running.clone());
         let site = Site { credentials, measure: Box::new(move |metrics| measured.measure(metrics)), dashboard };
         let _site = site.serve(&Host::current(), visitors);
+        if matches!(role, Role::Datanode | Role::Worker) {
+            runtime.spawn(allocator::return_unused_memory());
+        }
         tracing::info!(name = %node.config.name, role = role.name(), listen = node.listen_addr, "started");
         // `cluster up` waits for this line.
         output::print(&format!("{} has started", node.config.name))?;
