@@ -25,7 +25,7 @@ use super::premises::AttemptFolder;
 use super::setback::{Fallible, Setback};
 use super::streams::{Feed, SplitSource, StderrTail, on_thread, store_all, wide_pipe};
 use super::warden::{Exit, Launch};
-use super::{LocalJob, Shop};
+use super::{LocalJob, Shop, shell};
 use crate::job::Win;
 use crate::protocol::{Assignment, Ending, Input, Progress, Recomputation, Verdict};
 use crate::shuffle::{Recipe, ReduceInput, Run};
@@ -293,7 +293,11 @@ impl Attempt {
             "-c".into(),
             (&program.command).into(),
         ]);
+        // Under another account it is for that account's shell to find the program.
+        let may_bypass = !program.mount && setting.account.is_none();
+        let plain_words = shell::plain_words(&program.command, &environment).filter(|_| may_bypass);
         Launch {
+            plain_words,
             program: words.remove(0),
             arguments: words,
             environment,

@@ -8,13 +8,14 @@
 //! | `attempt`, with `streams` and `setback` | one attempt, from its input to its commit |
 //! | `holdings` | what the scheduler must be told |
 //! | `premises` | local folders, and the accounts that keep users apart |
-//! | `warden`, `process` | starting processes, and making sure that they end |
+//! | `warden`, `process`, `shell` | starting processes, and making sure that they end |
 
 mod attempt;
 mod holdings;
 mod premises;
 mod process;
 mod setback;
+mod shell;
 mod streams;
 mod warden;
 

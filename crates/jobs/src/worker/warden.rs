@@ -25,6 +25,8 @@ use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg}
 use rustix::process::{Pid, PidfdFlags, Signal, WaitOptions, WaitStatus};
 use serde::{Deserialize, Serialize};
 
+use super::shell;
+
 /// A process started under this name is a warden, with its worker on stdin.
 pub(super) const PROGRAM_NAME: &str = "pactfs-warden";
 /// A command is first looked at after this long, and then ever more rarely.
@@ -36,6 +38,8 @@ const TICK: Duration = Duration::from_millis(10);
 /// All that a worker ever sends. It comes with three descriptors: stdin, stdout and stderr.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Launch {
+    /// The same command without its shell, to try first.
+    pub plain_words: Option<Vec<String>>,
     pub program: OsString,
     pub arguments: Vec<OsString>,
     pub environment: Vec<(OsString, OsString)>,
@@ -110,11 +114,27 @@ fn receive(worker: &mut UnixStream) -> io::Result<(Launch, Vec<OwnedFd>)> {
 }
 
 fn spawn(launch: Launch, streams: Vec<OwnedFd>) -> io::Result<Pid> {
-    let [stdin, stdout, stderr] = <[OwnedFd; 3]>::try_from(streams).map_err(|_| Errno::MFILE)?;
-    let mut command = Command::new(launch.program);
-    command.args(launch.arguments).env_clear().envs(launch.environment).current_dir(launch.folder);
+    let streams = <[OwnedFd; 3]>::try_from(streams).map_err(|_| Errno::MFILE)?;
+    let plain = launch
+        .plain_words
+        .as_ref()
+        .and_then(|words| shell::plain_command(words, &launch.environment, launch.folder.as_ref()));
+    // If that fails, the shell either knows what to do, as with a script that has no `#!`, or says what is wrong.
+    plain.and_then(|command| start(command, &launch, &streams).ok()).map_or_else(
+        || {
+            let mut command = Command::new(&launch.program);
+            command.args(&launch.arguments);
+            start(command, &launch, &streams)
+        },
+        Ok,
+    )
+}
+
+fn start(mut command: Command, launch: &Launch, [stdin, stdout, stderr]: &[OwnedFd; 3]) -> io::Result<Pid> {
+    let environment = launch.environment.iter().map(|(name, value)| (name, value));
+    command.env_clear().envs(environment).env("PWD", &launch.folder).current_dir(&launch.folder);
     // In a group of its own, a script's `kill 0` spares the warden.
-    command.stdin(stdin).stdout(stdout).stderr(stderr).process_group(0);
+    command.stdin(stdin.try_clone()?).stdout(stdout.try_clone()?).stderr(stderr.try_clone()?).process_group(0);
     if let Some(account) = launch.account {
         rustix::thread::set_no_new_privs(true)?;
         command.uid(account).gid(account);

@@ -49,6 +49,31 @@ impl Prefix {
     }
 }
 
+/// The first sixteen bytes of a line, with zeros after its end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Head(u128);
+
+impl Head {
+    pub const BYTES: usize = 16;
+
+    #[inline]
+    pub fn new(text: &[u8], line_bytes: usize) -> Head {
+        Head(u128::from_le_bytes(text.first_chunk().copied().unwrap_or_else(|| padded(text)))).first(line_bytes)
+    }
+
+    #[inline]
+    pub fn hash_of_first(self, bytes: usize) -> usize {
+        const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
+        let Head(word) = self.first(bytes);
+        ((word as u64 ^ ((word >> 64) as u64).wrapping_mul(ODD)).wrapping_mul(ODD) >> 40) as usize
+    }
+
+    #[inline]
+    fn first(self, bytes: usize) -> Head {
+        Head(if bytes < Head::BYTES { self.0 & ((1 << (8 * bytes)) - 1) } else { self.0 })
+    }
+}
+
 #[cold]
 fn padded<const N: usize>(text: &[u8]) -> [u8; N] {
     let mut word = [0; N];

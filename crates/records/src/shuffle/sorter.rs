@@ -7,9 +7,7 @@
 use std::io::{self, Read, Write};
 use std::ops::Range;
 
-use xxhash_rust::xxh3::xxh3_64;
-
-use super::key::{DIGIT_BYTES, Digit, measure_line};
+use super::key::{DIGIT_BYTES, Digit, Head, measure_line};
 use super::partition::{Indexer, section_of};
 use super::scratch::{ScratchFile, blame_scratch};
 use super::{Budget, Partition, Partitioning, RunIndex, WRITE_BYTES, merge};
@@ -179,9 +177,17 @@ struct Batch {
     lines: usize,
     entries: usize,
     sections: Vec<Vec<Entry>>,
-    /// By a hash of the key, the section and index of the last entry made. All lines of a key meet in one place here,
-    /// so if that entry is of the same key it is that key's latest, and counting a repeat keeps the sort stable.
-    latest: Vec<(u32, u32)>,
+    /// By a hash of the key, the last entry made. All lines of a key meet in one place here, so if that entry is of
+    /// the same key it is that key's latest, and counting a repeat keeps the sort stable.
+    latest: Vec<Latest>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Latest {
+    /// Of the entry's line. For a short line, this alone tells a repeat.
+    head: Head,
+    section: u32,
+    index: u32,
 }
 
 impl Batch {
@@ -193,20 +199,13 @@ impl Batch {
         // Once this is false it stays so, since no more repeats are found.
         let repeats_are_common = self.lines < TRIAL_LINES || self.entries < self.lines - self.lines / 8;
         if repeats_are_common && self.lines >= TRIAL_LINES / 2 {
-            self.latest.resize(LATEST_PLACES, (u32::MAX, 0));
+            self.latest.resize(LATEST_PLACES, Latest::default());
         } else {
             self.latest = Vec::new();
         }
         let (mut offset, mut lines) = (self.indexed_bytes, 0);
         while let Some((key_bytes, line_bytes)) = measure_line(&self.text[offset..]) {
-            let entry = Entry {
-                digit: Digit::new(&self.text[offset..], key_bytes),
-                offset: offset as u32,
-                key_bytes: key_bytes as u32,
-                line_bytes: line_bytes as u32,
-                count: 1,
-            };
-            self.add(entry);
+            self.add(offset, key_bytes, line_bytes);
             offset += line_bytes;
             lines += 1;
         }
@@ -216,29 +215,29 @@ impl Batch {
     }
 
     #[inline]
-    fn add(&mut self, entry: Entry) {
-        let line = entry.line(&self.text);
-        let key = &line[..entry.key_bytes as usize];
-        if self.latest.is_empty() {
-            let section = section_of(key, self.sections.len());
-            self.sections[section].push(entry);
-        } else {
-            let (section, index) = &mut self.latest[xxh3_64(key) as usize % LATEST_PLACES];
-            let latest = self.sections.get_mut(*section as usize).map(|entries| &mut entries[*index as usize]);
-            if let Some(same) = latest.filter(|latest| latest.digit == entry.digit && latest.line(&self.text) == line) {
-                same.count += 1;
+    fn add(&mut self, offset: usize, key_bytes: usize, line_bytes: usize) {
+        let (text, head) = (&self.text[offset..], Head::new(&self.text[offset..], line_bytes));
+        let latest = self.latest.get_mut(head.hash_of_first(key_bytes) % LATEST_PLACES);
+        if let Some(latest) = latest.as_ref().filter(|latest| latest.head == head && head != Head::default()) {
+            let entry = &mut self.sections[latest.section as usize][latest.index as usize];
+            if line_bytes <= Head::BYTES || entry.line(&self.text) == &text[..line_bytes] {
+                entry.count += 1;
                 return;
             }
-            *section = section_of(key, self.sections.len()) as u32;
-            *index = self.sections[*section as usize].len() as u32;
-            self.sections[*section as usize].push(entry);
         }
+        let section = section_of(&text[..key_bytes], self.sections.len());
+        if let Some(latest) = latest {
+            *latest = Latest { head, section: section as u32, index: self.sections[section].len() as u32 };
+        }
+        let digit = Digit::new(text, key_bytes);
+        let (offset, key_bytes, line_bytes) = (offset as u32, key_bytes as u32, line_bytes as u32);
+        self.sections[section].push(Entry { digit, offset, key_bytes, line_bytes, count: 1 });
         self.entries += 1;
     }
 
     /// Writes the whole lines as a run and forgets them. Returns where each section ended.
     fn drain_sorted(&mut self, out: &mut dyn Write) -> Result<Vec<u64>> {
-        let mut pending = Vec::with_capacity(WRITE_BYTES);
+        let mut pending = Vec::with_capacity(WRITE_BYTES + Head::BYTES);
         let mut ends = Vec::with_capacity(self.sections.len());
         let mut run_bytes = 0;
         for section in &mut self.sections {
@@ -251,7 +250,15 @@ impl Batch {
                         out.write_all(&pending).map_err(Error::Write)?;
                         pending.clear();
                     }
-                    pending.extend_from_slice(line);
+                    // Copying a fixed size and cutting it back takes no call, and most lines of a count are short.
+                    match self.text[entry.offset as usize..].first_chunk::<{ Head::BYTES }>() {
+                        Some(head) if line.len() <= Head::BYTES => {
+                            let end = pending.len() + line.len();
+                            pending.extend_from_slice(head);
+                            pending.truncate(end);
+                        }
+                        _ => pending.extend_from_slice(line),
+                    }
                 }
                 run_bytes += line.len() as u64 * u64::from(entry.count);
             }
