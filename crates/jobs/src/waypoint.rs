@@ -18,3 +18,12 @@ pub async fn waypoint(name: &str) {
         }
     }
 }
+
+/// A waypoint that holds everyone who comes while the first is held. It is for a step that a caller repeats when it is
+/// kept waiting, and that would otherwise go through behind the test's back.
+pub async fn barrier(name: &str) {
+    waypoint(name).await;
+    while FOLDER.as_ref().is_some_and(|folder| folder.join(format!("{name}.reached")).exists()) {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+}

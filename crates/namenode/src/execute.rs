@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use pactfs_namespace::{Draft, Transaction};
+use pactfs_namespace::{Draft, Transaction, View};
 use pactfs_types::config::COPIES_MAX;
 use pactfs_types::coordinator::{Execute, Executed, Grant, Outcome, Refusal, Start};
 use pactfs_types::op::{Step, StepResult};
@@ -76,7 +76,7 @@ enum Verdict {
 impl Coordinator {
     pub(crate) async fn execute(self: &Arc<Self>, peer: &Identity, request: Execute) -> Result<Executed, Refusal> {
         let Some(session) = self.sessions.get_own(request.txn.session, peer)? else {
-            return answer_for(
+            return self.answer_for(
                 request.txn,
                 Some(self.outcome_without_session(request.txn).await?),
                 expired(request.txn),
@@ -196,7 +196,7 @@ impl Coordinator {
         if !steps.iter().flatten().all(|op| op.only_reads()) {
             let outcome = recorded.await?;
             if outcome != Some(Outcome::Committed) {
-                return answer_for(txn, outcome, expired(txn));
+                return self.answer_for(txn, outcome, expired(txn));
             }
         }
         Ok(progress.answered(Executed::Committed { results: Some(results) }))
@@ -258,7 +258,7 @@ impl Coordinator {
             Verdict::NeedCopies(block_indexes) => {
                 Ok(progress.answered(Executed::NeedCopies { grant: open.grant(), results, block_indexes }))
             }
-            Verdict::EndedBefore(outcome) => answer_for(open.id, outcome, expired(open.id)),
+            Verdict::EndedBefore(outcome) => self.answer_for(open.id, outcome, expired(open.id)),
             Verdict::Lost => unreachable!("only a transaction that can run again may lose"),
         }
     }
@@ -306,7 +306,10 @@ impl Coordinator {
         if may_lose && committed.as_ref().is_err_and(|error| error.kind == ErrorKind::Conflict) {
             return Verdict::Lost;
         }
-        ledger::record(draft, txn, committed.is_ok(), self.served_time());
+        match committed {
+            Ok(()) => ledger::record(draft, txn, true, self.served_time()),
+            Err(_) => ledger::record_refusal(draft, txn, self.served_time()),
+        }
         open.session.release(txn.seq);
         committed.map_or_else(Verdict::Aborted, |()| Verdict::Committed)
     }
@@ -338,15 +341,20 @@ impl Coordinator {
 
     /// Aborts a transaction that cannot go on, and says why; unless it turns out to have committed.
     async fn refuse(self: &Arc<Self>, txn: TxnId, why: Error) -> Result<Executed, Refusal> {
-        answer_for(txn, Some(self.abort(txn).await?), why)
+        self.answer_for(txn, Some(self.abort(txn).await?), why)
     }
-}
 
-/// The answer to a request for a transaction that has ended.
-fn answer_for(txn: TxnId, outcome: Option<Outcome>, why_aborted: Error) -> Result<Executed, Refusal> {
-    match outcome {
-        Some(Outcome::Committed) => Ok(Executed::Committed { results: None }),
-        Some(Outcome::Aborted) => Err(why_aborted.into()),
-        Some(Outcome::Open) | None => Err(forgotten(txn).into()),
+    /// The answer to a request for a transaction whose end has been decided.
+    fn answer_for(&self, txn: TxnId, outcome: Option<Outcome>, why_aborted: Error) -> Result<Executed, Refusal> {
+        match outcome {
+            Some(Outcome::Committed) => Ok(Executed::Committed { results: None }),
+            // The first answer was lost, as in a failover. "Expired" would tell the client not to try again.
+            Some(Outcome::Aborted) if ledger::was_refused(View::newest(&self.store), txn) => {
+                Err(Error::conflict(format!("transaction {txn} could not commit, and changed nothing; run it again"))
+                    .into())
+            }
+            Some(Outcome::Aborted) => Err(why_aborted.into()),
+            Some(Outcome::Open) | None => Err(forgotten(txn).into()),
+        }
     }
 }

@@ -79,6 +79,8 @@ struct EndedSession {
 struct Outcomes {
     committed: u64,
     aborted: u64,
+    /// Those of the aborted that asked to commit and were refused.
+    refused: u64,
     written: ServedTime,
 }
 
@@ -140,6 +142,18 @@ pub(crate) fn record(draft: &mut Draft, txn: TxnId, committed: bool, now: Served
     *(if committed { &mut row.committed } else { &mut row.aborted }) |= bit_of(txn);
     row.written = now;
     draft.set(key, &row);
+}
+
+/// Records that an open transaction asked to commit, and could not. The reason is not kept.
+pub(crate) fn record_refusal(draft: &mut Draft, txn: TxnId, now: ServedTime) {
+    record(draft, txn, false, now);
+    let mut row: Outcomes = draft.view().get(&outcomes_key(txn)).expect("just written");
+    row.refused |= bit_of(txn);
+    draft.set(outcomes_key(txn), &row);
+}
+
+pub(crate) fn was_refused(view: View, txn: TxnId) -> bool {
+    view.get::<Outcomes>(&outcomes_key(txn)).is_some_and(|row| row.refused & bit_of(txn) != 0)
 }
 
 /// The state of `txn`, or `None` if it is forgotten or never was. Only a draft's view, under which no batch arrives

@@ -199,9 +199,7 @@ impl Active {
         let id = JobId(self.ledger.term, self.jobs_made.fetch_add(1, Ordering::Relaxed));
         // The random part keeps users, who may name snapshots too, from taking the name first.
         let pin = format!("job-{id}-{:08x}", self.host.random() as u32);
-        let on_workers =
-            spec.reduce.is_some() && std::env::var_os("PACTFS_SHUFFLE").is_none_or(|at| at != "filesystem");
-        let shuffle = if on_workers { Shuffle::Workers } else { Shuffle::Filesystem };
+        let shuffle = if spec.reduce.is_some() { Shuffle::Workers } else { Shuffle::Filesystem };
         let (ships_files, submitted_ms) = (!bundle.is_empty(), now(&self.host).wall_ms);
         let job = Job { id, spec, user, pin, ships_files, submitted_ms, shuffle };
         let named = Named { id, digest, nonce, status: JobProgress::new(Arc::new(job.clone()), false).status() };

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use crate::job::{self, AttemptId, Job, JobId, TaskId, Term, Win};
 use crate::shuffle::Shuffle;
 use crate::spec::Spec;
-use crate::waypoint::waypoint;
+use crate::waypoint::{barrier, waypoint};
 use crate::{AttemptReport, JobState, JobStatus, Stage};
 
 const RETRY_GAP: Duration = Duration::from_millis(100);
@@ -88,7 +88,7 @@ impl Ledger {
                 change.push(Op::Create { path: job.id.bundle(), if_exists: IfExists::Refuse, mode: Some(0o444) });
                 change.write(&job.id.bundle(), WriteAt::Offset(0), bundle.clone()).await?;
             }
-            waypoint("submitting").await;
+            barrier("submitting").await;
             change.commit().await?;
             waypoint("submitted").await;
             Ok(named.clone())

@@ -186,3 +186,15 @@ fn a_user_cannot_share_a_name_with_a_node_or_the_administrator() {
     target.cluster.try_sh("pactfs --cluster sched1.toml chmod 777 /.pactfs/jobs").failed(1, "");
     target.cluster.try_sh("pactfs user add admin --out admin.toml").failed(1, "administrator");
 }
+
+/// A commit that lost a conflict just as its coordinator was paused was once told `expired` when it asked again,
+/// upon which its client gave up instead of retrying.
+#[tokio::test]
+async fn a_repeat_of_a_refused_commit_is_told_to_run_again() {
+    let target = Target::new();
+    let eve = target.peer(Role::User, "eve");
+    let txn = eve.begin().await;
+    let receipts = eve.store(&eve.ticket(txn).await, b"bytes").await;
+    assert_fails(ErrorKind::Invalid, eve.commit(txn, write_first_block("/f", 6), receipts.clone()).await);
+    assert_fails(ErrorKind::Conflict, eve.commit(txn, write_first_block("/f", 6), receipts).await);
+}
