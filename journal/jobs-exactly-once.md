@@ -53,8 +53,8 @@ record, but only of its own submitter's jobs, and it could as well have printed 
 
 A process group misses a child that calls `setsid`, the parent-death signal misses grandchildren, and cgroups and process
 namespaces need privileges. So each running command has a *warden*, a reused subreaper that kills its descendants when the command
-exits or the worker's socket closes. Known gap: if the warden itself is killed with -9, its command's processes live on, though
-their transaction is aborted.
+exits or the worker's socket closes. The worker is a subreaper too, and kills what a killed warden leaves. Known gap: if both are
+killed with -9 at once, the command's processes live on, though their transaction can never commit.
 
 ## How we know
 

@@ -105,21 +105,21 @@ fn main() -> std::io::Result<()> {
         let pieces = vec![Piece { block_index: 0, offset: 0, bytes }];
         Op::Write { path: path(text), at: WriteAt::Offset(offset), pieces }
     };
-    coordinator.commit_all(1, |_| mkdir("/work".into()));
-    coordinator.commit_all(CALLERS, |n| mkdir(format!("/work/{n}")));
-    coordinator.commit_all(1, |_| vec![create("/work/shared".into())]);
+    coordinator.commit_all(1, |_| mkdir("/data".into()));
+    coordinator.commit_all(CALLERS, |n| mkdir(format!("/data/{n}")));
+    coordinator.commit_all(1, |_| vec![create("/data/shared".into())]);
 
     println!("{:<28}{:>8}{:>12}{:>8}", "microseconds", "run", "sequence", "apply");
     for (layout, folders) in [("one folder", 1), ("512 folders", CALLERS)] {
-        let file = |kind: &str, n: u64| format!("/work/{}/{kind}-{folders}-{n}", n % folders);
+        let file = |kind: &str, n: u64| format!("/data/{}/{kind}-{folders}-{n}", n % folders);
         coordinator.measure(&format!("create, {layout}"), |n| vec![create(file("made", n))]);
         coordinator.measure(&format!("rename, {layout}"), |n| {
             vec![Op::Rename { from: path(file("made", n)), to: path(file("moved", n)), replace: true }]
         });
     }
-    let file = |n: u64| format!("/work/{}/data-{n}", n % CALLERS);
+    let file = |n: u64| format!("/data/{}/data-{n}", n % CALLERS);
     coordinator.measure("create with one block", |n| vec![create(file(n)), write(file(n), 0, 65536)]);
     let scattered = |n: u64| n.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 34;
-    coordinator.measure("4 KiB write, one 1 GiB file", |n| vec![write("/work/shared".into(), scattered(n), 4096)]);
+    coordinator.measure("4 KiB write, one 1 GiB file", |n| vec![write("/data/shared".into(), scattered(n), 4096)]);
     Ok(())
 }

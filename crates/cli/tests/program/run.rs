@@ -1,5 +1,7 @@
 //! `pactfs run`, and the commands that join its transaction.
 
+use pactfs_types::Role;
+
 use crate::support::{Cluster, eventually};
 
 #[test]
@@ -76,4 +78,17 @@ fn an_unanswered_commit_exits_3_and_names_its_transaction() {
     let outcome = || cluster.sh(&format!("pactfs txn outcome {txid}"));
     eventually("the outcome is final", || outcome() != "open\n");
     assert_eq!(outcome() == "committed\n", cluster.sh("pactfs ls /") == "maybe\n");
+}
+
+/// That is how a worker knows not to blame a task for an outage.
+#[test]
+fn a_snapshot_that_cannot_be_reached_ends_the_transaction_as_any_other_read_would() {
+    let cluster = Cluster::new();
+    cluster.put("/file", b"text");
+    cluster.sh("pactfs snapshot create monday");
+    cluster.ps().iter().filter(|node| node.role == Role::Datanode).for_each(|node| cluster.kill(&node.name).unwrap());
+    let done =
+        cluster.try_sh("pactfs run --timeout 2s -- sh -c 'pactfs cat --at monday /file 2>&1; pactfs mkdir /after'");
+    done.failed(1, "no copy");
+    assert_eq!(cluster.sh("pactfs ls /"), "file\n");
 }

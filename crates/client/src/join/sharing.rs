@@ -110,7 +110,8 @@ impl Shared {
                 Activity { closed: true, .. } => return Ok(()),
                 activity => activity.in_progress += 1,
             }
-            let answer = self.answer(request, body).await;
+            // An outage ends the transaction even if it was met in reading a named snapshot.
+            let answer = self.answer(request, body).await.map_err(|error| self.txn.driver().met(error));
             {
                 let mut activity = self.activity.lock();
                 (activity.in_progress, activity.last_answer) = (activity.in_progress - 1, Some(Instant::now()));

@@ -13,12 +13,12 @@ fn path(text: &str) -> FsPath {
     text.parse().unwrap()
 }
 
-/// Bytes with no short period, so that any which are misplaced show.
 /// Bytes that compress to about half.
 fn text(bytes: usize) -> Bytes {
     noise(bytes).iter().map(|byte| b'a' + byte % 16).collect()
 }
 
+/// Bytes with no short period, so that any which are misplaced show.
 fn noise(bytes: usize) -> Bytes {
     (0..bytes as u64).map(|at| (at.wrapping_mul(at).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8).collect()
 }

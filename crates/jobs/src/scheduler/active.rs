@@ -158,6 +158,7 @@ impl Active {
     async fn save_timelines(self: &Arc<Self>) {
         loop {
             self.host.sleep(SAVE_GAP).await;
+            waypoint("saving-timelines").await;
             let unsaved = self.read(|board| {
                 // While a job is planned, its saved timeline is being read and added up.
                 let due = |job: &&JobProgress| {

@@ -10,13 +10,15 @@ use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
 
 use crate::job::{AttemptId, Job, JobId};
-use crate::protocol::{Enrolment, Order, SILENCE_MAX};
+use crate::protocol::{Assignment, Enrolment, Input, Order, SILENCE_MAX};
 
 /// A worker whose attempt was interrupted gets no more for this long, so that a broken one does not spin.
 const REST_TIME: Duration = Duration::from_millis(100);
 /// What is left of `Worker::recent_exits` after a tick.
 const EXITS_DECAY: f32 = 0.8;
 const ORDERS_AT_ONCE_MAX: usize = 64;
+/// A reduce's order names every map's run, and an answer must fit one frame.
+const RUNS_NAMED_AT_ONCE: usize = 100_000;
 
 #[derive(Default)]
 pub(super) struct Fleet {
@@ -136,6 +138,14 @@ impl Worker {
         let confirmed = received.saturating_sub(self.confirmed_orders).min(self.unconfirmed_orders.len() as u64);
         self.unconfirmed_orders.drain(..confirmed as usize);
         self.confirmed_orders += confirmed;
-        self.unconfirmed_orders.iter().take(ORDERS_AT_ONCE_MAX).cloned().collect()
+        let mut runs_named = 0;
+        let has_room = |order: &&Order| {
+            let had_room = runs_named < RUNS_NAMED_AT_ONCE;
+            if let Order::Run(Assignment { input: Input::Shuffle(input), .. }) = order {
+                runs_named += input.runs_named();
+            }
+            had_room
+        };
+        self.unconfirmed_orders.iter().take(ORDERS_AT_ONCE_MAX).take_while(has_room).cloned().collect()
     }
 }

@@ -31,8 +31,11 @@ const RETRY_GAP: Duration = Duration::from_millis(100);
 const NAMES_AT_ONCE: u32 = 512;
 const PAGES_AT_ONCE: u32 = 16;
 const REVOCATIONS_AT_ONCE: usize = 1024;
+/// Of a timeline. With the longest stderr that each can have, they fill half of a commit.
+const LINES_AT_ONCE: usize = 400;
 
-pub(super) type Timeline = Vec<(AttemptId, AttemptReport)>;
+type Line = (AttemptId, AttemptReport);
+pub(super) type Timeline = Vec<Line>;
 
 /// The note of `named/NAME`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -99,6 +102,7 @@ impl Ledger {
     /// Gives up on the runs that workers hold, unless the one that was lost, of `map`, has been saved after all. Returns
     /// the job as it then is, if it still runs.
     pub async fn fall_back(&self, job: &Job, map: u32, unsaved: &Timeline) -> Result<Option<Job>> {
+        let unsaved = self.save_excess(job, unsaved).await;
         let name = &job::names().join(&job.spec.name)?;
         self.transact(&self.client, |txn| async move {
             let notes = [job.id.folder(), job.win(TaskId { stage: Stage::Map, index: map })];
@@ -162,6 +166,7 @@ impl Ledger {
     /// Ends a job as `status` says, unless it has been published or retired, and returns how it did end. Its temporary
     /// files and its pin go in the same commit.
     pub async fn retire(&self, job: &Job, status: &JobStatus, unsaved: &Timeline) -> Result<Option<JobStatus>> {
+        let unsaved = self.save_excess(job, unsaved).await;
         let name = &job::names().join(&job.spec.name)?;
         self.transact(&self.client, |txn| async move {
             let looks = [stat(job.id.folder()), stat(job.id.published()), Op::ReadNote { path: name.clone() }];
@@ -188,10 +193,21 @@ impl Ledger {
     }
 
     /// Adds to a running job's timeline.
-    pub async fn save(&self, job: &Job, unsaved: &Timeline) -> Result<()> {
-        let mut step = vec![stat(job::lease(self.term)), stat(job.id.folder())];
-        step.extend(pages(&job::names().join(&job.spec.name)?, unsaved)?);
-        self.client.run(step).await.map(drop)
+    pub async fn save(&self, job: &Job, unsaved: &[Line]) -> Result<()> {
+        for lines in unsaved.chunks(LINES_AT_ONCE) {
+            let mut step = vec![stat(job::lease(self.term)), stat(job.id.folder())];
+            step.extend(pages(&job::names().join(&job.spec.name)?, lines)?);
+            self.client.run(step).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns as much of `unsaved` as can ride with another commit, having saved the rest.
+    async fn save_excess<'a>(&self, job: &Job, unsaved: &'a [Line]) -> &'a [Line] {
+        let (excess, rest) = unsaved.split_at(unsaved.len().saturating_sub(LINES_AT_ONCE));
+        // It fails if the job or the term has ended, which that other commit will find too.
+        _ = persist(&self.host, || self.save(job, excess)).await;
+        rest
     }
 
     /// Runs `work` until it commits or is refused for good.
@@ -289,11 +305,11 @@ pub(super) async fn persist<T, F: Future<Output = Result<T>>>(host: &Host, work:
 }
 
 /// The operations that save `timeline` below `name`. A page is named by what it holds, so saving it twice does no harm.
-fn pages(name: &FsPath, mut timeline: &[(AttemptId, AttemptReport)]) -> Result<Vec<Op>> {
+fn pages(name: &FsPath, mut timeline: &[Line]) -> Result<Vec<Op>> {
     let mut step = Vec::new();
     while let Some((first, _)) = timeline.first() {
         let mut bytes = 0;
-        let fits = |(_, report): &&(AttemptId, AttemptReport)| {
+        let fits = |(_, report): &&Line| {
             bytes += 128 + report.reason.len() + report.stderr.len();
             bytes < NOTE_BYTES_MAX
         };

@@ -149,7 +149,7 @@ impl JobProgress {
         &mut self,
         maps: Vec<MapTask>,
         wins: Vec<(TaskId, Win)>,
-        mut timeline: Vec<(AttemptId, AttemptReport)>,
+        timeline: Vec<(AttemptId, AttemptReport)>,
     ) -> Option<Chore> {
         if self.phase != Phase::Planning {
             return None;
@@ -167,18 +167,17 @@ impl JobProgress {
                 self.note_win(task, &win);
             }
         }
-        timeline.sort_by_key(|(_, report)| report.attempt);
+        let mut committed = Vec::new();
         for (id, report) in timeline {
             let task = TaskId { stage: report.stage, index: report.task };
             if self.may_have(task) {
                 self.note_number(task, report.attempt);
                 self.tally(id, &report);
-                // If its win has been revoked, that was not the task's fault.
-                if report.outcome == AttemptOutcome::Committed {
-                    self.task(task).failures.clear();
-                }
+                committed.extend((report.outcome == AttemptOutcome::Committed).then_some(task));
             }
         }
+        // If a win has been revoked, that was not the task's fault.
+        committed.into_iter().for_each(|task| self.task(task).failures.clear());
         self.open(Stage::Setup)
     }
 

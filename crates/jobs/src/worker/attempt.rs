@@ -36,6 +36,8 @@ use crate::{Stage, shuffle};
 /// An attempt that has waited this long for a slot goes back to the scheduler, which may know of a free one. A duplicate
 /// runs without one instead, or a cluster whose slots were all held by sleepers would wait for them.
 const SLOT_WAIT_MAX: Duration = Duration::from_millis(400);
+/// The most that a pause of the worker takes from an attempt's `timeout`.
+const TIMEOUT_STEP: Duration = Duration::from_millis(500);
 
 pub(super) struct Attempt {
     shop: Arc<Shop>,
@@ -207,9 +209,15 @@ impl Attempt {
         }
     }
 
+    /// Only time for which this worker is awake counts, or pausing it could fail a job.
     async fn time_out(&self) -> Setback {
         let Some(timeout) = self.job.job.spec.timeout else { return std::future::pending().await };
-        self.shop.host.sleep(timeout).await;
+        let mut left = timeout;
+        while !left.is_zero() {
+            let step = left.min(TIMEOUT_STEP);
+            self.shop.host.sleep(step).await;
+            left -= step;
+        }
         Setback::Failed(format!("timed out after {timeout:?}"))
     }
 

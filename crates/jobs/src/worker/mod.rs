@@ -74,7 +74,7 @@ impl WorkerConfig {
     }
 }
 
-/// Runs until dropped. Its program must call [`become_warden_if_asked`].
+/// Runs until dropped. Its program must call [`become_warden_if_asked`], and start no processes of its own.
 pub struct Worker {
     name: NodeName,
     slots: u32,
@@ -126,7 +126,7 @@ impl Worker {
             slots: Semaphore::new(config.slots as usize),
             sort_bytes: config.sort_bytes,
             premises: Premises::open(&host, &config)?,
-            wardens: Wardens::default(),
+            wardens: Wardens::new()?,
             holdings: Holdings::default(),
             depot: Arc::new(Depot::open(&host, &network, config.name, config.folder.join("runs"), config.shelf_bytes)?),
         });

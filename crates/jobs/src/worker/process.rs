@@ -1,34 +1,49 @@
 //! Running a command under a warden: the worker's side of `warden.rs`.
+//!
+//! The worker is a subreaper too. If a warden is killed, the processes of its command become the worker's children,
+//! and the worker kills those of its children that are not wardens. So its program may have no others.
 
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
 use std::process::Stdio;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pactfs_types::wire;
 use parking_lot::Mutex;
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+use rustix::process::{Pid, Signal, WaitOptions};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, Interest};
 use tokio::net::UnixStream;
-use tokio::process::{Child, Command};
+use tokio::process::Command;
+use tokio::task::JoinHandle;
 
 use super::warden::{self, Exit, Launch, News};
 
 /// A warden with nothing to do for this long is let go, so that an idle worker is one small process.
 const UNUSED_TIME_MAX: Duration = Duration::from_secs(10);
 
-/// The wardens that are between commands, the longest unused first.
-#[derive(Default)]
-pub(super) struct Wardens(Mutex<Vec<(Warden, Instant)>>);
+pub(super) struct Wardens {
+    /// Those that are between commands, the longest unused first.
+    unused: Mutex<Vec<(Warden, Instant)>>,
+    /// Locked while one is started, so that it is never taken for a stray.
+    living: Arc<Mutex<Vec<Pid>>>,
+}
 
 /// Dropping one closes its socket, upon which it kills what it runs and exits.
 struct Warden {
     socket: BufReader<UnixStream>,
-    process: Child,
+    /// Ends after the process, and after any strays that it left.
+    watching: JoinHandle<()>,
 }
 
 impl Wardens {
+    pub fn new() -> io::Result<Self> {
+        rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
+        Ok(Self { unused: Mutex::default(), living: Arc::default() })
+    }
+
     /// Runs a command on `streams`, which are its stdin, stdout and stderr. Returns its exit and its CPU time in
     /// milliseconds, once all of its processes have gone. Dropping this future kills them.
     pub async fn run(&self, launch: Launch, streams: [OwnedFd; 3], asleep: impl Fn(bool)) -> io::Result<(Exit, u64)> {
@@ -38,7 +53,7 @@ impl Wardens {
             match warden.news().await? {
                 News::Asleep(sleeps) => asleep(sleeps),
                 News::Ended { exit, cpu_ms } => {
-                    self.0.lock().push((warden, Instant::now()));
+                    self.unused.lock().push((warden, Instant::now()));
                     return Ok((exit, cpu_ms));
                 }
             }
@@ -46,29 +61,44 @@ impl Wardens {
     }
 
     pub fn dismiss_unused(&self) {
-        self.0.lock().retain(|(_, since)| since.elapsed() < UNUSED_TIME_MAX);
+        self.unused.lock().retain(|(_, since)| since.elapsed() < UNUSED_TIME_MAX);
     }
 
     fn take(&self) -> io::Result<Warden> {
         loop {
-            let Some((mut warden, _)) = self.0.lock().pop() else { break };
-            if warden.process.try_wait()?.is_none() {
+            let Some((warden, _)) = self.unused.lock().pop() else { break };
+            if !warden.watching.is_finished() {
                 return Ok(warden);
             }
         }
-        Warden::start()
+        Warden::start(self.living.clone())
     }
 }
 
 impl Warden {
-    fn start() -> io::Result<Self> {
+    fn start(living: Arc<Mutex<Vec<Pid>>>) -> io::Result<Self> {
         let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
         ours.set_nonblocking(true)?;
         // This path still works after an upgrade has replaced the program's file. In a group of its own, the warden
         // outlives a signal to the worker's.
         let mut command = Command::new("/proc/self/exe");
         command.arg0(warden::PROGRAM_NAME).process_group(0).stdin(OwnedFd::from(theirs)).stdout(Stdio::null());
-        Ok(Self { socket: BufReader::with_capacity(256, UnixStream::from_std(ours)?), process: command.spawn()? })
+        let socket = BufReader::with_capacity(256, UnixStream::from_std(ours)?);
+        let (mut process, pid) = {
+            let mut living = living.lock();
+            let process = command.spawn()?;
+            let pid = process.id().and_then(|id| Pid::from_raw(id as i32)).expect("it has not been waited for");
+            living.push(pid);
+            (process, pid)
+        };
+        let watching = tokio::spawn(async move {
+            let left_nothing = process.wait().await.is_ok_and(|status| status.success());
+            living.lock().retain(|&other| other != pid);
+            if !left_nothing {
+                _ = tokio::task::spawn_blocking(move || kill_strays(&living)).await;
+            }
+        });
+        Ok(Self { socket, watching })
     }
 
     async fn launch(&mut self, launch: Launch, streams: [OwnedFd; 3]) -> io::Result<()> {
@@ -88,5 +118,23 @@ impl Warden {
         let mut encoded = vec![0; self.socket.read_u32_le().await? as usize];
         self.socket.read_exact(&mut encoded).await?;
         wire::decode(&encoded).map_err(io::Error::other)
+    }
+}
+
+/// Each stray's death hands its own children to us, so it takes rounds. It blocks, but never waits with the lock.
+fn kill_strays(wardens: &Mutex<Vec<Pid>>) {
+    loop {
+        let wardens = wardens.lock();
+        let mut strays = warden::children(rustix::process::getpid());
+        strays.retain(|child| !wardens.contains(child));
+        if strays.is_empty() {
+            return;
+        }
+        for stray in strays {
+            _ = rustix::process::kill_process(stray, Signal::KILL);
+            _ = rustix::process::waitpid(Some(stray), WaitOptions::NOHANG);
+        }
+        drop(wardens);
+        std::thread::sleep(Duration::from_millis(5));
     }
 }

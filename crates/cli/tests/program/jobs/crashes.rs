@@ -168,6 +168,24 @@ fn a_long_outage_of_the_namenodes_runs_no_task_again() {
 }
 
 #[test]
+fn a_pause_of_its_worker_does_not_time_a_task_out() {
+    let rig = rig_with_input(1);
+    let stages = format!(
+        "max_attempts = 1\ntimeout = '8s'\nduplicates = false\nmap.command = '''{WAYPOINT}; waypoint running; cat'''"
+    );
+    rig.arm("running");
+    let submitter = rig.spawn(&format!("pactfs job run {}", rig.spec("timed", "/in/0", &stages)));
+    rig.reach("running");
+    let worker = rig.nodes(Role::Worker).remove(0);
+    rig.pause(&worker).unwrap();
+    std::thread::sleep(Duration::from_secs(9));
+    rig.resume(&worker).unwrap();
+    rig.release("running");
+    succeeded(submitter);
+    assert_eq!(rig.output("timed"), "a\nb\nc\n");
+}
+
+#[test]
 fn a_deposed_scheduler_cannot_publish() {
     let rig = rig_with_input(1);
     let (spec, deposed) = (counting_job(&rig, "late"), rig.holder_of("scheduler"));

@@ -128,3 +128,36 @@ fn no_process_outlives_its_attempt_or_its_worker() {
     rig.sh("pactfs job cancel orphaned");
     submitter.wait().unwrap();
 }
+
+#[test]
+fn no_process_outlives_its_warden_and_the_task_is_not_to_blame() {
+    let rig = Rig::new(1, 2);
+    (0..2).for_each(|map| rig.put(&format!("/in/{map}"), "x\n"));
+    // Map 1 stands by under a warden of its own, and must come to no harm.
+    let stages = "max_attempts = 1\nduplicates = false\nmap.command = '''case $PACTFS_TASK$PACTFS_ATTEMPT in
+        00) (setsid sleep 1000 & echo $! > $LOCAL/daemon); until [ -e $LOCAL/beside ]; do sleep 0.02; done
+            echo $$ > $LOCAL/shell; kill -9 $PPID; sleep 1000;;
+        10) touch $LOCAL/beside; until [ -e $LOCAL/go ]; do sleep 0.02; done;;
+        esac; echo $PACTFS_ATTEMPT'''";
+    let submitter = rig.spawn(&format!("pactfs job run {}", rig.spec("job", "/in", stages)));
+    for process in ["shell", "daemon"] {
+        let pid =
+            wait_for(process, || std::fs::read_to_string(rig.local.join(process)).ok()?.trim().parse::<u32>().ok());
+        eventually(&format!("the {process} died"), || !Path::new(&format!("/proc/{pid}")).exists());
+    }
+    rig.sh("touch local/go");
+    succeeded(submitter);
+    assert_eq!(rig.output("job"), "1\n0\n");
+}
+
+#[test]
+fn a_job_ends_though_its_unsaved_logs_are_too_much_for_one_commit() {
+    let rig = Rig::new(1, 4);
+    rig.put("/in", "\n".repeat(1100));
+    rig.arm("saving-timelines");
+    rig.reach("saving-timelines");
+    // Each of these bytes takes three as text.
+    rig.run("noisy", "/in", "split = 1\nduplicates = false\nmap.command = '''printf '\\377%.0s' {1..8192} >&2'''");
+    rig.await_tidiness();
+    assert_eq!(rig.attempts("noisy").iter().filter(|attempt| attempt.stderr.len() == 3 * 8192).count(), 1100);
+}

@@ -1,8 +1,12 @@
 //! What the board does when runs that workers hold are lost.
 
-use pactfs_records::Partitioning;
+use pactfs_host::FRAME_BYTES_MAX;
+use pactfs_records::{Budget, Partitioning, Sorter};
+use pactfs_types::wire;
 
 use super::*;
+use crate::protocol::{Assignment, Input};
+use crate::scheduler::progress::JobProgress;
 use crate::shuffle::{Recipe, Routes, Starved};
 
 const JOB: JobId = JobId(TERM, 0);
@@ -103,4 +107,48 @@ fn after_falling_back_no_earlier_win_is_believed() {
     script.plan(JOB, 2, &[]);
     script.commit(reduce);
     assert_eq!(script.board.jobs[&JOB].status().tasks_done, 0);
+}
+
+#[test]
+fn a_duplicate_that_failed_is_not_held_against_a_task_whose_win_is_revoked() {
+    let mut script = Script::new(&[3]);
+    script.submit(0, "ann", 1);
+    let first = script.only(Stage::Map);
+    for number in 1..=2 {
+        let duplicate = Attempt { id: AttemptId(TERM, 100 + u64::from(number)), number, duplicate: true, ..first };
+        script.holders.insert(duplicate.id, script.holders[&first.id]);
+        script.end(duplicate, Verdict::Failed(String::new()));
+    }
+    script.commit(first);
+    let JobProgress { job, unsaved, .. } = &script.board.jobs[&JOB];
+    let (job, timeline) = (Job { shuffle: Shuffle::Filesystem, ..Job::clone(job) }, unsaved.clone());
+    let map = MapTask { path: "/in".parse().unwrap(), split: None, hosts: vec![] };
+    script.step(|board| board.readmit(Arc::new(job)));
+    script.step(|board| board.change_job(JOB, |job| job.install_plan(vec![map], vec![], timeline)));
+
+    let [again] = script.pass(1000, true).try_into().expect("one attempt");
+    script.end(again, Verdict::Interrupted(String::new()));
+    assert!(!script.chores.iter().any(|chore| matches!(chore, Chore::Fail(_))));
+    assert_eq!(script.pass(1000, true).len(), 1);
+}
+
+#[test]
+fn the_reduces_of_a_huge_job_are_sent_a_few_at_a_time() {
+    const MAPS: u32 = 400_000;
+    let mut sorter = Sorter::new(Partitioning::WHOLE, Budget { memory_bytes: 1 << 20, scratch: "unused".into() });
+    sorter.push(b"line\n").unwrap();
+    let routes = Routes::new(Partitioning::WHOLE, vec![sorter.finish(&mut Vec::new()).unwrap(); MAPS as usize]);
+    let (mut script, attempt) = reducing();
+    let input = Input::Shuffle(routes.input(0, Arc::default()));
+    let (enrolment, mut received) = script.workers[0];
+    let worker = script.board.hear_from(enrolment).unwrap();
+    for _ in 0..64 {
+        worker.order(Order::Run(Assignment { attempt, input: input.clone(), maybe_won: false, recomputation: None }));
+    }
+    let mut orders_left = 64;
+    while orders_left > 0 {
+        let orders = worker.orders_after(received);
+        assert!(!orders.is_empty() && wire::encode(&orders).len() < FRAME_BYTES_MAX);
+        (received, orders_left) = (received + orders.len() as u64, orders_left - orders.len());
+    }
 }
