@@ -1,5 +1,6 @@
 //! Each party is killed at each step of a job's life, and the job must still happen exactly once.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use pactfs_types::Role;
@@ -45,6 +46,26 @@ fn counting_job(rig: &Rig, name: &str) -> String {
     rig.spec(name, "/in", &stages)
 }
 
+/// Its tasks leave their transactions alone, so its runs stay on the worker. Each map prints two lines of one random
+/// stamp, for different reduces.
+fn stamping_job(rig: &Rig, name: &str) -> String {
+    let stages = format!(
+        "max_attempts = 1\nduplicates = false\n\
+         map.command = '''{WAYPOINT}; waypoint task-running; stamp=$PACTFS_TASK-$RANDOM$RANDOM
+             printf 'a\\t%s\\nz\\t%s\\n' $stamp $stamp'''\n\
+         reduce = {{ command = 'cat', tasks = 2, partition = 'range' }}"
+    );
+    rig.spec(name, "/in", &stages)
+}
+
+#[track_caller]
+fn check_unmixed(rig: &Rig, name: &str) {
+    let output = rig.output(name);
+    let stamps = |key| BTreeSet::from_iter(output.lines().filter_map(|line| line.strip_prefix(key)));
+    assert_eq!((output.lines().count(), stamps("a\t")), (4, stamps("z\t")), "{name}: {output}");
+    assert_eq!(Vec::from_iter(stamps("a\t").iter().map(|stamp| &stamp[..1])), ["0", "1"], "{name}");
+}
+
 fn rig_with_input(workers: u32) -> Rig {
     let rig = Rig::new(workers, 2);
     rig.put("/in/0", "a\nb\nc\n");
@@ -59,10 +80,15 @@ fn check_exactly_once(rig: &Rig, name: &str) {
 }
 
 fn kill_at_each_step(party: Party) {
+    kill_at_each_step_of(counting_job, check_exactly_once, party);
+    kill_at_each_step_of(stamping_job, check_unmixed, party);
+}
+
+fn kill_at_each_step_of(job: fn(&Rig, &str) -> String, check: fn(&Rig, &str), party: Party) {
     let rig = rig_with_input(1);
     for (waypoint, in_flight) in STEPS {
         let name = format!("{waypoint}-{in_flight}");
-        let run = format!("exec pactfs job run {}", counting_job(&rig, &name));
+        let run = format!("exec pactfs job run {}", job(&rig, &name));
         let victim = match party {
             Party::Submitter => None,
             Party::Scheduler => Some(rig.holder_of("scheduler")),
@@ -102,7 +128,7 @@ fn kill_at_each_step(party: Party) {
         succeeded(submitter);
         victim.iter().filter(|_| party != Party::Worker).for_each(|node| rig.restart(node));
         rig.wait_until_ready().unwrap();
-        check_exactly_once(&rig, &name);
+        check(&rig, &name);
         if matches!(party, Party::Submitter | Party::Coordinator) {
             assert_eq!(rig.status(&name).attempts, 4, "{name}: a task ran again");
         }
