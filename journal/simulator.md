@@ -1,0 +1,61 @@
+# The simulator
+
+## The problem
+
+The model in `model/` checks the protocol, not our code, and knows nothing of disks that tear, checkpoints, pins, tickets or
+blocks. Tests with real processes try a few faults a minute and do not repeat. So `crates/sim` runs the production namenode,
+arbiter, datanode and client in one thread, on simulated time, disks and connections, from a seed.
+
+    scripts/simulate 0 --seeds 10000       # any range, on every core
+    scripts/simulate 4711 --log debug      # one seed's story
+    scripts/mutants                        # shows that it can fail
+
+A seed is 4 to 16 simulated seconds of work under about 15 faults, and then healing and checks. It takes about 35,000 steps and
+45 to 70 ms of one core, on a machine that was busy with other work. `cargo test` runs seeds 0 to 299.
+
+## Choices
+
+These were reasoned; the alternatives were not built.
+
+**Checking serializability without a search.** Finding a serial order for a history is NP-hard, and reading the order off the log
+would trust the code under test. Instead every transaction that writes also appends its number to one file. Appends conflict with
+nothing and land in commit order, so that file says which transactions committed, how often and in what order, through the
+ordinary API. We replay that order on a plain model, and every answer that any client got must fit a state that real time allows.
+The price: every commit stores a block, so none is tested while fewer than two datanodes answer.
+
+**A crash inside blocking work.** Unwinding from the disk would run destructors that a crash does not. So the disk sets a copy of
+itself aside at the chosen write, the process is marked dead, and the work runs on unseen. No production code knows of it.
+
+**What clients see is not enough.** A lost batch shows only if it held a client's commit, and a copy deleted too soon only if the
+others are then lost too. So the simulator also checks S1, S2, S4 and every vote from the messages on the wire, counts copies on
+the disks at each acknowledgment, and judges each deletion as it happens. The one safety bug below was found that way.
+
+**Aiming.** With cuts and crashes alone, 300 seeds had 2,350 proposals and only 6 that lost to a later epoch. So faults can wait for
+a step of a protocol, single out one kind of message, or make one step of one view change fail however often it is repeated.
+
+**Seeds do not keep bugs.** Any change to the code gives every seed a new story. So each bug has a script, in
+`crates/sim/src/scripts.rs`, which was seen to fail before the fix; the label's is among the datanode's tests.
+
+## What it found
+
+| Bug | First seen | Cause | Fix |
+|---|---|---|---|
+| **A member could drop batches that it had voted for** | 1 of 3,000 seeds, as a breach of S2 | A namenode whose log has rotted keeps its store, under a mark that no log holds. After a restart a sound member does not yet know that its last batches were decided, so the damaged one looked ahead of it. It imported that store, could not join its own tail onto the mark, and cut the tail. The seeds and the script show the wrong mark taking over; that an acknowledged commit in the tail would be lost is reasoned. | `Standing::may_catch_up_to` |
+| A caller waited for ever | 4 of 3,300 | Its request failed just as the transaction was ended from elsewhere, as when a client wakes past its lease. It was put back in a queue that only the first end emptied. | Every end empties it |
+| A reader was told `corrupt` of a block that was intact | 1 of 3,300 | One holder was down and written off, and the other came back empty. The row no longer said where the good copy was. | For a block down to one listed copy, readers also try written-off datanodes, and get `unavailable` |
+| A corrupt copy was never replaced | 16 of 30,000, with the next row | It was kept as the block's last hope, which only that coordinator's memory knew. Datanodes reported rot once, so the next coordinator took the copy for good. | They tell each new coordinator |
+| A datanode would not start | | Several flipped bits hit all three lines of its 78-byte label. | We first mended the lines bit by bit; 2 of 100,000 seeds flipped one bit twice. Now there are 64 lines. A label ruined whole still needs an operator. |
+| Every flush of the store slept 10 ms or more | A profile: seeds took 850 ms | A guard in the head of a `for` loop held the old view, and the flush waited for its readers to leave. | Taken out of the loop's head |
+
+No check, limit or fault was weakened to make a seed pass.
+
+## What it does not check
+
+- Races between threads: a task, or a piece of blocking work, runs until it waits.
+- TLS, redb, jobs, the mounts, joined transactions, links, permissions, changes of the roster, and forgetting a datanode.
+- A failed fsync, and blocks of more than one part (over 1 MiB).
+- That a conflict was necessary.
+- The outcome of a transaction that only read. Its commit is acknowledged before it is recorded, so after a failover `outcome` may
+  call it aborted (from reading the code). Nothing was changed either way.
+- `corrupt` is a failure only until a run has lost two datanodes' storage, because nobody repairs an open transaction's own blocks.
+  The final reads must succeed regardless.
