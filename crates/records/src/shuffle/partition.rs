@@ -106,7 +106,7 @@ impl RunIndex {
         self.section_ends.last().copied().unwrap_or(0)
     }
 
-    /// The bytes of the run to give to [`merge`](super::merge) for `partition`. Often empty.
+    /// The bytes of the run to give to [`merge`](super::merge()) for `partition`. Often empty.
     pub fn locate(&self, partition: &Partition) -> Range<u64> {
         match partition {
             Partition::Hash { number } => {
