@@ -46,7 +46,7 @@ impl Knobs {
         };
         let arbiter = |name| Address { name, addr: format!("{name}:{PEER_SERVICE}") };
         let roster = Roster {
-            namenodes: names("nn", dice.pick(&[3, 3, 3, 3, 3, 3, 4, 5])).map(namenode).collect(),
+            namenodes: names("nn", dice.pick(&[3, 3, 3, 3, 4, 5])).map(namenode).collect(),
             arbiters: names("arb", dice.pick(&[1, 2, 2])).map(arbiter).collect(),
             schedulers: Vec::new(),
         };

@@ -129,11 +129,16 @@ impl Nemesis {
     }
 
     /// Makes trouble for as long as the run is to have it, and then mends everything.
-    pub async fn run(self) {
+    pub async fn run(mut self) {
         let World { dice, host, knobs, fabric, machines, wiretap, .. } = &*self.world;
         fabric.set_weather(self.weather);
         wiretap.lock().sabotage_percent = dice.pick(&[0, 0, 5, 15]);
-        _ = host.timeout(knobs.trouble, futures::future::join(self.strike_forever(), self.watch_recovery())).await;
+        if dice.percent(30) {
+            self.loss_percent = 80;
+            _ = host.timeout(knobs.trouble, self.reshuffle_forever()).await;
+        } else {
+            _ = host.timeout(knobs.trouble, futures::future::join(self.strike_forever(), self.watch_recovery())).await;
+        }
         tracing::info!("healing");
         fabric.set_weather(knobs.calm);
         wiretap.lock().sabotage_percent = 0;
@@ -160,6 +165,39 @@ impl Nemesis {
                 }
             };
             running.push(self.strike(dice.pick(&self.faults), parties));
+        }
+    }
+
+    /// Lets one group after another form a view, or half of one, with no healing in between. Most of the protocol's
+    /// rules matter only when a group meets the last one in nothing but an arbiter, or a namenode that has restarted.
+    async fn reshuffle_forever(&self) {
+        let World { dice, fabric, host, knobs, wiretap, .. } = &*self.world;
+        let names = |role| self.world.all(role).map(|machine| machine.name);
+        let silence = knobs.namenode.replica.settings.silence;
+        let mut _severed = Vec::new();
+        loop {
+            let moment = dice.pick(&[Moment::Install, Moment::Accepted, Moment::Active, Moment::Vote, Moment::Vote]);
+            let awaited = wiretap.lock().await_moment(moment, dice.below(3));
+            _ = host.timeout(silence * 2, awaited).await;
+            if dice.percent(50) {
+                host.sleep(dice.millis(1..=500)).await;
+            }
+            self.take_backups();
+            self.world.count("faults: Reshuffle");
+
+            let mut outside: Vec<_> = names(Role::Namenode).collect();
+            let size = dice.pick(&[2, 2, outside.len() - 1, outside.len()]);
+            let mut group: Vec<_> = (0..size).map(|_| outside.swap_remove(dice.below(outside.len()))).collect();
+            names(Role::Arbiter).for_each(|name| if dice.percent(80) { &mut group } else { &mut outside }.push(name));
+            tracing::info!(?group, "FAULT: reshuffle");
+            let loses_frames = dice.percent(70);
+            let ways = [(&group, &outside), (&outside, &group)].map(|(from, to)| (from.clone(), to.clone()));
+            _severed = ways.map(|(from, to)| fabric.sever(Cut { from, to, loses_frames })).into();
+            // A connection that closes is noticed at once, which leaves time for more view changes.
+            group.iter().filter(|_| dice.percent(50)).for_each(|name| fabric.reset_connections(*name));
+            if dice.percent(40) {
+                self.crash(self.world.machine(dice.pick(&group)), false, Duration::ZERO).await;
+            }
         }
     }
 
