@@ -40,7 +40,10 @@ def check_storage(history):
         if report and not report["replicas_agree"]:
             yield "replicas", f"the name-replicas differed at {event['at']:.1f}"
         elif event["last"] and not is_repaired(report):
-            yield "durable" if report and report["missing_blocks"] else "repair", f"fsck at {event['at']:.1f}: {str(report)[:600]}"
+            yield (
+                "durable" if report and report["missing_blocks"] else "repair",
+                f"fsck at {event['at']:.1f}: {str(report)[:600]}",
+            )
     for event in history.events["disks"]:
         if max(event["used_bytes"].values()) > RESIDUE_BYTES_PER_DATANODE:
             yield "reclaim", f"with every file removed, the disks still hold {event['used_bytes']}"
@@ -50,7 +53,10 @@ def check_deaths(history):
     """A node may stop at corrupt bytes, and at a failed fsync on a full disk."""
     for death in history.events["death"]:
         if not (death["excuse"] == "corrupt bytes" or death["excuse"] == "full disk" and "sync" in death["log"][-400:]):
-            yield "alive", f"{death['node']} ended by itself with code {death['code']} at {death['at']:.1f}: {death['log'][-500:]}"
+            yield (
+                "alive",
+                f"{death['node']} exited with {death['code']} at {death['at']:.1f}: {death['log'][-500:]}",
+            )
 
 
 def check_coverage(history):

@@ -12,7 +12,10 @@ ENDINGS = {"finish": {"published"}, "cancel": {"published", "cancelled"}, "doome
 def check_jobs(history):
     for job in history.events["job"]:
         for problem in _problems(job):
-            yield "jobs", f"job {job['number']} ({job['plan']}, {job['state']}, {job['start']:.0f}-{job['at']:.0f}) {problem}"
+            yield (
+                "jobs",
+                f"job {job['number']} ({job['plan']}, {job['state']}, {job['start']:.0f}-{job['at']:.0f}) {problem}",
+            )
 
 
 def _problems(job):

@@ -22,7 +22,7 @@ def check_transactions(history):
 
 
 def _check_visibility(things):
-    """Names the plainest anomaly, a read that misses an acknowledged commit. A cycle would show it too, less clearly."""
+    """A read that misses an acknowledged commit. A cycle would show that too, but less clearly."""
     for name, versions in things.items():
         newest = max((first for _, first, _ in versions.reads), default=0)
         for reader, _, last in versions.reads:

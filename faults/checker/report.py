@@ -25,9 +25,15 @@ PROMISES = {
     "harness": "the run was complete",
 }
 CHECKS = [
-    check_answers, check_outcomes, check_transactions, check_jobs,
-    health.check_progress, health.check_storage, health.check_deaths, health.check_coverage,
-]  # fmt: skip
+    check_answers,
+    check_outcomes,
+    check_transactions,
+    check_jobs,
+    health.check_progress,
+    health.check_storage,
+    health.check_deaths,
+    health.check_coverage,
+]
 EXAMPLES_SHOWN = 4
 
 
@@ -49,7 +55,10 @@ def check_and_print(folder):
     print()
     for promise, meaning in PROMISES.items():
         problems = found.get(promise, [])
-        print(f"{'BROKEN' if problems else 'held':6} {promise}: {meaning}" + (f" ({len(problems)} times)" if problems else ""))
+        print(
+            f"{'BROKEN' if problems else 'held':6} {promise}: {meaning}"
+            + (f" ({len(problems)} times)" if problems else "")
+        )
         for problem in problems[:EXAMPLES_SHOWN]:
             print(f"         {problem[:1500]}")
     print(f"faults: {len(PROMISES) - len(found)} passed, {len(found)} failed")
@@ -75,7 +84,8 @@ def _print_totals(history):
     print(f"\n{sum(len(episode['kinds']) for episode in episodes)} faults in {minutes:.1f} minutes")
     print(f"{len(txns)} transactions: {tally(txn.result for txn in txns)}")
     print(f"errors inside them: {tally(txn.failure['error'] for txn in txns if txn.failure)}")
-    print(f"of the unknown: {tally({True: 'committed', False: 'aborted', None: 'never seen'}[t.committed] for t in txns if t.result == 'unknown')}")
+    fates = {True: "committed", False: "aborted", None: "never seen"}
+    print(f"of the unknown: {tally(fates[txn.committed] for txn in txns if txn.result == 'unknown')}")
     print(f"sleepers: {tally(t.failure['error'] if t.failure else t.result for t in txns if t.purpose == 'sleeper')}")
     print(f"jobs: {tally(job['state'] for job in history.events['job'])}")
     print(f"excused stops: {tally(death['excuse'] for death in history.events['death'] if death['excuse'])}")

@@ -63,7 +63,11 @@ class Inference:
     def _infer_lists(self):
         for path in self._ops["append"].keys() | self._ops["read"].keys() | self._ops["size"].keys():
             appends = {op["token"]: txn for txn, op, _ in self._ops["append"].get(path, [])}
-            reads = [(txn, seen) for txn, op, own in self._ops["read"].get(path, []) if (seen := self._others_part(txn, op, own)) is not None]
+            reads = [
+                (txn, seen)
+                for txn, op, own in self._ops["read"].get(path, [])
+                if (seen := self._others_part(txn, op, own)) is not None
+            ]
             order = max((seen for _, seen in reads), key=len, default=[])
             if not self._is_explained(path, order, appends):
                 continue
@@ -89,7 +93,9 @@ class Inference:
         if tokens is None:
             return self._report("bytes", f"{txn} read bytes that nobody wrote from {op['path']}: {op['garbage'][:200]}")
         if own and tuple(tokens[-len(own) :]) != own:
-            return self._report("serializable", f"{txn} did not see its own appends {own} at the end of {op['path']}: {tokens}")
+            return self._report(
+                "serializable", f"{txn} did not see its own appends {own} at the end of {op['path']}: {tokens}"
+            )
         return tokens[: len(tokens) - len(own)]
 
     def _is_explained(self, path, tokens, appends):
@@ -132,7 +138,9 @@ class Inference:
             sightings = [(txn, op["path"], op["exists"], own) for txn, op, own in self._ops["stat"].get(folder, [])]
             for txn, op, own in self._ops["list"].get(folder, []):
                 listed = {f"{folder}/{name}" for name in op["names"]}
-                sightings += [(txn, path, path in listed, own) for path in listed.union(creators, (p for p in own if p in tried))]
+                sightings += [
+                    (txn, path, path in listed, own) for path in listed.union(creators, (p for p in own if p in tried))
+                ]
             for path, txn in creators.items():
                 self.things[path].writers = [txn]
             for txn, path, exists, own in sightings:
@@ -160,7 +168,9 @@ class Inference:
                 self._report("stale", f"{txn} moved {shelves}/{place}, where no committed transaction had put it")
             for txn, op, _ in self._ops["locate"].get(shelves, []):
                 if not places.keys() >= set(op["found"]):
-                    self._report("stale", f"{txn} found {op['found']} in {shelves}, where committed moves did not put them all")
+                    self._report(
+                        "stale", f"{txn} found {op['found']} in {shelves}, where committed moves did not put them all"
+                    )
                 elif sorted(places[place][0] for place in op["found"]) != list(range(PARCELS)):
                     self._report("serializable", f"{txn} did not find each parcel once in {shelves}: {op['found']}")
                 else:

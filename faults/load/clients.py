@@ -15,7 +15,7 @@ HANG_S = 150
 
 
 class Program:
-    """Runs `pactfs` against one cluster. `prefix` is a command that runs it somewhere, such as in a network namespace."""
+    """Runs `pactfs` against one cluster. `prefix` is a command that runs it in a network namespace, say."""
 
     def __init__(self, path, cluster_file, prefix=()):
         self.path, self.cluster_file, self.prefix = str(path), str(cluster_file), list(prefix)
@@ -27,7 +27,9 @@ class Program:
     def run(self, *args, timeout=HANG_S):
         """Returns the exit code, stdout and stderr. The code is None if the command had to be killed."""
         pipe = subprocess.PIPE
-        with self.spawn(*args, stdin=subprocess.DEVNULL, stdout=pipe, stderr=pipe, text=True, errors="replace") as process:
+        with self.spawn(
+            *args, stdin=subprocess.DEVNULL, stdout=pipe, stderr=pipe, text=True, errors="replace"
+        ) as process:
             try:
                 output, errors = process.communicate(timeout=timeout)
             except subprocess.TimeoutExpired:

@@ -91,7 +91,9 @@ class Load:
                 while not self._stopping.is_set():
                     work(draw, *args)
             except GivenUp:
-                self.recorder.add("stuck", what=f"{work.__name__.strip('_')} had not ended {WIND_DOWN_S} s after the last fault")
+                self.recorder.add(
+                    "stuck", what=f"{work.__name__.strip('_')} had not ended {WIND_DOWN_S} s after the last fault"
+                )
             except Exception:
                 self.recorder.add("harness_error", trace=traceback.format_exc())
 

@@ -73,21 +73,36 @@ class Job:
         parts = self._look()
         output = [self._insist("read", path=f"{self._root}/out/{part}").get("data", b"") for part in parts or []]
         self._load.recorder.add(
-            "job", number=self._number, start=start, plan=self._plan, state=state, wait_code=wait_code,
-            cancel_code=self._cancel_code, stages_with_effects=self._stages_with_effects, sightings=self._sightings,
+            "job",
+            number=self._number,
+            start=start,
+            plan=self._plan,
+            state=state,
+            wait_code=wait_code,
+            cancel_code=self._cancel_code,
+            stages_with_effects=self._stages_with_effects,
+            sightings=self._sightings,
             lines=b"".join(output).decode(errors="replace").splitlines(),
             effects=self._insist("list", path=f"{self._root}/effects").get("names", []),
-        )  # fmt: skip
+        )
         self._insist("remove", path=self._root, recursive=True)
 
     def _spec(self):
         doomed = self._plan == "doomed"
         effects = {stage: EFFECT.format(root=self._root) for stage in self._stages_with_effects}
         return SPEC.format(
-            name=self._name, root=self._root, max_attempts=2 if doomed else 1000, doomed_task=3 if doomed else "none",
-            straggle_s=self._straggle_s, refetch_s=self._refetch_s, reduces=content.JOB_REDUCES, mark_keys=content.MARK_KEYS,
-            map_draws=self._map_draws, map_effect=effects.get("m", ""), reduce_effect=effects.get("r", ""),
-        )  # fmt: skip
+            name=self._name,
+            root=self._root,
+            max_attempts=2 if doomed else 1000,
+            doomed_task=3 if doomed else "none",
+            straggle_s=self._straggle_s,
+            refetch_s=self._refetch_s,
+            reduces=content.JOB_REDUCES,
+            mark_keys=content.MARK_KEYS,
+            map_draws=self._map_draws,
+            map_effect=effects.get("m", ""),
+            reduce_effect=effects.get("r", ""),
+        )
 
     def _watch(self):
         """Keeps looking at the output until the job ends. Returns its state, and the exit code of `job wait`."""

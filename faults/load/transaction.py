@@ -1,4 +1,4 @@
-"""One recorded transaction. Each method sends a request, notes what came back, and raises `Failed` if it cannot go on."""
+"""One recorded transaction. Each method sends a request, notes the reply, and raises `Failed` if it cannot go on."""
 
 import itertools
 import re
@@ -41,9 +41,15 @@ class Transaction:
             commit = False
         self.result = self._end(commit)
         self._recorder.add(
-            "txn", number=self.number, client=self._client.name, purpose=self._purpose, txid=self.txid,
-            start=start, ops=self._ops, result=self.result,
-        )  # fmt: skip
+            "txn",
+            number=self.number,
+            client=self._client.name,
+            purpose=self._purpose,
+            txid=self.txid,
+            start=start,
+            ops=self._ops,
+            result=self.result,
+        )
         return self.result
 
     def append(self, path, token=None):

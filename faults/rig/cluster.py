@@ -18,7 +18,13 @@ from rig.disk import Folder, Volume
 from rig.network import Bridged, Loopback
 from rig.shell import shell
 
-ROLES = {"namenode": ("nn", 3), "arbiter": ("arb", 2), "datanode": ("dn", 5), "scheduler": ("sched", 2), "worker": ("worker", 2)}
+ROLES = {
+    "namenode": ("nn", 3),
+    "arbiter": ("arb", 2),
+    "datanode": ("dn", 5),
+    "scheduler": ("sched", 2),
+    "worker": ("worker", 2),
+}
 CLIENTS = ["client1", "client2", "client3"]
 DISK_BYTES = {"namenode": 2 << 30, "datanode": 2 << 30, "worker": 256 << 20}
 CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
@@ -99,7 +105,12 @@ class Cluster:
             self._clock_file(host).write_bytes(bytes(8))
 
         keys = self._scratch / "keys"
-        addresses = [w for r in ["namenode", "arbiter", "scheduler"] for n in names[r] for w in (f"--{r}", self.network.address(n))]
+        addresses = [
+            w
+            for r in ["namenode", "arbiter", "scheduler"]
+            for n in names[r]
+            for w in (f"--{r}", self.network.address(n))
+        ]
         counts = ["--datanodes", len(names["datanode"]), "--workers", len(names["worker"])]
         shell(binary, "init", "--dir", keys, "--block-size", "64KiB", *addresses, *counts)
         self.program = Program(binary, keys / "client.toml")
@@ -108,7 +119,14 @@ class Cluster:
         self.nodes = []
         for role, name in ((role, name) for role in names for name in names[role]):
             disk = self._make_disk(name, role)
-            command = [*self._prefix(name), binary, role, "--config", keys / "nodes" / f"{name}.toml", *self._flags(name, role, disk)]
+            command = [
+                *self._prefix(name),
+                binary,
+                role,
+                "--config",
+                keys / "nodes" / f"{name}.toml",
+                *self._flags(name, role, disk),
+            ]
             self.nodes.append(Node(name, role, list(map(str, command)), disk, recorder))
 
     def start(self):
@@ -132,9 +150,12 @@ class Cluster:
 
     def is_whole(self, status):
         return bool(
-            status.get("writable") and status["arbiter"] and status["scheduler"]
-            and len(status["members"]) == ROLES["namenode"][1] and status["datanodes"]["live"] == ROLES["datanode"][1]
-        )  # fmt: skip
+            status.get("writable")
+            and status["arbiter"]
+            and status["scheduler"]
+            and len(status["members"]) == ROLES["namenode"][1]
+            and status["datanodes"]["live"] == ROLES["datanode"][1]
+        )
 
     def shift_clock(self, host, seconds):
         with open(self._clock_file(host), "r+b") as file:
@@ -153,7 +174,16 @@ class Cluster:
 
     def _find_features(self):
         with contextlib.suppress(OSError):
-            shell("cc", "-shared", "-fPIC", "-O2", "-o", self._scratch / "clock.so", Path(__file__).with_name("clock.c"), "-ldl")
+            shell(
+                "cc",
+                "-shared",
+                "-fPIC",
+                "-O2",
+                "-o",
+                self._scratch / "clock.so",
+                Path(__file__).with_name("clock.c"),
+                "-ldl",
+            )
             self.features.add("clock")
         if not self._isolated:
             return
@@ -161,14 +191,24 @@ class Cluster:
             Volume(self._scratch / "trial", 16 << 20).stall(0)
             self.features.add("volume")
         with contextlib.suppress(OSError):
-            shell("unshare", "--net", "sh", "-c", "nft add table ip trial && ip link add type bridge && ip link add type veth")
+            shell(
+                "unshare",
+                "--net",
+                "sh",
+                "-c",
+                "nft add table ip trial && ip link add type bridge && ip link add type veth",
+            )
             if ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0:
                 self.features |= {"network", "delay"} if os.path.exists("/dev/net/tun") else {"network"}
 
     def _make_disk(self, name, role):
         if role not in DISK_BYTES:
             return None
-        return Volume(self._scratch / name, DISK_BYTES[role]) if "volume" in self.features else Folder(self._scratch / name)
+        return (
+            Volume(self._scratch / name, DISK_BYTES[role])
+            if "volume" in self.features
+            else Folder(self._scratch / name)
+        )
 
     def _flags(self, name, role, disk):
         port = {"namenode": 7000, "arbiter": 7002, "datanode": 7003, "scheduler": 7004, "worker": 7005}[role]

@@ -23,7 +23,9 @@ def main(subnet, delay_s):
     fcntl.ioctl(tun, TUNSETIFF, struct.pack("16sH", b"slow", IFF_TUN | IFF_NO_PI))
     wire = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW)
     wire.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"eth0")
-    subprocess.run(["ip", "-batch", "-"], input=f"link set slow up\nroute add {subnet}.0/25 dev slow\n", text=True, check=True)
+    subprocess.run(
+        ["ip", "-batch", "-"], input=f"link set slow up\nroute add {subnet}.0/25 dev slow\n", text=True, check=True
+    )
     print("ready", flush=True)
     held = []
     while True:

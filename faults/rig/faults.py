@@ -35,7 +35,9 @@ CATALOGUE = []
 
 def fault(name, roles=(None,), needs=None, weight=1, masked=False):
     def register(do):
-        CATALOGUE.extend(Fault(name, do, role, needs, weight * (2 if role == "coordinator" else 1), masked) for role in roles)
+        CATALOGUE.extend(
+            Fault(name, do, role, needs, weight * (2 if role == "coordinator" else 1), masked) for role in roles
+        )
         return do
 
     return register
@@ -206,7 +208,9 @@ def lose_two_disks(scene, role):
 @fault("crash all nodes and lose two disks", weight=3)
 def crash_all_and_lose_disks(scene, _role):
     nodes = scene.claim_all()
-    losers = [scene.spend_storage(scene.draw.choice(scene.cluster.with_role(role))) for role in ["namenode", "datanode"]]
+    losers = [
+        scene.spend_storage(scene.draw.choice(scene.cluster.with_role(role))) for role in ["namenode", "datanode"]
+    ]
     with crashed(scene, *nodes):
         for node in losers:
             lose_storage(scene, node)

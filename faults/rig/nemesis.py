@@ -94,7 +94,11 @@ class Nemesis:
     def __init__(self, cluster, load, recorder, seed, only, long_pauses):
         self._cluster, self._load, self._recorder = cluster, load, recorder
         self._draw = random.Random(seed)
-        wanted = [f for f in CATALOGUE if (not only or any(word in f.kind for word in only)) and (long_pauses or f.do is not long_pause)]
+        wanted = [
+            f
+            for f in CATALOGUE
+            if (not only or any(word in f.kind for word in only)) and (long_pauses or f.do is not long_pause)
+        ]
         self._faults = [fault for fault in wanted if fault.needs in (None, *cluster.features)]
         recorder.add("not_run", kinds=sorted({fault.name for fault in wanted if fault not in self._faults}))
         self._decks = {"alone": [], "together": []}

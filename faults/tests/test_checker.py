@@ -11,7 +11,16 @@ from checker.report import violations
 
 def txn(number, *ops, start=0, end=10, result="committed", purpose="quick"):
     """By default, all transactions overlap."""
-    return dict(event="txn", number=number, txid=f"1-{number}", purpose=purpose, start=start, at=end, result=result, ops=list(ops))
+    return dict(
+        event="txn",
+        number=number,
+        txid=f"1-{number}",
+        purpose=purpose,
+        start=start,
+        at=end,
+        result=result,
+        ops=list(ops),
+    )
 
 
 def later(number, *ops):
@@ -63,7 +72,12 @@ class Case(unittest.TestCase):
 
 class Lists(Case):
     def test_a_serial_history_passes(self):
-        self.check("", txn(1, append("/x", 100)), txn(2, read("/x", 100), append("/x", 200), read("/x", 100, 200)), later(3, read("/x", 100, 200)))
+        self.check(
+            "",
+            txn(1, append("/x", 100)),
+            txn(2, read("/x", 100), append("/x", 200), read("/x", 100, 200)),
+            later(3, read("/x", 100, 200)),
+        )
 
     def test_an_overlapping_reader_may_miss_a_commit(self):
         self.check("", txn(1, append("/x", 100)), txn(2, read("/x")), later(3, read("/x", 100)))
@@ -75,23 +89,40 @@ class Lists(Case):
         self.check("fresh serializable", txn(1, append("/x", 100)), later(2, read("/x")), later(3, read("/x", 100)))
 
     def test_stale_size(self):
-        self.check("fresh serializable", txn(1, append("/x", 100)), later(2, dict(op="size", path="/x", size=0)), later(3, read("/x", 100)))
+        self.check(
+            "fresh serializable",
+            txn(1, append("/x", 100)),
+            later(2, dict(op="size", path="/x", size=0)),
+            later(3, read("/x", 100)),
+        )
 
     def test_split_history(self):
-        self.check("durable", txn(1, append("/x", 100)), txn(2, append("/x", 200)), txn(3, read("/x", 100)), txn(4, read("/x", 200)))
+        self.check(
+            "durable",
+            txn(1, append("/x", 100)),
+            txn(2, append("/x", 200)),
+            txn(3, read("/x", 100)),
+            txn(4, read("/x", 200)),
+        )
 
     def test_write_skew(self):
         self.check("serializable", txn(1, read("/x"), append("/y", 100)), txn(2, read("/y"), append("/x", 200)))
 
     def test_half_a_transaction_seen_by_one_that_then_fails(self):
-        self.check("serializable", txn(1, append("/x", 100), append("/y", 101)), txn(2, read("/x", 100), read("/y"), result="expired"))
+        self.check(
+            "serializable",
+            txn(1, append("/x", 100), append("/y", 101)),
+            txn(2, read("/x", 100), read("/y"), result="expired"),
+        )
 
     def test_writes_in_different_orders(self):
         writers = txn(1, append("/x", 100), append("/y", 101)), txn(2, append("/x", 200), append("/y", 201))
         self.check("serializable", *writers, later(3, read("/x", 100, 200), read("/y", 201, 101)))
 
     def test_writes_against_real_time(self):
-        self.check("serializable", later(1, append("/x", 100)), later(2, append("/x", 200)), later(3, read("/x", 200, 100)))
+        self.check(
+            "serializable", later(1, append("/x", 100)), later(2, append("/x", 200)), later(3, read("/x", 200, 100))
+        )
 
     def test_append_applied_twice(self):
         self.check("serializable", txn(1, append("/x", 100)), later(2, read("/x", 100, 100)))
@@ -112,7 +143,12 @@ class Lists(Case):
 
 class Names(Case):
     def test_one_creator_passes(self):
-        self.check("", txn(1, create("/d/a"), listing("/d", "a")), txn(2, create("/d/a"), result="conflict"), later(3, listing("/d", "a")))
+        self.check(
+            "",
+            txn(1, create("/d/a"), listing("/d", "a")),
+            txn(2, create("/d/a"), result="conflict"),
+            later(3, listing("/d", "a")),
+        )
 
     def test_two_creators(self):
         self.check("serializable", txn(1, create("/d/a")), txn(2, create("/d/a")))
@@ -124,7 +160,9 @@ class Names(Case):
         self.check("stale", txn(1, create("/d/a"), result="conflict"), later(2, listing("/d", "a")))
 
     def test_moves_pass(self):
-        self.check("", txn(1, move("a/0.0", "b/0.100")), txn(2, move("b/0.100", "a/0.200")), later(3, locate("a/0.200")))
+        self.check(
+            "", txn(1, move("a/0.0", "b/0.100")), txn(2, move("b/0.100", "a/0.200")), later(3, locate("a/0.200"))
+        )
 
     def test_moved_twice_from_one_place(self):
         self.check("serializable", txn(1, move("a/0.0", "b/0.100")), txn(2, move("a/0.0", "b/0.200")))
@@ -145,7 +183,12 @@ class Sheets(Case):
         return txn(1, *write(100, 2, 8)), txn(2, *write(200, 0, 4))
 
     def test_overlapping_writes_pass(self):
-        self.check("", *self.writers(), txn(3, bytes_read(self.FIRST)), later(4, read("/f/log", 100, 200), bytes_read(self.SECOND)))
+        self.check(
+            "",
+            *self.writers(),
+            txn(3, bytes_read(self.FIRST)),
+            later(4, read("/f/log", 100, 200), bytes_read(self.SECOND)),
+        )
 
     def test_bytes_never_written(self):
         self.check("bytes", *self.writers(), later(3, read("/f/log", 100, 200), bytes_read(bytes(10))))
@@ -190,8 +233,17 @@ class Jobs(Case):
     LINES = expected_lines(1, EFFECTS)
 
     def job(self, **changes):
-        good = dict(plan="finish", state="published", wait_code=0, cancel_code=None, stages_with_effects="mr", sightings=[None, self.PARTS])
-        return dict(event="job", number=1, start=0, at=1, **{**good, "effects": self.EFFECTS, "lines": self.LINES, **changes})
+        good = dict(
+            plan="finish",
+            state="published",
+            wait_code=0,
+            cancel_code=None,
+            stages_with_effects="mr",
+            sightings=[None, self.PARTS],
+        )
+        return dict(
+            event="job", number=1, start=0, at=1, **{**good, "effects": self.EFFECTS, "lines": self.LINES, **changes}
+        )
 
     def test_a_good_job_passes(self):
         self.check("", self.job())
@@ -205,7 +257,9 @@ class Jobs(Case):
             dict(lines=self.LINES + self.LINES[:1]),
             dict(effects=[*self.EFFECTS, "m0.1.8"], lines=[*self.LINES, "1 m0.1.8"]),
             dict(effects=["m0.1.8", *self.EFFECTS[1:]]),
-            dict(stages_with_effects="", effects=[], lines=[line.replace("m0.0.7#3", "m0.0.8#3") for line in self.LINES]),
+            dict(
+                stages_with_effects="", effects=[], lines=[line.replace("m0.0.7#3", "m0.0.8#3") for line in self.LINES]
+            ),
             dict(plan="cancel", cancel_code=0),
             dict(plan="cancel", cancel_code=0, state="cancelled", wait_code=1),
             dict(state="failed", wait_code=1, sightings=[None]),
@@ -218,19 +272,33 @@ class Health(Case):
     FSCK = dict(replicas_agree=True, missing_blocks=0, corrupt_copies=0, under_replicated_blocks=0, datanodes_unread=[])
 
     def test_stalls(self):
-        for broken, masked, resumes_at in [("", True, 2), ("", False, 31), ("progress", True, 31), ("progress", False, 70)]:
+        for broken, masked, resumes_at in [
+            ("", True, 2),
+            ("", False, 31),
+            ("progress", True, 31),
+            ("progress", False, 70),
+        ]:
             probes = [dict(event="probe", at=at) for at in [0, *range(resumes_at, 80)]]
             self.check(broken, *probes, dict(event="episode", start=1, at=30, kinds=["pause"], masked=masked))
 
     def test_fsck(self):
-        for broken, flaw in [("", {}), ("replicas", dict(replicas_agree=False)), ("durable", dict(missing_blocks=1)), ("repair", dict(corrupt_copies=1))]:
+        for broken, flaw in [
+            ("", {}),
+            ("replicas", dict(replicas_agree=False)),
+            ("durable", dict(missing_blocks=1)),
+            ("repair", dict(corrupt_copies=1)),
+        ]:
             self.check(broken, dict(event="fsck", at=1, last=True, report={**self.FSCK, **flaw}))
 
     def test_orphans(self):
         self.check("reclaim", dict(event="disks", at=1, used_bytes={"dn1": 0, "dn2": 3 << 20}))
 
     def test_deaths(self):
-        for broken, excuse, log in [("alive", None, "fsync failed"), ("", "full disk", "fsync failed"), ("alive", "full disk", "panicked")]:
+        for broken, excuse, log in [
+            ("alive", None, "fsync failed"),
+            ("", "full disk", "fsync failed"),
+            ("alive", "full disk", "panicked"),
+        ]:
             self.check(broken, dict(event="death", at=1, node="nn1", code=1, excuse=excuse, log=log))
 
     def test_an_empty_record_fails(self):
