@@ -76,3 +76,6 @@ that neither side is far off.
 In a profile of that night zstd took 1.4 core-seconds, 0.9 of them in the benchmark's own process, which writes the
 input and checks the output. We had expected to find needless copies on this path too. But `memmove` was 0.18 of the
 datanodes' 7.1 core-seconds and 0.15 of the workers' 4.9, so we removed none.
+
+On a quiet machine compression then won clearly: troubled nights of 12.7, 12.0 and 11.6 s, against 18.4, 17.2 and 20.0 s
+without ([the-night.md](the-night.md)). It is on by default.

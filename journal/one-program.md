@@ -19,7 +19,7 @@ about a millisecond. It does not: page faults are most of what is left, 116 of t
 | that, with mimalloc and no huge pages: **kept** (3bea6a5) | 4.00 | 399 |
 | that, linked statically at a fixed address | 2.58 | 237 |
 
-Static linking would save 1.4 ms a call. It is not taken yet, because it gives up address randomisation in the servers and
+What came of this later is in [starting-a-task.md](starting-a-task.md). Static linking would save 1.4 ms a call. It was not taken, because it gives up address randomisation in the servers and
 the system's name-service plug-ins. It is the next thing to try if tasks' calls show in a profile of the night:
 `cargo rustc --release -p pactfs --bin pactfs -- -C target-feature=+crt-static -C relocation-model=static`.
 

@@ -11,7 +11,9 @@ that it has no effects and prints the same. We may assume neither. A map is a tr
 anywhere, and it may print the time or a random number. If some reduces read its first output and others its second, the job
 publishes an answer that no run of it could have given.
 
-Both shuffles are in commit 008064f, where `PACTFS_SHUFFLE=filesystem|workers` on the scheduler chooses between them.
+Both shuffles are in commits 008064f to 63c473b, where `PACTFS_SHUFFLE=filesystem|workers` on the scheduler chooses between them.
+**The workers won** on a quiet machine, by 12.7, 12.0 and 11.6 s against 13.8, 13.3 and 14.0 s ([the-night.md](the-night.md)), and the switch
+is gone. The filesystem path stays, as the fallback.
 
 ## Staying exact
 

@@ -4,6 +4,7 @@
 //! integer. Lines that tie are given their next seven bytes and sorted again, so no comparison ever reads the text.
 //! A line that repeats the last one of its key is only counted, so a map that prints `word 1` sorts each word once.
 
+use std::hint::black_box;
 use std::io::{self, Read, Write};
 use std::ops::Range;
 
@@ -20,7 +21,8 @@ const READ_BYTES: usize = 64 << 10;
 const BYTES_PER_ENTRY: usize = 2 * size_of::<Entry>();
 /// Repeats are looked for from half this many lines on, and past this many only if they are common.
 const TRIAL_LINES: usize = 8 << 10;
-const LATEST_PLACES: usize = 32 << 10;
+const LATEST_PLACES: usize = 16 << 10;
+const GROUP_LINES: usize = 64;
 
 /// Takes lines in any order, and writes them as one run.
 ///
@@ -188,6 +190,26 @@ struct Latest {
     head: Head,
     section: u32,
     index: u32,
+    /// Not yet in the entry's count, which would be another cache miss for each.
+    repeats: u32,
+}
+
+impl Latest {
+    fn settle(&self, sections: &mut [Vec<Entry>]) {
+        if self.repeats > 0 {
+            sections[self.section as usize][self.index as usize].count += self.repeats;
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Line {
+    head: Head,
+    /// In `Batch::latest`.
+    place: usize,
+    offset: usize,
+    key_bytes: usize,
+    bytes: usize,
 }
 
 impl Batch {
@@ -201,33 +223,49 @@ impl Batch {
         if repeats_are_common && self.lines >= TRIAL_LINES / 2 {
             self.latest.resize(LATEST_PLACES, Latest::default());
         } else {
-            self.latest = Vec::new();
+            self.stop_counting();
         }
-        let (mut offset, mut lines) = (self.indexed_bytes, 0);
-        while let Some((key_bytes, line_bytes)) = measure_line(&self.text[offset..]) {
-            self.add(offset, key_bytes, line_bytes);
-            offset += line_bytes;
-            lines += 1;
+        let (lines_before, mut group) = (self.lines, Vec::with_capacity(GROUP_LINES));
+        loop {
+            group.clear();
+            group.extend(std::iter::from_fn(|| self.next_line()).take(GROUP_LINES));
+            // Touched together, a group's places miss the cache together rather than one after another.
+            black_box(group.iter().filter_map(|line| self.latest.get(line.place)).fold(0, |any, it| any | it.index));
+            group.iter().for_each(|&line| self.add(line));
+            self.lines += group.len();
+            if group.len() < GROUP_LINES {
+                return (self.lines - lines_before) as u64;
+            }
         }
-        self.indexed_bytes = offset;
-        self.lines += lines;
-        lines as u64
     }
 
     #[inline]
-    fn add(&mut self, offset: usize, key_bytes: usize, line_bytes: usize) {
-        let (text, head) = (&self.text[offset..], Head::new(&self.text[offset..], line_bytes));
-        let latest = self.latest.get_mut(head.hash_of_first(key_bytes) % LATEST_PLACES);
-        if let Some(latest) = latest.as_ref().filter(|latest| latest.head == head && head != Head::default()) {
-            let entry = &mut self.sections[latest.section as usize][latest.index as usize];
-            if line_bytes <= Head::BYTES || entry.line(&self.text) == &text[..line_bytes] {
-                entry.count += 1;
+    fn next_line(&mut self) -> Option<Line> {
+        let (offset, text) = (self.indexed_bytes, &self.text[self.indexed_bytes..]);
+        let (key_bytes, bytes) = measure_line(text)?;
+        let head = Head::new(text, bytes);
+        self.indexed_bytes += bytes;
+        Some(Line { head, place: head.hash_of_first(key_bytes) % LATEST_PLACES, offset, key_bytes, bytes })
+    }
+
+    fn stop_counting(&mut self) {
+        std::mem::take(&mut self.latest).iter().for_each(|latest| latest.settle(&mut self.sections));
+    }
+
+    #[inline]
+    fn add(&mut self, Line { head, place, offset, key_bytes, bytes: line_bytes }: Line) {
+        let (text, mut latest) = (&self.text[offset..], self.latest.get_mut(place));
+        if let Some(latest) = latest.as_mut().filter(|latest| latest.head == head && head != Head::default()) {
+            let entry = || self.sections[latest.section as usize][latest.index as usize];
+            if line_bytes <= Head::BYTES || entry().line(&self.text) == &text[..line_bytes] {
+                latest.repeats += 1;
                 return;
             }
         }
         let section = section_of(&text[..key_bytes], self.sections.len());
         if let Some(latest) = latest {
-            *latest = Latest { head, section: section as u32, index: self.sections[section].len() as u32 };
+            latest.settle(&mut self.sections);
+            *latest = Latest { head, section: section as u32, index: self.sections[section].len() as u32, repeats: 0 };
         }
         let digit = Digit::new(text, key_bytes);
         let (offset, key_bytes, line_bytes) = (offset as u32, key_bytes as u32, line_bytes as u32);
@@ -237,6 +275,7 @@ impl Batch {
 
     /// Writes the whole lines as a run and forgets them. Returns where each section ended.
     fn drain_sorted(&mut self, out: &mut dyn Write) -> Result<Vec<u64>> {
+        self.stop_counting();
         let mut pending = Vec::with_capacity(WRITE_BYTES + Head::BYTES);
         let mut ends = Vec::with_capacity(self.sections.len());
         let mut run_bytes = 0;
@@ -267,7 +306,6 @@ impl Batch {
         out.write_all(&pending).map_err(Error::Write)?;
         self.text.drain(..self.indexed_bytes);
         (self.indexed_bytes, self.lines, self.entries) = (0, 0, 0);
-        self.latest.clear();
         Ok(ends)
     }
 }

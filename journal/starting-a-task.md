@@ -1,0 +1,47 @@
+# What a task pays to start, and to call `pactfs`
+
+## The problem
+
+On the baseline night, tasks' processes used 120 to 145 core-seconds, about half of all the CPU spent. Their own work was a small
+part: in the profile the kernel had more than the programs, most of it page faults and unmapping. The night starts `pactfs` about
+17,000 times and bash 8,000 times. [one-program.md](one-program.md) has the first attempts.
+
+## Loading the program
+
+`pactfs stat /` under `pactfs run`; median CPU of 300 interleaved runs, on a virtual machine at load 100. Compare within a column.
+
+| build | faults | ms | ms | ms |
+|---|---|---|---|---|
+| `/bin/true`, for scale | 51 | 1.49 | 1.45 | 1.39 |
+| baseline (5b4b6db) | 385 | 4.95 | 4.80 | |
+| linked statically, at a fixed address | 246 | 3.18 | 3.12 | |
+| fixed address, only libc and libm shared; first allocations from one area; `_exit` | 232 | 3.67 | 3.59 | 3.34 |
+| that, with the area faulted in by one `madvise` (in 64fe289, removed since) | 246 | | 3.67 | |
+| that, without the `madvise`, and file commands parsed by themselves: **kept** | 182 | | | 3.11 |
+
+Static linking was faster than the dynamic build beside it, by half a millisecond. We did not keep it. It would take away the system's
+name-service plug-ins and its security updates of libc, and it would silently switch off the fault check's clock jumps, which
+use `LD_PRELOAD`. It was only ever a build flag, and was not committed. The fixed address that we did keep gives up the
+randomisation of the program's own image; stack, heap and libraries are still randomised.
+
+Two wrong guesses. We expected the area to save a hundred faults against mimalloc's pages, but describing all 40 commands to clap
+took 400 KiB of it, so it saved about 35 until the file commands got their own parser. And faulting it in at once saved nothing: the
+cost is in the pages, not in the traps.
+
+The night's own task programs are subcommands of `pactfs`, so they too start sooner now, and so does the bare night. They were
+left out of the short parser, which only commands that users' tasks call go through.
+
+## Not starting bash
+
+`bash -c :` cost 2.9 ms there. A command that is only a program and plain words is now started directly, as make does, and anything
+else, or any failure to start, goes to bash. This helps a quiet night more than a troubled one, most of whose commands are wrapped in
+a `case`. The bare night still starts bash for every command. The gain was not measured by itself.
+
+## Round trips
+
+A patch task reads and writes 32 ranges, one after another, and held its slot for 150 to 220 ms to use 12 ms of CPU. A write at an
+offset reads nothing, so once one has succeeded in a transaction the next to that file cannot fail; it is now reported done at once, and
+travels with the next request. That removes one of the three remote calls for each range. Patch tasks now take 117 to 129 ms,
+measured on another machine, so the two figures do not show the gain.
+
+Lending a waiting task's slot to another would fill the idle fifth of the CPU. We did not: `--slots` promises a number of tasks at once.
