@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use pactfs_client::{Client, TO_THE_END};
 use pactfs_host::Host;
 use pactfs_types::coordinator::Request;
@@ -19,10 +19,10 @@ pub const FILES: [&str; 6] = ["/a", "/p/a", "/p/b", "/q/a", "/q/b", "/r/a"];
 /// Longer than a ticket lives.
 const SLEEP_MS_MAX: u64 = 12_000;
 
-/// Runs a few users on one client, until the run winds down.
-pub async fn run(world: &World, host: &Host, client: Client) {
-    let user = User { world, host, client };
-    join_all((0..world.dice.within(1..=3)).map(|_| user.work())).await;
+/// Runs a few users on one client, and an onlooker on another, until the run winds down.
+pub async fn run(world: &World, host: &Host, connect: impl Fn() -> Client) {
+    let (user, onlooker) = (User { world, host, client: connect() }, User { world, host, client: connect() });
+    join(join_all((0..world.dice.within(1..=3)).map(|_| user.work())), onlooker.look_on()).await;
     if world.dice.percent(80) {
         user.client.close().await;
     }
@@ -55,6 +55,15 @@ impl User<'_> {
             }
             let rest_ms = if dice.percent(30) { 1 } else { dice.within(1..=knobs.rest_ms) };
             self.host.sleep(std::time::Duration::from_millis(rest_ms)).await;
+        }
+    }
+
+    /// A client that writes is soon kept waiting by a deposed coordinator, and leaves it. One that only reads would
+    /// stay for as long as it got answers.
+    async fn look_on(&self) {
+        while !self.world.is_winding_down.load(Relaxed) {
+            _ = Recorder::query(&self.world.history, &self.client, None).ask(Question::Size(ORDER_FILE.clone())).await;
+            self.host.sleep(self.world.dice.millis(100..=1500)).await;
         }
     }
 
@@ -98,7 +107,7 @@ impl User<'_> {
 
     async fn query(&self) -> Result<()> {
         let dice = &self.world.dice;
-        let question = if dice.percent(60) { Question::Size(ORDER_FILE.clone()) } else { self.question() };
+        let question = if dice.percent(30) { Question::Size(ORDER_FILE.clone()) } else { self.question() };
         let at = self.snapshot().filter(|_| dice.percent(15));
         Recorder::query(&self.world.history, &self.client, at).ask(question).await.map(drop)
     }

@@ -241,8 +241,8 @@ impl World {
                 Box::new(datanode)
             }
             _ => {
-                let client = Client::new(host.clone(), network.clone(), &knobs.roster, knobs.options.clone());
-                workload::run(self, &host, client).await;
+                let connect = || Client::new(host.clone(), network.clone(), &knobs.roster, knobs.options.clone());
+                workload::run(self, &host, connect).await;
                 process.kill();
                 return Ok(());
             }
