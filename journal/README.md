@@ -10,6 +10,7 @@ machine, as their entries say.
 | [log-and-catch-up](log-and-catch-up.md) | How does a checked protocol survive real disks and long logs? |
 | [concurrency-control](concurrency-control.md) | How are transactions serializable with no locks? |
 | [database](database.md) | A B-tree or a merge tree? |
+| [sessions-and-pins](sessions-and-pins.md) | What shows a transaction open, and keeps its snapshot, with no write to begin it? |
 | [client-resume](client-resume.md) | How does an open transaction outlive its coordinator? |
 
 | blocks | the question |
@@ -23,6 +24,8 @@ machine, as their entries say.
 
 | jobs | the question |
 |---|---|
+| [the-night](the-night.md) | The baseline; then what was slow, in order, and what did not help? |
+| [starting-a-task](starting-a-task.md) | What does a task pay to start, and to call `pactfs`? |
 | [jobs-exactly-once](jobs-exactly-once.md) | How does a job happen once, whoever dies? |
 | [scheduling](scheduling.md) | How are slots kept busy with short tasks, and stragglers found? |
 | [shuffle](shuffle.md) | Maps' output in the filesystem, or on the workers? |

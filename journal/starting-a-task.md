@@ -31,6 +31,9 @@ cost is in the pages, not in the traps.
 The night's own task programs are subcommands of `pactfs`, so they too start sooner now, and so does the bare night. They were
 left out of the short parser, which only commands that users' tasks call go through.
 
+Timing the other commands that users' tasks call, which the night does not, found two more. A joined `batch` started eight threads
+that it had no use for (7.95 ms, now 4.57). And `put` of 4 KB reserved a MiB, which made mimalloc set itself up (3.24 ms, now 3.01).
+
 ## Not starting bash
 
 `bash -c :` cost 2.9 ms there. A command that is only a program and plain words is now started directly, as make does, and anything

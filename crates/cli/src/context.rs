@@ -98,6 +98,15 @@ pub fn block_on(threads: Threads, work: impl Future<Output = Result<()>>) -> Res
     run_on(builder, work)
 }
 
+/// For work that never blocks. Under a transaction it gets no threads: the owner does the encrypting, and starting them
+/// would more than double what a task's call costs.
+pub fn block_on_sparingly(work: impl Future<Output = Result<()>>) -> Result<()> {
+    match joined_socket() {
+        Some(_) => run_on(Builder::new_current_thread(), work),
+        None => block_on(Threads::Many, work),
+    }
+}
+
 fn run_on(mut builder: Builder, work: impl Future<Output = Result<()>>) -> Result<()> {
     let runtime = builder.enable_all().build()?;
     let result = runtime.block_on(work);

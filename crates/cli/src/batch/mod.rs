@@ -22,7 +22,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use self::execute::Executor;
 use self::request::{Action, Request};
-use crate::context::{Context, Threads, block_on};
+use crate::context::{Context, block_on_sparingly};
 
 /// In bytes of unanswered requests.
 const BUDGET: u32 = 256 << 20;
@@ -55,7 +55,7 @@ pub struct Batch {}
 
 impl Batch {
     pub fn run(self, context: &Context) -> Result<()> {
-        block_on(Threads::Many, async {
+        block_on_sparingly(async {
             let (replies, replies_to_write) = mpsc::channel();
             let dispatcher = Arc::new(Dispatcher {
                 executor: Executor::new(context)?,

@@ -226,8 +226,13 @@ async fn finish(change: Change) -> Result<(), Error> {
 }
 
 fn read_chunk(source: &mut impl Read) -> io::Result<Bytes> {
-    let mut chunk = Vec::with_capacity(CHUNK_BYTES);
-    source.take(CHUNK_BYTES as u64).read_to_end(&mut chunk)?;
+    // Tasks mostly write little, and the first large allocation of a process is a tenth of its running time.
+    const FIRST_BYTES: usize = 32 << 10;
+    let mut chunk = Vec::with_capacity(FIRST_BYTES);
+    if source.take(FIRST_BYTES as u64).read_to_end(&mut chunk)? == FIRST_BYTES {
+        chunk.reserve_exact(CHUNK_BYTES - FIRST_BYTES);
+        source.take((CHUNK_BYTES - FIRST_BYTES) as u64).read_to_end(&mut chunk)?;
+    }
     chunk.shrink_to_fit();
     Ok(chunk.into())
 }
