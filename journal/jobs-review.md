@@ -19,6 +19,10 @@ The second question found five bugs, and a sixth was known. Each has a test, whi
 | The reduces of a huge job could never be handed out | Each order names every map's run, and 64 orders for 400,000 maps are larger than a frame | an answer stops growing at 100,000 runs |
 | Killing a warden left its command's processes alive | They went to `init` | the worker is a subreaper too, and kills its children that are not wardens |
 
+The suite then found a seventh, which the reading had missed. A worker that claimed to hold the run of map 2 billion made the
+scheduler grow its table of tasks that far, under the board's lock. The fuzzer had to guess a running job's id, so it had
+passed until then. A task that its job lacks is now ignored wherever a worker can name one.
+
 The parent-death signal would also cover a worker and warden killed together. It reaches no grandchild, and needs a fork in
 place of `posix_spawn`, so we did not take it.
 

@@ -373,6 +373,7 @@ impl Board {
         let asleep_for = live.asleep_since.map(|since| now - since);
         job.job.spec.duplicates
             && job.phase == Phase::Running(stage)
+            && job.may_have(live.attempt.task)
             && stragglers::is_overdue(now - live.since, asleep_for, job.typical_time(stage), slots_to_spare)
     }
 

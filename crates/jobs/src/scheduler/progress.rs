@@ -188,7 +188,7 @@ impl JobProgress {
 
     fn open(&mut self, stage: Stage) -> Option<Chore> {
         (self.phase, self.queue) = (Phase::Running(stage), Queue::default());
-        for (index, task) in (0..).zip(&self.stages[stage as usize].tasks) {
+        for (index, task) in (0..self.task_count(stage)).zip(&self.stages[stage as usize].tasks) {
             if (!task.won || (stage == Stage::Map && self.runs.is_lost(index))) && task.live.is_empty() {
                 self.queue.waiting.insert(index);
                 for host in
@@ -236,6 +236,9 @@ impl JobProgress {
 
     pub fn note_holder(&mut self, index: u32, holder: NodeName, addr: &Arc<str>) {
         let map = TaskId { stage: Stage::Map, index };
+        if !self.may_have(map) {
+            return;
+        }
         self.runs.note_holder(index, holder, addr);
         if self.is_done(map) {
             self.stop_waiting(map);
@@ -274,7 +277,7 @@ impl JobProgress {
     pub fn retry(&mut self, id: TaskId) -> Option<Chore> {
         let (running, failures_max) = (self.phase == Phase::Running(id.stage), self.job.spec.max_attempts as usize);
         let awaits_runs = id.stage == Stage::Reduce && self.phase == Phase::Running(Stage::Map);
-        if !(running || awaits_runs) || self.is_done(id) || !self.task(id).live.is_empty() {
+        if !(running || awaits_runs) || !self.may_have(id) || self.is_done(id) || !self.task(id).live.is_empty() {
             return None;
         }
         let task = self.task(id);

@@ -152,3 +152,19 @@ fn the_reduces_of_a_huge_job_are_sent_a_few_at_a_time() {
         (received, orders_left) = (received + orders.len() as u64, orders_left - orders.len());
     }
 }
+
+/// The table of tasks once grew to hold whichever map a worker named.
+#[test]
+fn tasks_that_a_job_lacks_are_never_handed_out_whatever_a_worker_says() {
+    let mut script = Script::new(&[]);
+    script.admit(JOB, "ann");
+    let (id, task) = (AttemptId(Term(1), 0), TaskId { stage: Stage::Map, index: 9 });
+    let attempt = Attempt { id, job: JOB, shuffle: Shuffle::Workers, task, number: 0, duplicate: false, local: false };
+    script.enrol("w0", 4, vec![Update { attempt, progress: Progress::Running { asleep: true } }]);
+    script.plan(JOB, 1, &[]);
+    script.enrol_with_shelves("w1", 4, vec![], vec![(JOB, vec![7, u32::MAX])]);
+    let mut given = script.pass(2000, true);
+    script.end(attempt, Verdict::Interrupted(String::new()));
+    given.extend(script.pass(2000, true));
+    assert_eq!(tasks(&given), [(0, 0)]);
+}
