@@ -74,7 +74,7 @@ No promise rests on any of this. Only the stall does.
 
 ## Figures
 
-`cargo run --release -p pactfs-replica --example measure`: the name-replicas alone, in one process, with TLS, fsync and four
+`cargo run --release -p pactfs-replica --example commit_times`: the name-replicas alone, in one process, with TLS, fsync and four
 writers. One run, at a load average of 73 on 32 cores. Clients' own time to find a new coordinator is not included.
 
 | longest write stall | killed | paused |

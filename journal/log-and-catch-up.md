@@ -88,7 +88,7 @@ and it confirmed a read that lacked it. It now stops voting but keeps applying.
 
 ## Figures
 
-`cargo run --release -p pactfs-replica --example measure`: three namenodes and two arbiters in one process, with TLS and
+`cargo run --release -p pactfs-replica --example commit_times`: three namenodes and two arbiters in one process, with TLS and
 fsync, and 4 KiB batches. One run, at a load average of 73 on 32 cores, so these are far from the machine's limits.
 
 | | a second | median | p99 |

@@ -61,6 +61,8 @@ Folders' names could be cached safely, since `Expect` catches a stale one; that 
 set-uid program, and before 3.15 (Debian 12 has 3.14) it fails for ordinary users. So `run --mount` uses a mount namespace, which the kernel
 clears away itself, and the everyday mount leaves a shell waiting on a pipe. Rereading the code, we found that in a user namespace the kernel
 would refuse to write files whose owner has a local number but no mapping there; a transaction now shows every file as its user's.
+Running the tests as an ordinary user found one more such file, in nine failures: until it has asked, the kernel takes the top folder to be
+root's, so a command whose first act was to make something there was refused. A child now looks at that folder before the command starts.
 
 ## What was tried on it
 

@@ -12,6 +12,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, Result, anyhow, bail};
 use fuser::asynchronous::AsyncAdapter;
 use fuser::{Config, MountOption, Session, SessionUnmounter};
+use nix::unistd::Uid;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -59,7 +60,11 @@ impl Mount {
             }
             drop(serves);
         });
-        Ok(Self { tree, unmounter, serving, _janitor: janitor })
+        let mount = Self { tree, unmounter, serving, _janitor: janitor };
+        if !Uid::effective().is_root() {
+            tokio::task::block_in_place(|| introduce_top_folder(&folder)).context("cannot start sh")?;
+        }
+        Ok(mount)
     }
 
     /// Resolves when someone else has unmounted it.
@@ -101,6 +106,12 @@ fn check_device() -> Result<()> {
         _ => "load the kernel's module with `modprobe fuse`, or start the container with `--device /dev/fuse`",
     };
     bail!("a mount needs {DEVICE}: {error}; {advice}. `pactfs get` and `pactfs put` work without it")
+}
+
+/// Until someone asks, the kernel takes the top folder to be root's. In a user namespace that is nobody, and nothing
+/// may be made in nobody's folder.
+fn introduce_top_folder(folder: &Path) -> io::Result<()> {
+    Command::new("sh").args(["-c", r#"test -d "$1""#, "sh"]).arg(folder).stdin(Stdio::null()).status().map(drop)
 }
 
 /// Only root may. Everyone else's reads arrive 128 KiB at a time, which is slower.

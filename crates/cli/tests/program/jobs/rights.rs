@@ -70,9 +70,11 @@ fn on_a_shared_cluster_a_task_can_read_neither_keys_nor_another_users_task() {
     let worker = rig.nodes(pactfs_types::Role::Worker).remove(0);
     rig.kill(&worker).unwrap();
     let keys = rig.sh(&format!("realpath $(find cluster -name {worker}.toml)")).trim().to_owned();
+    let addr = rig.node(&worker).unwrap().addr;
     // The build folder may be closed to other accounts.
     let start = format!(
-        "cp {PROGRAM} local/pactfs; exec local/pactfs worker --config {keys} --data shared --task-accounts 61000-61009"
+        "cp {PROGRAM} local/pactfs
+        exec local/pactfs worker --config {keys} --listen {addr} --data shared --task-accounts 61000-61009"
     );
     let mut worker = rig.spawn(&start);
 

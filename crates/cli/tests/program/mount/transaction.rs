@@ -69,14 +69,16 @@ fn a_task_under_an_account_of_its_own_can_mount() {
     cluster.kill(&worker).unwrap();
     cluster.add_user("daemon", "daemon");
     cluster.put("/in", b"x\n");
-    let command = "cd $PACTFS_MOUNT$PACTFS_OUT; id -u > f; cat >> f; mv f g";
+    let command = "set -e; : > $PACTFS_MOUNT/top; cd $PACTFS_MOUNT$PACTFS_OUT; id -u > f; cat >> f; mv f g";
     let spec =
         format!("name = 'job'\ninput = ['/in']\noutput = '/out'\nmap = {{ mount = true, command = '{command}' }}");
     std::fs::write(cluster.scratch().join("job.toml"), spec).unwrap();
+    let addr = cluster.node(&worker).unwrap().addr;
     // The build folder may be closed to other accounts.
     cluster.sh(&format!(
         "chmod 755 .; cp {PROGRAM} pactfs
-        ./pactfs worker --config $(find cluster -name {worker}.toml) --data shared --task-accounts 61010-61019 &
+        ./pactfs worker --config $(find cluster -name {worker}.toml) --listen {addr} \
+            --data shared --task-accounts 61010-61019 &
         trap 'kill -9 $!' EXIT; pactfs --cluster daemon.toml job run job.toml"
     ));
     assert_eq!(cluster.cat("/out/g"), b"61010\nx\n");

@@ -1,4 +1,4 @@
-//! The name-replicas' own figures, with nothing above them: `cargo run --release --example measure [-- QUIET_SECONDS]`.
+//! The name-replicas' own figures, with nothing above them: `cargo run --release --example commit_times [-- QUIET_SECONDS]`.
 //!
 //! With a number it only commits for that long, and counts evictions. Load the machine meanwhile.
 
