@@ -134,7 +134,7 @@ impl Serve {
             Self::Namenode { flags, .. } => (Role::Namenode, flags, cores().clamp(2, 12)),
             Self::Arbiter(flags) => (Role::Arbiter, flags, 1),
             Self::Datanode(datanode) => (Role::Datanode, &datanode.flags, cores().clamp(2, 4)),
-            Self::Scheduler(flags) => (Role::Scheduler, flags, 2),
+            Self::Scheduler(flags) => (Role::Scheduler, flags, cores().clamp(2, 4)),
             Self::Worker(worker) => (Role::Worker, &worker.flags, cores().clamp(2, 4)),
         };
         start_logging(&flags.log, context.json || flags.log_format == "json")?;

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 /// What the scheduler works out once all maps have won.
 pub struct Routes {
-    runs: Vec<RunIndex>,
-    partitions: Vec<Partition>,
+    /// By reduce.
+    shares: Vec<(Partition, Vec<Segment>)>,
 }
 
 /// A worker, and the maps whose runs it has on its shelf.
@@ -41,21 +41,22 @@ pub(super) struct Segment {
 }
 
 impl Routes {
-    /// `runs` are in the order of their maps.
+    /// `runs` are in the order of their maps. All searching is done here, outside the board's lock, and one run at a
+    /// time, while its index is in the cache.
     pub fn new(partitioning: Partitioning, runs: Vec<RunIndex>) -> Self {
-        Self { partitions: partitioning.partitions(&runs), runs }
+        let mut shares = Vec::from_iter(partitioning.partitions(&runs).into_iter().map(|it| (it, Vec::new())));
+        for (map, run) in (0..).zip(runs) {
+            for (partition, segments) in &mut shares {
+                segments.extend(Some(Segment { map, bytes: run.locate(partition) }).filter(|it| it.length() > 0));
+            }
+        }
+        shares.iter_mut().for_each(|(_, segments)| segments.shrink_to_fit());
+        Self { shares }
     }
 
     pub fn input(&self, reduce: u32, holders: Arc<[Holder]>) -> ReduceInput {
-        let partition = self.partitions[reduce as usize].clone();
-        let segments = (0..).zip(&self.runs).map(|(map, run)| Segment { map, bytes: run.locate(&partition) });
-        ReduceInput { segments: segments.filter(|segment| segment.length() > 0).collect(), partition, holders }
-    }
-}
-
-impl ReduceInput {
-    pub fn runs_named(&self) -> usize {
-        self.segments.len() + self.holders.iter().map(|holder| holder.maps.len()).sum::<usize>()
+        let (partition, segments) = self.shares[reduce as usize].clone();
+        ReduceInput { partition, segments, holders }
     }
 }
 
