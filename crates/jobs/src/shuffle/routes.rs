@@ -60,6 +60,12 @@ impl Routes {
     }
 }
 
+impl ReduceInput {
+    pub fn runs_named(&self) -> usize {
+        self.segments.len() + self.holders.iter().map(|holder| holder.maps.len()).sum::<usize>()
+    }
+}
+
 impl Segment {
     pub fn length(&self) -> u64 {
         self.bytes.end.saturating_sub(self.bytes.start)
