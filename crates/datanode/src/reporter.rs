@@ -2,6 +2,7 @@
 //! all that may wait for a disk or a peer to other tasks.
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -115,9 +116,7 @@ impl Reporting {
 
     async fn obey(&mut self, news: &News, mut orders: Orders) {
         let received = self.node.host.now();
-        if self.node.filesystem.is_none() {
-            self.swear(orders.filesystem).await;
-        }
+        self.swear(orders.filesystem).await;
         self.turn = Some(orders.turn);
         self.node.gate.open(orders.turn.reign, orders.now_ms, &orders.revoked, received);
         if !orders.heard {
@@ -131,12 +130,19 @@ impl Reporting {
         orders.fetch.into_iter().for_each(|fetch| self.start_fetch(fetch));
     }
 
+    /// Unless the disk belongs to one already.
     async fn swear(&mut self, filesystem: FilesystemId) {
-        let disk = self.node.disk.clone();
-        if let Err(error) = self.node.host.blocking(move || allegiance::swear(&*disk, filesystem)).await {
-            self.node.host.halt(&format!("the disk failed to record its filesystem: {error}"));
+        let host = self.node.host.clone();
+        while self.node.filesystem.is_none() {
+            let disk = self.node.disk.clone();
+            match host.blocking(move || allegiance::swear(&*disk, filesystem)).await {
+                Ok(()) => self.node.filesystem = Some(filesystem),
+                Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+                    host.sleep(self.complain("the disk is too full to record its filesystem".to_owned())).await;
+                }
+                Err(error) => host.halt(&format!("the disk failed to record its filesystem: {error}")),
+            }
         }
-        self.node.filesystem = Some(filesystem);
     }
 
     fn start_check(&mut self, check: Check) {

@@ -134,3 +134,16 @@ fn nobody_gives_up_a_sound_log_for_the_store_of_a_namenode_that_has_lost_its_own
         assert_eq!(client.read(&file).await.unwrap(), "second");
     });
 }
+
+#[test]
+fn a_new_datanode_with_a_full_disk_waits_for_room() {
+    play(2, |world| async move {
+        let datanode = world.all(Role::Datanode).next().unwrap();
+        datanode.disk().set_full(true);
+        world.host.sleep(5 * SECOND).await;
+        assert!(datanode.process().is_some());
+
+        datanode.disk().set_full(false);
+        until(&world, || datanode.disk().open("filesystem").is_ok()).await;
+    });
+}
