@@ -74,3 +74,22 @@ bcftools in transactions; and kill coordinators, a datanode, the mount and a wor
 - SQLite in WAL mode, on one everyday mount, passed its integrity check.
 - An everyday mount was paused for 24 s. An open reader carried on; a file with uncommitted writes failed at `close`; new files worked.
 - As an ordinary user, the everyday mount was gone after both SIGTERM and SIGKILL.
+
+## What a review found
+
+Twenty processes recorded their calls through two everyday mounts for 36 s, once, while the coordinator and a datanode were killed and paused, apart
+and together (load about 50). Of 15,558 operations none got `EIO`, the slowest took 1.0 s, and nothing confirmed was lost. But:
+
+| | seen | cause | now |
+|---|---|---|---|
+| a growing file read wrong | 201 of 1,102 reads. With no faults, zeros at its end in 0 of 357 for a lone reader, and 56 of 339 beside a loop of `stat` | reasoned: the kernel pads the last page with zeros, and another's `stat` raises the size before the reader copies it | open. Direct I/O should end it, at the price above |
+| an append in two parts | 76 of 2,529. With no faults, 0 of 438 with one writer on each mount, and 39 of 525 with two | reasoned: the kernel splits a write at a page, and another's `close` commits between the parts | open; the document had promised otherwise |
+| a stale size | 1 of 3,713 stats, 5 ms after the commit | not established | open |
+| `ESTALE` from `open` of a file being replaced | 2 of 3,235 | the kernel tries only twice | open |
+
+Reading the code found a loss of confirmed data. A file that one mount removed while open became private there, even if another mount had just
+linked it; whoever then opened the *new* name on the first mount wrote to the private copy, and `fsync` succeeded (14 of the 16 races in which the link won).
+Having the removal itself report the count of links was not enough, since that count is not validated. A private file's node is now also retired, so
+no name leads to it. Run again after that, the race lost 0 of 17, and the record showed the same four faults and no other.
+
+`pactfs bench mount` at load 50, once: writes 213 MB/s against the library's 551, and reads 482 against 1,311. Neither is half.

@@ -157,9 +157,9 @@ impl Tree {
         let path = self.locate(name, &mut step)?;
         let hidden = self.hide(doomed.as_ref(), name, &path, &mut step)?;
         if hidden.iter().all(|(number, _)| Some(*number) != node.as_ref().map(|node| node.number)) {
-            step.push(Op::Remove { path, what });
+            step.push(Op::Remove { path: path.clone(), what });
         }
-        self.files.run(step).await?;
+        self.run_removal(doomed.as_mut(), &path, step).await?;
         self.note_removal(doomed.as_mut(), name, hidden);
         Ok(())
     }
@@ -175,8 +175,8 @@ impl Tree {
         let mut step = Step::new();
         let (from, to) = (self.locate(old, &mut step)?, self.locate(&new, &mut step)?);
         let hidden = self.hide(doomed.as_ref(), &new, &to, &mut step)?;
-        step.push(Op::Rename { from, to, replace });
-        self.files.run(step).await?;
+        step.push(Op::Rename { from, to: to.clone(), replace });
+        self.run_removal(doomed.as_mut(), &to, step).await?;
         self.note_removal(doomed.as_mut(), &new, hidden);
         if let Some(moved) = moved {
             self.nodes.lock().rename(moved.number, old, Some(new));
@@ -218,12 +218,34 @@ impl Tree {
         renames.collect()
     }
 
+    /// Runs a step that takes `path` from its file. Another mount may have linked or moved that file since it was
+    /// doomed, and writes to a file that lives on must not be kept private: so the step itself tells what it removed.
+    async fn run_removal(&self, doomed: Option<&mut Doomed<'_>>, path: &FsPath, step: Step) -> Result<()> {
+        if let Some(doomed) = doomed.filter(|doomed| doomed.is_needed && !self.is_transaction()) {
+            let telling = [stat_op(path)].into_iter().chain(step.clone()).collect();
+            match self.files.run(telling).await.map_err(Fault::from).and_then(last_stat) {
+                Ok(removed) => {
+                    doomed.is_needed = removed.inode == doomed.state.shown().inode && removed.links == 1;
+                    return Ok(());
+                }
+                // A rename may go ahead though there is nothing left to replace.
+                Err(Fault(Errno::ENOENT)) => doomed.is_needed = false,
+                Err(fault) => return Err(fault),
+            }
+        }
+        Ok(self.files.run(step).await.map(drop)?)
+    }
+
     fn note_removal(&self, doomed: Option<&mut Doomed>, name: &Name, hidden: Vec<(INodeNo, Name)>) {
         let Some(doomed) = doomed else { return };
-        doomed.state.is_private |= doomed.is_needed && !self.is_transaction();
         let mut nodes = self.nodes.lock();
         nodes.rename(doomed.node.number, name, None);
         nodes.hidden.extend(hidden);
+        if doomed.is_needed && !self.is_transaction() && nodes.path(doomed.node.number).is_err() {
+            doomed.state.is_private = true;
+            // A count of links is not validated, so one made at this very moment may yet lead to the file.
+            nodes.retire(doomed.node.number);
+        }
     }
 
     async fn node_at(&self, name: &Name) -> Result<Option<Arc<Node>>> {

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::{ErrorKind, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use super::{Mounted, cluster, has_mounts};
 use crate::support::{eventually, random_bytes};
@@ -73,6 +74,30 @@ fn writes_to_a_file_that_another_has_replaced_fail_and_spare_the_new_one() {
         assert_eq!(file.sync_all().unwrap_err().kind(), ErrorKind::StaleNetworkFileHandle);
     }
     assert_eq!(cluster.cat("/f"), b"theirs\n");
+}
+
+#[test]
+fn a_file_that_another_mount_saves_from_removal_keeps_what_is_written_to_it() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let (here, there) = (Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there"));
+    for round in 0..200 {
+        let (doomed, saved) = (format!("doomed{round}"), format!("saved{round}"));
+        let _open = File::create(here.path(&doomed)).unwrap();
+        fs::write(here.path("next"), "").unwrap();
+        let is_saved = std::thread::scope(|scope| {
+            scope.spawn(|| match round % 2 {
+                0 => fs::remove_file(here.path(&doomed)).unwrap(),
+                _ => fs::rename(here.path("next"), here.path(&doomed)).unwrap(),
+            });
+            std::thread::sleep(Duration::from_micros(round * 10));
+            fs::hard_link(there.path(&doomed), there.path(&saved)).is_ok()
+        });
+        if is_saved {
+            let mut file = File::create(here.path(&saved)).unwrap();
+            file.write_all(b"confirmed").and_then(|()| file.sync_all()).unwrap();
+            assert_eq!(fs::read(there.path(&saved)).unwrap(), b"confirmed", "round {round}");
+        }
+    }
 }
 
 #[test]
