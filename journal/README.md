@@ -37,5 +37,6 @@ machine, as their entries say.
 | [one-program](one-program.md) | Can one program be both a server and a quick command? |
 | [mount](mount.md) | How do unmodified programs take part in a transaction? |
 | [python-and-dashboard](python-and-dashboard.md) | How is it reached from Python, and from a browser? |
+| [simulator](simulator.md) | What do seeded faults find in the production code, and what do they miss? |
 | [security](security.md) | What can a hostile peer do? |
 | [fair-peers](fair-peers.md) | What is a fair comparison with Spark, MapReduce and HDFS? |
