@@ -82,8 +82,8 @@ and together (load about 50). Of 15,558 operations none got `EIO`, the slowest t
 
 | | seen | cause | now |
 |---|---|---|---|
-| a growing file read wrong | 201 of 1,102 reads. With no faults, zeros at its end in 0 of 357 for a lone reader, and 56 of 339 beside a loop of `stat` | reasoned: the kernel pads the last page with zeros, and another's `stat` raises the size before the reader copies it | open. Direct I/O should end it, at the price above |
-| an append in two parts | 76 of 2,529. With no faults, 0 of 438 with one writer on each mount, and 39 of 525 with two | reasoned: the kernel splits a write at a page, and another's `close` commits between the parts | open; the document had promised otherwise |
+| a growing file read wrong | 201 of 1,102 reads. With no faults, zeros at its end in 0 of 357 for a lone reader, and 56 of 339 beside a loop of `stat` | reasoned: the kernel pads the last page with zeros, and another's `stat` raises the size before the reader copies it | fixed from Linux 6.6; see below |
+| an append in two parts | 76 of 2,529. With no faults, 0 of 438 with one writer on each mount, and 39 of 525 with two | reasoned: the kernel splits a write at a page, and another's `close` commits between the parts | fixed from Linux 6.6; see below |
 | a stale size | 1 of 3,713 stats, 5 ms after the commit | not established | open |
 | `ESTALE` from `open` of a file being replaced | 2 of 3,235 | the kernel tries only twice | open |
 
@@ -93,3 +93,11 @@ Having the removal itself report the count of links was not enough, since that c
 no name leads to it. Run again after that, the race lost 0 of 17, and the record showed the same four faults and no other.
 
 `pactfs bench mount` at load 50, once: writes 213 MB/s against the library's 551, and reads 482 against 1,311. Neither is half.
+
+## Direct I/O after all
+
+A wrong byte outweighs a slow read, so the everyday mount now uses direct I/O wherever the kernel can also map such files, which is from
+6.6. A transaction's mount keeps the page cache, since nobody else changes its files. The reviewer's record, run again unchanged under the
+same faults, once: 0 of 1,204 reads of the growing file were wrong, 0 of 3,223 appends were split, and nothing else failed. It showed no
+stale size and no `ESTALE` either, but those were rare before and we changed nothing aimed at them, so they stay listed.
+The price is the slow small reads measured above. Serving them from a page cache that only ever holds whole pages is what we would try next.

@@ -10,7 +10,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fuser::{Errno, SetAttr};
@@ -127,6 +127,7 @@ pub struct OpenFile {
     node: Arc<Node>,
     opened_at: u64,
     read_ahead: Mutex<ReadAhead>,
+    refreshed_at: Mutex<Instant>,
 }
 
 impl OpenFile {
@@ -151,6 +152,16 @@ impl Tree {
             Err(Fault::STALE) => Ok(()),
             Err(fault) => Err(fault),
         }
+    }
+
+    /// Notices others' commits to an open file, unless it has looked within `gap`.
+    pub async fn refresh_every(&self, gap: Duration, file: &OpenFile) -> Result<()> {
+        let asked_at = Instant::now();
+        if asked_at.duration_since(*file.refreshed_at.lock()) >= gap {
+            self.refresh(&file.node, &mut *self.lock(&file.node).await?).await?;
+            *file.refreshed_at.lock() = asked_at;
+        }
+        Ok(())
     }
 
     pub async fn learn(&self, node: &Node, state: &mut State, stat: Stat) -> Result<()> {
@@ -239,7 +250,12 @@ impl Tree {
             self.draft(node, state).await?.truncate(0);
         }
         state.handles += 1;
-        Ok(OpenFile { node: node.clone(), opened_at: self.tick(), read_ahead: Mutex::default() })
+        Ok(OpenFile {
+            node: node.clone(),
+            opened_at: self.tick(),
+            read_ahead: Mutex::default(),
+            refreshed_at: Mutex::new(Instant::now()),
+        })
     }
 
     pub async fn read(&self, file: &OpenFile, range: Range<u64>) -> Result<Bytes> {

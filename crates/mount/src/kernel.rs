@@ -6,6 +6,7 @@
 use std::ffi::OsStr;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -44,6 +45,9 @@ pub struct Kernel {
     tree: Arc<Tree>,
     notifier: Arc<OnceLock<Notifier>>,
     accounts: Accounts,
+    /// Whether reads and writes go past the page cache. They must where others can change a file: the kernel pads
+    /// the last page with zeros, and serves those as data if it hears of a larger size meanwhile.
+    is_direct: AtomicBool,
     files: Mutex<FxHashMap<FileHandle, Arc<OpenFile>>>,
     folders: Mutex<FxHashMap<FileHandle, OpenFolder>>,
 }
@@ -58,7 +62,14 @@ struct OpenFolder {
 impl Kernel {
     pub fn new(tree: Arc<Tree>, notifier: Arc<OnceLock<Notifier>>) -> Self {
         let accounts = Accounts::new(!tree.is_transaction());
-        Self { tree, notifier, accounts, files: Mutex::default(), folders: Mutex::default() }
+        Self {
+            tree,
+            notifier,
+            accounts,
+            is_direct: AtomicBool::new(false),
+            files: Mutex::default(),
+            folders: Mutex::default(),
+        }
     }
 
     fn entry(&self, (node, stat): (Arc<Node>, Stat)) -> EntryResponse {
@@ -88,6 +99,7 @@ impl Kernel {
         let handle = FileHandle(self.tree.tick());
         self.files.lock().insert(handle, Arc::new(file));
         let flags = if access.write { FopenFlags::empty() } else { FopenFlags::FOPEN_NOFLUSH };
+        let flags = if self.is_direct.load(Ordering::Relaxed) { flags | FopenFlags::FOPEN_DIRECT_IO } else { flags };
         Ok((OpenResponse::new(handle, flags), state.shown()))
     }
 }
@@ -98,6 +110,10 @@ impl AsyncFilesystem for Kernel {
         for wish in [InitFlags::FUSE_ATOMIC_O_TRUNC, InitFlags::FUSE_AUTO_INVAL_DATA, InitFlags::FUSE_PARALLEL_DIROPS] {
             _ = config.add_capabilities(wish);
         }
+        // Before Linux 6.6 such files could not be mapped. A transaction's files change only through its own mount.
+        let is_direct =
+            !self.tree.is_transaction() && config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP).is_ok();
+        self.is_direct.store(is_direct, Ordering::Relaxed);
         _ = config.set_max_write(TRANSFER_BYTES);
         _ = config.set_max_background(BACKGROUND_REQUESTS_MAX);
         Ok(())
@@ -256,7 +272,12 @@ impl AsyncFilesystem for Kernel {
         _: OpenFlags,
         _: Option<LockOwner>,
     ) -> Result<ReadResponse> {
-        Ok(ReadResponse::new(self.tree.read(&*self.file(handle)?, offset..offset + u64::from(size)).await?))
+        let file = self.file(handle)?;
+        if self.is_direct.load(Ordering::Relaxed) {
+            // The kernel does not ask for a stat before such a read.
+            self.tree.refresh_every(STAT_TIME, &file).await?;
+        }
+        Ok(ReadResponse::new(self.tree.read(&file, offset..offset + u64::from(size)).await?))
     }
 
     async fn write(

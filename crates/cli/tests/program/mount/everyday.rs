@@ -138,3 +138,24 @@ fn a_bad_folder_or_an_unreachable_cluster_says_what_to_do() {
     cluster.try_sh("mkdir mount; pactfs mount --timeout 200ms mount").failed(1, "pactfs status");
     assert!(!has_mounts(cluster.scratch()));
 }
+
+/// Through the page cache, a reader got the zeros that pad the last page whenever another's `stat` raised the size.
+#[test]
+fn a_file_that_another_mount_extends_never_reads_as_zeros() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    if release.split('.').take(2).map(|number| number.parse().unwrap_or(0)).lt([6, 6]) {
+        return eprintln!("skipped: this fault is known before Linux 6.6");
+    }
+    let (here, there) = (Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there"));
+    let (mut file, growing) = (File::create(here.path("growing")).unwrap(), there.path("growing"));
+    std::thread::scope(|scope| {
+        let writer =
+            scope.spawn(move || (0..300).for_each(|_| file.write_all(b"xxxxxxxx").and(file.sync_all()).unwrap()));
+        let growing = &growing;
+        scope.spawn(move || (0..3000).for_each(|_| _ = fs::metadata(growing)));
+        while !writer.is_finished() {
+            assert!(fs::read(growing).unwrap().iter().all(|&byte| byte == b'x'));
+        }
+    });
+}
