@@ -115,11 +115,16 @@ def test_a_stopped_cluster_times_out_and_ctrl_c_is_heard(own_cluster):
     own_cluster.run("cluster", "down", "--dir", own_cluster.folder)
     with pytest.raises(errors.Unavailable):
         pactfs.connect(own_cluster.file, timeout=0.2).listdir("/")
-    script = f"import pactfs; fs = pactfs.connect({own_cluster.file!r}, timeout=1e6); print(flush=True); fs.listdir('/')"
+    # A suite that was started in the background has Ctrl-C ignored, and Python would leave it so.
+    script = "import pactfs, signal; signal.signal(signal.SIGINT, signal.default_int_handler)\n"
+    script += f"fs = pactfs.connect({own_cluster.file!r}, timeout=1e6); print(flush=True); fs.listdir('/')"
     with subprocess.Popen([sys.executable, "-c", script], stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
         process.stdout.readline()
         process.send_signal(signal.SIGINT)
-        assert b"KeyboardInterrupt" in process.communicate(timeout=120)[1]
+        try:
+            assert b"KeyboardInterrupt" in process.communicate(timeout=120)[1]
+        finally:
+            process.kill()
 
 
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
