@@ -38,5 +38,7 @@ machine, as their entries say.
 | [mount](mount.md) | How do unmodified programs take part in a transaction? |
 | [python-and-dashboard](python-and-dashboard.md) | How is it reached from Python, and from a browser? |
 | [simulator](simulator.md) | What do seeded faults find in the production code, and what do they miss? |
+| [fault-check](fault-check.md) | What did real clients see while nodes failed under load? |
+| [scale](scale.md) | What gives way as the cluster and the namespace grow? |
 | [security](security.md) | What can a hostile peer do? |
 | [fair-peers](fair-peers.md) | What is a fair comparison with Spark, MapReduce and HDFS? |
