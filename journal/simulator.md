@@ -10,7 +10,7 @@ arbiter, datanode and client in one thread, on simulated time, disks and connect
     scripts/simulate 4711 --log debug      # one seed's story
     scripts/mutants                        # shows that it can fail
 
-A seed is 4 to 16 simulated seconds of work under about 15 faults, and then healing and checks. It takes about 35,000 steps and
+A seed is 4 to 16 simulated seconds of work under about 13 faults, and then healing and checks. It takes about 35,000 steps and
 45 to 70 ms of one core, on a machine that was busy with other work. `cargo test` runs seeds 0 to 299.
 
 ## Choices
@@ -45,9 +45,42 @@ a step of a protocol, single out one kind of message, or make one step of one vi
 | A reader was told `corrupt` of a block that was intact | 1 of 3,300 | One holder was down and written off, and the other came back empty. The row no longer said where the good copy was. | For a block down to one listed copy, readers also try written-off datanodes, and get `unavailable` |
 | A corrupt copy was never replaced | 16 of 30,000, with the next row | It was kept as the block's last hope, which only that coordinator's memory knew. Datanodes reported rot once, so the next coordinator took the copy for good. | They tell each new coordinator |
 | A datanode would not start | | Several flipped bits hit all three lines of its 78-byte label. | We first mended the lines bit by bit; 2 of 100,000 seeds flipped one bit twice. Now there are 64 lines. A label ruined whole still needs an operator. |
+| A new datanode stopped if its disk was full | 1 seed in a run that we cut short to fix it | It could not write its label. The seed failed only because room came back in the same instant: the simulator lets a process stop on a full disk. | It waits for room |
 | Every flush of the store slept 10 ms or more | A profile: seeds took 850 ms | A guard in the head of a `for` loop held the old view, and the flush waited for its readers to leave. | Taken out of the loop's head |
 
 No check, limit or fault was weakened to make a seed pass.
+
+## The long run
+
+At 20a5d7a, after the last fix, **none of 100,000 new seeds failed** (`scripts/simulate 2000000 --seeds 100000`; 518 s on 12 threads
+of a busy machine). That is 397 simulated hours, 1.46 million commits, 5.4 million deletions of a copy, 1.3 million faults, and the
+loss of a namenode's storage 123,328 times and of a datanode's 16,279 times. The run of 100,000 before it, at 80684e6, had the
+label's two failures.
+
+## Planted mistakes
+
+`crates/sim/mutants` has 54 patches: the model's 25 that are mistakes in code rather than overstated claims, and 29 of our own.
+**The simulator catches 45.** Each is given with the seed that failed. All ran for up to 2,000 seeds at dfef281, and the twelve left
+for up to 8,000 at 20a5d7a.
+
+| | Caught | Missed |
+|---|---|---|
+| The model's | `install_twice` 132, `cover_any_incarnation` 33, `arbiter_alone` 18, `cold_all_but_one` 33, `one_member` 4, `vote_any_incarnation` 6, `vote_when_sealed` 7169, `decide_early` 0, `no_view_is_covered` 62, `ignore_pending` 205, `member_alone` 18, `read_unconfirmed` 33, `read_skip_self` 13, `lost_without_arbiters` 2186, `longest_log` 705, `install_any_promise` 1865, `active_early` 1717, `no_rule_a` 0, `no_rule_b` 9, `no_rule_c` 10 | `keep_last_pending`, `install_members_only`, `install_any_incarnation`, `promise_in_memory`, `read_any_arbiter` |
+| Disks | `vote_before_fsync` 12, `trim_unflushed_log` 1, `receipt_before_fsync` 30, `rot_unchecked` 19 |  |
+| Commits and outcomes | `commit_twice` 2, `abort_unrecorded` 32, `answer_before_decision` 0, `forgotten_means_aborted` 21, `query_unconfirmed` 31, `replay_without_reads` 25, `ranges_unvalidated` 17 | `commit_after_session_end` |
+| Pins | `pins_not_inherited` 24, `pins_ignored` 6, `named_pins_lapse` 2, `released_pins_forgotten` 2 |  |
+| Reclaim | `free_while_superseded` 1, `free_unknown_transaction` 1, `hear_late_reports` 49, `unlisted_copies_kept` 0, `waiting_forgotten` 0, `holes_not_punched` 0 | `adopt_doomed_copy`, `delete_any_nonce` |
+| Repair | `trim_one_too_many` 1, `missing_copies_stay_listed` 12, `old_receipts_count` 775, `repair_stops_at_two` 2 | `last_copy_written_off` |
+
+Of the model's five that are missed, most need a restart or a lost disk at one step of one particular view change; the model's own
+random search missed `promise_in_memory` too. A real bug of that depth could be missed as well. `adopt_doomed_copy` and
+`last_copy_written_off` may be harmless by now, since a doomed copy is not reported and a dropped one is adopted again (reasoned).
+`read_skip_self` is not quite the model's: our coordinator steps down when it seals, so the patch removes that too.
+`commit_after_session_end` was caught at an earlier commit (c67773d, seed 542), so it is within reach but rare.
+
+Our wrong guess was that enough random faults would do. They missed `ignore_pending` and `active_early` in 2,000 seeds, so three
+runs in ten now only reshuffle who can form a view. They even missed `read_unconfirmed`: every client also wrote, was kept waiting
+by the deposed coordinator, and left it before it could answer wrongly. Each client machine now has an onlooker that only reads.
 
 ## What it does not check
 
