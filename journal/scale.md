@@ -36,6 +36,17 @@ We then blamed the shuffle, where each reduce asks every worker. The timeline sa
 and patch tasks 42%, for 7 ms of processor each. A patch task makes 32 reads in turn, each of which goes to the coordinator and then to a datanode.
 Four slots to a core in place of two gained 10% at 128 machines and lost 7% at 8. Handing a task its block map would remove half of those trips; we have not built it.
 
+## The shuffle, at 484
+
+The first night there crawled once its reduces began, and one machine had opened 22,800 connections. We blamed the worker's 128 channels, which a reduce that asks
+483 peers in turn nearly always misses. A trial build with 1,024 reached 85% in 90 s against 106, and then crawled too, so it was not kept.
+
+Only then did we read the counters: 297,522 interrupted attempts. The test network had lost some links of about ten machines. From the code, not from a trace:
+one starved reduce strikes a holder off, which stops every reduce of that job that still lacks its input; the runs are recomputed, perhaps on another such
+worker; and a job with runs on all machines nearly always has one that somebody cannot reach. A run is saved only when it is lost a second time, and that
+is too slow a way out for thousands of runs. Untried: have a holder that one reduce cannot reach save its runs, and stop nobody; or let a job
+fall back to the filesystem after a few starved reduces. Either needs a test that cuts links between some pairs of many workers.
+
 ## Idle memory
 
 After a small night on 4 datanodes and 2 workers, and 25 s of rest (resident MiB, on a busy machine, one run each):
@@ -51,6 +62,7 @@ mimalloc returns memory only while allocating, and a thread only its own pages. 
 ## The crowd on 8 cores
 
 The first run of `scripts/crowd` ended before its fault: while 6,000 tasks started, at a load of 280, a `pactfs status` that the script was polling
-got no answer. The script now says so and polls on; what it demands of the result is unchanged. The second run had every answer right, and no task was tried again,
+got no answer. That is a finding: nothing gives namenodes the processor before tasks on their machine. The script now says so and polls on,
+which is less strict before the fault, and as strict after it. In the second run every `status` was answered. It had every answer right, and no task was tried again,
 but it still **exits 1**: 173 attempts were reported as interrupted. Those that we looked at had lost to a duplicate a moment before.
 We suspect that a commit which lost its conflict was sent again, and answered as expired. That is not confirmed, and we left the script's demand as it is.
