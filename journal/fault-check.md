@@ -17,6 +17,7 @@ run and have not changed.
 | one machine, seeds 317-319 | `7aa4e64` | 3 x 9 | 434 | 236,530 | 2,138 | held |
 | 13 machines | `7aa4e64` | 8.7 | 41 | 80,576 | 707 | held |
 | one machine, seed 401 | `0c9ccf8` | 11.2 | 160 | 63,998 | 957 | held |
+| one machine, seed 1255 | `7108d98` | 15.0 | 202 | 93,686 | 1,352 | held |
 
 **The hour and the half hour came after the fix for the bug below, but not after every fix.** Block compression and
 mends to the jobs, the namenode and the datanode landed later, and have had only the shorter runs. Both long runs are due
@@ -95,6 +96,6 @@ No planted bug set off `stale`, `bytes` or `repair`: only the hand-made historie
 - A broken system took over ten minutes to wind down, trying each unreadable folder in turn. It now stops at the first.
 - Every client that faults can reach also writes, so it may leave a deposed coordinator before that could answer a read
   wrongly. A bug in the confirming of reads has not been planted, and might be missed.
-- The load is modest: 70 to 160 transactions a second, with bursts at each fault, and some 1,200 files. Recovery at the
+- The load is modest: 65 to 155 transactions a second, with bursts at each fault, and some 1,200 files. Recovery at the
   target's size is not tested here.
 - On one machine only the wall clock jumps, and a power cut never tears a write.
