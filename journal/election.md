@@ -90,6 +90,10 @@ Ten fault-free minutes of the same (`-- 600`, at 77379db) evicted nobody. Compil
 and its disk: the load average ran from 15 to 93, with a median of 44, and for 45 s we added 24 writers of synced 1 MiB
 files. The longest commit took 606 ms. So no fsync of several seconds occurred; those are tested only on pretended disks.
 
+With whole clusters of processes and real clients, at 152d8db and a load average of about 60, once: the longest wait of 16 writers was
+0.05 s with a replica killed and 0.07 s with the coordinator killed; 0.56 and 0.61 s with them paused. A whole cluster of a926ef4's
+code took 3,102 writes in ten fault-free minutes, at loads from 28 to 76 on 32 cores, and proposed no new view.
+
 ## What testing found
 
 `crates/commit/tests` runs the state machines through named races and random faults. The first runs found three mistakes,

@@ -65,6 +65,11 @@ waiting for the worker's threads to get a core. Quiet nights at scale 0.4, on tm
 
 All are within the noise, so none was kept.
 
+## Where that left it
+
+Alternately with the baseline, 6ad1148's troubled nights took 13.1, 12.2 and 11.4 s against 20.9, 16.5 and 23.1, and its bare ones
+8.7, 8.2 and 8.0. [docs/performance.md](../docs/performance.md) has all the runs, and what disturbed them.
+
 ## What is left
 
 A profile of a quiet night on tmpfs, 312 core-seconds in all, taken before bash was bypassed and the sorter's last two changes:
