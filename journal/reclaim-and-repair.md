@@ -103,6 +103,10 @@ closed connection is now noticed at the next tick, within 0.1 s. Workers' heartb
 - **The most endangered block was not repaired first.** After a failover the keeper gave it to datanodes that had not
   reported yet; their first report, being out of turn, cancelled that; and safer blocks took the freed places. Now only a
   reporting datanode is given fetches, and blocks with one copy hold up the others while they wait.
+- **`status` said that no block was short while a datanode was dead.** It gave the rows' count, and a copy leaves the rows only after the
+  grace. For the same reason it could say so in the middle of a repair, if fetching caught up with the dropping of copies. A counter of
+  copies for each datanode would answer at once, but adds up to three rows to a commit for each block, and counts twice a block with two copies
+  down (reasoned, not measured). So the keeper goes round the copies of the datanodes that are down, a page at a time, which costs nothing while none is.
 
 ## Known gaps
 

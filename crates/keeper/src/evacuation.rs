@@ -103,8 +103,12 @@ impl Shared {
             Reason::WrittenOff => {
                 cursor.step(&blocks, page, |_| TopUp::Ordered(0));
                 copies.retain(|&copy| self.is_held_elsewhere(self.view(), name, copy));
-                if !copies.is_empty() {
-                    _ = self.sequence(move |shared, draft| shared.drop_written_off(draft, name, &copies, false)).await;
+                let stranded = copies.len();
+                let drop = move |shared: &Self, draft: &mut Draft| shared.drop_written_off(draft, name, &copies, false);
+                if stranded > 0
+                    && let Ok(kept) = self.sequence(drop).await
+                {
+                    self.stranded.lock().dropped(stranded - kept);
                 }
             }
             Reason::Draining => {

@@ -21,9 +21,10 @@
 //! | `reports`, `verdicts`, `watches` | the dialogue with each datanode; what becomes of each copy that it reports |
 //! | `inventory`, `fsck` | comparing disks with rows |
 //! | `fetches`, `repair`, `evacuation`, `compaction` | making new copies, and the reasons to |
-//! | `admin` | administrators' requests |
+//! | `admin`, `census` | administrators' requests; the figures of `pactfs status` |
 
 mod admin;
+mod census;
 mod compaction;
 mod config;
 mod evacuation;
@@ -51,9 +52,9 @@ use pactfs_types::keeper::{Orders, Report, Request, Response};
 use pactfs_types::ticket::{Key, Receipt, Signed};
 use pactfs_types::{BlockId, FilesystemId, Identity, NodeName, Position, Reign, TxnId};
 
+pub use crate::census::Census;
 pub use crate::config::Config;
 use crate::placement::Wish;
-use crate::registry::Presence;
 use crate::shared::Shared;
 
 /// A short change to the newest rows.
@@ -83,18 +84,10 @@ pub struct Setup {
     pub layout: Layout,
 }
 
-/// Datanodes that a new coordinator has not heard from yet count, for a moment, as neither live nor dead.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Census {
-    pub live: u32,
-    pub dead: u32,
-    pub under_replicated_blocks: u64,
-}
-
 /// One reign's keeper. It works in the background until it is dropped.
 pub struct Keeper {
     shared: Arc<Shared>,
-    _passes: [Task; 5],
+    _passes: [Task; 6],
 }
 
 impl Keeper {
@@ -107,6 +100,7 @@ impl Keeper {
             host.spawn(shared.clone().repair()),
             host.spawn(shared.clone().evacuate()),
             host.spawn(shared.clone().compact()),
+            host.spawn(shared.clone().count_stranded()),
         ];
         Self { shared, _passes: passes }
     }
@@ -173,10 +167,7 @@ impl Keeper {
     }
 
     pub fn census(&self) -> Census {
-        let under_replicated_blocks = self.shared.view().counters().under_replicated_blocks;
-        let registry = self.shared.registry.read();
-        let count = |presence| registry.all().filter(|datanode| datanode.presence == presence).count() as u32;
-        Census { live: count(Presence::Reporting), dead: count(Presence::Down), under_replicated_blocks }
+        self.shared.census()
     }
 
     /// A hint that [`Coordinator::has_ended`] now holds. Without it the keeper finds out a few seconds later.

@@ -18,6 +18,7 @@ use parking_lot::{Mutex, RwLock};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
+use crate::census::Stranded;
 use crate::compaction::Gatherings;
 use crate::evacuation::Rebalance;
 use crate::fetches::Fetches;
@@ -50,6 +51,7 @@ pub struct Shared {
     pub fetches: Mutex<Fetches>,
     pub gatherings: Mutex<Gatherings>,
     pub rebalance: Mutex<Rebalance>,
+    pub stranded: Mutex<Stranded>,
     pub fsck: Mutex<Option<Run>>,
 }
 
@@ -67,6 +69,7 @@ impl Shared {
             watches: Mutex::default(),
             fetches: Mutex::default(),
             rebalance: Mutex::default(),
+            stranded: Mutex::default(),
             fsck: Mutex::default(),
             ticket_key: key.for_tickets(),
             host,

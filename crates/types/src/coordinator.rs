@@ -220,6 +220,7 @@ pub struct Status {
     pub open_transactions: u64,
     pub datanodes_live: u32,
     pub datanodes_dead: u32,
+    /// Copies on dead datanodes do not count.
     pub under_replicated_blocks: u64,
     /// None unless `from` is serving as coordinator.
     pub commits: Option<Box<Commits>>,

@@ -82,6 +82,7 @@ pub(crate) async fn run(testbed: &Testbed, options: Options) -> Result<Report> {
             drop(phantoms.pop());
             until(&admin, |status| status.under_replicated_blocks > 0).await?;
             writer.take_longest_stall_s();
+            // This includes the grace.
             let repair_s = until(&admin, |status| status.under_replicated_blocks == 0).await?;
             report = report.with("dead_datanode_s", repair_s).with("repair_stall_s", writer.take_longest_stall_s());
             eprintln!("{}", report.to_json());

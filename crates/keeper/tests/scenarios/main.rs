@@ -156,6 +156,36 @@ async fn a_closed_connection_stops_placement_and_a_short_restart_copies_nothing(
 }
 
 #[tokio::test]
+async fn blocks_count_as_under_replicated_from_the_moment_that_their_datanode_is_down() {
+    let mut rig = Rig::start(FOUR).await;
+    rig.committed_blocks(11, "a b c").await;
+    rig.committed_blocks(6, "b c d").await;
+    let short = |rig: &Rig| rig.keeper.census().under_replicated_blocks;
+    rig.stop("a").await;
+    assert!(short(&rig) > 0, "though there are more than a page of them");
+    rig.until("all are counted", |rig| short(rig) == 11).await;
+    rig.stop("b").await;
+    rig.rounds(20).await;
+    assert_eq!(short(&rig), 17, "each is counted once");
+    rig.restart("a");
+    rig.restart("b");
+    rig.until("both are back", |rig| rig.keeper.census().dead == 0).await;
+    assert_eq!((short(&rig), rig.fetched.len()), (0, 0));
+}
+
+#[tokio::test]
+async fn no_block_is_under_replicated_only_once_a_dead_datanodes_last_copy_is_replaced() {
+    let mut rig = Rig::start(FOUR).await;
+    let blocks = rig.committed_blocks(23, "a b c").await;
+    rig.config.grace = Duration::ZERO;
+    rig.fail_over();
+    rig.rounds(3).await;
+    rig.stop("a").await;
+    rig.until("it says that all is repaired", |rig| rig.keeper.census().under_replicated_blocks == 0).await;
+    assert!(blocks.iter().all(|&block| rig.listed(block) == "b c d"));
+}
+
+#[tokio::test]
 async fn a_datanode_that_comes_back_empty_is_repaired_without_waiting_for_the_grace() {
     let mut rig = Rig::start("a@r/h b@r/h c@r/h").await;
     let blocks = rig.committed_blocks(11, "a b c").await;
