@@ -68,10 +68,18 @@ so that building pactfs needs no Python, and so that a panic becomes an exceptio
   name at `open`, so two appenders that create one log would conflict after hours of work. One step is run again by the coordinator.
 - **fsspec's defaults were not safe to inherit.** Its transaction commits files one by one, so ours is a real one. Its `exists` answers no to
   any error, so a script that skips finished work would take an outage for missing output.
+- **`close` does not mean "whole".** We first discarded a file only in our own `__exit__`. But `fsspec.open`, pandas and `TextIOWrapper`
+  call plain `close` on the way out of a failed block, and so published half a file. Patching fsspec's `OpenFile` would have mended one
+  caller of several. Instead the raw file, beneath them all, asks whether a new exception is being handled. Discarding silently would let
+  a deliberate `close` in an `except` block lose data, and an error of our own would hide the real one, so it raises the same one again.
+  The garbage collector was a second way in: an abandoned `ParquetWriter` writes its footer in `__del__`, and half a table looked whole.
+  The price is that `open(path, "w").write(text)` saves nothing, and warns. fsspec's own `open(compression=)` relies on that, so we replace it.
 - **`transaction()` is refused in a joined process**, as `run` inside `run` is: a participant cannot undo its block.
 - **A fork** copies no threads. Handles remember their process, and in a child they raise and are leaked. Dropping them could take a lock that
   nobody will release.
 - **pyarrow does not consult fsspec for an unknown scheme.** It needs `fsspec+pactfs://` or `filesystem=`; pandas takes `pactfs://`.
+  Arrow's registry of schemes is not exposed to Python, and we chose not to patch pyarrow's private functions at import. Trying every
+  pairing showed that `fsspec+pactfs://` *with* `filesystem=` wrote to a folder named `/fsspec+pactfs:`; both schemes are now ours.
 
 One 128 MiB file, in 1 MiB calls, development builds, one run: 284 MiB/s written and 180 read; 280 read in one call. Buffered reads fetch a
 buffer at a time and nothing ahead, which is the first thing to improve.

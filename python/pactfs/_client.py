@@ -141,7 +141,7 @@ class Transaction(Files):
             raise errors._of("expired", f"transaction {self.id} has been aborted; begin another")
         try:
             for file in self._writers:
-                file.close()
+                _io.publish(file)
         except BaseException:
             self.abort()
             raise

@@ -131,7 +131,7 @@ class Files:
         """As Python's `open`, and seekable. With `parents`, a new file's missing folders are made.
 
         Outside a transaction, a file reads as it was when it was opened, and what is written to it appears all at
-        once when it closes; or never, if an exception leaves its `with` block.
+        once when it closes; or never, if it is closed because of an exception, or not closed at all.
         """
         letters = [letter for letter in mode if letter in "rwxa"]
         if len(letters) != 1 or not set(mode) <= set("rwxa+bt") or {"b", "t"} <= set(mode):

@@ -1,16 +1,22 @@
 """Open files: Python's own buffering and text layers, over two kinds of raw file.
 
 A file that is only written takes effect all at once, when it closes. One that is read, or read and written, lives in a
-transaction: the caller's, or one of its own that commits when it closes. An exception that leaves a `with` block
-discards whatever has not taken effect.
+transaction: the caller's, or one of its own that commits when it closes.
+
+`close` alone does not show that a file is whole: fsspec, pandas, pyarrow and `io.TextIOWrapper` call it after an error
+too, and so does the garbage collector. Both cases are recognised here, beneath all of those layers, and publish nothing.
 """
 
 from __future__ import annotations
 
+import contextlib
 import io
 import json
 import operator
 import os
+import sys
+import traceback
+import warnings
 from collections.abc import Callable
 from typing import IO, TYPE_CHECKING, Any, cast
 
@@ -30,6 +36,8 @@ class Raw(io.RawIOBase):
         self.mode = mode
         self._position = 0
         self._finish = finish
+        # A file that is opened in an `except` block or a finalizer, as to write a report, may be closed there too.
+        self.allow_closing_here()
 
     def size(self) -> int:
         raise NotImplementedError
@@ -51,9 +59,14 @@ class Raw(io.RawIOBase):
         return self._position
 
     def close(self) -> None:
+        if self._finish and not self._finalizer_allowed and _in_finalizer():
+            self._dealloc_warn(self)
         finish, self._finish = self._finish, None
         try:
             if finish:
+                # Raised again rather than ignored, so that a `close` that returns has always saved the file.
+                if (error := sys.exc_info()[1]) and error is not self._error_allowed:
+                    raise error
                 finish()
         finally:
             self._release()
@@ -62,6 +75,21 @@ class Raw(io.RawIOBase):
     def discard(self) -> None:
         """Closes the file without letting it take effect. Buffers above it then have nowhere to flush to."""
         self._finish = None
+        self.close()
+
+    def allow_closing_here(self) -> None:
+        """The exception that is being handled now, or the finalizer that is running, says nothing about this file."""
+        self._error_allowed = sys.exc_info()[1]
+        self._finalizer_allowed = _in_finalizer()
+
+    def _dealloc_warn(self, _: object) -> None:
+        """Python's buffered and text layers call this on the file beneath them, when they are collected unclosed."""
+        finish, self._finish = self._finish, None
+        if finish:
+            warnings.warn(f"{self.name} was never closed, so what was written to it is discarded", RuntimeWarning)
+
+    def __del__(self) -> None:
+        self._dealloc_warn(self)
         self.close()
 
     def _release(self) -> None:
@@ -73,7 +101,7 @@ class Raw(io.RawIOBase):
             raise ValueError(f"{self.name} is closed")
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        self.discard() if kind else self.close()
+        discard(self) if kind else publish(self)
 
 
 class Blind(Raw):
@@ -169,15 +197,29 @@ class Transactional(Raw):
         self.__dict__.pop("_files", None)
 
 
+def publish(file: Any) -> None:
+    """Closes a file that is known to be whole."""
+    _raw_of(file).allow_closing_here()
+    file.close()
+
+
 def discard(file: Any) -> None:
-    """`Raw.discard`, through any layers."""
+    _raw_of(file).discard()
+
+
+def _in_finalizer() -> bool:
+    """pyarrow's ParquetWriter, for one, completes its file in `__del__`, which would pass half a table off as whole."""
+    return any(frame.f_code.co_name == "__del__" for frame, _ in traceback.walk_stack(sys._getframe()))
+
+
+def _raw_of(file: Any) -> Raw:
     buffered = getattr(file, "buffer", file)
-    getattr(buffered, "raw", buffered).discard()
+    return cast(Raw, getattr(buffered, "raw", buffered))
 
 
 class _AllOrNothing:
     def __exit__(self: Any, kind: type[BaseException] | None, *_: object) -> None:
-        discard(self) if kind else self.close()
+        discard(self) if kind else publish(self)
 
 
 class _Reader(io.BufferedReader):
@@ -197,6 +239,33 @@ class _Random(_AllOrNothing, io.BufferedRandom):
 
 class _Text(_AllOrNothing, io.TextIOWrapper):
     pass
+
+
+class Compressed(io.BufferedIOBase):
+    """A compressor and the file that it writes to, closed together. Compressors leave their file open."""
+
+    def __init__(self, compressor: IO[bytes], file: IO[bytes]) -> None:
+        self._raw = _raw_of(file)
+        self._compressor = compressor
+        self._file = file
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, buffer: ReadableBuffer, /) -> int:
+        return self._compressor.write(buffer)
+
+    def close(self) -> None:
+        super().close()
+        with contextlib.closing(self._file):
+            self._compressor.close()
+
+    def _dealloc_warn(self, source: object) -> None:
+        self._raw._dealloc_warn(source)
+
+    def __del__(self) -> None:
+        self._dealloc_warn(self)
+        self.close()
 
 
 def wrap(raw: Raw, text: bool, buffering: int, encoding: str, newline: str | None) -> IO[Any]:

@@ -5,13 +5,16 @@ from __future__ import annotations
 import datetime
 import os
 import posixpath
+import re
 from typing import IO, Any
 
 import fsspec.transaction
 from fsspec import AbstractFileSystem
+from fsspec.compression import compr
+from fsspec.core import get_compression
 from fsspec.utils import stringify_path
 
-from . import errors
+from . import _io, errors
 from ._client import Transaction, connect
 from ._files import Files
 from ._records import Stat
@@ -41,7 +44,8 @@ class PactFileSystem(AbstractFileSystem):
     As in object stores, writing a file makes its missing folders.
     """
 
-    protocol = "pactfs"
+    # pyarrow finds us only by the second, so that one must mean the same everywhere else.
+    protocol = ("pactfs", "fsspec+pactfs")
     root_marker = "/"
     transaction_type = _RealTransaction
 
@@ -62,7 +66,7 @@ class PactFileSystem(AbstractFileSystem):
         """`pactfs://a/b` and `pactfs:///a/b` are both `/a/b`."""
         if isinstance(path, list):
             return [cls._strip_protocol(each) for each in path]
-        return "/" + stringify_path(path).removeprefix("pactfs://").strip("/")
+        return "/" + re.sub(r"^(fsspec\+)?pactfs://", "", stringify_path(path)).strip("/")
 
     def info(self, path: str, **_: Any) -> dict[str, Any]:
         path = self._strip_protocol(path)
@@ -144,6 +148,22 @@ class PactFileSystem(AbstractFileSystem):
     def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **_: Any) -> None:
         with self._open(path, "xb" if mode == "create" else "wb") as file:
             file.write(value)
+
+    def open(
+        self,
+        path: str,
+        mode: str = "rb",
+        block_size: int | None = None,
+        cache_options: Any = None,
+        compression: str | None = None,
+        **options: Any,
+    ) -> Any:
+        """fsspec's own leaves the file beneath a compressor to the garbage collector, which publishes nothing here."""
+        compression = get_compression(path, compression)
+        if compression is None or "r" in mode or "b" not in mode:
+            return super().open(path, mode, block_size, cache_options, compression, **options)
+        file = super().open(path, mode, block_size, cache_options, **options)
+        return _io.Compressed(compr[compression](file, mode=mode[0]), file)
 
     def _open(self, path: str, mode: Any = "rb", block_size: int | None = None, **_: Any) -> IO[bytes]:
         buffering = block_size if isinstance(block_size, int) and block_size > 0 else -1

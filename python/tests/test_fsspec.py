@@ -1,5 +1,6 @@
 """fsspec's own suite for filesystems, and then the libraries that people reach it through."""
 
+import gc
 import pickle
 
 import fsspec
@@ -42,14 +43,119 @@ class TestOpen(abstract.AbstractOpenTests, Fixtures):
     pass
 
 
+def spec():
+    return fsspec.filesystem("pactfs")
+
+
 FRAME = pandas.DataFrame({"chromosome": ["chr1", "chr2"] * 50_000, "depth": range(100_000)})
 
 
-def test_pandas(home):
-    FRAME.to_csv(f"pactfs://{home}/new/depth.csv.gz", index=False)
-    assert pandas.read_csv(f"pactfs://{home}/new/depth.csv.gz").equals(FRAME)
-    FRAME.to_parquet(f"pactfs://{home}/depth.parquet")
-    assert pandas.read_parquet(f"pactfs://{home}/depth.parquet").equals(FRAME)
+@pytest.mark.parametrize("scheme", ["pactfs", "fsspec+pactfs"])
+def test_pandas_and_pyarrow_take_either_scheme(client, home, scheme):
+    url = f"{scheme}://{home}/new"
+    FRAME.to_csv(f"{url}/depth.csv.gz", index=False)
+    assert pandas.read_csv(f"{url}/depth.csv.gz").equals(FRAME)
+    for kind in ["parquet", "feather", "orc", "json", "pickle"]:
+        getattr(FRAME, f"to_{kind}")(f"{url}/depth.{kind}")
+        assert getattr(pandas, f"read_{kind}")(f"{url}/depth.{kind}").equals(FRAME)
+    table = pyarrow.parquet.read_table(f"{url}/depth.parquet", filesystem=spec())
+    pyarrow.parquet.write_table(table, f"{url}/again", filesystem=spec())
+    assert client.exists(f"{home}/new/again")
+
+
+OPENERS = {
+    "fsspec.open": lambda url, mode, compression: fsspec.open(url, mode, compression=compression),
+    "filesystem.open": lambda url, mode, compression: spec().open(url, mode, compression=compression),
+}
+
+
+@pytest.mark.parametrize("compression", [None, "gzip", "bz2", "zip"])
+@pytest.mark.parametrize("mode", ["wb", "wt", "xb"])
+@pytest.mark.parametrize("opener", OPENERS)
+def test_an_exception_publishes_nothing(client, home, opener, mode, compression):
+    url, data = f"pactfs://{home}/f", b"x" * 3_000_000 if "b" in mode else "x" * 3_000_000
+    with pytest.raises(ZeroDivisionError), OPENERS[opener](url, mode, compression) as file:
+        file.write(data)
+        file.flush()
+        1 / 0
+    del file
+    gc.collect()
+    assert client.listdir(home) == []
+
+    with OPENERS[opener](url, mode, compression) as file:
+        file.write(data)
+    with fsspec.open(url, "r" + mode[1], compression=compression) as written:
+        assert written.read() == data
+
+
+class Unprintable:
+    def __str__(self):
+        1 / 0
+
+    def __reduce__(self):
+        1 / 0
+
+
+def parquet_then_an_error(url):
+    table = pyarrow.Table.from_pandas(FRAME)
+    with pyarrow.parquet.ParquetWriter(f"fsspec+{url}", table.schema) as writer:
+        writer.write_table(table)
+        1 / 0
+
+
+def parquet_left_open(url):
+    table = pyarrow.Table.from_pandas(FRAME)
+    writer = pyarrow.parquet.ParquetWriter(url, table.schema, filesystem=spec())
+    writer.write_table(table)
+    1 / 0
+
+
+def dataset_then_an_error(url):
+    table = pyarrow.Table.from_pandas(FRAME)
+
+    def batches():
+        yield from table.to_batches(1000)
+        1 / 0
+
+    pyarrow.dataset.write_dataset(batches(), url, schema=table.schema, format="csv", filesystem=spec())
+
+
+def several_then_an_error(url):
+    with fsspec.open_files(f"{url}-*", "wb", num=3) as files:
+        for file in files:
+            file.write(b"half")
+        1 / 0
+
+
+SPOILED = pandas.DataFrame({"depth": [*range(300_000), Unprintable()]})
+
+
+@pytest.mark.filterwarnings("ignore:.*never closed")
+@pytest.mark.parametrize(
+    "write",
+    [
+        SPOILED.to_csv,
+        lambda url: SPOILED.to_csv(url, compression="gzip"),
+        SPOILED.to_pickle,
+        parquet_then_an_error,
+        parquet_left_open,
+        dataset_then_an_error,
+        several_then_an_error,
+    ],
+)
+def test_a_library_that_fails_halfway_publishes_nothing(home, write):
+    with pytest.raises(ZeroDivisionError):
+        write(f"pactfs://{home}/f")
+    gc.collect()
+    assert spec().find(home) == []
+
+
+@pytest.mark.parametrize("compression", [None, "gzip"])
+@pytest.mark.parametrize("mode", ["wb", "wt"])
+def test_a_file_that_is_never_closed_is_discarded_with_a_warning(client, home, mode, compression):
+    with pytest.warns(RuntimeWarning, match="never closed"):
+        spec().open(f"{home}/f", mode, compression=compression).write(b"half" if "b" in mode else "half")
+    assert client.listdir(home) == []
 
 
 def test_pyarrow_publishes_a_whole_dataset_in_one_transaction(client, home):

@@ -94,3 +94,19 @@ def test_the_standard_library_takes_them_for_files(client, home):
         archive.writestr("inner.gz", gzip.compress(b"ACGT" * 100_000))
     with client.open(f"{home}/deep/a.zip", "rb") as file:
         assert gzip.open(zipfile.ZipFile(file).open("inner.gz")).read() == b"ACGT" * 100_000
+
+
+def test_a_close_that_returns_has_saved_the_file(client, home):
+    doubtful = client.open(f"{home}/doubtful", "w")
+    txn = client.transaction()
+    txn.open(f"{home}/committed", "w").write("whole")
+    try:
+        1 / 0
+    except ZeroDivisionError:
+        with pytest.raises(ZeroDivisionError):
+            doubtful.close()
+        txn.commit()
+        report = client.open(f"{home}/report", "w")
+        report.write("it failed")
+        report.close()
+    assert client.listdir(home) == ["committed", "report"]
