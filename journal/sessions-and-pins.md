@@ -46,6 +46,11 @@ Two holes turned up while designing it:
   `every_increment_counts_once_while_the_coordinator_is_paused` failed that way once, on an overloaded machine. A third bit now says
   that the commit was refused, and the repeat is told to run again. The reason itself is still not kept, so a commit whose last step
   failed is also told `conflict` then, and learns the real error when it runs again.
+- **A commit that only read was acknowledged before it was recorded**, to save it an fsync. If the coordinator died first, the next
+  renewal left the transaction out, and `outcome` said `aborted`. The simulator had been told to overlook this. Without that exemption
+  seed 145 found it. A successor cannot tell such a commit from an abandoned transaction, and the client may be gone, so now every commit
+  takes the same path and waits for its record. The commands that only read never commit, and pay nothing. A reader that does ask to
+  commit waits one round, and like a writer is kept waiting while no view can write.
 
 ## A turn for losers
 

@@ -85,7 +85,7 @@ impl Coordinator {
         if let Err(error) = check_count(&request.steps) {
             return self.refuse(request.txn, error).await;
         }
-        if request.commit && !request.steps.iter().flatten().all(|op| op.only_reads()) {
+        if request.commit {
             // Better refused now than after its steps have run, when a repeat could not be told from a new request.
             self.check_writable()?;
         }
@@ -155,7 +155,6 @@ impl Coordinator {
         progress.keep(open.id, request.receipts);
         let steps: Arc<[Step]> = request.steps.into();
         let (transaction, results) = self.run_steps(transaction, steps.clone(), grant.claim.read_only).await;
-        let writes = transaction.has_writes();
         let held_bytes = transaction.bytes() + progress.receipts.len() * BLOCK_RECEIPTS_BYTES + answer_bytes(&results);
         if !open.hold(held_bytes, self.config.user_bytes_max) {
             drop((transaction, results));
@@ -164,8 +163,8 @@ impl Coordinator {
             return self.refuse(open.id, Error::unavailable(why)).await;
         }
         progress.transaction = Some(transaction);
-        let failed = results.iter().any(Result::is_err);
-        if request.commit && (writes || failed) {
+        // Even one that only read: were its commit acknowledged unrecorded, a successor would call it aborted.
+        if request.commit {
             return self.commit(open, progress, results, unseen.then_some(steps)).await;
         }
 
@@ -175,31 +174,7 @@ impl Coordinator {
         } else if self.leadership.is_deposed() {
             return Err(Refusal::NotCoordinator);
         }
-        if request.commit {
-            return self.commit_unchanged(&open, &mut progress, results, &steps).await;
-        }
         Ok(progress.answered(Executed::Open { grant, results }))
-    }
-
-    /// Commits a transaction that changed nothing.
-    async fn commit_unchanged(
-        self: &Arc<Self>,
-        open: &OpenTxn,
-        progress: &mut Progress,
-        results: Vec<StepResult>,
-        steps: &[Step],
-    ) -> Result<Executed, Refusal> {
-        let txn = open.id;
-        let recorded = self.change(move |this, draft| this.end(draft, txn, true));
-        // Nothing rests on this record, so nobody waits for it. Unless the steps could have written: on a later
-        // snapshot, a stale copy of the request might.
-        if !steps.iter().flatten().all(|op| op.only_reads()) {
-            let outcome = recorded.await?;
-            if outcome != Some(Outcome::Committed) {
-                return self.answer_for(txn, outcome, expired(txn));
-            }
-        }
-        Ok(progress.answered(Executed::Committed { results: Some(results) }))
     }
 
     /// `again` holds the transaction's only steps, if we may run them again on a newer snapshot after a conflict.
@@ -314,20 +289,19 @@ impl Coordinator {
         committed.map_or_else(Verdict::Aborted, |()| Verdict::Committed)
     }
 
-    /// Ends a transaction without changing any file, unless it has ended. Returns its outcome, if that is known.
-    fn end(&self, draft: &mut Draft, txn: TxnId, committed: bool) -> Option<Outcome> {
+    /// Aborts a transaction, unless it has ended. Returns its outcome, if that is known.
+    fn end(&self, draft: &mut Draft, txn: TxnId) -> Option<Outcome> {
         if let Some(session) = self.sessions.get(txn.session) {
             session.release(txn.seq);
             if session.allows(txn.seq) && ledger::recorded(draft.view(), txn).is_none() {
-                ledger::record(draft, txn, committed, self.served_time());
+                ledger::record(draft, txn, false, self.served_time());
             }
         }
         ledger::outcome(draft.view(), txn)
     }
 
     pub(crate) async fn abort(self: &Arc<Self>, txn: TxnId) -> Result<Outcome, Refusal> {
-        let outcome =
-            self.change(move |this, draft| this.end(draft, txn, false)).await?.ok_or_else(|| forgotten(txn))?;
+        let outcome = self.change(move |this, draft| this.end(draft, txn)).await?.ok_or_else(|| forgotten(txn))?;
         self.announce_end(txn, outcome);
         Ok(outcome)
     }

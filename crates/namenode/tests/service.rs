@@ -154,6 +154,23 @@ async fn transactions_that_keep_losing_on_a_hot_row_each_get_a_turn() {
     assert!((0..seen.len()).all(distinct), "two read the same note, so one's write was lost");
 }
 
+/// A busy coordinator gets a commit again while it is deciding it, or just after.
+#[tokio::test]
+async fn every_copy_of_a_commit_that_lost_is_told_of_the_conflict() {
+    let namenodes = Namenodes::start(|_| ());
+    let ada = namenodes.session(Role::User, "ada").await;
+    let Ok(Executed::Open { grant, .. }) = ada.begin(0, vec![mkdir("/won")], false).await else { panic!() };
+    ada.begin(1, vec![mkdir("/won")], true).await.unwrap();
+
+    let (txn, start) = (ada.txn(0), Start::Granted(grant));
+    let commit = Request::Execute(Execute { txn, start, number: 1, steps: vec![], receipts: vec![], commit: true });
+    for copies in [3, 1] {
+        for answer in join_all((0..copies).map(|_| ada.ask(commit.clone()))).await {
+            assert_eq!(answer.unwrap_err(), ErrorKind::Conflict);
+        }
+    }
+}
+
 #[tokio::test]
 async fn users_cannot_take_the_snapshots_that_jobs_need() {
     let namenodes = Namenodes::start(|_| ());

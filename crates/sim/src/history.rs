@@ -34,8 +34,16 @@ pub struct Record {
     pub steps: Vec<(Step, Reply)>,
     /// For one that writes: when it asked to commit, and its last step, which went with that request.
     pub commit: Option<(Stamp, Step)>,
+    /// For one that only reads: when it asked to commit.
+    pub finished_reading: Option<Stamp>,
     /// What anyone was told of its outcome.
     pub told: Vec<Telling>,
+}
+
+impl Record {
+    pub fn asked_to_commit(&self) -> Option<Stamp> {
+        self.commit.as_ref().map(|(asked, _)| *asked).or(self.finished_reading)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -105,6 +113,7 @@ impl<'a> Recorder<'a> {
             answered: NEVER,
             steps: Vec::new(),
             commit: None,
+            finished_reading: None,
             told: Vec::new(),
         });
         Self { history, number: records.len() - 1, files, txn }
@@ -142,9 +151,13 @@ impl<'a> Recorder<'a> {
         self.files.flush().await
     }
 
-    /// Commits a transaction that has only read. Nothing rests on how that ends.
+    /// Commits a transaction that has only read.
     pub async fn finish_reading(self) -> Result<()> {
-        self.txn.expect("it is a transaction").commit().await
+        let asked = self.history.stamp();
+        self.history.records()[self.number].finished_reading = Some(asked);
+        let committed = self.txn.as_ref().expect("it is a transaction").commit().await;
+        self.note_end(asked, &committed);
+        committed
     }
 
     pub async fn abort(self) -> Result<Outcome> {
@@ -159,17 +172,20 @@ impl<'a> Recorder<'a> {
         tracing::debug!(number = self.number, ?step, "commits");
         self.history.records()[self.number].commit = Some((asked, step.clone()));
         let committed = change.commit().await;
-        match &committed {
-            Ok(()) => self.history.tell(self.number, asked, Outcome::Committed),
-            Err(error) => {
-                if error.kind != ErrorKind::Unknown {
-                    self.history.tell(self.number, asked, Outcome::Aborted);
-                }
-                // A step that failed has read something, like any other.
-                _ = self.note(step, Err(error.clone()));
-            }
+        self.note_end(asked, &committed);
+        if let Err(error) = &committed {
+            // A step that failed has read something, like any other.
+            _ = self.note(step, Err(error.clone()));
         }
         committed
+    }
+
+    fn note_end(&self, asked: Stamp, committed: &Result<()>) {
+        match committed {
+            Ok(()) => self.history.tell(self.number, asked, Outcome::Committed),
+            Err(error) if error.kind == ErrorKind::Unknown => {}
+            Err(_) => self.history.tell(self.number, asked, Outcome::Aborted),
+        }
     }
 
     async fn stage(&self, edits: &[Edit]) -> Result<Change> {

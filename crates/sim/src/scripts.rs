@@ -11,6 +11,7 @@ use futures::future::join;
 use pactfs_client::Client;
 use pactfs_host::Disk;
 use pactfs_namespace::View;
+use pactfs_types::coordinator::Outcome;
 use pactfs_types::{CopyId, ErrorKind, FsPath, Identity, Role};
 
 use crate::machine::{Image, Process};
@@ -38,6 +39,13 @@ async fn until(world: &World, condition: impl Fn() -> bool) {
     while !condition() {
         world.host.sleep(SECOND / 10).await;
     }
+}
+
+/// Kills the coordinator, and starts whatever is not running.
+fn replace_coordinator(world: &Arc<World>) {
+    let coordinator = world.wiretap.lock().view.as_ref().unwrap().coordinator;
+    world.machine(coordinator).kill();
+    world.machines.iter().for_each(|machine| world.start(machine.name));
 }
 
 #[test]
@@ -100,9 +108,7 @@ fn a_corrupt_copy_that_was_kept_as_the_last_hope_is_replaced_after_a_failover() 
         }
         world.host.sleep(SECOND).await;
 
-        let coordinator = world.wiretap.lock().view.as_ref().unwrap().coordinator;
-        world.machine(coordinator).kill();
-        world.machines.iter().for_each(|machine| world.start(machine.name));
+        replace_coordinator(&world);
         until(&world, || world.check_blocks_at_rest().is_ok()).await;
     });
 }
@@ -145,5 +151,36 @@ fn a_new_datanode_with_a_full_disk_waits_for_room() {
 
         datanode.disk().set_full(false);
         until(&world, || datanode.disk().open("filesystem").is_ok()).await;
+    });
+}
+
+#[test]
+fn a_commit_that_only_read_is_still_committed_after_a_failover() {
+    play(8, |world| async move {
+        let client = world.client(Role::User);
+        client.put(&path("/file"), "read me".into()).await.unwrap();
+        let txn = client.begin_now().await.unwrap();
+        txn.commit().await.unwrap();
+
+        replace_coordinator(&world);
+        client.close().await;
+        assert_eq!(client.outcome(txn.id()).await, Ok(Outcome::Committed));
+    });
+}
+
+/// Whenever the answer is lost, and whoever gets the repeat.
+#[test]
+fn a_commit_that_lost_a_conflict_is_told_so_even_if_it_is_sent_again() {
+    play(40, |world| async move {
+        let (client, file) = (world.client(Role::User), path("/file"));
+        let loser = client.begin().await.unwrap();
+        loser.write(&file, 0, "second".into()).await.unwrap();
+        client.put(&file, "first".into()).await.unwrap();
+
+        let crash = async {
+            world.host.sleep(Duration::from_micros(world.dice.spread(100..=100_000))).await;
+            replace_coordinator(&world);
+        };
+        assert_eq!(join(loser.commit(), crash).await.0.unwrap_err().kind, ErrorKind::Conflict);
     });
 }

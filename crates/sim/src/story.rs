@@ -114,7 +114,7 @@ impl Story {
         for number in 0..count {
             let (txn, is_settled) = {
                 let record = &history.records()[number];
-                (record.commit.as_ref().and(record.txn), record.told.iter().any(|told| told.outcome != Outcome::Open))
+                (record.asked_to_commit().and(record.txn), record.told.iter().any(|told| told.outcome != Outcome::Open))
             };
             let Some(txn) = txn.filter(|_| !is_settled || dice.percent(10)) else { continue };
             match history.learn(number, self.user.outcome(txn)).await {

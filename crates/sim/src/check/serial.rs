@@ -29,18 +29,19 @@ pub fn check(records: &[Record], order: &[u8]) -> Result<(), String> {
     Ok(())
 }
 
-/// A transaction that only read has no outcome worth the name: its commit is acknowledged without being recorded.
-fn check_tellings(record: &Record, has_committed: bool) -> Result<(), String> {
-    let writes = record.commit.is_some() || record.steps.iter().any(|(step, _)| matches!(step, Step::Change(_)));
+fn check_tellings(record: &Record, is_in_order_file: bool) -> Result<(), String> {
+    // A commit that only read leaves no trace but what is said of it, which must agree with itself.
+    let is_said_to_have = record.told.iter().any(|told| told.outcome == Outcome::Committed);
+    let has_committed = is_in_order_file || (record.finished_reading.is_some() && is_said_to_have);
     // A client that gives up before its commit has left knows the outcome before the coordinator does.
-    let is_own = |told: &Telling| record.commit.as_ref().is_some_and(|(asked, _)| told.asked == *asked);
+    let is_own = |told: &Telling| record.asked_to_commit() == Some(told.asked);
     let finals = record.told.iter().filter(|told| match told.outcome {
         Outcome::Committed => true,
         Outcome::Aborted => !is_own(told),
         Outcome::Open => false,
     });
     let settled = finals.map(|told| told.answered).min().unwrap_or(NEVER);
-    record.told.iter().filter(|_| writes).try_for_each(|told| match told.outcome {
+    record.told.iter().try_for_each(|told| match told.outcome {
         Outcome::Committed if !has_committed => Err("was acknowledged, and is lost".to_owned()),
         Outcome::Aborted if has_committed => Err("committed, though someone was told that it never would".to_owned()),
         Outcome::Open if told.asked > settled => Err("was open again after its end".to_owned()),
