@@ -56,6 +56,11 @@ namespace did not change. These were reasoned, not measured:
   ever differed, the transaction would fail rather than leave copies that disagree.
 - **Datanodes report the uncompressed size of what they hold**, beside the space that it takes. Without that, half a
   disk of orphans would pass `--await-reclaim`, and a rebalance would move too little in each round.
+- **A datanode reads each frame's headers, and does not decompress it.** At first it did neither, so any chunk that was
+  too short passed for a compressed one and earned a receipt; the test's case for that was dropped, which was a mistake.
+  Now a short chunk must be one whole frame that declares the chunk's length, and the case is back. A writer that
+  forges a frame's inside still gets a receipt, and that range of a file which it may write then reads as an error.
+  Decompressing all three copies would close that, for about 6 core-seconds a night.
 - Work on more than 64 KiB leaves the threads that carry small calls: at most 16 threads a client, and 8 a block.
 
 ## Measured on the whole system

@@ -1,7 +1,7 @@
 //! Compression of blocks. The writer does it once, so that the network, the page cache and all copies gain.
 //!
 //! Each chunk is a zstd frame of its own or, where that would save little, stays as it is. Its stored length tells
-//! which. Datanodes keep, check and repair the stored bytes; they look inside only to compact.
+//! which. Datanodes keep, check and repair the stored bytes; they decompress only to compact.
 //!
 //! - One build always makes the same chunks of the same bytes, so a writer can store a lost copy again.
 //! - Writers are not trusted. A chunk yields exactly its own length or nothing, and memory is taken for no more.
@@ -83,18 +83,22 @@ impl StoredChunks {
         checksum::matches(block, range.clone(), &table, &body).then_some(Self { range, table, body })
     }
 
+    /// Whether each chunk is as long as its place, or is one whole frame that says it will be. This reads only
+    /// headers, so it finds a chunk that was cut short or mislabelled, but not a frame that lies.
+    pub fn fills_range(&self) -> bool {
+        self.chunks().all(|(stored, bytes)| stored.len() == bytes || is_frame_of(stored, bytes))
+    }
+
     /// The block's bytes in [`Self::range`], or nothing if their writer stored nonsense.
     pub fn decompress(&self) -> Option<Bytes> {
         if !self.is_compressed() {
             return Some(self.body.clone());
         }
-        let (mut data, mut rest) = (Vec::with_capacity(self.range.len()), &self.body[..]);
-        for (chunk, bytes) in self.table.iter().zip(checksum::chunk_lengths(self.range.clone())) {
-            let stored = rest.split_off(..chunk.stored_bytes as usize)?;
-            if chunk.stored_bytes == bytes {
+        let mut data = Vec::with_capacity(self.range.len());
+        for (stored, bytes) in self.chunks() {
+            if stored.len() == bytes {
                 data.extend_from_slice(stored);
-            } else if DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(&mut at_end(&mut data), stored))
-                != Ok(bytes as usize)
+            } else if DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(&mut at_end(&mut data), stored)) != Ok(bytes)
             {
                 return None;
             }
@@ -119,6 +123,19 @@ impl StoredChunks {
     pub fn body(&self) -> &Bytes {
         &self.body
     }
+
+    /// Each chunk's stored bytes, and how many it stands for.
+    fn chunks(&self) -> impl Iterator<Item = (&[u8], usize)> {
+        let mut rest = &self.body[..];
+        self.table.iter().zip(checksum::chunk_lengths(self.range())).map(move |(chunk, bytes)| {
+            (rest.split_off(..chunk.stored_bytes as usize).expect("the body matches the table"), bytes as usize)
+        })
+    }
+}
+
+fn is_frame_of(stored: &[u8], bytes: usize) -> bool {
+    zstd_safe::find_frame_compressed_size(stored) == Ok(stored.len())
+        && zstd_safe::get_frame_content_size(stored).is_ok_and(|declared| declared == Some(bytes as u64))
 }
 
 /// Whether any chunk of `data` is worth a try. It reads a 64th of the bytes, so data that is compressed or

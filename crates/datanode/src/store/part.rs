@@ -34,6 +34,9 @@ impl Part {
         let Some(chunks) = StoredChunks::verified(block, offset..offset + whole.part_bytes(offset), table, body) else {
             return Err(Refusal::Invalid(format!("the part of block {block} does not match the sums sent with it")));
         };
+        if !chunks.fills_range() {
+            return Err(Refusal::Invalid(format!("the part of block {block} has a chunk of the wrong length")));
+        }
         if bytes <= PART_BYTES && checksum.is_some_and(|checksum| checksum != checksum::block_sum(chunks.table())) {
             return Err(wrong_checksum(block));
         }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use pactfs_datanode::Tunables;
 use pactfs_datanode::store::{Part, Whole};
 use pactfs_types::checksum::Chunk;
@@ -177,7 +178,10 @@ async fn a_fetch_with_the_wrong_checksum_or_impossible_ranges_stores_nothing() {
 async fn a_repair_keeps_chunks_as_they_are_stored_even_if_compaction_can_make_nothing_of_them() {
     let (cluster, block) = (Cluster::new(), Block::new(1, 9000));
     let (holder, node) = (cluster.ready_node("dn1").await, cluster.ready_node("dn2").await);
-    let (whole, nonsense) = (Whole { checksum: None, ..block.whole() }, block.data.slice(..5000));
+    // The headers of a true frame of that length, and then noise.
+    let frame = Block::text(1, 9000).stored(0).body().clone();
+    let nonsense = Bytes::from([&frame[..10], &block.data[10..frame.len()]].concat());
+    let whole = Whole { checksum: None, ..block.whole() };
     let forged = Part::new(whole, 0, vec![Chunk::of(block.id, 0, &nonsense)], nonsense).unwrap();
     let checksum = holder.datanode.store().put(forged).await.unwrap().map(|stored| stored.checksum);
 

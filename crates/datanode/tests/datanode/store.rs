@@ -117,8 +117,15 @@ fn a_part_must_fit_its_block() {
     let whole = |bytes| Whole { bytes, checksum: None, ..Block::new(1, 1).whole() };
     let zeros = |offset, bytes| StoredChunks::uncompressed(whole(1).block, offset, Bytes::from(vec![0; bytes]));
     let (part, big) = (PART_BYTES, 64 << 20);
-    let misfits =
-        [(0, 0, 0), (big + 1, 0, MIB), (u32::MAX, 0, MIB), (10, 0, 11), (big, CHUNK_BYTES, MIB), (part, part, 0)];
+    let misfits = [
+        (0, 0, 0),
+        (big + 1, 0, MIB),
+        (u32::MAX, 0, MIB),
+        (10, 0, 9),
+        (10, 0, 11),
+        (big, CHUNK_BYTES, MIB),
+        (part, part, 0),
+    ];
     for (block_bytes, offset, bytes) in misfits {
         assert!(is_invalid(Part::of(whole(block_bytes), &zeros(offset, bytes))));
     }
@@ -128,6 +135,22 @@ fn a_part_must_fit_its_block() {
         let table = vec![Chunk::of(whole(10).block, 0, &vec![0; described])];
         assert!(is_invalid(Part::new(whole(10), 0, table, Bytes::from(vec![0; sent]))));
     }
+}
+
+/// Any chunk that is shorter than its place once passed for a compressed one, and earned a receipt.
+#[test]
+fn a_short_chunk_must_be_one_whole_frame_of_its_length() {
+    let block = Block::text(1, 9000);
+    let part = |bytes, stored: &[u8]| {
+        let (whole, table) = (Whole { bytes, checksum: None, ..block.whole() }, vec![Chunk::of(block.id, 0, stored)]);
+        Part::new(whole, 0, table, Bytes::copy_from_slice(stored))
+    };
+    let frame = block.stored(0).body().clone();
+    assert!(frame.len() < 4500 && part(9000, &frame).is_ok());
+    assert!(is_invalid(part(8999, &frame)) && is_invalid(part(9001, &frame)));
+    assert!(is_invalid(part(9000, &frame.repeat(2))));
+    assert!((1..frame.len()).all(|cut| is_invalid(part(9000, &frame[..cut]))));
+    assert!((1..9000).all(|cut| is_invalid(part(9000, &block.data[..cut]))));
 }
 
 #[tokio::test]
