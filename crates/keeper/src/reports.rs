@@ -176,19 +176,7 @@ impl Shared {
     }
 
     fn no_orders(&self, dialogue: &Dialogue) -> Orders {
-        Orders {
-            turn: Turn { reign: self.reign, number: dialogue.turn },
-            filesystem: self.filesystem,
-            now_ms: self.coordinator.now_ms(),
-            heard: false,
-            pause_ms: 0,
-            verdicts: Vec::new(),
-            ended: Vec::new(),
-            revoked: Vec::new(),
-            delete: Vec::new(),
-            fetch: Vec::new(),
-            check: None,
-        }
+        Orders::unheard(Turn { reign: self.reign, number: dialogue.turn }, self.filesystem, self.coordinator.now_ms())
     }
 
     fn orders(&self, dialogue: &mut Dialogue, name: NodeName, verdicts: Vec<Verdict>, is_idle: bool) -> Orders {

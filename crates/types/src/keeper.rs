@@ -118,6 +118,25 @@ pub struct Orders {
     pub check: Option<Check>,
 }
 
+impl Orders {
+    /// The answer to a report that was out of turn. It orders nothing.
+    pub fn unheard(turn: Turn, filesystem: FilesystemId, now_ms: u64) -> Self {
+        Self {
+            turn,
+            filesystem,
+            now_ms,
+            heard: false,
+            pause_ms: 0,
+            verdicts: Vec::new(),
+            ended: Vec::new(),
+            revoked: Vec::new(),
+            delete: Vec::new(),
+            fetch: Vec::new(),
+            check: None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
     /// The block's row lists this copy.

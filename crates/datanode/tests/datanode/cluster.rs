@@ -31,19 +31,7 @@ pub fn alice() -> Identity {
 
 /// Orders to do nothing, and to report again at once.
 pub fn orders() -> Orders {
-    Orders {
-        turn: Turn { reign: NOW.reign, number: 0 },
-        filesystem: FilesystemId(42),
-        now_ms: NOW.issued_ms,
-        heard: true,
-        pause_ms: 0,
-        verdicts: Vec::new(),
-        ended: Vec::new(),
-        revoked: Vec::new(),
-        delete: Vec::new(),
-        fetch: Vec::new(),
-        check: None,
-    }
+    Orders { heard: true, ..Orders::unheard(Turn { reign: NOW.reign, number: 0 }, FilesystemId(42), NOW.issued_ms) }
 }
 
 pub fn read_ticket(block: &Block, bearer: &Identity, validity: Validity) -> Signed<ReadTicket> {
