@@ -5,6 +5,7 @@ mod meta;
 mod mount;
 mod namespace;
 mod night;
+mod overload;
 mod place;
 mod programs;
 mod report;
@@ -56,6 +57,9 @@ enum Name {
     /// Creates, stats and renames by 512 callers, in one hot folder and spread over 512
     #[command(after_help = "Example:\n  pactfs bench meta")]
     Meta,
+    /// Ever more callers create files, or write blocks: does the rate hold, and the nodes' memory?
+    #[command(after_help = "Example:\n  pactfs bench overload blocks")]
+    Overload(overload::Options),
     /// 8 clients write 2 GiB and read it back; then 4 KiB random writes
     #[command(after_help = "Example:\n  pactfs bench stream --block-kib 65536")]
     Stream,
@@ -89,6 +93,7 @@ impl Bench {
                 Name::Storm(options) => storm::run(&testbed()?, options, seed, self.scale).await,
                 Name::Namespace(options) => namespace::run(&testbed()?, options).await,
                 Name::Meta => meta::run(&testbed()?, self.scale).await,
+                Name::Overload(options) => overload::run(&testbed()?, options, seed, self.scale).await,
                 Name::Stream => stream::run(&testbed()?, seed, self.scale).await,
                 Name::Mount { files } => mount::run(&testbed()?, files.get().into(), seed, self.scale).await,
                 Name::Sort => sort::run(&testbed()?, seed, self.scale).await,

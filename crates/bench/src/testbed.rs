@@ -133,6 +133,13 @@ pub(crate) fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
+/// The most that a process of this machine has had resident.
+pub(crate) fn peak_memory_mib(pid: u32) -> Result<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
+    let peak_kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next());
+    Ok(peak_kib.context("the kernel gives no peak memory")?.parse::<u64>()? >> 10)
+}
+
 /// Runs each piece of work as a task of its own, `at_once` at a time, and returns the results in order.
 pub(crate) async fn in_parallel<T, F>(at_once: usize, work: impl IntoIterator<Item = F>) -> Result<Vec<T>>
 where

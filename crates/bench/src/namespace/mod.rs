@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use self::fill::Tree;
 use self::phantoms::PHANTOMS;
 use crate::Report;
-use crate::testbed::{Testbed, computing, in_parallel};
+use crate::testbed::{Testbed, computing, in_parallel, peak_memory_mib};
 
 const CALLERS: usize = 512;
 const CLIENTS: usize = 32;
@@ -109,7 +109,7 @@ async fn fail_namenodes(
     let node = cluster.node(&name)?;
     let (data, pid) = (cluster.dir().join(&*name), node.pid.context("the coordinator is not running")?);
     let report = report
-        .with("peak_memory_mib", peak_memory_kib(&format!("/proc/{pid}/status"))? >> 10)
+        .with("peak_memory_mib", peak_memory_mib(pid)?)
         .with("disk_bytes_per_file", disk_bytes(&data)? / files as u64);
     let act = async |fault: fn(&LocalCluster, &str) -> Result<()>, name: NodeName| {
         let cluster = cluster.clone();
@@ -142,12 +142,6 @@ async fn until(admin: &Client, test: impl Fn(&Status) -> bool) -> Result<f64> {
         tokio::time::sleep(POLL_PAUSE).await;
     }
     Ok(start.elapsed().as_secs_f64())
-}
-
-fn peak_memory_kib(status_file: &str) -> Result<u64> {
-    let status = std::fs::read_to_string(status_file)?;
-    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next());
-    Ok(peak.context("the kernel gives no peak memory")?.parse()?)
 }
 
 fn disk_bytes(path: &Path) -> Result<u64> {

@@ -7,13 +7,14 @@ mod data;
 mod errands;
 mod faults;
 mod plan;
+mod tree;
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
 use pactfs_client::Client;
 use pactfs_jobs::{JobState, JobStatus, Submission};
 use pactfs_types::coordinator::{Request, Response};
@@ -25,6 +26,7 @@ pub(crate) use self::errands::run_as_task;
 use self::errands::{Crew, Errand, Finding};
 use self::faults::Progress;
 use self::plan::{Kind, Plan, USERS};
+use self::tree::{Chore, Tree};
 use crate::Report;
 use crate::place::Place;
 use crate::testbed::{Testbed, computing, cores, in_parallel};
@@ -52,6 +54,9 @@ pub(crate) struct Options {
     /// Afterwards, waits until the orphans have left the disks, and says how long that took
     #[arg(long, conflicts_with = "bare")]
     await_reclaim: bool,
+    /// Meanwhile someone removes, or keeps listing, a tree of a million files
+    #[arg(long, value_name = "CHORE", conflicts_with = "bare")]
+    tree: Option<Chore>,
     /// Writes every attempt's start, duration and outcome to this file, as JSON lines
     #[arg(long, value_name = "FILE", conflicts_with = "bare")]
     timeline: Option<PathBuf>,
@@ -81,12 +86,13 @@ pub(crate) async fn run(
     let users = (0..USERS).map(|user| testbed.jobs(Some(&format!("user{user}")))).collect::<Result<Vec<_>>>()?;
     let specs = plan.jobs.iter().map(|job| Ok(Submission::parse(&job.spec(&testbed.root), Path::new("."))?));
     let specs = specs.collect::<Result<Vec<_>>>()?;
+    let tree = OptionFuture::from(options.tree.map(|chore| Tree::grow(&testbed, chore, scale))).await.transpose()?;
     testbed.settle(&admin).await?;
 
     eprintln!("running");
     let progress = Progress::new(&plan, &testbed)?;
     let start = Instant::now();
-    let bystanders = bystanders.start();
+    let (bystanders, chore) = (bystanders.start(), tree.map(Tree::start));
     let jobs = try_join_all(plan.jobs.iter().zip(&specs).map(async |(job, spec)| {
         let status = users[job.user].run(spec, |_| ()).await?;
         ensure!(status.state == JobState::Published, "{} is {}: {:?}", job.name, status.state, status.error);
@@ -103,8 +109,12 @@ pub(crate) async fn run(
     };
     let ((statuses, time), ()) = tokio::try_join!(timed, faults)?;
 
-    let report = describe(Report::new("seconds", time.as_secs_f64()), &statuses);
-    let mut report = bystanders.finish(report).await?;
+    let mut report = describe(Report::new("seconds", time.as_secs_f64()), &statuses);
+    // The guards stay under watch for as long as the chore outlasts the night.
+    if let Some(chore) = chore {
+        report = chore.finish(report).await?;
+    }
+    report = bystanders.finish(report).await?;
     if options.await_reclaim {
         await_reclaim(&admin).await?;
         report = report.with("orphans_gone_s", (start.elapsed() - time).as_secs_f64());
@@ -160,11 +170,7 @@ fn describe(report: Report, jobs: &[JobStatus]) -> Report {
 async fn await_reclaim(admin: &Client) -> Result<()> {
     let (copies, start) = (u64::from(admin.layout().await?.copies), Instant::now());
     loop {
-        let Response::Keeper(keeper::Response::Space(space)) =
-            admin.request(&Request::Keeper(keeper::Request::Space)).await?
-        else {
-            anyhow::bail!("the coordinator did not say how much space is used");
-        };
+        let space = space(admin).await?;
         // Sums and rounding to the disk's pages take a little beside each copy.
         let allowed = copies * (space.live_bytes + space.live_bytes / 100 + space.blocks * 8192);
         // Orphans could hide in what compression saves, so the copies are also counted as they were written.
@@ -174,6 +180,13 @@ async fn await_reclaim(admin: &Client) -> Result<()> {
         }
         ensure!(start.elapsed() < Duration::from_secs(60), "orphans are still there after a minute: {space:?}");
         tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}
+
+async fn space(admin: &Client) -> Result<keeper::Space> {
+    match admin.request(&Request::Keeper(keeper::Request::Space)).await? {
+        Response::Keeper(keeper::Response::Space(space)) => Ok(space),
+        _ => anyhow::bail!("the coordinator did not say how much space is used"),
     }
 }
 

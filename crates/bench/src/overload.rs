@@ -1,0 +1,183 @@
+//! Past overload: each step has four times the callers of the last, and the second is enough to keep a cluster busy.
+//!
+//! That one is run again at the end, since a growing namespace or a tiring disk lowers the rate too. The main figure
+//! is the worst rate of the steps between, as a share of the lower of those two.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use clap::{Args, ValueEnum};
+use pactfs_client::Client;
+use pactfs_types::op::Detail;
+use pactfs_types::{ErrorKind, FsPath, Role};
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
+
+use crate::report::Latencies;
+use crate::testbed::{Testbed, cores, in_parallel, peak_memory_mib};
+use crate::{Report, scaled};
+
+const STEPS: [usize; 5] = [1, 4, 16, 64, 4];
+const CALLERS_PER_CLIENT: usize = 32;
+const BLOCK_BYTES: usize = 1 << 20;
+
+#[derive(Args, Debug)]
+pub(crate) struct Options {
+    work: Work,
+    /// For how long the callers of each step begin new calls
+    #[arg(long, value_name = "SECONDS", default_value_t = 5)]
+    step_time: u64,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+enum Work {
+    /// From 1,024 to 65,536 callers create empty files
+    Meta,
+    /// From 64 to 4,096 callers each replace a file of 1 MiB, again and again
+    Blocks,
+}
+
+pub(crate) async fn run(testbed: &Testbed, options: Options, seed: u64, scale: f64) -> Result<Report> {
+    let fewest_callers = match options.work {
+        Work::Meta => scaled(1024, scale),
+        Work::Blocks => scaled(64, scale),
+    };
+    let mut noise = vec![0; 2 * BLOCK_BYTES];
+    SmallRng::seed_from_u64(seed).fill_bytes(&mut noise);
+    let (admin, noise, mut steps) = (testbed.admin()?, Bytes::from(noise), Vec::new());
+    for (number, factor) in STEPS.into_iter().enumerate() {
+        let step = Step {
+            work: options.work,
+            folder: testbed.path(&number.to_string()),
+            callers: fewest_callers * factor,
+            time: Duration::from_secs(options.step_time),
+            noise: noise.clone(),
+            waits: Latencies::default(),
+        };
+        let (rate, given_up) = step.run(testbed).await?;
+        let (namenode_mib, datanode_mib) = (peak_mib(testbed, Role::Namenode)?, peak_mib(testbed, Role::Datanode)?);
+        eprintln!(
+            "{:6} callers: {rate:6.0} calls a second, p99 {:5.2} s, {given_up} given up; \
+             peak memory so far: a namenode {namenode_mib} MiB, a datanode {datanode_mib} MiB",
+            step.callers,
+            step.waits.p99_s(),
+        );
+        steps.push((rate, given_up));
+    }
+    testbed.clean_up(&admin).await?;
+
+    let rates: Vec<f64> = steps.iter().map(|&(rate, _)| rate).collect();
+    let [_, first, ref between @ .., last] = rates[..] else { unreachable!("there are several steps") };
+    Ok(Report::new("share_kept", between.iter().copied().fold(f64::INFINITY, f64::min) / first.min(last))
+        .with("calls_per_s", Vec::from_iter(rates.iter().map(|rate| rate.round() as u64)))
+        .with("given_up", steps.iter().map(|&(_, given_up)| given_up).sum::<usize>())
+        .with("namenode_peak_mib", peak_mib(testbed, Role::Namenode)?)
+        .with("datanode_peak_mib", peak_mib(testbed, Role::Datanode)?))
+}
+
+/// Of the node of `role` that has taken the most, or 0 if they are on other machines.
+fn peak_mib(testbed: &Testbed, role: Role) -> Result<u64> {
+    let nodes = testbed.local().map(|cluster| cluster.ps()).unwrap_or_default();
+    nodes.iter().filter(|node| node.role == role).try_fold(0, |most, node| match node.pid {
+        Some(pid) => Ok(peak_memory_mib(pid)?.max(most)),
+        None => anyhow::bail!("{} has stopped; see {}", node.name, node.log.display()),
+    })
+}
+
+#[derive(Clone)]
+struct Step {
+    work: Work,
+    folder: FsPath,
+    callers: usize,
+    time: Duration,
+    /// Each write is another window on this.
+    noise: Bytes,
+    waits: Latencies,
+}
+
+/// A caller stops at the first call that it gives up on, which may have taken effect or not.
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    confirmed: usize,
+    gave_up: bool,
+}
+
+impl Step {
+    /// Returns the confirmed calls a second, counted until the last caller has its answer; and the calls given up.
+    async fn run(&self, testbed: &Testbed) -> Result<(f64, usize)> {
+        let connect = |number| {
+            let (client, folder) = (testbed.user(&format!("caller{number}")), self.folder.join(&format!("{number}")));
+            async move {
+                let client = client?;
+                client.mkdir(&folder?).await?;
+                Ok(client)
+            }
+        };
+        let admin = testbed.admin()?;
+        testbed.make_public(&admin, self.folder.name().expect("it is not the root")).await?;
+        let clients = in_parallel(cores(), (0..self.callers.div_ceil(CALLERS_PER_CLIENT)).map(connect)).await?;
+        let client_of = |caller: usize| clients[caller / CALLERS_PER_CLIENT].clone();
+
+        let start = Instant::now();
+        let calling = (0..self.callers).map(|caller| self.clone().keep_calling(client_of(caller), caller, start));
+        let tallies = in_parallel(self.callers, calling).await?;
+        let rate = tallies.iter().map(|tally| tally.confirmed).sum::<usize>() as f64 / start.elapsed().as_secs_f64();
+
+        let checks = clients.iter().zip(tallies.chunks(CALLERS_PER_CLIENT)).enumerate();
+        let check = |(number, (client, tallies)): (usize, (&Client, &[Tally]))| {
+            self.clone().check(client.clone(), number * CALLERS_PER_CLIENT, tallies.to_vec())
+        };
+        in_parallel(cores(), checks.map(check)).await?;
+        admin.close().await;
+        Ok((rate, tallies.iter().filter(|tally| tally.gave_up).count()))
+    }
+
+    async fn keep_calling(self, client: Client, caller: usize, start: Instant) -> Result<Tally> {
+        let (folder, mut tally) = (self.folder_of(caller)?, Tally::default());
+        while tally.confirmed == 0 || start.elapsed() < self.time {
+            let (call, called) = (tally.confirmed, Instant::now());
+            let answer = match self.work {
+                Work::Meta => client.create(&folder.join(&format!("{caller}-{call}"))?).await,
+                Work::Blocks => client.put(&folder.join(&format!("{caller}"))?, self.content(caller, call)).await,
+            };
+            self.waits.record(called.elapsed());
+            match answer {
+                Ok(()) => tally.confirmed += 1,
+                Err(error) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Unknown) => {
+                    return Ok(Tally { gave_up: true, ..tally });
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(tally)
+    }
+
+    /// Checks what the callers of one client were told, from the caller `first` on, and closes that client.
+    async fn check(self, client: Client, first: usize, tallies: Vec<Tally>) -> Result<()> {
+        let folder = self.folder_of(first)?;
+        let entries = client.list(&folder, Detail::Names).await?;
+        let is_listed = |name: String| entries.binary_search_by(|entry| entry.name.cmp(&name)).is_ok();
+        for (Tally { confirmed, gave_up }, caller) in tallies.into_iter().zip(first..) {
+            let right = match self.work {
+                Work::Meta => (0..confirmed).all(|call| is_listed(format!("{caller}-{call}"))),
+                Work::Blocks if confirmed == 0 => true,
+                Work::Blocks => {
+                    let found = client.read(&folder.join(&format!("{caller}"))?).await?;
+                    (confirmed - 1..confirmed + usize::from(gave_up)).any(|call| found == self.content(caller, call))
+                }
+            };
+            ensure!(right, "{folder} lacks what caller {caller} was told had been saved");
+        }
+        client.close().await;
+        Ok(())
+    }
+
+    fn folder_of(&self, caller: usize) -> Result<FsPath> {
+        Ok(self.folder.join(&format!("{}", caller / CALLERS_PER_CLIENT))?)
+    }
+
+    fn content(&self, caller: usize, call: usize) -> Bytes {
+        self.noise.slice((caller * 251 + call) % BLOCK_BYTES..).slice(..BLOCK_BYTES)
+    }
+}
