@@ -12,7 +12,7 @@ use pactfs_types::{Error, FsPath, NodeName, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::job::{AttemptId, Job, JobId, TaskId, Term, Win};
-use crate::shuffle::{ReduceInput, Shuffle, Starved};
+use crate::shuffle::{ReduceInput, Saving, Shuffle, Starved};
 use crate::spec::Mistake;
 use crate::{AttemptReport, JobStatus, SchedulerStatus};
 
@@ -52,6 +52,10 @@ pub enum Request {
     Poll { enrolment: Enrolment, received: u64 },
     /// Answered by `Done`.
     Report { enrolment: Enrolment, updates: Vec<Update> },
+    /// For a reduce that cannot get these maps' runs from their holder. Answered by `Saving`.
+    WantSaved { job: JobId, maps: Vec<u32> },
+    /// What came of an [`Order::Save`]: the maps whose runs are saved, or why they are not. Answered by `Done`.
+    Saved { job: JobId, holder: NodeName, saved: Result<Vec<u32>, String> },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -63,6 +67,7 @@ pub enum Response {
     Overview(SchedulerStatus),
     Enrolled(Enrolment),
     Orders(Vec<Order>),
+    Saving(Saving),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -113,6 +118,11 @@ pub enum Order {
     Stop(AttemptId),
     /// Frees the job's runs too.
     Forget(JobId),
+    /// Put these maps' runs in the filesystem.
+    Save {
+        job: JobId,
+        maps: Vec<u32>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

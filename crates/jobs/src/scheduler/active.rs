@@ -203,7 +203,8 @@ impl Active {
         let shuffle = if spec.reduce.is_some() { Shuffle::Workers } else { Shuffle::Filesystem };
         let (ships_files, submitted_ms) = (!bundle.is_empty(), now(&self.host).wall_ms);
         let job = Job { id, spec, user, pin, ships_files, submitted_ms, shuffle };
-        let named = Named { id, digest, nonce, status: JobProgress::new(Arc::new(job.clone()), false).status() };
+        let status = JobProgress::new(Arc::new(job.clone()), false, self.host.now()).status();
+        let named = Named { id, digest, nonce, status };
         let stand_in = checked.as_ref().map(drop).map_err(|_| Error::invalid("the job was refused"));
         let holder = match self.ledger.create(&job, &named, &bundle, &stand_in).await {
             Ok(holder) => holder,

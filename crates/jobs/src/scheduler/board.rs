@@ -12,11 +12,13 @@ use pactfs_host::Instant;
 use pactfs_types::NodeName;
 use rustc_hash::FxHashMap;
 
-use super::fleet::{Fleet, Worker};
+use super::crew::Place;
+use super::fleet::{Fleet, Worker, least_loaded};
 use super::progress::{Chore, JobProgress, Phase, Share};
 use super::stragglers;
 use crate::job::{AttemptId, Job, JobId, TaskId, Term};
 use crate::protocol::{Assignment, Attempt, Ending, Enrol, Enrolment, Order, Progress, Update, Verdict};
+use crate::shuffle::Saving;
 use crate::{AttemptOutcome, AttemptReport, Stage};
 
 pub(super) const TICK: Duration = Duration::from_millis(50);
@@ -90,14 +92,14 @@ impl Board {
         self.names.insert(job.spec.name.clone(), job.id);
         self.users.entry(job.user.name.clone()).or_default();
         let inherited = job.id.0 != self.term;
-        self.jobs.insert(job.id, JobProgress::new(job, inherited));
+        self.jobs.insert(job.id, JobProgress::new(job, inherited, self.now.instant));
     }
 
     /// Begins a job afresh that has fallen back. Returns false if it has ended meanwhile.
     pub fn readmit(&mut self, job: Arc<Job>) -> bool {
-        let Some(former) = self.halt(job.id) else { return false };
-        let mut afresh = JobProgress::new(job, true);
-        afresh.verdict = former.verdict.clone();
+        let Some(verdict) = self.halt(job.id).map(|former| former.verdict.clone()) else { return false };
+        let mut afresh = JobProgress::new(job, true, self.now.instant);
+        afresh.verdict = verdict;
         self.fleet.forget(afresh.job.id);
         self.jobs.insert(afresh.job.id, afresh);
         true
@@ -184,7 +186,40 @@ impl Board {
         tracing::info!(worker = %enrolment.worker, attempts = worker.attempts.len(), "lost a worker");
         worker.attempts.clone().into_iter().for_each(|id| self.lose_attempt(id));
         self.fleet.workers.remove(&enrolment.worker);
+        self.jobs.values_mut().for_each(|job| _ = job.crew.members.remove(&enrolment.worker));
         self.strike_off(enrolment.worker).into_iter().for_each(|job| self.mind_runs(job));
+    }
+
+    /// A reduce cannot get these runs from their holder, and waits until they are saved.
+    pub fn want_saved(&mut self, id: JobId, maps: &[u32]) -> Saving {
+        match self.jobs.get(&id) {
+            Some(job) if job.phase == Phase::Planning => Saving::UnderWay,
+            Some(job) if job.phase != Phase::Ending => {
+                let saving = maps.iter().map(|&map| job.runs.saving(map)).max().unwrap_or(Saving::Done);
+                self.order_saving(id, maps.iter().copied());
+                saving
+            }
+            _ => Saving::Lost,
+        }
+    }
+
+    fn order_saving(&mut self, job: JobId, maps: impl IntoIterator<Item = u32>) {
+        for (holder, maps) in self.job(job).runs.begin_saving(maps) {
+            self.worker(holder).order(Order::Save { job, maps });
+        }
+    }
+
+    /// Only a holder's own word, or its silence, loses its runs. That others cannot reach it does not.
+    pub fn note_saving(&mut self, id: JobId, holder: NodeName, saved: Result<Vec<u32>, String>) {
+        let Some(job) = self.jobs.get_mut(&id) else { return };
+        match saved {
+            Ok(maps) => job.note_saved(holder, maps),
+            Err(why) => {
+                tracing::warn!(job = job.job.spec.name, %holder, why, "a holder cannot save its runs");
+                job.runs.strike_off(holder);
+            }
+        }
+        self.mind_runs(id);
     }
 
     /// Returns the jobs whose runs it held.
@@ -273,6 +308,7 @@ impl Board {
         self.close(id, outcome, reason, Some(ending));
         match &ending.verdict {
             Verdict::Committed(win) | Verdict::Recomputed(win) => {
+                self.worker(worker).note_commit();
                 let (addr, job) = (self.worker(worker).addr.clone(), self.job(job));
                 job.note_win(task, win);
                 if win.shelved.is_some() {
@@ -284,16 +320,11 @@ impl Board {
             }
             Verdict::Beaten(win) => self.job(job).note_win(task, win),
             Verdict::Mismatched(_) => self.change_job(job, |job| job.note_mismatch(task.index)),
-            Verdict::Starved(starved) => {
-                if self.job(job).runs.strike_off(starved.holder) {
-                    self.mind_runs(job);
-                }
-            }
             Verdict::Interrupted(_) => {
                 let now = self.now.instant;
                 self.worker(worker).rest(now);
             }
-            Verdict::Stopped | Verdict::Failed(_) | Verdict::Conflicted(_) => {}
+            Verdict::Stopped | Verdict::Starved(_) | Verdict::Failed(_) | Verdict::Conflicted(_) => {}
         }
     }
 
@@ -325,17 +356,27 @@ impl Board {
     fn assign_one(&mut self) -> Option<()> {
         let now = self.now.instant;
         let in_grace = now - self.began < ENROLMENT_GRACE;
-        let wanting = self.jobs.values_mut().filter(|job| job.has_waiting_tasks() && !(job.inherited && in_grace));
-        let job = wanting.min_by_key(|job| (self.users[&job.job.user.name], job.runs.lost().is_empty(), job.share))?;
-        let roomiest = self.fleet.least_loaded(|worker| worker.has_room(now))?;
+        let wants = |job: &JobProgress| job.has_waiting_tasks() && !(job.inherited && in_grace);
+        self.jobs.values().find(|job| wants(job))?;
+        let mut welcome = Some(self.fleet.with_room(now)).filter(|workers| !workers.is_empty())?;
+        let wanting = self.jobs.values().filter(|job| wants(job));
+        let claims: Vec<_> = wanting.filter_map(|job| Some((job, job.place(&welcome, now)?))).collect();
+        let (neediest, _) = claims.iter().min_by_key(|(job, place)| place.weigh(self.users[&job.job.user.name]))?;
+        let of_user = claims.iter().filter(|(job, _)| job.job.user.name == neediest.job.user.name);
+        let &(job, place) = of_user.min_by_key(|(job, place)| (job.runs.lost().is_empty(), place.weigh(job.share)))?;
+        welcome.retain(|worker| place != Place::InCrew || job.crew.members.contains(&worker.name()));
+
+        let id = job.job.id;
+        let job = self.jobs.get_mut(&id)?;
+        let best = |suits: &dyn Fn(&Worker) -> bool| least_loaded(welcome.iter().copied().filter(|it| suits(it)));
+        let roomiest = best(&|_| true)?;
         let task = job.next_task(&roomiest.host)?;
         let better = match job.task(task).last_failure.as_ref().map(|(worker, _)| *worker) {
-            Some(failed_on) => self.fleet.least_loaded(|worker| worker.name() != failed_on && worker.has_room(now)),
+            Some(failed_on) => best(&|worker| worker.name() != failed_on),
             None if job.is_local(task, &roomiest.host) => None,
-            None => self.fleet.least_loaded(|worker| worker.has_free_slot(now) && job.is_local(task, &worker.host)),
+            None => best(&|worker| worker.has_free_slot(now) && job.is_local(task, &worker.host)),
         };
-        let (job, worker) = (job.job.id, better.unwrap_or(roomiest).name());
-        self.assign(job, task, worker, false);
+        self.assign(id, task, better.unwrap_or(roomiest).name(), false);
         Some(())
     }
 
@@ -361,8 +402,8 @@ impl Board {
             if rivals.iter().all(|rival| self.is_overdue(&self.live[rival], spare)) {
                 // The fault may be the worker's, so another is preferred.
                 let is_other = |worker: &Worker| rivals.iter().all(|rival| self.live[rival].worker != worker.name());
-                let worker = (self.fleet.least_loaded(|worker| is_other(worker) && worker.has_room(now)))
-                    .or_else(|| self.fleet.least_loaded(|_| true));
+                let worker = least_loaded(self.fleet.with_room(now).into_iter().filter(|worker| is_other(worker)))
+                    .or_else(|| least_loaded(self.fleet.workers.values()));
                 self.assign(id, task, worker.expect("a live attempt has a worker").name(), true);
             }
         }
@@ -392,7 +433,11 @@ impl Board {
             maybe_won: number > 0 || job.inherited,
             recomputation: job.runs.recomputation(task.index).filter(|_| task.stage == Stage::Map),
         }));
+        let maps_to_save = job.maps_to_save();
         self.open(attempt, name);
+        if task.stage == Stage::Reduce {
+            self.order_saving(id, maps_to_save);
+        }
     }
 }
 
@@ -408,6 +453,7 @@ impl Board {
         for share in [&mut job.share, self.users.get_mut(&job.job.user.name).expect("admitted with the job")] {
             *share = Share { slots: share.slots + 1, last_served: self.serial };
         }
+        job.crew.members.insert(name);
         let worker = self.worker(name);
         worker.attempts.insert(attempt.id);
         worker.load += 1;
@@ -449,7 +495,9 @@ impl Board {
     fn close(&mut self, id: AttemptId, outcome: AttemptOutcome, reason: &str, ending: Option<&Ending>) {
         let live = self.take(id);
         let report = self.report(&live, outcome, reason, ending);
-        self.job(live.attempt.job).record(id, report);
+        let (now, job) = (self.now.instant, self.job(live.attempt.job));
+        job.last_ending = now;
+        job.record(id, report);
     }
 
     fn stop(&mut self, id: AttemptId) {

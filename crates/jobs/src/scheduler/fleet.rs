@@ -12,8 +12,10 @@ use tokio::sync::Notify;
 use crate::job::{AttemptId, Job, JobId};
 use crate::protocol::{Assignment, Enrolment, Input, Order, SILENCE_MAX};
 
-/// A worker whose attempt was interrupted gets no more for this long, so that a broken one does not spin.
-const REST_TIME: Duration = Duration::from_millis(100);
+/// A worker whose attempt was interrupted gets no more for a while, so that a broken one neither spins nor draws all
+/// the work by being the first to have room. Each rest doubles the next, and each commit halves it.
+const REST_TIME_MIN: Duration = Duration::from_millis(100);
+const REST_TIME_MAX: Duration = Duration::from_secs(10);
 /// What is left of `Worker::recent_exits` after a tick.
 const EXITS_DECAY: f32 = 0.8;
 const ORDERS_AT_ONCE_MAX: usize = 64;
@@ -40,6 +42,7 @@ pub(super) struct Worker {
     /// About how many commands exited in the last quarter of a second.
     recent_exits: f32,
     rests_until: Instant,
+    next_rest: Duration,
     known_jobs: FxHashSet<JobId>,
     unconfirmed_orders: VecDeque<Order>,
     confirmed_orders: u64,
@@ -50,10 +53,9 @@ impl Fleet {
         self.workers.get_mut(&enrolment.worker).filter(|worker| worker.enrolment == enrolment)
     }
 
-    /// The least loaded of the workers that suit. A scan of a thousand takes microseconds.
-    pub fn least_loaded(&self, suits: impl Fn(&Worker) -> bool) -> Option<&Worker> {
-        let fullness = |worker: &&Worker| (u64::from(worker.load) << 20) / u64::from(worker.slots);
-        self.workers.values().filter(|worker| suits(worker)).min_by_key(fullness)
+    /// A scan of a thousand takes microseconds.
+    pub fn with_room(&self, now: Instant) -> Vec<&Worker> {
+        self.workers.values().filter(|worker| worker.has_room(now)).collect()
     }
 
     /// Returns the workers that have been silent for too long.
@@ -71,6 +73,10 @@ impl Fleet {
     }
 }
 
+pub(super) fn least_loaded<'a>(workers: impl Iterator<Item = &'a Worker>) -> Option<&'a Worker> {
+    workers.min_by_key(|worker| (u64::from(worker.load) << 20) / u64::from(worker.slots))
+}
+
 impl Worker {
     pub fn new(enrolment: Enrolment, host: String, addr: Arc<str>, slots: u32, now: Instant) -> Self {
         Self {
@@ -84,6 +90,7 @@ impl Worker {
             wake: Arc::default(),
             recent_exits: 0.0,
             rests_until: now,
+            next_rest: REST_TIME_MIN,
             known_jobs: FxHashSet::default(),
             unconfirmed_orders: VecDeque::new(),
             confirmed_orders: 0,
@@ -119,7 +126,14 @@ impl Worker {
     }
 
     pub fn rest(&mut self, now: Instant) {
-        self.rests_until = now + REST_TIME;
+        // One fault often interrupts all of a worker's attempts.
+        if now >= self.rests_until {
+            (self.rests_until, self.next_rest) = (now + self.next_rest, REST_TIME_MAX.min(self.next_rest * 2));
+        }
+    }
+
+    pub fn note_commit(&mut self) {
+        self.next_rest = REST_TIME_MIN.max(self.next_rest / 2);
     }
 
     pub fn teach(&mut self, job: &Arc<Job>) {

@@ -6,20 +6,28 @@
 //! A job whose runs are lost goes back to its map stage until they are recomputed. Reduces that have their input carry on.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use pactfs_host::Instant;
 use pactfs_records::RunIndex;
 use pactfs_types::NodeName;
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 
+use super::crew::{Crew, Place};
+use super::fleet::Worker;
 use super::plan::{MapTask, TASKS_MAX};
 use super::whereabouts::Whereabouts;
 use crate::job::{AttemptId, Job, TaskId, Win};
 use crate::protocol::Input;
-use crate::shuffle::Routes;
+use crate::shuffle::{Routes, Shuffle};
 use crate::{AttemptOutcome, AttemptReport, Counters, JobState, JobStatus, Stage, StageStatus};
+
+/// A job whose reduces have been held up this often by lost runs has all of its runs saved, so that it ends even if
+/// workers come and go without end.
+const SETBACKS_MAX: u32 = 3;
 
 /// Slow work on a job, which is done outside the board's lock.
 pub(super) enum Chore {
@@ -49,11 +57,15 @@ pub(super) struct JobProgress {
     pub live_duplicates: u32,
     pub counters: Counters,
     pub runs: Whereabouts,
+    pub crew: Crew,
+    /// When one of its attempts last ended, or else when it was admitted.
+    pub last_ending: Instant,
     /// The end of the timeline, which the filesystem does not hold yet.
     pub unsaved: Vec<(AttemptId, AttemptReport)>,
     /// The final status, once that is durable.
     pub verdict: watch::Sender<Option<JobStatus>>,
     attempts: u64,
+    setbacks: u32,
     stages: [StageTasks; 3],
     maps: Vec<MapTask>,
     routes: Option<Routes>,
@@ -98,7 +110,7 @@ struct Queue {
 }
 
 impl JobProgress {
-    pub fn new(job: Arc<Job>, inherited: bool) -> Self {
+    pub fn new(job: Arc<Job>, inherited: bool, now: Instant) -> Self {
         Self {
             job,
             phase: Phase::Planning,
@@ -108,9 +120,12 @@ impl JobProgress {
             live_duplicates: 0,
             counters: Counters::default(),
             runs: Whereabouts::default(),
+            crew: Crew::default(),
+            last_ending: now,
             unsaved: Vec::new(),
             verdict: watch::Sender::new(None),
             attempts: 0,
+            setbacks: 0,
             stages: Default::default(),
             maps: Vec::new(),
             routes: None,
@@ -208,7 +223,10 @@ impl JobProgress {
         let needs_runs = !all_won(Stage::Reduce);
         let lacks_runs = needs_runs && !self.runs.lost().is_empty();
         match stage {
-            Stage::Reduce if lacks_runs => self.open(Stage::Map),
+            Stage::Reduce if lacks_runs => {
+                self.setbacks += 1;
+                self.open(Stage::Map)
+            }
             _ if !all_won(stage) => None,
             Stage::Setup => self.open(Stage::Map),
             Stage::Map if lacks_runs => None,
@@ -245,12 +263,37 @@ impl JobProgress {
         }
     }
 
+    pub fn note_saved(&mut self, holder: NodeName, maps: Vec<u32>) {
+        // It may have been given up for lost while it was saving.
+        let found = Vec::from_iter(maps.iter().copied().filter(|&map| self.runs.is_lost(map)));
+        self.runs.end_saving(holder, maps);
+        found.into_iter().for_each(|index| self.stop_waiting(TaskId { stage: Stage::Map, index }));
+    }
+
     pub fn note_mismatch(&mut self, map: u32) -> Option<Chore> {
         if !self.runs.note_mismatch(map) || !matches!(self.phase, Phase::Running(_)) {
             return None;
         }
         self.phase = Phase::Ending;
         Some(Chore::FallBack(map))
+    }
+
+    /// The maps whose runs are no longer to be trusted to workers.
+    pub fn maps_to_save(&self) -> Range<u32> {
+        0..if self.setbacks >= SETBACKS_MAX { self.task_count(Stage::Map) } else { 0 }
+    }
+
+    /// Where its next task may go, given the workers that have room.
+    pub fn place(&self, with_room: &[&Worker], now: Instant) -> Option<Place> {
+        match self.phase {
+            Phase::Running(stage) if self.job.shuffle == Shuffle::Workers => {
+                // The tasks that have ended may be the short ones.
+                let task_time = self.typical_time(stage).unwrap_or_default().max(now - self.last_ending);
+                let rounds = (self.queue.waiting.len() as u32).div_ceil(self.share.slots.max(1));
+                self.crew.place(with_room.iter().map(|worker| worker.name()), task_time.saturating_mul(rounds))
+            }
+            _ => Some(Place::Anywhere),
+        }
     }
 
     pub fn has_waiting_tasks(&self) -> bool {

@@ -27,13 +27,19 @@ impl Active {
             (Role::Worker, Request::Enrol(enrol)) => self.enrol(enrol, connection),
             (Role::Worker, Request::Poll { enrolment, received }) => self.poll(enrolment, received).await,
             (Role::Worker, Request::Report { enrolment, updates }) => self.report(enrolment, updates),
+            (Role::Worker, Request::WantSaved { job, maps }) => {
+                Ok(Response::Saving(self.step(|board| board.want_saved(job, &maps))))
+            }
+            (Role::Worker, Request::Saved { job, holder, saved }) => {
+                self.step(|board| board.note_saving(job, holder, saved));
+                Ok(Response::Done)
+            }
             (Role::Scheduler, Request::Watch) => {
                 self.host.sleep(HOLD_TIME).await;
                 Ok(Response::Done)
             }
-            (_, Request::Enrol(_) | Request::Poll { .. } | Request::Report { .. } | Request::Watch) => {
-                Err(refused().into())
-            }
+            (_, Request::Enrol(_) | Request::Poll { .. } | Request::Report { .. } | Request::Watch)
+            | (_, Request::WantSaved { .. } | Request::Saved { .. }) => Err(refused().into()),
             (_, Request::Overview) => Ok(Response::Overview(self.overview())),
             (_, Request::Submit { spec, nonce }) => {
                 let named = self.submit(user()?, &spec, body, nonce).await?;

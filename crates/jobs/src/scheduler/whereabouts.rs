@@ -1,4 +1,4 @@
-//! Which workers hold a job's shelved runs, and so which runs are lost.
+//! Which workers hold a job's shelved runs, which of those have been saved since, and so which are lost.
 //!
 //! None of this is stored: workers say what they hold when they enrol. A wrong picture costs a needless recomputation,
 //! or a reduce that is starved and tried again.
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use pactfs_types::NodeName;
 
 use crate::protocol::Recomputation;
-use crate::shuffle::Holder;
+use crate::shuffle::{Holder, Saving};
 
 /// One failure to recompute a run may be bad luck.
 const MISMATCHES_MAX: u32 = 2;
@@ -18,19 +18,30 @@ const MISMATCHES_MAX: u32 = 2;
 pub(super) struct Whereabouts {
     /// By map. A holder may speak before its map's win is known.
     runs: BTreeMap<u32, Run>,
-    /// The shelved runs with no holder.
+    /// The shelved runs that are not saved and have no holder.
     lost: BTreeSet<u32>,
     addrs: BTreeMap<NodeName, Arc<str>>,
+    /// The holders that have been told to save, and have yet to report.
+    saving: BTreeSet<NodeName>,
     /// What reduces are told, until something changes.
     directory: Option<Arc<[Holder]>>,
 }
 
 #[derive(Default)]
 struct Run {
+    /// By the attempt that won. Otherwise a holder's copy dates from before the job fell back.
     shelved: bool,
+    /// Since then.
+    saved: bool,
     holders: Vec<NodeName>,
     recomputed: bool,
     mismatches: u32,
+}
+
+impl Run {
+    fn is_only_shelved(&self) -> bool {
+        self.shelved && !self.saved
+    }
 }
 
 impl Whereabouts {
@@ -40,7 +51,7 @@ impl Whereabouts {
 
     pub fn note_saved(&mut self, map: u32) {
         if self.runs.contains_key(&map) {
-            self.change(map, |run| run.shelved = false);
+            self.change(map, |run| run.saved = true);
         }
     }
 
@@ -51,6 +62,7 @@ impl Whereabouts {
 
     /// Returns whether it held anything.
     pub fn strike_off(&mut self, holder: NodeName) -> bool {
+        self.saving.remove(&holder);
         if self.addrs.remove(&holder).is_none() {
             return false;
         }
@@ -76,7 +88,7 @@ impl Whereabouts {
     }
 
     /// How to make good a map's run, if it is lost. One that is lost a second time is saved, so that a job ends even if
-    /// its workers cannot reach each other at all.
+    /// no worker can keep a run.
     pub fn recomputation(&self, map: u32) -> Option<Recomputation> {
         self.is_lost(map).then(|| Recomputation { save: self.runs[&map].recomputed })
     }
@@ -85,11 +97,39 @@ impl Whereabouts {
         &self.lost
     }
 
-    /// One holder for each shelved run. Call it only while none is lost.
+    pub fn saving(&self, map: u32) -> Saving {
+        match self.runs.get(&map) {
+            _ if self.is_lost(map) => Saving::Lost,
+            Some(run) if run.is_only_shelved() => Saving::UnderWay,
+            _ => Saving::Done,
+        }
+    }
+
+    /// Returns who must now be told to save what, so that these runs are saved. A holder saves all that it has.
+    pub fn begin_saving(&mut self, maps: impl IntoIterator<Item = u32>) -> BTreeMap<NodeName, Vec<u32>> {
+        let saver = |run: &Run| run.holders.first().copied().filter(|_| run.is_only_shelved());
+        let savers = maps.into_iter().filter_map(|map| saver(self.runs.get(&map)?));
+        let mut orders: BTreeMap<_, _> =
+            savers.filter(|&holder| self.saving.insert(holder)).map(|holder| (holder, Vec::new())).collect();
+        if !orders.is_empty() {
+            for (map, holder) in self.runs.iter().filter_map(|(&map, run)| Some((map, saver(run)?))) {
+                orders.entry(holder).and_modify(|maps| maps.push(map));
+            }
+        }
+        orders
+    }
+
+    pub fn end_saving(&mut self, holder: NodeName, saved: Vec<u32>) {
+        self.saving.remove(&holder);
+        saved.into_iter().for_each(|map| self.note_saved(map));
+    }
+
+    /// One holder for each shelved run that has any, since even a saved run is fetched more cheaply than it is read. Call
+    /// it only while none is lost.
     pub fn directory(&mut self) -> Arc<[Holder]> {
         let list = || {
             let mut held = BTreeMap::<NodeName, Vec<u32>>::new();
-            for (&map, run) in self.runs.iter().filter(|(_, run)| run.shelved) {
+            for (&map, run) in self.runs.iter().filter(|(_, run)| run.shelved && !run.holders.is_empty()) {
                 held.entry(run.holders[0]).or_default().push(map);
             }
             held.into_iter().map(|(name, maps)| Holder { name, addr: self.addrs[&name].clone(), maps }).collect()
@@ -100,7 +140,7 @@ impl Whereabouts {
     fn change(&mut self, map: u32, change: impl FnOnce(&mut Run)) {
         let run = self.runs.entry(map).or_default();
         change(run);
-        if run.shelved && run.holders.is_empty() {
+        if run.is_only_shelved() && run.holders.is_empty() {
             self.lost.insert(map);
         } else {
             self.lost.remove(&map);

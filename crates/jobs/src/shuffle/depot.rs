@@ -3,10 +3,10 @@
 //! Only workers may call. Any request may be repeated.
 
 use std::collections::VecDeque;
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fmt, io};
 
 use bytes::Bytes;
 use futures::channel::oneshot;
@@ -20,21 +20,24 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
+use super::detour::{Detours, Starved};
 use super::routes::{Holder, Segment};
 use super::run::{Room, Run};
 use super::saving::save_run;
-use crate::Stage;
 use crate::job::{Job, JobId, TaskId};
+use crate::link::SchedulerLink;
+use crate::{Stage, protocol};
 
 /// The most that one request may ask for.
 pub(super) const FETCH_BYTES_MAX: u64 = 4 << 20;
 pub(super) const HOLDERS_AT_ONCE: usize = 16;
-/// A reduce may need every worker, but a worker stays connected only to those that it called last.
-const CHANNELS_MAX: usize = 128;
+/// Crews keep a worker's peers few, and idle connections close. But one job may fill the cluster, and with fewer channels
+/// than it has holders each of its reduces would dial them all anew.
+const CHANNELS_MAX: usize = 1024;
 const SAVES_AT_ONCE: usize = 8;
 /// A request to save is answered after this long in any case, so that silence means trouble with the holder.
 const SAVE_HOLD_TIME: Duration = Duration::from_secs(1);
-/// Giving up costs the recomputation of all that the holder has, and the scheduler notices a paused one sooner.
+/// The detour has been tried for most of this time.
 const CALL_TIME_MAX: Duration = Duration::from_secs(15);
 
 struct Shelves;
@@ -63,18 +66,12 @@ enum Response {
     StillSaving,
 }
 
-/// A holder could not be reached, or lacks a run.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Starved {
-    pub holder: NodeName,
-    pub why: String,
-}
-
 pub struct Depot {
     host: Host,
     network: Arc<dyn Network>,
     name: NodeName,
     room: Room,
+    detours: Detours,
     shelves: Mutex<FxHashMap<JobId, Arc<Shelf>>>,
     /// The longest unused first.
     channels: Mutex<VecDeque<Channel<Shelves>>>,
@@ -94,12 +91,14 @@ impl Depot {
     pub fn open(
         host: &Host,
         network: &Arc<dyn Network>,
+        scheduler: SchedulerLink,
         name: NodeName,
         folder: PathBuf,
         memory_bytes: usize,
     ) -> io::Result<Self> {
         let (host, network, room) = (host.clone(), network.clone(), Room::clear(folder, memory_bytes)?);
-        Ok(Self { host, network, name, room, shelves: Mutex::default(), channels: Mutex::default() })
+        let detours = Detours::new(&host, scheduler);
+        Ok(Self { host, network, name, room, detours, shelves: Mutex::default(), channels: Mutex::default() })
     }
 
     /// Sorts a map's output into a run that nobody can fetch yet. It blocks.
@@ -138,6 +137,13 @@ impl Depot {
             _ = done.send(saves.try_collect::<Vec<_>>().await.map(|maps| saved.extend(maps)));
         });
         result.await.map_err(|_| "the worker is stopping".to_owned())?
+    }
+
+    /// Saves runs on the scheduler's order, and tells it how that went.
+    pub async fn save_and_report(self: Arc<Self>, job: JobId, maps: Vec<u32>) {
+        let saved = self.save(job, maps.clone()).await.map(|()| maps);
+        let report = protocol::Request::Saved { job, holder: self.name, saved };
+        while !self.detours.report_saving(&report).await && self.shelf(job).is_ok() {}
     }
 
     async fn read(&self, job: JobId, segments: Vec<Segment>) -> Result<Vec<Bytes>, String> {
@@ -189,24 +195,36 @@ impl Depot {
 
 /// Asking holders.
 impl Depot {
-    /// Together the segments are at most [`FETCH_BYTES_MAX`].
-    pub(super) async fn fetch(&self, holder: &Holder, job: JobId, segments: &[Segment]) -> Result<Vec<Bytes>, Starved> {
-        if holder.name == self.name {
-            return self.read(job, segments.to_vec()).await.map_err(|why| starved(holder, why));
-        }
-        let (_, mut body) = self.call(holder, &Request::Fetch { job, segments: segments.to_vec() }).await?;
-        if body.len() as u64 != total_bytes(segments) {
-            return Err(starved(holder, "it sent the wrong number of bytes"));
-        }
-        Ok(segments.iter().map(|segment| body.split_to(segment.length() as usize)).collect())
+    /// Together the segments are at most [`FETCH_BYTES_MAX`]. Returns nothing if this holder's runs are to be read from
+    /// the filesystem instead.
+    pub(super) async fn fetch(
+        &self,
+        holder: &Holder,
+        job: JobId,
+        segments: &[Segment],
+    ) -> Result<Option<Vec<Bytes>>, Starved> {
+        let direct = async {
+            if holder.name == self.name {
+                return self.read(job, segments.to_vec()).await;
+            }
+            let (_, mut body) = self.call(holder, &Request::Fetch { job, segments: segments.to_vec() }).await?;
+            if body.len() as u64 != total_bytes(segments) {
+                return Err("it sent the wrong number of bytes".to_owned());
+            }
+            Ok(segments.iter().map(|segment| body.split_to(segment.length() as usize)).collect())
+        };
+        self.detours.race(job, holder, direct).await
     }
 
     /// Returns once all of the runs that `holders` have are in the filesystem.
     pub async fn have_saved(&self, job: JobId, holders: &[Holder]) -> Result<(), Starved> {
         let ask = async |index: usize| {
-            let request = Request::Save { job, maps: holders[index].maps.clone() };
-            while self.call(&holders[index], &request).await?.0 == Response::StillSaving {}
-            Ok(())
+            let (holder, request) = (&holders[index], Request::Save { job, maps: holders[index].maps.clone() });
+            let direct = async {
+                while self.call(holder, &request).await?.0 == Response::StillSaving {}
+                Ok(())
+            };
+            self.detours.race(job, holder, direct).await.map(drop)
         };
         stream::iter(0..holders.len()).map(ask).buffer_unordered(HOLDERS_AT_ONCE).try_collect().await
     }
@@ -216,14 +234,14 @@ impl Depot {
         self.host.random() as usize % count.max(1)
     }
 
-    async fn call(&self, holder: &Holder, request: &Request) -> Result<(Response, Bytes), Starved> {
+    async fn call(&self, holder: &Holder, request: &Request) -> Result<(Response, Bytes), String> {
         let channel = self.channel(&holder.addr);
         let mut answer = channel.call_with_body(request, Bytes::new(), CALL_TIME_MAX).await;
         if matches!(answer, Err(CallError::Closed)) {
             answer = channel.call_with_body(request, Bytes::new(), CALL_TIME_MAX).await;
         }
-        let (response, body) = answer.map_err(|why| starved(holder, why))?;
-        Ok((response.map_err(|why| starved(holder, why))?, body))
+        let (response, body) = answer.map_err(|why| why.to_string())?;
+        Ok((response?, body))
     }
 
     fn channel(&self, addr: &str) -> Channel<Shelves> {
@@ -241,15 +259,3 @@ impl Depot {
 pub(super) fn total_bytes(segments: &[Segment]) -> u64 {
     segments.iter().fold(0, |total, segment| total.saturating_add(segment.length()))
 }
-
-fn starved(holder: &Holder, why: impl ToString) -> Starved {
-    Starved { holder: holder.name, why: why.to_string() }
-}
-
-impl fmt::Display for Starved {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "could not get its input from {}: {}", self.holder, self.why)
-    }
-}
-
-impl std::error::Error for Starved {}

@@ -22,10 +22,12 @@
 //! | `routes` | which bytes each reduce reads, and from whom |
 //! | `reading` | fetching and merging them in bounded memory |
 //! | `depot` | a worker's shelves, and the calls between workers |
+//! | `detour` | going round a holder that cannot be reached |
 //! | `run` | one shelved run, in memory or in a file |
 //! | `saving` | putting runs in the filesystem |
 
 mod depot;
+mod detour;
 mod reading;
 mod routes;
 mod run;
@@ -35,7 +37,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-pub use depot::{Depot, Starved};
+pub use depot::Depot;
+pub use detour::{Saving, Starved};
 pub use routes::{Holder, ReduceInput, Routes};
 pub use run::Run;
 pub use saving::store_run;

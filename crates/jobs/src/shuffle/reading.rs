@@ -3,6 +3,7 @@
 //! A partition that fits in memory is fetched whole, with one request to each holder for every few MiB. A larger one is
 //! merged in groups, whose readers each fetch their next share of the memory as they run dry.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 
@@ -10,11 +11,12 @@ use bytes::{Buf, Bytes};
 use futures::{StreamExt, TryStreamExt, stream};
 use pactfs_client::{FileRange, Files};
 use pactfs_records::{Budget, merge};
-use pactfs_types::Error;
-use rustc_hash::FxHashMap;
+use pactfs_types::{Error, NodeName};
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::runtime::Handle;
 
 use super::depot::{Depot, FETCH_BYTES_MAX, HOLDERS_AT_ONCE, total_bytes};
+use super::detour::Starved;
 use super::routes::{Holder, ReduceInput, Segment};
 use crate::Stage;
 use crate::job::{Job, TaskId};
@@ -45,7 +47,8 @@ impl ReduceInput {
             (FETCH_BYTES_MAX.min(read_bytes as u64), merge_budget, FAN_IN)
         };
         let holder_of = self.holders.iter().flat_map(|holder| holder.maps.iter().map(move |&map| (map, holder)));
-        let sources = &Sources { runtime, depot, files, job, holder_of: holder_of.collect(), read_bytes };
+        let (holder_of, bypassed) = (holder_of.collect(), RefCell::default());
+        let sources = &Sources { runtime, depot, files, job, holder_of, bypassed, read_bytes };
         let open = |segments: &[Segment]| -> Vec<Box<dyn Read>> {
             let reader = |(segment, first): (&Segment, _)| -> Box<dyn Read> {
                 let mut reader = RunReader { sources, unread: segment.clone(), ready: Bytes::new() };
@@ -67,6 +70,8 @@ struct Sources<'a> {
     files: &'a Files,
     job: &'a Job,
     holder_of: FxHashMap<u32, &'a Holder>,
+    /// The holders whose runs are read from the filesystem after all.
+    bypassed: RefCell<FxHashSet<NodeName>>,
     /// The most of one run that is fetched at a time.
     read_bytes: u64,
 }
@@ -117,11 +122,24 @@ impl Sources<'_> {
     }
 
     async fn run(&self, Errand { holder, segments, .. }: Errand<'_>) -> io::Result<Vec<(u32, Bytes)>> {
-        let fetched = match holder {
-            Some(holder) => self.depot.fetch(holder, self.job.id, &segments).await.map_err(io::Error::other)?,
+        let fetched = match self.fetch_shelved(holder, &segments).await.map_err(io::Error::other)? {
+            Some(fetched) => fetched,
             None => self.read_saved(&segments).await.map_err(io::Error::other)?,
         };
         Ok(segments.iter().map(|segment| segment.map).zip(fetched).collect())
+    }
+
+    async fn fetch_shelved(
+        &self,
+        holder: Option<&Holder>,
+        segments: &[Segment],
+    ) -> Result<Option<Vec<Bytes>>, Starved> {
+        let Some(holder) = holder.filter(|holder| !self.bypassed.borrow().contains(&holder.name)) else {
+            return Ok(None);
+        };
+        let fetched = self.depot.fetch(holder, self.job.id, segments).await?;
+        self.bypassed.borrow_mut().extend(fetched.is_none().then_some(holder.name));
+        Ok(fetched)
     }
 
     async fn read_saved(&self, segments: &[Segment]) -> Result<Vec<Bytes>, Error> {
@@ -129,7 +147,11 @@ impl Sources<'_> {
             let path = self.job.win(TaskId { stage: Stage::Map, index: segment.map });
             FileRange { path, offset: segment.bytes.start, length: segment.length() }
         };
-        self.files.read_many(&Vec::from_iter(segments.iter().map(range))).await?.into_iter().collect()
+        let mut read = Vec::with_capacity(segments.len());
+        for segments in segments.chunks(SAVED_RUNS_AT_ONCE) {
+            read.extend(self.files.read_many(&Vec::from_iter(segments.iter().map(range))).await?);
+        }
+        read.into_iter().collect()
     }
 }
 

@@ -121,6 +121,7 @@ impl Worker {
         if config.slots == 0 {
             return Err(io::Error::other("a worker needs at least one slot"));
         }
+        let (link, runs) = (|| SchedulerLink::new(&host, &network, &config.roster), config.folder.join("runs"));
         let shop = Arc::new(Shop {
             host: host.clone(),
             slots: Semaphore::new(config.slots as usize),
@@ -128,11 +129,10 @@ impl Worker {
             premises: Premises::open(&host, &config)?,
             wardens: Wardens::new()?,
             holdings: Holdings::default(),
-            depot: Arc::new(Depot::open(&host, &network, config.name, config.folder.join("runs"), config.shelf_bytes)?),
+            depot: Arc::new(Depot::open(&host, &network, link(), config.name, runs, config.shelf_bytes)?),
         });
         let options = Options { near: Some(config.host.clone()), ..Options::from_env() };
         let client = Client::new(host.clone(), network.clone(), &config.roster, options);
-        let link = SchedulerLink::new(&host, &network, &config.roster);
         let foreman =
             Foreman { shop: shop.clone(), client, jobs: FxHashMap::default(), submitters: FxHashMap::default() };
         let (name, slots) = (config.name, config.slots);
@@ -141,7 +141,7 @@ impl Worker {
             slots,
             _serving: shop.depot.serve(listener),
             shop,
-            _working: host.spawn(foreman.work(link, config)),
+            _working: host.spawn(foreman.work(link(), config)),
         })
     }
 
@@ -213,6 +213,7 @@ impl Foreman {
                 self.jobs.remove(&job);
                 self.shop.depot.forget(job);
             }
+            Order::Save { job, maps } => self.shop.host.detach(self.shop.depot.clone().save_and_report(job, maps)),
         }
     }
 

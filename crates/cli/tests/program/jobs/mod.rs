@@ -2,6 +2,7 @@
 
 mod answers;
 mod crashes;
+mod cut_links;
 mod endings;
 mod lost_runs;
 mod rig;

@@ -7,16 +7,13 @@ use pactfs_types::wire;
 use super::*;
 use crate::protocol::{Assignment, Input};
 use crate::scheduler::progress::JobProgress;
-use crate::shuffle::{Recipe, Routes, Starved};
+use crate::scheduler::whereabouts::Whereabouts;
+use crate::shuffle::{Recipe, Routes, Saving, Starved};
 
 const JOB: JobId = JobId(TERM, 0);
 
 fn shelved() -> Win {
     Win { shelved: Some(Recipe { attempt: 0, fingerprint: 0 }), ..Win::default() }
-}
-
-fn starved_by(holder: &str) -> Verdict {
-    Verdict::Starved(Starved { holder: holder.parse().unwrap(), why: String::new() })
 }
 
 /// `w0` holds map 0's run and `w1` map 1's. Returns the one reduce, which `w0` has been given.
@@ -38,6 +35,22 @@ impl Script {
         let [attempt] = self.poll().try_into().expect("one attempt");
         assert_eq!(attempt.task.stage, stage);
         attempt
+    }
+
+    fn want_saved(&mut self, map: u32) -> Saving {
+        self.step(|board| board.want_saved(JOB, &[map]))
+    }
+
+    fn report_saving(&mut self, holder: &str, saved: Result<Vec<u32>, String>) {
+        self.step(|board| board.note_saving(JOB, holder.parse().unwrap(), saved));
+    }
+
+    /// `w1` turns out to lack map 1's run.
+    fn starve(&mut self, reduce: Attempt) {
+        assert_eq!(self.want_saved(1), Saving::UnderWay);
+        self.report_saving("w1", Err("it lacks the run".into()));
+        assert_eq!(self.want_saved(1), Saving::Lost);
+        self.end(reduce, Verdict::Starved(Starved { holder: "w1".parse().unwrap(), why: String::new() }));
     }
 
     fn lose(&mut self, worker: usize) {
@@ -80,10 +93,35 @@ fn a_holder_that_comes_back_spares_the_recomputation() {
 }
 
 #[test]
-fn a_run_that_reduces_cannot_reach_ends_up_in_the_filesystem() {
+fn a_holder_that_a_reduce_cannot_reach_saves_its_runs_and_nobody_is_stopped() {
+    let (mut script, reduce) = reducing();
+    assert_eq!([script.want_saved(1), script.want_saved(1)], [Saving::UnderWay; 2]);
+    assert!(script.poll().is_empty());
+    assert_eq!(script.savings, [("w1".to_owned(), vec![1])]);
+    script.report_saving("w1", Ok(vec![1]));
+    assert_eq!(script.want_saved(1), Saving::Done);
+
+    script.lose(1);
+    assert!(script.poll().is_empty() && script.stopped.is_empty());
+    script.commit(reduce);
+    assert!(matches!(script.chores[..], [Chore::Publish]));
+}
+
+#[test]
+fn a_holder_that_enrols_again_is_told_again_to_save() {
+    let (mut script, _) = reducing();
+    script.want_saved(1);
+    script.enrol_with_shelves("w1", 1, vec![], vec![(JOB, vec![1])]);
+    assert_eq!(script.want_saved(1), Saving::UnderWay);
+    script.poll();
+    assert_eq!(script.savings, [("w1".to_owned(), vec![1])]);
+}
+
+#[test]
+fn a_run_that_no_holder_can_keep_ends_up_in_the_filesystem() {
     let (mut script, mut reduce) = reducing();
     for win in [shelved(), Win::default()] {
-        script.end(reduce, starved_by("w1"));
+        script.starve(reduce);
         let map = script.only(Stage::Map);
         assert_eq!(script.holders[&map.id].to_string(), "w1");
         script.end(map, Verdict::Recomputed(win));
@@ -93,9 +131,32 @@ fn a_run_that_reduces_cannot_reach_ends_up_in_the_filesystem() {
 }
 
 #[test]
+fn a_job_whose_holder_keeps_coming_and_going_has_all_of_its_runs_saved() {
+    let (mut script, mut reduce) = reducing();
+    for _ in 0..3 {
+        assert!(script.savings.is_empty());
+        script.lose(1);
+        script.enrol_with_shelves("w1", 1, vec![], vec![(JOB, vec![1])]);
+        script.end(reduce, Verdict::Stopped);
+        let (maps, reduces): (Vec<_>, _) = script.poll().into_iter().partition(|it| it.task.stage == Stage::Map);
+        maps.into_iter().for_each(|needless| script.end(needless, Verdict::Stopped));
+        reduce = reduces[0];
+    }
+    assert_eq!(script.savings, [("w0".to_owned(), vec![0]), ("w1".to_owned(), vec![1])]);
+}
+
+#[test]
+fn a_run_from_before_the_job_fell_back_is_never_fetched() {
+    let mut runs = Whereabouts::default();
+    runs.note_holder(0, "w0".parse().unwrap(), &"w0".into());
+    runs.note_saved(0);
+    assert!(runs.directory().is_empty());
+}
+
+#[test]
 fn after_falling_back_no_earlier_win_is_believed() {
     let (mut script, reduce) = reducing();
-    script.end(reduce, starved_by("w1"));
+    script.starve(reduce);
     for _ in 0..2 {
         let map = script.only(Stage::Map);
         script.end(map, Verdict::Mismatched(String::new()));

@@ -1,5 +1,6 @@
 //! The board's decisions, scripted with a clock that we turn by hand.
 
+mod crews;
 mod lost_runs;
 
 use std::sync::Arc;
@@ -29,6 +30,8 @@ struct Script {
     stopped: Vec<AttemptId>,
     recomputations: Vec<Recomputation>,
     forgotten: Vec<JobId>,
+    /// Who was told to save which runs.
+    savings: Vec<(String, Vec<u32>)>,
 }
 
 impl Script {
@@ -43,6 +46,7 @@ impl Script {
             stopped: vec![],
             recomputations: vec![],
             forgotten: vec![],
+            savings: vec![],
         };
         for (number, &slots) in slots.iter().enumerate() {
             script.enrol(&format!("w{number}"), slots, Vec::new());
@@ -114,6 +118,7 @@ impl Script {
                     }
                     Order::Stop(id) => self.stopped.push(id),
                     Order::Forget(job) => self.forgotten.push(job),
+                    Order::Save { maps, .. } => self.savings.push((enrolment.worker.to_string(), maps)),
                     Order::Learn(_) => {}
                 }
             }
@@ -221,6 +226,18 @@ fn only_a_tasks_own_failures_fail_the_job_and_each_counts_once() {
     script.end(second, Verdict::Failed("exited with status 7".into()));
     let [Chore::Fail(why)] = &script.chores[..] else { panic!("the job did not fail") };
     assert!(why.contains("/in/0") && why.contains("status 7") && why.ends_with("oh no"), "{why}");
+}
+
+#[test]
+fn a_worker_that_keeps_being_interrupted_is_rested_ever_longer_until_it_commits() {
+    let mut script = Script::new(&[4]);
+    script.submit(0, "ann", 1000);
+    let mut attempts_in_a_minute = |verdict: fn() -> Verdict| {
+        let tick = |_| script.pass(50, true).into_iter().map(|attempt| script.end(attempt, verdict())).count();
+        (0..1200).map(tick).sum::<usize>()
+    };
+    assert!(attempts_in_a_minute(|| Verdict::Interrupted(String::new())) <= 4 * 13);
+    assert_eq!(attempts_in_a_minute(|| Verdict::Committed(Win::default())), 1000);
 }
 
 #[test]
