@@ -4,12 +4,15 @@ Every write has a token, unique in the run, from which both its writer and its c
 """
 
 import collections
+import functools
 import random
 import zlib
 
 WRITES_PER_TXN = 100
 ELEMENT_BYTES = 16
 JOB_MAPS, JOB_REDUCES, MARK_KEYS = 6, 3, 12
+# What the races between mounts write: a file in three parts, and another that takes its place.
+PARTS, USURPER = ["one,", "two,", "three"], "usurper"
 
 
 def writer_of(token):
@@ -31,6 +34,17 @@ def parse_elements(data):
 def noise(token, length):
     """What a write at an offset stores."""
     return random.Random(token).randbytes(length)
+
+
+@functools.lru_cache(1)
+def grown(seed):
+    """All that a growing file may come to hold."""
+    return noise(seed, 256 << 10)
+
+
+def edition(seed, number):
+    """One version of a file that keeps being replaced. Its length tells which."""
+    return noise(seed + number, 5000 + number)
 
 
 def job_input(job):

@@ -66,6 +66,9 @@ def check_coverage(history):
     for kind in ["end", "episode", "job", "fsck", "disks"]:
         if not history.events[kind]:
             yield "harness", f"the record has no `{kind}` event"
-    for purpose in ["quick", "audit"]:
+    mounted = any(event["mounts"] for event in history.events["load"])
+    if mounted and not any(race["seen"] for race in history.events["race"]):
+        yield "harness", "no race between mounts was run"
+    for purpose in ["quick", "audit", "snapshot", *(["mount", "mounted"] if mounted else [])]:
         if not any(txn.committed and txn.purpose == purpose for txn in history.txns.values()):
             yield "harness", f"no `{purpose}` transaction committed"

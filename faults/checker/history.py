@@ -9,6 +9,7 @@ import content
 WRITES = {"append", "create", "move", "write", "truncate", "clone", "arrange"}
 # What a fault may do to any request. Any other error that a workload did not expect is a wrong answer.
 FAULT_ERRORS = {"conflict", "expired", "no_space", "unavailable", "unknown", "corrupt", "gone"}
+JUDGED_AS_WAITS = {"io", "unreadable"}
 OUTCOME_KEPT_S = 3600
 
 
@@ -16,6 +17,7 @@ OUTCOME_KEPT_S = 3600
 class Txn:
     number: int
     txid: str
+    client: str
     purpose: str
     start: float
     end: float  # When its client heard the result.
@@ -50,7 +52,7 @@ class History:
     def _add(self, event):
         ops = event["ops"]
         failure = ops.pop() if ops and "error" in ops[-1] else None
-        fields = (event[name] for name in ["number", "txid", "purpose", "start", "at", "result"])
+        fields = (event[name] for name in ["number", "txid", "client", "purpose", "start", "at", "result"])
         self.txns[event["number"]] = Txn(*fields, ops, failure)
 
     def _decide_fates(self):
@@ -63,8 +65,10 @@ class History:
                     txn.committed = answer["state"] == "committed"
                 if txn.committed and answer["state"] == "committed":
                     txn.acknowledged = min(txn.acknowledged, answer["at"])
-        # A client that is killed may take its transaction's id with it. Then only its appends can tell.
-        seen = {token for txn in self.txns.values() for op in txn.ops for token in op.get("tokens") or []}
+        # A client that is killed may take its transaction's id with it. Then only its appends and moves can tell.
+        ops = [op for txn in self.txns.values() for op in txn.ops]
+        seen = {token for op in ops for token in op.get("tokens") or []}
+        seen |= {int(place.rpartition(".")[2]) for op in ops for place in op.get("found", [])}
         for number in map(content.writer_of, seen):
             if (txn := self.txns.get(number)) and txn.committed is None and not txn.txid:
                 txn.committed = True
@@ -73,7 +77,7 @@ class History:
 def check_answers(history):
     """Requests fail only in ways that a fault explains, and a transaction that only reads never conflicts."""
     for txn in history.txns.values():
-        if txn.failure and txn.failure["error"] not in FAULT_ERRORS:
+        if txn.failure and txn.failure["error"] not in FAULT_ERRORS | JUDGED_AS_WAITS:
             yield "progress" if txn.failure["error"] == "hung" else "serializable", f"{txn} got {txn.failure}"
         if txn.result == "conflict" and not txn.writes:
             yield "serializable", f"{txn} only read, yet lost a conflict"
@@ -82,9 +86,13 @@ def check_answers(history):
 def check_outcomes(history):
     """`outcome` agrees with what the committer heard, never changes its mind, and leaves nothing in doubt."""
     for txn in history.txns.values():
-        if not (txn.writes and txn.txid):
-            continue
         answers = history.answers.get(txn.txid, [])
+        if not (txn.writes and txn.txid):
+            # One that only read may be forgotten at once, but nothing untrue may be said of it.
+            for answer in answers if txn.result == "committed" else []:
+                if answer["state"] == "aborted" or answer["state"] == "open" and answer["start"] > txn.end:
+                    yield "outcome", f"{txn} only read, and `outcome` said {answer['state']} at {answer['at']:.3f}"
+            continue
         truth = "committed" if txn.committed else "aborted"
         settled = min([txn.acknowledged, *(answer["at"] for answer in answers if answer["state"] == truth)])
         if txn.committed is None:

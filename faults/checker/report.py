@@ -6,6 +6,7 @@ import gc
 from checker import health
 from checker.history import History, check_answers, check_outcomes
 from checker.jobs import check_jobs
+from checker.mounts import check_races, check_waits
 from checker.order import check_transactions
 from record import read_events
 
@@ -16,6 +17,9 @@ PROMISES = {
     "fresh": "a transaction sees every commit acknowledged before it",
     "stale": "nothing shows of a transaction that ended without committing",
     "jobs": "outputs appear whole and exactly once",
+    "mounts": "mounts see what has committed, and lose no write without saying so",
+    "waits": "on a mount, a failover is a wait and never an error",
+    "snapshots": "a named snapshot stays readable",
     "outcome": "outcomes are true and final, and none stays in doubt",
     "reclaim": "orphans leave the disks",
     "repair": "lost and corrupt copies are made again",
@@ -29,6 +33,8 @@ CHECKS = [
     check_outcomes,
     check_transactions,
     check_jobs,
+    check_races,
+    check_waits,
     health.check_progress,
     health.check_storage,
     health.check_deaths,
@@ -88,6 +94,9 @@ def _print_totals(history):
     print(f"of the unknown: {tally(fates[txn.committed] for txn in txns if txn.result == 'unknown')}")
     print(f"sleepers: {tally(t.failure['error'] if t.failure else t.result for t in txns if t.purpose == 'sleeper')}")
     print(f"jobs: {tally(job['state'] for job in history.events['job'])}")
+    print(f"through mounts: {tally(f'{t.purpose} {t.result}' for t in txns if t.purpose in ('mount', 'mounted'))}")
+    print(f"races between mounts: {tally(race['name'] for race in history.events['race'])}")
+    print(f"named snapshots: {tally(txn.result for txn in txns if txn.purpose == 'snapshot')}")
     print(f"excused stops: {tally(death['excuse'] for death in history.events['death'] if death['excuse'])}")
     for event in history.events["not_run"]:
         print(f"faults that this machine could not do: {', '.join(event['kinds']) or 'none'}")

@@ -82,10 +82,11 @@ class Inference:
                     self._report("durable", f"{path} has two histories: {txn} read {seen}, and another read {order}")
             for txn, op, own in self._ops["size"].get(path, []):
                 count, rest = divmod(op["size"] - len(own) * content.ELEMENT_BYTES, content.ELEMENT_BYTES)
-                if rest or not 0 <= count <= len(order) + len(versions.unseen):
+                least = count - _uncommitted_on_its_mount(txn, appends.values())
+                if rest or count < 0 or least > len(order) + len(versions.unseen):
                     self._report("serializable", f"{txn} saw {path} at {op['size']} bytes, a size that it never had")
                 else:
-                    versions.reads.append((txn, min(count, len(order)), count))
+                    versions.reads.append((txn, min(max(least, 0), len(order)), count))
 
     def _others_part(self, txn, op, own):
         """What a read of a list saw, less the reader's own appends."""
@@ -130,9 +131,11 @@ class Inference:
 
     def _infer_names(self):
         for folder in self._ops["create"].keys() | self._ops["stat"].keys() | self._ops["list"].keys():
-            creators, tried = {}, set()
+            creators, tried, doubtful = {}, set(), set()
             for txn, op, _ in self._ops["create"].get(folder, []):
                 tried.add(op["path"])
+                if txn.purpose == "mount" and txn.committed is None:
+                    doubtful.add(op["path"])
                 if txn.committed and creators.setdefault(op["path"], txn) is not txn:
                     self._report("serializable", f"{txn} and {creators[op['path']]} both created {op['path']}")
             sightings = [(txn, op["path"], op["exists"], own) for txn, op, own in self._ops["stat"].get(folder, [])]
@@ -148,7 +151,7 @@ class Inference:
                     self._report("serializable", f"{txn} did not see {path}, which it had created")
                 elif path not in own and path in creators:
                     self.things[path].reads.append((txn, int(exists), int(exists)))
-                elif path not in own and exists:
+                elif path not in own and exists and path not in doubtful:
                     self._report("stale", f"{txn} saw {path}, which no committed transaction created")
 
     def _infer_parcels(self):
@@ -176,6 +179,13 @@ class Inference:
                 else:
                     for _, versions, version in map(places.get, op["found"]):
                         versions.reads.append((txn, version, version))
+
+
+def _uncommitted_on_its_mount(txn, writers):
+    """A size on an everyday mount may count what other programs on that mount have written but not yet closed."""
+    if txn.purpose != "mount":
+        return 0
+    return sum(writer.client == txn.client and writer.start < txn.end and txn.start < writer.end for writer in writers)
 
 
 def _replay(changes):

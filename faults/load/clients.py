@@ -25,16 +25,13 @@ class Program:
         return subprocess.Popen([*self.prefix, self.path, *map(str, args)], env=self._env, **options)
 
     def run(self, *args, timeout=HANG_S):
-        """Returns the exit code, stdout and stderr. The code is None if the command had to be killed."""
-        pipe = subprocess.PIPE
-        with self.spawn(
-            *args, stdin=subprocess.DEVNULL, stdout=pipe, stderr=pipe, text=True, errors="replace"
-        ) as process:
+        """Returns the exit code, and the bytes of stdout and stderr. The code is None if it had to be killed."""
+        with self.spawn(*args, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
             try:
                 output, errors = process.communicate(timeout=timeout)
             except subprocess.TimeoutExpired:
                 process.kill()
-                return None, "", ""
+                return None, b"", b""
         return process.returncode, output, errors
 
     def report(self, *args, timeout=HANG_S):

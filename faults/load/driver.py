@@ -10,10 +10,12 @@ import traceback
 from load.clients import Client
 from load.generation import Generation
 from load.jobs import Job
-from load.transaction import Alone, Labelled, UnderRun
+from load.mounts import Mount, race
+from load.transaction import Alone, AtSnapshot, Labelled, Mounted, OnMount, UnderRun
 from record import now
 
 THREADS_PER_CLIENT = 5
+THREADS_PER_MOUNT = 3
 JOBS_AT_ONCE = 3
 THINK_S = 0.12
 TXNS_PER_GENERATION = 600
@@ -27,25 +29,29 @@ class GivenUp(Exception):
 
 
 class Load:
-    """`program` runs the clients that no fault touches. `exposed` maps the other clients' names to their programs."""
+    """`program` runs the clients that no fault touches. `exposed` maps the other clients' names to their programs,
+    and `mounting` does so for everyday mounts. If that is empty, nothing is mounted at all."""
 
-    def __init__(self, recorder, program, exposed, seed):
+    def __init__(self, recorder, program, exposed, mounting, seed):
         self.recorder, self.program = recorder, program
         self.name = f"check-{seed}-{int(time.time())}"
         self.root = f"/{self.name}"
         self.clients = [Client(name, runs, recorder) for name, runs in exposed.items()]
+        self.mounts = [Mount(name, runs, recorder) for name, runs in mounting.items()]
         self.observer, self._prober = Client("observer", program, recorder), Client("prober", program, recorder)
         self._sleepers = [Client(f"sleeper{n + 1}", program, recorder) for n in range(SLEEPERS)]
         self.last_probe_sent = 0
+        self._running_jobs, self._newest_job = set(), 0
         self._draw = random.Random(seed)
         self._stopping, self._given_up = threading.Event(), threading.Event()
         self._rush_until = 0
         self._threads = []
         self._lock = threading.Lock()
         self._current, self._retired = None, []
-        self._generation_numbers, self._job_numbers = itertools.count(), itertools.count()
+        self._generation_numbers, self._race_numbers = itertools.count(), itertools.count()
 
     def start(self):
+        self.recorder.add("load", mounts=len(self.mounts))
         self._current = self._new_generation()
         for client in self.clients:
             for _ in range(THREADS_PER_CLIENT):
@@ -54,12 +60,28 @@ class Load:
                 self._repeat(work, client)
         for sleeper in self._sleepers:
             self._repeat(self._sleep, sleeper)
+        for mount in self.mounts:
+            for _ in range(THREADS_PER_MOUNT):
+                self._repeat(self._on_mount, mount)
+        for work in [self._race, self._mounted, self._mounted] if self.mounts else []:
+            self._repeat(work)
+        self._repeat(self._at_snapshot)
         for work in [self._probe, self._outlive_abort, self._turn_over, self._tidy, *[self._run_job] * JOBS_AT_ONCE]:
             self._repeat(work)
 
     def rush(self, seconds):
         """Drops the pauses between transactions, so that a fault finds many commits in flight."""
         self._rush_until = now() + seconds
+
+    def await_jobs(self, count, seconds, circumstance):
+        """Waits for the jobs that are running and the next `count` to end, and records it if they do not."""
+        last, deadline = self._newest_job + count, now() + seconds
+        while (late := [n for n in self._running_jobs.copy() if n <= last]) or self._newest_job < last:
+            if now() > deadline:
+                return self.recorder.add(
+                    "stuck", what=f"the jobs {late} had not ended after {seconds} s {circumstance}"
+                )
+            time.sleep(0.1)
 
     def rest(self, seconds):
         if self._given_up.wait(seconds):
@@ -82,7 +104,7 @@ class Load:
     def close(self):
         self._stopping.set()
         self._given_up.set()
-        for client in [*self.clients, *self._sleepers, self.observer, self._prober]:
+        for client in [*self.clients, *self.mounts, *self._sleepers, self.observer, self._prober]:
             client.kill()
 
     def _repeat(self, work, *args):
@@ -131,6 +153,41 @@ class Load:
             txn = UnderRun(self.recorder, client, "run")
             self._settle(generation, draw, txn, generation.mixed_steps(draw), commit=draw.random() < 0.9)
 
+    def _mounted(self, draw):
+        def linger(_txn, _draw):
+            self._stopping.wait(draw.choice([0, 0, 0, 0.3, 1.5]))
+
+        self._stopping.wait(draw.uniform(0, 0.5))
+        with self._generation() as generation:
+            steps = draw.choice([generation.blind_steps, generation.reading_steps, generation.mixed_steps])(draw)
+            steps = [part for step in steps for part in (step, linger)]
+            txn = Mounted(self.recorder, draw.choice(self.clients), "mounted")
+            self._settle(generation, draw, txn, steps, commit=draw.random() < 0.85)
+
+    def _on_mount(self, draw, mount):
+        if now() > self._rush_until:
+            time.sleep(draw.uniform(0, 2 * THINK_S))
+        with self._generation() as generation:
+            txn = OnMount(self.recorder, mount, hold_s=draw.uniform(0, 3) if draw.random() < 0.1 else 0)
+            self._settle(generation, draw, txn, [generation.single_step(draw)])
+
+    def _race(self, draw):
+        self._stopping.wait(draw.uniform(0, 0.6))
+        folder = f"{self.root}/race-{next(self._race_numbers)}"
+        if self.observer.call("mkdir", path=folder)["ok"]:
+            race(self.recorder, draw, self.mounts, folder)
+        self._remove(folder)
+
+    def _at_snapshot(self, draw):
+        """Reads a named snapshot now and then, while its files are overwritten and faults come and go."""
+
+        def linger(_txn, _draw):
+            self._stopping.wait(draw.uniform(0, 4))
+
+        with self._generation() as generation:
+            steps = [part for step in generation.snapshot_steps(draw) for part in (linger, step)]
+            self._settle(generation, draw, AtSnapshot(self.recorder, self.observer, "snapshot"), steps)
+
     def _sleep(self, draw, sleeper):
         """Is paused for longer than its lease while it holds tickets, then writes on and tries to commit."""
 
@@ -162,7 +219,11 @@ class Load:
             self._settle(generation, draw, Labelled(self.recorder, client, purpose), steps)
 
     def _run_job(self, draw):
-        Job(self, next(self._job_numbers), draw).perform()
+        with self._lock:
+            number = self._newest_job = self._newest_job + 1
+            self._running_jobs.add(number)
+        Job(self, number, draw).perform()
+        self._running_jobs.remove(number)
 
     def _probe(self, _draw):
         """Writes one small block after another. The gaps between successes are the stalls."""
@@ -183,6 +244,11 @@ class Load:
             if result == "unknown" or draw.random() < 0.05:
                 self._ask(txn.txid)
                 generation.sampled_txids.append(txn.txid)
+        elif txn.txid and result == "committed":
+            # It only read. All of these are asked about later, since only the last before a failover are at risk.
+            if draw.random() < 0.05:
+                self._ask(txn.txid)
+            generation.sampled_txids.append(txn.txid)
         if result not in ("committed", "conflict"):
             time.sleep(0.05)
 

@@ -59,6 +59,15 @@ class Generation:
         steps = [self.read_list, self.read_list, self.measure_list, self.stat, self.list, self.read_sheet, self.locate]
         return draw.choices(steps, k=draw.randint(2, 5))
 
+    def single_step(self, draw):
+        """What an everyday mount does atomically."""
+        steps = [self.append, self.read_list, self.measure_list, self.create, self.stat, self.list, self.move_unseen]
+        return draw.choices(steps, [6, 4, 4, 1, 1, 1, 1])[0]
+
+    def snapshot_steps(self, draw):
+        """Steps that read only what exists from the start."""
+        return draw.choices([self.read_sheet, self.list, self.locate], [4, 1, 1], k=6)
+
     def blind_steps(self, draw):
         """Steps that read nothing that others change, so that even a slow transaction is likely to commit."""
         return [self.change_sheet] * draw.randint(2, 4)
@@ -87,6 +96,9 @@ class Generation:
     def move(self, txn, draw):
         if draw.random() < 0.6:
             self.locate(txn, draw)
+        self.move_unseen(txn, draw)
+
+    def move_unseen(self, txn, draw):
         txn.move(f"{self.root}/shelves", draw.choice(self._parcels), draw.choice("ab"))
 
     def read_sheet(self, txn, draw):

@@ -20,6 +20,7 @@ input = ["{root}/in"]
 output = "{root}/out"
 max_attempts = {max_attempts}
 [map]
+mount = {map_mounts}
 command = '''
 mark=m$PACTFS_TASK.$PACTFS_ATTEMPT.{map_draws}
 {map_effect}
@@ -30,6 +31,7 @@ awk -v mark="$mark" '{{ print $1 "\t1" }} END {{ for (n = 0; n < {mark_keys}; n+
 sleep 0.$((RANDOM % 5))
 '''
 [reduce]
+mount = {reduce_mounts}
 command = '''
 mark=r$PACTFS_TASK.$PACTFS_ATTEMPT.$RANDOM
 {reduce_effect}
@@ -39,6 +41,7 @@ cut -f1 | uniq -c && sleep 0.$((RANDOM % 5)) && echo "1 $mark"
 tasks = {reduces}
 """
 EFFECT = 'echo "$mark" | pactfs put - "{root}/effects/$mark" || exit 1'
+MOUNTED_EFFECT = 'echo "$mark" > "$PACTFS_MOUNT{root}/effects/$mark" || exit 1'
 ENDED = ("published", "failed", "cancelled")
 
 
@@ -52,6 +55,7 @@ class Job:
         self._map_draws = draw.choice(["$RANDOM", "0"])
         # One reduce fails late, and so fetches its input again after the others have committed.
         self._refetch_s = draw.choice([0, 1, 3])
+        self._mounted = draw.random() < 0.3 and bool(load.mounts)
         self._cancel_code = None
         self._sightings = []
 
@@ -89,7 +93,8 @@ class Job:
 
     def _spec(self):
         doomed = self._plan == "doomed"
-        effects = {stage: EFFECT.format(root=self._root) for stage in self._stages_with_effects}
+        effect = (MOUNTED_EFFECT if self._mounted else EFFECT).format(root=self._root)
+        effects = {stage: effect for stage in self._stages_with_effects}
         return SPEC.format(
             name=self._name,
             root=self._root,
@@ -100,6 +105,8 @@ class Job:
             reduces=content.JOB_REDUCES,
             mark_keys=content.MARK_KEYS,
             map_draws=self._map_draws,
+            map_mounts=str(self._mounted and "m" in effects).lower(),
+            reduce_mounts=str(self._mounted and "r" in effects).lower(),
             map_effect=effects.get("m", ""),
             reduce_effect=effects.get("r", ""),
         )

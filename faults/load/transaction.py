@@ -3,12 +3,15 @@
 import itertools
 import re
 import subprocess
+import sys
 import zlib
 
 import content
 from load.clients import HANG_S, Batch
+from load.mounts import SYSCALLS
 from record import now
 
+GIVE_UP_S = 29  # A command rides out failures for 30 s.
 _numbers = itertools.count(1)
 
 
@@ -167,8 +170,10 @@ class Labelled(Transaction):
 class UnderRun(Transaction):
     """`pactfs run` around a `pactfs batch`, whose requests join that transaction."""
 
+    COMMAND = ["run", "--", "sh", "-c", '"$PACTFS" batch']
+
     def _begin(self):
-        self._batch = Batch(self._client.program, ["run", "--", "sh", "-c", '"$PACTFS" batch'], subprocess.PIPE)
+        self._batch = Batch(self._client.program, self.COMMAND, subprocess.PIPE)
 
     def _end(self, commit):
         process = self._batch.process
@@ -190,6 +195,61 @@ class UnderRun(Transaction):
         if code not in (0, 1, 3):
             self._recorder.add("death", node="pactfs run", code=code, log=said[-2000:], excuse=None)
         return {0: "committed", 1: "refused"}.get(code, "unknown")
+
+
+class Mounted(UnderRun):
+    """`pactfs run --mount` around a program that makes system calls."""
+
+    COMMAND = ["run", "--mount", "--", sys.executable, SYSCALLS]
+
+
+class OnMount(Transaction):
+    """One operation on an everyday mount. A change that fails may have committed, and has no id to ask about."""
+
+    def __init__(self, recorder, mount, hold_s):
+        super().__init__(recorder, mount, "mount")
+        self._hold_s, self._failure = hold_s, None
+
+    def _begin(self):
+        self._batch = self._client.batch()
+
+    def _request(self, op, expected=(), **fields):
+        try:
+            return super()._request(op, expected, hold_s=self._hold_s, **fields)
+        except Failed:
+            if op not in ("append", "create", "rename"):
+                raise
+        noted = self._ops[-1]
+        self._failure = {**noted, "error": noted.pop("error")}
+        return {"ok": True}, noted
+
+    def _end(self, commit):
+        if self._failure:
+            self._ops.append(self._failure)
+            return "unknown"
+        return "committed" if commit else "abandoned"
+
+
+class AtSnapshot(Transaction):
+    """Reads a named snapshot, with a command for each request. That is a transaction which only reads."""
+
+    def _begin(self):
+        self._label, self._batch = f"check-{self.number}", self
+        if self._client.program.run("snapshot", "create", self._label)[0] != 0:
+            raise Failed
+
+    def call(self, op, txn, path, offset=0, length=1 << 30):
+        start = now()
+        command = ["ls"] if op == "list" else ["cat", "--offset", offset, "--length", length]
+        code, output, said = self._client.program.run(*command, "--at", txn, path)
+        if code != 0:
+            error = "hung" if code is None else "unavailable" if now() > start + GIVE_UP_S else "unreadable"
+            return {"ok": False, "error": error, "message": said.decode(errors="replace")}
+        return {"ok": True, "names": output.decode().split()} if op == "list" else {"ok": True, "data": output}
+
+    def _end(self, commit):
+        self._client.program.run("snapshot", "delete", self._label)
+        return "committed" if commit else "abandoned"
 
 
 class Alone(Transaction):

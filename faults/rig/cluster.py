@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from load.clients import Program
+from load.mounts import can_mount
 from rig.disk import Folder, Volume
 from rig.network import Bridged, Loopback
 from rig.shell import shell
@@ -23,9 +24,10 @@ ROLES = {
     "arbiter": ("arb", 2),
     "datanode": ("dn", 5),
     "scheduler": ("sched", 2),
-    "worker": ("worker", 2),
+    "worker": ("worker", 4),
 }
 CLIENTS = ["client1", "client2", "client3"]
+MOUNTS = ["mount1", "mount2"]
 DISK_BYTES = {"namenode": 2 << 30, "datanode": 2 << 30, "worker": 256 << 20}
 CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
 
@@ -99,7 +101,7 @@ class Cluster:
         self._find_features()
         self.network = Bridged(self._scratch) if "network" in self.features else Loopback()
         names = {role: [f"{stem}{n + 1}" for n in range(count)] for role, (stem, count) in ROLES.items()}
-        self.hosts = [*(name for group in names.values() for name in group), *CLIENTS]
+        self.hosts = [*(name for group in names.values() for name in group), *CLIENTS, *MOUNTS]
         for host in self.hosts:
             self.network.add(host)
             self._clock_file(host).write_bytes(bytes(8))
@@ -115,6 +117,8 @@ class Cluster:
         shell(binary, "init", "--dir", keys, "--block-size", "64KiB", *addresses, *counts)
         self.program = Program(binary, keys / "client.toml")
         self.client_programs = {name: Program(binary, keys / "client.toml", self._prefix(name)) for name in CLIENTS}
+        mounts = MOUNTS if "fuse" in self.features else []
+        self.mount_programs = {name: Program(binary, keys / "client.toml", self._prefix(name)) for name in mounts}
 
         self.nodes = []
         for role, name in ((role, name) for role in names for name in names[role]):
@@ -187,6 +191,8 @@ class Cluster:
             self.features.add("clock")
         if not self._isolated:
             return
+        if can_mount():
+            self.features.add("fuse")
         with contextlib.suppress(OSError):
             Volume(self._scratch / "trial", 16 << 20).stall(0)
             self.features.add("volume")

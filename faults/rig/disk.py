@@ -7,6 +7,7 @@ import os
 import shutil
 import struct
 import subprocess
+import time
 
 from rig.shell import shell
 
@@ -82,6 +83,11 @@ class Volume(Folder):
 
     def power_up(self):
         shell("umount", self.root)
+        # A mounted transaction has its own copy of every mount. Removing the folder detaches those too.
+        self.root.rmdir()
+        self.root.mkdir()
+        while shell("losetup", "--associated", self._image):
+            time.sleep(0.01)
         self._mount()
 
     def fill(self):

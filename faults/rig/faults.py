@@ -1,9 +1,11 @@
 """Every kind of fault. Each is a function that claims its victims, does its harm, waits, and undoes what can be undone.
 
-A role is one of the five kinds of node, `client`, or `coordinator`: the namenode that led when the episode began.
+A role is one of the five kinds of node, `client`, `mount`, or `coordinator`: the namenode that led when the episode
+began.
 """
 
 import contextlib
+import itertools
 import time
 from dataclasses import dataclass
 from typing import Callable
@@ -11,9 +13,10 @@ from typing import Callable
 from record import now
 
 LONG_PAUSE_S = 30
+JOBS_UNDER_CUT, JOBS_UNDER_CUT_S = 6, 120
 NAMENODES = ["coordinator", "namenode"]
 STORING = [*NAMENODES, "datanode"]
-EVERYONE = [*STORING, "arbiter", "scheduler", "worker", "client"]
+EVERYONE = [*STORING, "arbiter", "scheduler", "worker", "client", "mount"]
 
 
 @dataclass(frozen=True)
@@ -28,6 +31,9 @@ class Fault:
     @property
     def kind(self):
         return f"{self.name}: {self.role}" if self.role else self.name
+
+    def is_possible(self, features):
+        return self.needs in (None, *features) and (self.role != "mount" or "fuse" in features)
 
 
 CATALOGUE = []
@@ -269,6 +275,21 @@ def cut_one_link(scene, role):
     peers = [peer for peer in scene.everyone() if peer is not node and peer.role in ("namenode", "arbiter")]
     with separated(scene, [node], [scene.draw.choice(peers)]):
         scene.hold()
+
+
+@fault("cut links between workers", needs="network", weight=2, masked=True)
+def cut_workers(scene, _role):
+    """Every worker still reaches the scheduler and the filesystem. The links stay cut until jobs have got through."""
+    links = list(itertools.combinations(scene.cluster.with_role("worker"), 2))
+    with contextlib.ExitStack() as stack:
+        for pair in scene.draw.sample(links, scene.draw.randint(1, len(links))):
+            one, other = scene.draw.sample(pair, 2)
+            scene.victims.append(f"{one.name}-{other.name}")
+            one_way = scene.draw.random() < 0.3
+            stack.enter_context(
+                scene.network.cut([one.name], [other.name]) if one_way else separated(scene, [one], [other])
+            )
+        scene.load.await_jobs(JOBS_UNDER_CUT, JOBS_UNDER_CUT_S, f"with the links {scene.victims} cut")
 
 
 @fault("one-way cut", EVERYONE, "network")

@@ -33,14 +33,14 @@ class Stage:
 class Scene:
     """One fault's view of the cluster."""
 
-    def __init__(self, cluster, clients, stage, draw):
+    def __init__(self, cluster, load, stage, draw):
         self.cluster, self.network, self.draw = cluster, cluster.network, draw
         self.victims = []
-        self._clients, self._stage = clients, stage
+        self.load, self._stage = load, stage
         self._claimed = set()
 
     def everyone(self):
-        return [*self.cluster.nodes, *self._clients]
+        return [*self.cluster.nodes, *self.load.clients, *self.load.mounts]
 
     def pick(self, role, unless=()):
         """Prefers the arbiter and the scheduler that are in office. `namenode` is one that is not the coordinator."""
@@ -99,8 +99,10 @@ class Nemesis:
             for f in CATALOGUE
             if (not only or any(word in f.kind for word in only)) and (long_pauses or f.do is not long_pause)
         ]
-        self._faults = [fault for fault in wanted if fault.needs in (None, *cluster.features)]
-        recorder.add("not_run", kinds=sorted({fault.name for fault in wanted if fault not in self._faults}))
+        self._faults = [fault for fault in wanted if fault.is_possible(cluster.features)]
+        possible = {fault.name for fault in self._faults}
+        missing = {f.kind if f.name in possible else f.name for f in wanted if f not in self._faults}
+        recorder.add("not_run", kinds=sorted(missing))
         self._decks = {"alone": [], "together": []}
         self.count = 0
 
@@ -140,7 +142,7 @@ class Nemesis:
         time.sleep(delay_s)
         self._load.rush(0.6)
         time.sleep(0.3)
-        scene, start = Scene(self._cluster, self._load.clients, stage, random.Random(seed)), now()
+        scene, start = Scene(self._cluster, self._load, stage, random.Random(seed)), now()
         try:
             fault.do(scene, fault.role)
         except Taken:

@@ -9,12 +9,13 @@ from checker.jobs import expected_lines
 from checker.report import violations
 
 
-def txn(number, *ops, start=0, end=10, result="committed", purpose="quick"):
+def txn(number, *ops, start=0, end=10, result="committed", purpose="quick", client="client1"):
     """By default, all transactions overlap."""
     return dict(
         event="txn",
         number=number,
         txid=f"1-{number}",
+        client=client,
         purpose=purpose,
         start=start,
         at=end,
@@ -225,6 +226,70 @@ class Outcomes(Case):
 
     def test_sleeper_commits_after_its_end(self):
         self.check("stale", txn(1, append("/x", 100), end=40), outcome(1, "aborted", 30))
+
+    def test_a_commit_that_only_read_may_be_forgotten_but_not_denied(self):
+        self.check("", txn(1, read("/x")), outcome(1, "committed", 20), outcome(1, None, 30, error="unknown"))
+        self.check("outcome", txn(1, read("/x")), outcome(1, "aborted", 20))
+        self.check("outcome", txn(1, read("/x")), outcome(1, "open", 20))
+
+
+class Mounts(Case):
+    def call(self, number, *ops, **fields):
+        return {**txn(number, *ops, purpose="mount", client="mount1", **fields), "txid": None}
+
+    def race(self, name, seen=None, errors=()):
+        return dict(
+            event="race", name=name, seed=1, folder="/r", start=0, at=1, seen=[seen] if seen else [], errors=errors
+        )
+
+    def test_a_size_may_count_its_own_mounts_open_append_but_must_count_commits(self):
+        commits = txn(1, append("/x", 100)), txn(2, append("/x", 200))
+        held, audit = self.call(3, append("/x", 300), end=30), later(5, read("/x", 100, 200, 300))
+        for broken, size in [("", 32), ("", 48), ("fresh serializable", 16)]:
+            measured = self.call(4, dict(op="size", path="/x", size=size), start=20, end=21)
+            after = txn(6, read("/x", 100, 200), start=22, end=23)
+            self.check(broken, *commits, held, measured, after, audit)
+
+    def test_a_change_that_failed_may_have_committed(self):
+        failure = dict(op="create", error="gone")
+        self.check("", self.call(1, create("/d/a"), failure, result="unknown"), later(2, listing("/d", "a")))
+        self.check("", self.call(1, move("a/0.0", "b/0.100"), failure, result="unknown"), later(2, locate("b/0.100")))
+
+    def test_only_a_long_wait_or_the_mounts_own_death_excuses_an_error(self):
+        for broken, end, kind in [("waits", 5, "kill: coordinator"), ("", 30, "partition"), ("", 5, "kill: mount")]:
+            fault = dict(event="fault", kind=kind, start=1, at=2)
+            self.check(broken, fault, self.call(1, dict(op="read", error="io"), end=end, result="abandoned"))
+            self.check(broken, fault, self.race("grow", errors=[dict(start=0, at=end)]))
+
+    def test_an_unreadable_snapshot(self):
+        self.check("snapshots", txn(1, dict(op="read", error="unreadable"), purpose="snapshot", result="abandoned"))
+
+    def test_races(self):
+        whole, edition = "".join(content.PARTS), content.edition(1, 2)
+        cases = {
+            "grow": (
+                dict(least=5, most=9, size=7, crc=zlib.crc32(content.grown(1)[:7])),
+                [dict(least=8), dict(most=6), dict(crc=zlib.crc32(bytes(7)))],
+            ),
+            "replace": (dict(least=2, size=len(edition), crc=zlib.crc32(edition)), [dict(least=3), dict(crc=0)]),
+            "remove": (
+                dict(rival="link", removed=True, taken=True, saved=True, own=whole, kept=whole),
+                [
+                    dict(rival="rename"),
+                    dict(kept=content.PARTS[0]),
+                    dict(own=""),
+                    dict(saved=False, kept=""),
+                    dict(saved=False, taken=False),
+                ],
+            ),
+            "usurp": (dict(saved=False, kept=content.USURPER), [dict(saved=True), dict(kept=whole)]),
+            "claim": (dict(won=[True, False], listed=[True, True]), [dict(won=[True, True]), dict(listed=[False])]),
+        }
+        for name, (good, flaws) in cases.items():
+            self.check("", self.race(name, good))
+            for flaw in flaws:
+                with self.subTest(name=name, flaw=flaw):
+                    self.check("mounts", self.race(name, {**good, **flaw}))
 
 
 class Jobs(Case):

@@ -1,0 +1,83 @@
+"""What docs/mount.md promises of two mounts that race, and that a failover is a wait rather than an error.
+
+Single calls on a mount, and mounted transactions, are also in the history with all other transactions.
+"""
+
+import zlib
+
+import content
+
+# A call may fail after 30 s without an answer, and a lease of 20 s may have been renewed some seconds before it began.
+PATIENCE_S = 15
+BREAKS_A_MOUNT = {"kill: mount", "restart: mount", "pause for 30 s: mount"}
+WHOLE = "".join(content.PARTS)
+
+
+def check_races(history):
+    judges = {"grow": _grow, "replace": _replace, "remove": _remove, "usurp": _usurp, "claim": _claim}
+    for race in history.events["race"]:
+        for seen in race["seen"]:
+            if problem := judges[race["name"]](race["seed"], **seen):
+                yield "mounts", f"{_describe(race)}: {problem}: {seen}"
+
+
+def check_waits(history):
+    """Work on a mount or a named snapshot fails only after a long wait, or if the mount was killed or long paused."""
+    breaks = [(fault["start"], fault["at"]) for fault in history.events["fault"] if fault["kind"] in BREAKS_A_MOUNT]
+
+    def is_excused(start, end, everyday):
+        return end - start >= PATIENCE_S or everyday and any(began < end and start < at for began, at in breaks)
+
+    for txn in history.txns.values():
+        if txn.failure and txn.failure["error"] == "io" and not is_excused(txn.start, txn.end, txn.purpose == "mount"):
+            yield "waits", f"{txn} got {txn.failure}"
+        elif txn.failure and txn.failure["error"] == "unreadable":
+            yield "snapshots", f"{txn} got {txn.failure}"
+    for race in history.events["race"]:
+        for error in race["errors"]:
+            if not is_excused(error["start"], error["at"], everyday=True):
+                yield "waits", f"{_describe(race)}: {error}"
+
+
+def _describe(race):
+    return f"race `{race['name']}` in {race['folder']} at {race['start']:.1f}-{race['at']:.1f}"
+
+
+def _grow(seed, least, most, size, crc):
+    if size < least:
+        return "a committed append was not seen"
+    if size > most or crc is not None and crc != zlib.crc32(content.grown(seed)[:size]):
+        return "bytes were seen that nobody had written"
+
+
+def _replace(seed, least, size, crc):
+    number = size - len(content.edition(seed, 0))
+    if number < 0 or crc != zlib.crc32(content.edition(seed, number)):
+        return "what was read is not one whole version"
+    if number < least:
+        return "a file was opened after it had been replaced"
+
+
+def _remove(_seed, rival, removed, taken, saved, own, kept):
+    if removed != (rival == "link" or not taken):
+        return "the two calls' answers fit no order"
+    if not taken and not saved:
+        return "a file that was removed while open could not be written"
+    if saved and own != WHOLE:
+        return "a descriptor did not read what it had written"
+    if taken and saved and kept != WHOLE:
+        return "`fsync` succeeded, but the file's other name lacks the bytes"
+    if taken and not (kept.startswith(content.PARTS[0]) and WHOLE.startswith(kept)):
+        return "the file's other name lacks committed bytes, or has others"
+
+
+def _usurp(_seed, saved, kept):
+    if kept != content.USURPER:
+        return "a write reached another file"
+    if saved:
+        return "a writer was not told that its file had been replaced"
+
+
+def _claim(_seed, won, listed):
+    if sum(won) != 1 or not all(listed):
+        return "a name was not taken by exactly one, for both to see"

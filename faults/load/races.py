@@ -1,0 +1,226 @@
+"""A program that races two everyday mounts on one file for about a second, and prints what each side saw.
+
+The windows are a millisecond wide, so both sides run in this one process. `checker/mounts.py` judges the result.
+Usage: python3 -m load.races RACE SEED NEAR FAR FOLDER, with two mounts' folders and an empty folder in the filesystem.
+"""
+
+import contextlib
+import errno
+import json
+import os
+import random
+import sys
+import threading
+import time
+import zlib
+
+import content
+from load.syscalls import enter, opened, read_on, write_all
+from record import now
+
+RACE_S = 1
+WATCHERS = 3
+CREATE = os.O_RDWR | os.O_CREAT | os.O_EXCL
+
+
+class Race:
+    """`near` and `far` are descriptors of the same folder on each mount. The first unexpected error ends the race."""
+
+    def __init__(self, seed):
+        self.near = self.far = None
+        self.seen, self.errors = [], []
+        self._seed, self._draw = seed, random.Random(seed)
+        self._deadline = now() + RACE_S
+
+    def grow(self):
+        """One mount appends, and commits by `close` or `fsync`. Several threads on the other measure and read."""
+        whole = content.grown(self._seed)
+        sent = committed = 0
+
+        def extend():
+            nonlocal sent, committed
+            with opened("file", os.O_WRONLY | os.O_APPEND, self.near) as file:
+                sent = min(len(whole), sent + int(2 ** self._draw.uniform(0, 15)))
+                write_all(file, whole[committed:sent])
+                if self._draw.random() < 0.5:
+                    os.fsync(file)
+                    committed = sent
+                    watch()
+            committed = sent
+            watch()
+
+        def watch():
+            least, crc = committed, None
+            if self._draw.random() < 0.6:
+                size = os.stat("file", dir_fd=self.far).st_size
+            else:
+                with opened("file", os.O_RDONLY, self.far) as file:
+                    data = read_on(file)
+                size, crc = len(data), zlib.crc32(data)
+            self._note(least=least, most=sent, size=size, crc=crc)
+
+        self._put("file", b"", self.near)
+        self._repeat(extend, *[watch] * WATCHERS)
+
+    def replace(self):
+        """One mount renames new versions into place. Several threads on the other read, some of them slowly."""
+        committed = 0
+
+        def publish():
+            nonlocal committed
+            self._put("next", content.edition(self._seed, committed + 1), self.near)
+            os.rename("next", "file", src_dir_fd=self.near, dst_dir_fd=self.near)
+            committed += 1
+
+        def watch():
+            least = committed
+            with opened("file", os.O_RDONLY, self.far) as file:
+                data = read_on(file, length=100)
+                time.sleep(self._draw.choice([0, 0, 0, 0.05]))
+                data += read_on(file, len(data))
+            self._note(least=least, size=len(data), crc=zlib.crc32(data))
+
+        self._put("file", content.edition(self._seed, 0), self.near)
+        self._repeat(publish, *[watch] * WATCHERS)
+
+    def remove(self):
+        """One mount removes a file that it has open, just as the other links or renames it. Then it writes on."""
+
+        def contend():
+            name, kept, rival = f"{len(self.seen)}", f"{len(self.seen)}.kept", self._draw.choice([os.link, os.rename])
+            with self._begun(name) as file:
+                removed, taken = self._at_once(
+                    errno.ENOENT,
+                    lambda: os.unlink(name, dir_fd=self.near),
+                    lambda: rival(name, kept, src_dir_fd=self.far, dst_dir_fd=self.far),
+                )
+                saved = self._finish(file)
+                own = read_on(file).decode("latin-1") if saved else None
+            kept = self._text(kept) if taken else None
+            self.seen.append(dict(rival=rival.__name__, removed=removed, taken=taken, saved=saved, own=own, kept=kept))
+
+        self._repeat(contend)
+
+    def usurp(self):
+        """One mount replaces a file that the other is writing."""
+
+        def contend():
+            name = f"{len(self.seen)}"
+            with self._begun(name) as file:
+                self._put("next", content.USURPER.encode(), self.far)
+                os.rename("next", name, src_dir_fd=self.far, dst_dir_fd=self.far)
+                saved = self._finish(file)
+            self.seen.append(dict(saved=saved, kept=self._text(name)))
+
+        self._repeat(contend)
+
+    def claim(self):
+        """Both mounts take one name, as a lock."""
+        ways = [
+            lambda name, side: os.close(os.open(name, CREATE, 0o644, dir_fd=side)),
+            lambda name, side: os.mkdir(name, dir_fd=side),
+            lambda name, side: os.link("file", name, src_dir_fd=side, dst_dir_fd=side),
+        ]
+
+        def contend():
+            name, way = f"{len(self.seen)}", self._draw.choice(ways)
+            won = self._at_once(errno.EEXIST, lambda: way(name, self.near), lambda: way(name, self.far))
+            self.seen.append(dict(won=won, listed=[name in os.listdir(side) for side in (self.near, self.far)]))
+
+        self._put("file", b"", self.near)
+        self._repeat(contend)
+
+    @contextlib.contextmanager
+    def timed(self):
+        """Notes an error with the start of the work that it ended: only a long wait excuses one."""
+        start = now()
+        try:
+            yield
+        except OSError as error:
+            self.errors.append(dict(message=str(error), start=start, at=now()))
+
+    def _repeat(self, *works):
+        def loop(work):
+            while now() < self._deadline and not self.errors:
+                with self.timed():
+                    work()
+
+        self._together([lambda work=work: loop(work) for work in works])
+
+    def _at_once(self, refusal, *calls):
+        """Makes the calls within a few milliseconds of each other. Returns which succeeded."""
+        failures = {}
+
+        def attempt(call):
+            time.sleep(self._draw.uniform(0, 0.003))
+            try:
+                call()
+            except OSError as error:
+                failures[call] = error
+
+        self._together([lambda call=call: attempt(call) for call in calls])
+        for error in failures.values():
+            if error.errno != refusal:
+                raise error
+        return [call not in failures for call in calls]
+
+    @staticmethod
+    def _together(calls):
+        threads = [threading.Thread(target=call) for call in calls]
+        for thread in threads:
+            thread.start()
+        for thread in threads:
+            thread.join()
+
+    @contextlib.contextmanager
+    def _begun(self, name):
+        """A new file with its first part committed, and its second written."""
+        file = os.open(name, CREATE, 0o644, dir_fd=self.near)
+        try:
+            write_all(file, content.PARTS[0].encode())
+            os.fsync(file)
+            write_all(file, content.PARTS[1].encode())
+            if self._draw.random() < 0.5:
+                os.fsync(file)
+            yield file
+        finally:
+            with self._unless_stale():
+                os.close(file)
+
+    def _finish(self, file):
+        """Writes the last part. Returns whether `fsync` said that all is saved."""
+        with self._unless_stale():
+            write_all(file, content.PARTS[2].encode())
+            os.fsync(file)
+            return True
+        return False
+
+    @staticmethod
+    @contextlib.contextmanager
+    def _unless_stale():
+        try:
+            yield
+        except OSError as error:
+            if error.errno != errno.ESTALE:
+                raise
+
+    def _put(self, name, data, side):
+        with opened(name, CREATE, side) as file:
+            write_all(file, data)
+
+    def _text(self, name):
+        with opened(name, os.O_RDONLY, self.far) as file:
+            return read_on(file).decode("latin-1")
+
+    def _note(self, **sighting):
+        if sighting not in self.seen[-10:]:
+            self.seen.append(sighting)
+
+
+if __name__ == "__main__":
+    name, seed, *mounts, folder = sys.argv[1:]
+    race = Race(int(seed))
+    with race.timed():
+        race.near, race.far = (os.open(f".{folder}", os.O_DIRECTORY, dir_fd=enter(mount)) for mount in mounts)
+        getattr(race, name)()
+    print(json.dumps({"seen": race.seen, "errors": race.errors}))
