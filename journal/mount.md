@@ -84,8 +84,8 @@ and together (load about 50). Of 15,558 operations none got `EIO`, the slowest t
 |---|---|---|---|
 | a growing file read wrong | 201 of 1,102 reads. With no faults, zeros at its end in 0 of 357 for a lone reader, and 56 of 339 beside a loop of `stat` | reasoned: the kernel pads the last page with zeros, and another's `stat` raises the size before the reader copies it | fixed from Linux 6.6; see below |
 | an append in two parts | 76 of 2,529. With no faults, 0 of 438 with one writer on each mount, and 39 of 525 with two | reasoned: the kernel splits a write at a page, and another's `close` commits between the parts | fixed from Linux 6.6; see below |
-| a stale size | 1 of 3,713 stats, 5 ms after the commit | not established | open |
-| `ESTALE` from `open` of a file being replaced | 2 of 3,235 | the kernel tries only twice | open |
+| a stale size | 1 of 3,713 stats, 5 ms after the commit | see the next section but one | fixed |
+| `ESTALE` from `open` of a file being replaced | 2 of 3,235 | the kernel tries only twice | fixed |
 
 Reading the code found a loss of confirmed data. A file that one mount removed while open became private there, even if another mount had just
 linked it; whoever then opened the *new* name on the first mount wrote to the private copy, and `fsync` succeeded (14 of the 16 races in which the link won).
@@ -101,3 +101,34 @@ A wrong byte outweighs a slow read, so the everyday mount now uses direct I/O wh
 same faults, once: 0 of 1,204 reads of the growing file were wrong, 0 of 3,223 appends were split, and nothing else failed. It showed no
 stale size and no `ESTALE` either, but those were rare before and we changed nothing aimed at them, so they stay listed.
 The price is the slow small reads measured above. Serving them from a page cache that only ever holds whole pages is what we would try next.
+
+## The last four faults, and a fifth
+
+Each test below makes its race hundreds of times, on Linux 6.18. The first three failed on the code before, at the first try.
+
+**A write confirmed and lost.** A file removed while open becomes private if that was its last link, and we asked a `Stat` in the
+removal's own transaction. Counts of links are outside the snapshot and are not validated, so a link that committed in between went
+unseen: the test lost confirmed bytes in its third round. We considered validating every count that is read, which would make `stat`
+conflict with `link`; and an operation that fails at once on a wrong count, which a replay after a failover could answer differently.
+`ExpectLastLink` instead does nothing until the commit, which it refuses if the file would live on. The mount then removes the name
+without making anything private. Retiring nodes, the earlier patch, is gone.
+
+**A stale size** had three causes, found by reading the kernel and our code. Of two stats in flight the kernel keeps the one answered
+first, and served it for 20 ms; an everyday mount now lets it keep none, at the price of a second request for each `stat`. Our own
+record of a file could go backwards, since lookups ask without its lock; one that disagrees with the record now asks again under the
+lock. And uncommitted writes showed the size that they had begun from; it is now worked out over the newest.
+A wrong guess: voiding the kernel's stat at every `open` also voids other processes' answers in flight, and `lseek` to the end came short.
+
+**`ESTALE` from `open`.** We used to let a node turn into whatever had its path, if nobody had it open. That failed for writers, and
+could give the wrong file to someone who had come by another hard link. Now the first try fails honestly, and the lookup of the
+thread's second try opens the file for it. Pinning at every lookup would be simpler, but `find` would hold a transaction for each file.
+
+**Old kernels** now get direct I/O too, and so lose shared mappings. We have no such kernel; we ran the tests once without asking for
+the capability that 6.6 added, and all passed but fio's shared mappings.
+
+**The fifth.** Direct I/O does not cover `sendfile`. Three processes copying a growing file, beside a loop of `stat`, got zeros in 73
+of 635 copies, and one copy lacked a commit. We could not refuse such reads, since they look the same as a mapping's. Giving a grown
+file a new node would split its locks. So the mount has the padded page dropped before it tells of a larger size. That alone voids the
+very answer that tells, and the kernel kept the old size; storing no bytes at the new end does not raise it either (copies came out
+empty). Storing the real last byte does. This is the `FUSE_NOTIFY_STORE` that we had shunned for fear of a hang when killed: we now
+prefer a rare hang that shows to zeros that do not.

@@ -21,8 +21,6 @@ pub struct Draft {
     stager: Stager,
     edits: Vec<Edit>,
     bytes: u64,
-    /// The file's, if nobody else changes it.
-    pub size: u64,
     pub mtime_ns: i64,
 }
 
@@ -36,13 +34,22 @@ enum Edit {
 }
 
 impl Draft {
-    pub async fn begin(files: &Files, size: u64) -> Result<Self> {
+    pub async fn begin(files: &Files) -> Result<Self> {
         let change = files.change().await?;
-        Ok(Self { stager: change.stager(None), change, edits: Vec::new(), bytes: 0, size, mtime_ns: now_ns() })
+        Ok(Self { stager: change.stager(None), change, edits: Vec::new(), bytes: 0, mtime_ns: now_ns() })
     }
 
     pub fn is_full(&self) -> bool {
         self.edits.len() >= EDITS_MAX || self.bytes >= BYTES_MAX
+    }
+
+    /// The size that it would give a file of this size. Others may change that for as long as the draft lasts.
+    pub fn size_over(&self, committed: u64) -> u64 {
+        self.edits.iter().fold(committed, |size, edit| match *edit {
+            Edit::Write { at: WriteAt::Offset(offset), bytes } => size.max(offset + bytes),
+            Edit::Write { at: WriteAt::End, bytes } => size + bytes,
+            Edit::Truncate(size) => size,
+        })
     }
 
     /// After an error the draft must be dropped.
@@ -56,17 +63,13 @@ impl Draft {
             Some(Edit::Write { at: earlier, bytes }) if follows(*earlier, *bytes) => *bytes += added,
             _ => self.edits.push(Edit::Write { at, bytes: added }),
         }
-        self.size = match at {
-            WriteAt::Offset(offset) => self.size.max(offset + added),
-            WriteAt::End => self.size + added,
-        };
         (self.bytes, self.mtime_ns) = (self.bytes + added, now_ns());
         self.stager.write(data).await
     }
 
     pub fn truncate(&mut self, size: u64) {
         self.edits.push(Edit::Truncate(size));
-        (self.size, self.mtime_ns) = (size, now_ns());
+        self.mtime_ns = now_ns();
     }
 
     /// Commits, or adds to the transaction that the draft was begun in.

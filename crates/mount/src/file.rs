@@ -27,18 +27,20 @@ use crate::nodes::Node;
 use crate::read_ahead::ReadAhead;
 use crate::tree::{Tree, last_stat, stat_op};
 
+/// How long a file that is already open may go without noticing another's commit. At zero, every read(2) would cost
+/// a request to the coordinator.
+pub const STAT_TIME: Duration = Duration::from_millis(20);
 const DRAFT_AGE_MAX: Duration = Duration::from_secs(5);
 
 /// What we hold of one node. Its lock comes before the tree's lock on names.
 pub struct State {
+    /// It is replaced only by one that was asked for under this lock, and so never goes back in time. It is that of
+    /// `version`, if there is one.
     stat: Stat,
-    /// When, by the tree's count, this mount last changed the file.
-    pub changed_at: u64,
+    refreshed_at: Instant,
     pub handles: usize,
     /// `None` unless the file is open, and after its own writes have outdated it.
     version: Option<Arc<Version>>,
-    /// Whether `version` lacks a change that we know of. Those who have it open may read on, but nobody may join them.
-    is_behind: bool,
     /// Whether the file has no name left, and exists only in `version`.
     pub is_private: bool,
     draft: Option<Draft>,
@@ -51,10 +53,9 @@ impl State {
     pub fn new(stat: Stat) -> Self {
         Self {
             stat,
-            changed_at: 0,
+            refreshed_at: Instant::now(),
             handles: 0,
             version: None,
-            is_behind: false,
             is_private: false,
             draft: None,
             drafted_at: 0,
@@ -66,13 +67,13 @@ impl State {
     pub fn shown(&self) -> Stat {
         let mut stat = self.stat.clone();
         if let Some(draft) = &self.draft {
-            (stat.size, stat.mtime_ns) = (draft.size, draft.mtime_ns);
+            (stat.size, stat.mtime_ns) = (draft.size_over(stat.size), draft.mtime_ns);
         }
         Stat { links: if self.is_private { 0 } else { stat.links }, ..stat }
     }
 
     fn adopt(&mut self, version: Version, stat: Stat) {
-        (self.version, self.is_behind, self.stat) = (Some(Arc::new(version)), false, stat);
+        (self.version, self.stat, self.refreshed_at) = (Some(Arc::new(version)), stat, Instant::now());
     }
 
     fn private_version(&self) -> Option<&Arc<Version>> {
@@ -116,23 +117,29 @@ impl Access {
     }
 }
 
+#[derive(Default)]
 pub struct Opening {
     pub access: Access,
     /// Whoever has just made a file may use it, whatever its mode.
     pub is_new: bool,
     pub truncates: bool,
+    /// Whether the caller has had the file open since it looked it up, and so may have it even if it has gone.
+    pub is_reserved: bool,
 }
 
 pub struct OpenFile {
-    node: Arc<Node>,
+    pub node: Arc<Node>,
+    may_write: bool,
     opened_at: u64,
     read_ahead: Mutex<ReadAhead>,
-    refreshed_at: Mutex<Instant>,
 }
 
 impl OpenFile {
     fn check_no_loss(&self, state: &State) -> Result<()> {
-        state.loss.filter(|&(lost_at, _)| lost_at > self.opened_at).map_or(Ok(()), |(_, fault)| Err(fault))
+        state
+            .loss
+            .filter(|&(lost_at, _)| self.may_write && lost_at > self.opened_at)
+            .map_or(Ok(()), |(_, fault)| Err(fault))
     }
 }
 
@@ -147,30 +154,32 @@ struct Site<'a> {
 impl Tree {
     /// A file that has gone keeps the stat that it had.
     pub async fn refresh(&self, node: &Node, state: &mut State) -> Result<()> {
-        match self.run_on(node, state, |path| vec![stat_op(path)]).await {
-            Ok(stat) => self.learn(node, state, stat).await,
-            Err(Fault::STALE) => Ok(()),
-            Err(fault) => Err(fault),
-        }
+        let asked_at = Instant::now();
+        unless_gone(self.ask_again(node, state).await).map(|()| state.refreshed_at = asked_at)
     }
 
-    /// Notices others' commits to an open file, unless it has looked within `gap`.
-    pub async fn refresh_every(&self, gap: Duration, file: &OpenFile) -> Result<()> {
-        let asked_at = Instant::now();
-        if asked_at.duration_since(*file.refreshed_at.lock()) >= gap {
-            self.refresh(&file.node, &mut *self.lock(&file.node).await?).await?;
-            *file.refreshed_at.lock() = asked_at;
+    /// Makes `state` as new as a stat that was asked for without its lock, and which may thus be the older of the two.
+    /// Fails as stale if the file has gone meanwhile.
+    pub async fn catch_up(&self, node: &Node, state: &mut State, stat: Stat) -> Result<()> {
+        if stat.kind == Kind::Dir {
+            state.stat = stat;
+        } else if stat != state.stat {
+            self.ask_again(node, state).await?;
         }
         Ok(())
     }
 
-    pub async fn learn(&self, node: &Node, state: &mut State, stat: Stat) -> Result<()> {
+    async fn ask_again(&self, node: &Node, state: &mut State) -> Result<()> {
+        let stat = self.run_on(node, state, |path| vec![stat_op(path)]).await?;
+        self.learn(node, state, stat).await
+    }
+
+    async fn learn(&self, node: &Node, state: &mut State, stat: Stat) -> Result<()> {
         if state.version.is_none() || state.is_private || same_bytes(&stat, &state.stat) {
             state.stat = stat;
             return Ok(());
         }
-        state.is_behind = true;
-        self.renew_version(node, state).await.or_else(|fault| if fault == Fault::STALE { Ok(()) } else { Err(fault) })
+        self.renew_version(node, state).await
     }
 
     pub async fn check_access(&self, node: &Node, state: &State, access: Access) -> Result<()> {
@@ -202,9 +211,9 @@ impl Tree {
         let stat = self.run_on(node, state, step).await?;
         if asked.size.is_some() {
             self.outdate(state, stat.size);
+            node.pages.note_truncate(stat.size);
         }
-        state.changed_at = self.tick();
-        self.learn(node, state, stat).await.map(|()| state.shown())
+        unless_gone(self.learn(node, state, stat).await).map(|()| state.shown())
     }
 
     /// Runs operations, among them a stat, on this very file.
@@ -224,26 +233,27 @@ impl Tree {
     }
 }
 
-pub fn same_bytes(one: &Stat, other: &Stat) -> bool {
+fn unless_gone(result: Result<()>) -> Result<()> {
+    result.or_else(|fault| if fault == Fault::STALE { Ok(()) } else { Err(fault) })
+}
+
+fn same_bytes(one: &Stat, other: &Stat) -> bool {
     (one.inode, one.size, one.mtime_ns) == (other.inode, other.size, other.mtime_ns)
 }
 
 /// Opening and reading.
 impl Tree {
     pub async fn open(self: &Arc<Self>, node: &Arc<Node>, state: &mut State, opening: Opening) -> Result<OpenFile> {
-        let Opening { access, is_new, truncates } = opening;
+        let Opening { access, is_new, truncates, is_reserved } = opening;
+        let needed = if is_new { Access::default() } else { access };
         if !state.is_private {
-            match self.find_version(node, state, if is_new { Access::default() } else { access }).await {
-                Ok((version, stat)) if stat.inode == state.stat.inode => state.adopt(version, stat),
-                // The file was replaced since the kernel looked it up. A reader may have either one, and must not be
-                // sent round again, since the kernel goes only twice and the file may be replaced all the time.
-                Ok(_) | Err(Fault::STALE) if !access.write && state.version.is_some() && !state.is_behind => {}
-                Ok((version, stat)) if !access.write && state.handles == 0 && stat.kind == Kind::File => {
-                    self.nodes.lock().retire(node.number);
-                    state.adopt(version, stat);
+            match (self.find_version(node, state, needed).await, &state.version) {
+                (Ok((version, stat)), _) => state.adopt(version, stat),
+                (Err(Fault::STALE), Some(kept)) if is_reserved => {
+                    let probes = needed.probes(&kept.path).collect();
+                    kept.files.run(probes).await.map_err(Fault::of_known_file)?;
                 }
-                Ok(_) => return Err(Fault::STALE),
-                Err(fault) => return Err(fault),
+                (Err(fault), _) => return Err(fault),
             }
         }
         if truncates {
@@ -252,14 +262,14 @@ impl Tree {
         state.handles += 1;
         Ok(OpenFile {
             node: node.clone(),
+            may_write: access.write,
             opened_at: self.tick(),
             read_ahead: Mutex::default(),
-            refreshed_at: Mutex::new(Instant::now()),
         })
     }
 
     pub async fn read(&self, file: &OpenFile, range: Range<u64>) -> Result<Bytes> {
-        let version = self.version_after(&file.node, None).await?;
+        let version = self.version_after(file, None).await?;
         let fetched_ahead = file.read_ahead.lock().read(&version, range.clone(), &self.read_ahead_budget);
         if let Some(data) = fetched_ahead.await {
             return Ok(data);
@@ -268,43 +278,58 @@ impl Tree {
             return Ok(data);
         }
         // Its transaction may have expired while we were paused, or the file been renamed within a mounted one.
-        let version = self.version_after(&file.node, Some(version.serial)).await?;
+        let version = self.version_after(file, Some(version.serial)).await?;
         version.read(range).await.map_err(Fault::of_known_file)
     }
 
     /// A version with all of this mount's writes, other than the one that failed.
-    async fn version_after(&self, node: &Node, failed: Option<u64>) -> Result<Arc<Version>> {
+    async fn version_after(&self, file: &OpenFile, failed: Option<u64>) -> Result<Arc<Version>> {
+        let node = &file.node;
         let state = &mut *self.lock(node).await?;
-        self.settle(node, state).await?;
+        // Only those who may have made the writes need hear that they are lost.
+        _ = self.settle(node, state).await;
+        file.check_no_loss(state)?;
         if !state.is_private && state.version.as_ref().is_none_or(|version| Some(version.serial) == failed) {
             self.renew_version(node, state).await?;
+        } else if !self.is_transaction() && state.refreshed_at.elapsed() >= STAT_TIME {
+            // The kernel does not ask for a stat before a read that goes past its cache.
+            self.refresh(node, state).await?;
         }
         state.version.clone().ok_or(Fault::STALE)
     }
 
+    /// A version with all that a stat has shown.
+    pub async fn version_if_open(&self, node: &Node) -> Option<Arc<Version>> {
+        let state = &mut *self.lock(node).await.ok().filter(|state| state.handles > 0)?;
+        _ = self.settle(node, state).await;
+        if state.version.is_none() {
+            _ = self.renew_version(node, state).await;
+        }
+        state.version.clone()
+    }
+
     pub async fn renew_version(&self, node: &Node, state: &mut State) -> Result<()> {
         let (version, stat) = self.find_version(node, state, Access::default()).await?;
-        if stat.inode != state.stat.inode {
-            return Err(Fault::STALE);
-        }
         state.adopt(version, stat);
         Ok(())
     }
 
-    /// Of whatever has the file's path now.
     async fn find_version(&self, node: &Node, state: &State, access: Access) -> Result<(Version, Stat)> {
         let Site { files, path, _names } = self.site(node, state).await?;
         let files = files.consistent().await?;
-        let step = access.probes(&path).chain([stat_op(&path)]).collect();
-        let stat = last_stat(files.run(step).await.map_err(Fault::of_known_file)?)?;
+        // A step of their own, since after an `Expect` an owner may write whatever the mode.
+        let probes = access.probes(&path).collect();
+        let stat = vec![Op::Expect { path: path.clone(), inode: state.stat.inode }, stat_op(&path)];
+        let [probed, found] = files.run_steps(vec![probes, stat]).await?.try_into().map_err(|_| Fault::IO)?;
+        let stat = last_stat(found.map_err(Fault::of_known_file)?)?;
+        probed?;
         let expected = self.is_transaction().then_some(stat.inode);
         Ok((Version { serial: self.tick(), size: stat.size, files, path, expected }, stat))
     }
 
     /// After this mount has changed the file's bytes.
     fn outdate(&self, state: &mut State, size: u64) {
-        state.changed_at = self.tick();
-        let renewed = |private: &Arc<Version>| Version { serial: state.changed_at, size, ..Version::clone(private) };
+        let renewed = |private: &Arc<Version>| Version { serial: self.tick(), size, ..Version::clone(private) };
         state.version = state.private_version().map(renewed).map(Arc::new);
     }
 }
@@ -330,7 +355,7 @@ impl Tree {
             return Ok(state.draft.insert(draft));
         }
         let files = state.private_version().map_or(&self.files, |version| &version.files);
-        let draft = Draft::begin(files, state.stat.size).await?;
+        let draft = Draft::begin(files).await?;
         let (tree, node, begun_at) = (Arc::downgrade(self), Arc::downgrade(node), self.tick());
         state.drafted_at = begun_at;
         tokio::spawn(async move {
@@ -350,7 +375,7 @@ impl Tree {
 
     pub async fn settle(&self, node: &Node, state: &mut State) -> Result<()> {
         let Some(draft) = state.draft.take() else { return Ok(()) };
-        let (size, mtime_ns) = (draft.size, draft.mtime_ns);
+        let (size, mtime_ns) = (draft.size_over(state.stat.size), draft.mtime_ns);
         let applied = match self.site(node, state).await {
             Ok(site) => draft.apply(&site.path, state.stat.inode).await.map_err(Fault::of_known_file),
             Err(fault) => Err(fault),

@@ -1,13 +1,16 @@
 //! FUSE's requests, each a task of its own, so that one that waits for the cluster holds up no other.
 //!
-//! The kernel caches no name, so whatever is reached by a path is as the last commit left it. It caches a file's pages
-//! until the file is opened again or its stat changes. Locks are left to it, and so reach as far as this mount.
+//! The kernel caches no name, so whatever is reached by a path is as the last commit left it. Where others can change
+//! a file it caches no stat either, since of two in flight it keeps the one that is answered first, which may be the
+//! older. And there reads and writes go past its pages, which would split an append and pad a growing file.
+//!
+//! In a transaction it caches a file's pages until the file is opened again or its stat changes. Locks are left to it,
+//! and so reach as far as this mount.
 
 use std::ffi::OsStr;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,7 +20,7 @@ use fuser::asynchronous::{
 };
 use fuser::{
     AccessFlags, Errno, FileHandle, FileType, FopenFlags, Forget, Generation, INodeNo, InitFlags, KernelConfig,
-    LockOwner, Mode, Notifier, OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr, WriteFlags,
+    LockOwner, Mode, OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr, WriteFlags,
 };
 use nix::libc::{O_ACCMODE, O_APPEND, O_EXCL, O_RDONLY, O_TRUNC, O_WRONLY};
 use pactfs_types::coordinator::{Request, Response};
@@ -29,13 +32,12 @@ use rustc_hash::FxHashMap;
 use crate::Scope;
 use crate::attributes::{Accounts, TRANSFER_BYTES, file_type, now_ns};
 use crate::fault::Fault;
-use crate::file::{Access, OpenFile, Opening, same_bytes};
+use crate::file::{Access, OpenFile, Opening, STAT_TIME};
 use crate::nodes::{Name, Node, usual_number};
+use crate::page_cache::PageCache;
+use crate::reservations::Reservations;
 use crate::tree::{HIDDEN_PREFIX, Tree};
 
-/// How long a file that is already open may go without noticing another's commit. At zero, every read(2) would cost
-/// a request to the coordinator.
-const STAT_TIME: Duration = Duration::from_millis(20);
 const BACKGROUND_REQUESTS_MAX: u16 = 64;
 const STATFS_UNIT_BYTES: u64 = 4096;
 /// A participant cannot ask how full the cluster is, and programs refuse to start on a disk that seems full.
@@ -43,11 +45,9 @@ const NOMINAL_BYTES: u64 = 1 << 50;
 
 pub struct Kernel {
     tree: Arc<Tree>,
-    notifier: Arc<OnceLock<Notifier>>,
+    page_cache: Arc<PageCache>,
     accounts: Accounts,
-    /// Whether reads and writes go past the page cache. They must where others can change a file: the kernel pads
-    /// the last page with zeros, and serves those as data if it hears of a larger size meanwhile.
-    is_direct: AtomicBool,
+    reservations: Arc<Reservations>,
     files: Mutex<FxHashMap<FileHandle, Arc<OpenFile>>>,
     folders: Mutex<FxHashMap<FileHandle, OpenFolder>>,
 }
@@ -60,48 +60,81 @@ struct OpenFolder {
 }
 
 impl Kernel {
-    pub fn new(tree: Arc<Tree>, notifier: Arc<OnceLock<Notifier>>) -> Self {
+    pub fn new(tree: Arc<Tree>, page_cache: Arc<PageCache>) -> Self {
         let accounts = Accounts::new(!tree.is_transaction());
         Self {
             tree,
-            notifier,
+            page_cache,
             accounts,
-            is_direct: AtomicBool::new(false),
+            reservations: Arc::default(),
             files: Mutex::default(),
             folders: Mutex::default(),
         }
     }
 
-    fn entry(&self, (node, stat): (Arc<Node>, Stat)) -> EntryResponse {
-        EntryResponse::new(STAT_TIME, Duration::ZERO, self.accounts.attributes(node.number, &stat), Generation(0))
+    async fn entry(&self, (node, stat): (Arc<Node>, Stat)) -> EntryResponse {
+        self.page_cache.before_stat(&self.tree, &node, &stat).await;
+        EntryResponse::new(
+            self.stat_time(),
+            Duration::ZERO,
+            self.accounts.attributes(node.number, &stat),
+            Generation(0),
+        )
     }
 
     fn attributes(&self, ino: INodeNo, mut stat: Stat) -> AttrResponse {
         stat.links = stat.links.saturating_sub(self.tree.nodes.lock().hidden.contains_key(&ino).into());
-        AttrResponse::new(STAT_TIME, self.accounts.attributes(ino, &stat))
+        AttrResponse::new(self.stat_time(), self.accounts.attributes(ino, &stat))
     }
 
     fn file(&self, handle: FileHandle) -> Result<Arc<OpenFile>> {
         self.files.lock().get(&handle).cloned().ok_or(Errno::EBADF)
     }
 
+    fn stat_time(&self) -> Duration {
+        if self.tree.is_transaction() { STAT_TIME } else { Duration::ZERO }
+    }
+
     /// Also gives the file's stat.
-    async fn open_node(&self, node: &Arc<Node>, flags: OpenFlags, is_new: bool) -> Result<(OpenResponse, Stat)> {
-        let (mode, truncates) = (flags.0 & O_ACCMODE, flags.0 & O_TRUNC != 0 && !is_new);
-        let access = Access { read: mode != O_WRONLY, write: mode != O_RDONLY || truncates };
-        let state = &mut *self.tree.lock(node).await?;
+    async fn open_node(&self, node: &Arc<Node>, opening: Opening) -> crate::fault::Result<(OpenResponse, Stat)> {
+        let mut flags = FopenFlags::empty();
+        flags.set(FopenFlags::FOPEN_NOFLUSH, !opening.access.write);
+        flags.set(FopenFlags::FOPEN_DIRECT_IO, !self.tree.is_transaction());
+        let mut state = self.tree.lock(node).await?;
         let told = state.shown();
-        let file = self.tree.open(node, state, Opening { access, is_new, truncates }).await?;
-        if let Some(notifier) = self.notifier.get().filter(|_| !same_bytes(&told, &state.shown())) {
-            // Or the new bytes would be cut to the old size. With no range, this takes no lock that open(2) holds.
-            _ = notifier.inval_inode(node.number, -1, 0);
+        let file = self.tree.open(node, &mut state, opening).await?;
+        let stat = state.shown();
+        drop(state);
+        if self.tree.is_transaction() && told != stat {
+            // Or the new bytes would be cut to the old size.
+            self.page_cache.doubt_stat(node);
         }
+        self.page_cache.before_stat(&self.tree, node, &stat).await;
         let handle = FileHandle(self.tree.tick());
         self.files.lock().insert(handle, Arc::new(file));
-        let flags = if access.write { FopenFlags::empty() } else { FopenFlags::FOPEN_NOFLUSH };
-        let flags = if self.is_direct.load(Ordering::Relaxed) { flags | FopenFlags::FOPEN_DIRECT_IO } else { flags };
-        Ok((OpenResponse::new(handle, flags), state.shown()))
+        Ok((OpenResponse::new(handle, flags), stat))
     }
+
+    /// Opens what has a name. Fails as existing if that is no file.
+    async fn open_name(&self, name: &Name, flags: OpenFlags) -> crate::fault::Result<(EntryResponse, OpenResponse)> {
+        loop {
+            let (node, stat) = self.tree.look_up(name).await?;
+            let opened = match stat.kind {
+                Kind::File => self.open_node(&node, opening(flags)).await,
+                Kind::Dir | Kind::Symlink => Err(Fault(Errno::EEXIST)),
+            };
+            match opened {
+                Ok((opened, stat)) => return Ok((self.entry((node, stat)).await, opened)),
+                Err(fault) => self.tree.give_back(&node, fault)?,
+            }
+        }
+    }
+}
+
+fn opening(flags: OpenFlags) -> Opening {
+    let (mode, truncates) = (flags.0 & O_ACCMODE, flags.0 & O_TRUNC != 0);
+    let access = Access { read: mode != O_WRONLY, write: mode != O_RDONLY || truncates };
+    Opening { access, truncates, ..Opening::default() }
 }
 
 impl AsyncFilesystem for Kernel {
@@ -110,17 +143,15 @@ impl AsyncFilesystem for Kernel {
         for wish in [InitFlags::FUSE_ATOMIC_O_TRUNC, InitFlags::FUSE_AUTO_INVAL_DATA, InitFlags::FUSE_PARALLEL_DIROPS] {
             _ = config.add_capabilities(wish);
         }
-        // Before Linux 6.6 such files could not be mapped. A transaction's files change only through its own mount.
-        let is_direct =
-            !self.tree.is_transaction() && config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP).is_ok();
-        self.is_direct.store(is_direct, Ordering::Relaxed);
+        // Before Linux 6.6 this is refused, and so is a shared mapping of a file that is read past the page cache.
+        _ = config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
         _ = config.set_max_write(TRANSFER_BYTES);
         _ = config.set_max_background(BACKGROUND_REQUESTS_MAX);
         Ok(())
     }
 
-    async fn lookup(&self, _: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<EntryResponse> {
-        Ok(self.entry(self.tree.enter(Name::new(parent, name)?, |_| Ok(Vec::new())).await?))
+    async fn lookup(&self, request: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<EntryResponse> {
+        Ok(self.entry(self.reservations.look_up(&self.tree, request.pid(), &Name::new(parent, name)?).await?).await)
     }
 
     async fn forget(&self, forgets: &[Forget]) {
@@ -130,9 +161,11 @@ impl AsyncFilesystem for Kernel {
 
     async fn getattr(&self, _: &RequestContext, ino: INodeNo, _: Option<FileHandle>) -> Result<AttrResponse> {
         let node = self.tree.node(ino)?;
-        let state = &mut *self.tree.lock(&node).await?;
-        self.tree.refresh(&node, state).await?;
-        Ok(self.attributes(ino, state.shown()))
+        let mut state = self.tree.lock(&node).await?;
+        let stat = self.tree.refresh(&node, &mut state).await.map(|()| state.shown())?;
+        drop(state);
+        self.page_cache.before_stat(&self.tree, &node, &stat).await;
+        Ok(self.attributes(ino, stat))
     }
 
     async fn setattr(
@@ -181,7 +214,7 @@ impl AsyncFilesystem for Kernel {
         _: &[SecurityContext<'_>],
     ) -> Result<EntryResponse> {
         let mkdir = |path: &FsPath| Ok(vec![Op::Mkdir { path: path.clone(), parents: false, mode: Some(mode.bits()) }]);
-        Ok(self.entry(self.tree.enter(Name::new(parent, name)?, mkdir).await?))
+        Ok(self.entry(self.tree.make(&Name::new(parent, name)?, mkdir).await?).await)
     }
 
     async fn symlink(
@@ -195,7 +228,7 @@ impl AsyncFilesystem for Kernel {
     ) -> Result<EntryResponse> {
         let target = target.to_str().ok_or(Errno::EILSEQ)?.to_owned();
         let symlink = |path: &FsPath| Ok(vec![Op::Symlink { target, path: path.clone() }]);
-        Ok(self.entry(self.tree.enter(Name::new(parent, name)?, symlink).await?))
+        Ok(self.entry(self.tree.make(&Name::new(parent, name)?, symlink).await?).await)
     }
 
     async fn link(&self, _: &RequestContext, ino: INodeNo, parent: INodeNo, name: &OsStr) -> Result<EntryResponse> {
@@ -203,7 +236,7 @@ impl AsyncFilesystem for Kernel {
         if self.tree.lock(&node).await?.shown().kind != Kind::File {
             return Err(Errno::EPERM);
         }
-        Ok(self.entry(self.tree.link(&node, Name::new(parent, name)?).await?))
+        Ok(self.entry(self.tree.link(&node, Name::new(parent, name)?).await?).await)
     }
 
     async fn create(
@@ -224,14 +257,24 @@ impl AsyncFilesystem for Kernel {
             let create = Op::Create { path: path.clone(), if_exists: IfExists::Refuse, mode: Some(mode.bits()) };
             Ok(vec![create, Op::SetAttributes { path: path.clone(), change }])
         };
-        let (node, _) = match self.tree.enter(name, create).await {
-            // Another mount made it first. This has the kernel look again, and open what it finds.
-            Err(Fault(Errno::EEXIST)) if flags.0 & O_EXCL == 0 => return Err(Errno::ESTALE),
-            entered => entered?,
-        };
-        let opened = self.open_node(&node, flags, true).await;
-        let (opened, stat) = opened.inspect_err(|_| self.tree.nodes.lock().forget(node.number, 1))?;
-        Ok((self.entry((node, stat)), opened))
+        loop {
+            match self.tree.make(&name, create).await {
+                Ok((node, _)) => {
+                    match self.open_node(&node, Opening { is_new: true, truncates: false, ..opening(flags) }).await {
+                        Ok((opened, stat)) => return Ok((self.entry((node, stat)).await, opened)),
+                        Err(fault) => self.tree.give_back(&node, fault)?,
+                    }
+                }
+                // Another mount made it first.
+                Err(Fault(Errno::EEXIST)) if flags.0 & O_EXCL == 0 => match self.open_name(&name, flags).await {
+                    Err(Fault(Errno::ENOENT)) => {}
+                    // It is no file. This has the kernel look again, and deal with what it finds.
+                    Err(Fault(Errno::EEXIST)) => return Err(Errno::ESTALE),
+                    opened => return Ok(opened?),
+                },
+                Err(fault) => return Err(fault.into()),
+            }
+        }
     }
 
     async fn unlink(&self, _: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
@@ -258,8 +301,14 @@ impl AsyncFilesystem for Kernel {
         Ok(self.tree.rename(&Name::new(parent, name)?, Name::new(new_parent, new_name)?, flags.is_empty()).await?)
     }
 
-    async fn open(&self, _: &RequestContext, ino: INodeNo, flags: OpenFlags, _: bool) -> Result<OpenResponse> {
-        Ok(self.open_node(&self.tree.node(ino)?, flags, false).await?.0)
+    async fn open(&self, request: &RequestContext, ino: INodeNo, flags: OpenFlags, _: bool) -> Result<OpenResponse> {
+        let node = self.tree.node(ino)?;
+        let reservation = self.reservations.claim(request.pid(), &node);
+        let opened = self.open_node(&node, Opening { is_reserved: reservation.is_some(), ..opening(flags) }).await;
+        if matches!(opened, Err(Fault::STALE)) {
+            self.reservations.expect_retry(&self.tree, request.pid());
+        }
+        Ok(opened?.0)
     }
 
     async fn read(
@@ -270,12 +319,12 @@ impl AsyncFilesystem for Kernel {
         offset: u64,
         size: u32,
         _: OpenFlags,
-        _: Option<LockOwner>,
+        owner: Option<LockOwner>,
     ) -> Result<ReadResponse> {
         let file = self.file(handle)?;
-        if self.is_direct.load(Ordering::Relaxed) {
-            // The kernel does not ask for a stat before such a read.
-            self.tree.refresh_every(STAT_TIME, &file).await?;
+        // A read that goes past the cache is made for some process, and names it.
+        if owner.is_none() {
+            file.node.pages.note_filling();
         }
         Ok(ReadResponse::new(self.tree.read(&file, offset..offset + u64::from(size)).await?))
     }
@@ -292,9 +341,14 @@ impl AsyncFilesystem for Kernel {
         _: Option<LockOwner>,
     ) -> Result<u32> {
         // The kernel's offset for an append is where it last saw the end, which another mount may have moved.
-        let appends = flags.0 & O_APPEND != 0 && !how.contains(WriteFlags::FUSE_WRITE_CACHE);
+        let is_from_cache = how.contains(WriteFlags::FUSE_WRITE_CACHE);
+        let appends = flags.0 & O_APPEND != 0 && !is_from_cache;
         let (at, bytes) = (if appends { WriteAt::End } else { WriteAt::Offset(offset) }, data.len() as u32);
-        self.tree.write(&*self.file(handle)?, at, Bytes::from_owner(data)).await?;
+        let file = self.file(handle)?;
+        self.tree.write(&file, at, Bytes::from_owner(data)).await?;
+        if !is_from_cache && !self.tree.is_transaction() {
+            self.page_cache.before_written(&file.node, offset + u64::from(bytes));
+        }
         Ok(bytes)
     }
 

@@ -8,8 +8,10 @@
 //! |---|---|
 //! | `session`, `isolation` | mounting, and leaving nothing mounted |
 //! | `kernel` | FUSE's requests, handles, and what the kernel may cache |
+//! | `page_cache` | what the kernel holds of a file that grows |
 //! | `tree`, `nodes` | names, and the numbers by which the kernel knows them |
 //! | `file`, `draft`, `read_ahead` | open files: what they read, and what they have yet to commit |
+//! | `reservations` | opening a file that others keep replacing |
 //! | `attributes`, `fault` | stats, owners and errors as POSIX has them |
 
 mod attributes;
@@ -19,7 +21,9 @@ mod file;
 mod isolation;
 mod kernel;
 mod nodes;
+mod page_cache;
 mod read_ahead;
+mod reservations;
 mod session;
 mod tree;
 

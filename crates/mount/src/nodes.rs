@@ -14,6 +14,7 @@ use tokio::sync::Mutex;
 
 use crate::fault::{Fault, Result};
 use crate::file::State;
+use crate::page_cache::Pages;
 
 /// The most hard links remembered of one file.
 const NAMES_MAX: usize = 8;
@@ -21,6 +22,7 @@ const NAMES_MAX: usize = 8;
 pub struct Node {
     pub number: INodeNo,
     pub state: Mutex<State>,
+    pub pages: Pages,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -86,7 +88,7 @@ impl Nodes {
             candidates.find(|number| !self.known.contains_key(number)).expect("numbers outlast memory")
         });
         let known = self.known.entry(number).or_insert_with(|| {
-            let node = Arc::new(Node { number, state: Mutex::new(State::new(stat)) });
+            let node = Arc::new(Node { number, pages: Pages::new(stat.size), state: Mutex::new(State::new(stat)) });
             Known { node, inode, lookups: 0, names: Vec::new() }
         });
         known.lookups += 1;
@@ -97,15 +99,8 @@ impl Nodes {
         let Some(known) = self.known.get_mut(&number).filter(|_| number != INodeNo::ROOT) else { return };
         known.lookups = known.lookups.saturating_sub(lookups);
         if known.lookups == 0 {
-            self.retire(number);
-            self.known.remove(&number);
-        }
-    }
-
-    /// No later lookup gives this number.
-    pub fn retire(&mut self, number: INodeNo) {
-        if let Some(known) = self.known.get(&number).filter(|known| self.numbers.get(&known.inode) == Some(&number)) {
             self.numbers.remove(&known.inode);
+            self.known.remove(&number);
         }
     }
 

@@ -7,7 +7,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail};
 use fuser::asynchronous::AsyncAdapter;
@@ -19,6 +19,7 @@ use tokio::sync::watch;
 
 use crate::Scope;
 use crate::kernel::Kernel;
+use crate::page_cache::PageCache;
 use crate::tree::Tree;
 
 const DEVICE: &str = "/dev/fuse";
@@ -40,10 +41,10 @@ impl Mount {
     pub async fn start(scope: Scope, folder: &Path) -> Result<Self> {
         let folder = check_folder(folder).and_then(|()| Ok(folder.canonicalize()?))?;
         check_device()?;
-        let (tree, notifier) = (Arc::new(Tree::new(scope).await?), Arc::new(OnceLock::new()));
+        let (tree, page_cache) = (Arc::new(Tree::new(scope).await?), Arc::new(PageCache::default()));
         let janitor = Janitor::start(&folder).context("cannot start sh")?;
 
-        let kernel = AsyncAdapter::with_runtime(Kernel::new(tree.clone(), notifier.clone()), Handle::current());
+        let kernel = AsyncAdapter::with_runtime(Kernel::new(tree.clone(), page_cache.clone()), Handle::current());
         let mut config = Config::default();
         config.mount_options = vec![MountOption::FSName("pactfs".into()), MountOption::NoAtime];
         config.n_threads = Some(THREADS);
@@ -52,7 +53,7 @@ impl Mount {
             anyhow!("cannot mount {}: {}; {advice}", folder.display(), error.to_string().trim())
         })?;
         _ = widen_read_ahead(&folder);
-        notifier.get_or_init(|| session.notifier());
+        page_cache.connect(session.notifier());
         let (unmounter, (serves, serving)) = (session.unmount_callable(), watch::channel(()));
         std::thread::spawn(move || {
             if let Err(error) = session.run() {

@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use fuser::{Errno, INodeNo};
 use pactfs_client::Files;
-use pactfs_types::FsPath;
 use pactfs_types::op::{Answer, Detail, Listing, Op, PAGE_MAX, Removal, Stat, Step};
+use pactfs_types::{ErrorKind, FsPath};
 use parking_lot::Mutex;
 use tokio::sync::{MutexGuard, RwLock, Semaphore};
 
@@ -103,28 +103,43 @@ impl Tree {
         self.first_failure.lock().take()
     }
 
-    /// Runs the operations that `ops` makes of a name's path, and tells of what then has the name. The kernel must be
-    /// told too, or the node forgotten.
-    pub async fn enter(&self, name: Name, ops: impl FnOnce(&FsPath) -> Result<Step>) -> Result<(Arc<Node>, Stat)> {
-        let asked_at = self.tick();
-        let (node, stat) = {
-            let _names = self.names.read().await;
-            let mut step = Step::new();
-            let path = self.locate(&name, &mut step)?;
-            step.extend(ops(&path)?.into_iter().chain([stat_op(&path)]));
-            let stat = last_stat(self.files.run(step).await?)?;
-            (self.nodes.lock().remember(name, stat.clone()), stat)
-        };
-        let shown = async {
-            let state = &mut *self.lock(&node).await?;
-            match state.changed_at > asked_at {
-                true => self.refresh(&node, state).await?,
-                false => self.learn(&node, state, stat).await?,
+    /// Tells of what has a name, as it is or later. The kernel must be told too, or the node forgotten.
+    pub async fn look_up(&self, name: &Name) -> Result<(Arc<Node>, Stat)> {
+        loop {
+            let (node, stat) = self.run_at(name, |_| Ok(Step::new())).await?;
+            match self.show(&node, stat).await {
+                Ok(shown) => return Ok((node, shown)),
+                Err(fault) => self.give_back(&node, fault)?,
             }
-            Ok::<_, Fault>(state.shown())
-        };
-        let shown = shown.await.inspect_err(|_| self.nodes.lock().forget(node.number, 1))?;
-        Ok((node, shown))
+        }
+    }
+
+    /// Runs the operations that `ops` makes of a name's path, and tells of what they put there, as `look_up` does.
+    pub async fn make(&self, name: &Name, ops: impl FnOnce(&FsPath) -> Result<Step>) -> Result<(Arc<Node>, Stat)> {
+        let (node, stat) = self.run_at(name, ops).await?;
+        let shown = self.show(&node, stat.clone()).await;
+        // They have committed, whatever has happened since.
+        Ok((node, shown.unwrap_or(stat)))
+    }
+
+    async fn run_at(&self, name: &Name, ops: impl FnOnce(&FsPath) -> Result<Step>) -> Result<(Arc<Node>, Stat)> {
+        let _names = self.names.read().await;
+        let mut step = Step::new();
+        let path = self.locate(name, &mut step)?;
+        step.extend(ops(&path)?.into_iter().chain([stat_op(&path)]));
+        let stat = last_stat(self.files.run(step).await?)?;
+        Ok((self.nodes.lock().remember(name.clone(), stat.clone()), stat))
+    }
+
+    async fn show(&self, node: &Node, stat: Stat) -> Result<Stat> {
+        let state = &mut *self.lock(node).await?;
+        self.catch_up(node, state, stat).await.map(|()| state.shown())
+    }
+
+    /// Undoes a lookup that the kernel will not hear of. Succeeds if the file has only gone, so that another is due.
+    pub fn give_back(&self, node: &Node, fault: Fault) -> Result<()> {
+        self.nodes.lock().forget(node.number, 1);
+        if fault == Fault::STALE { Ok(()) } else { Err(fault) }
     }
 
     pub async fn link(&self, node: &Node, name: Name) -> Result<(Arc<Node>, Stat)> {
@@ -135,7 +150,7 @@ impl Tree {
             step.push(Op::Link { target, path: path.clone() });
             Ok(step)
         };
-        self.enter(name, link).await
+        self.make(&name, link).await
     }
 
     pub async fn list(&self, folder: INodeNo, after: Option<String>) -> Result<Listing> {
@@ -218,19 +233,18 @@ impl Tree {
         renames.collect()
     }
 
-    /// Runs a step that takes `path` from its file. Another mount may have linked or moved that file since it was
-    /// doomed, and writes to a file that lives on must not be kept private: so the step itself tells what it removed.
+    /// Runs a step that takes `path` from its file. Another mount may link or move that file up to the very commit, and
+    /// writes to a file that lives on must not be kept private: so it is the commit that says whether it has died.
     async fn run_removal(&self, doomed: Option<&mut Doomed<'_>>, path: &FsPath, step: Step) -> Result<()> {
         if let Some(doomed) = doomed.filter(|doomed| doomed.is_needed && !self.is_transaction()) {
-            let telling = [stat_op(path)].into_iter().chain(step.clone()).collect();
-            match self.files.run(telling).await.map_err(Fault::from).and_then(last_stat) {
-                Ok(removed) => {
-                    doomed.is_needed = removed.inode == doomed.state.shown().inode && removed.links == 1;
-                    return Ok(());
+            let is_same = Op::Expect { path: path.clone(), inode: doomed.state.shown().inode };
+            let fatal = [is_same, Op::ExpectLastLink { path: path.clone() }].into_iter().chain(step.clone()).collect();
+            match self.files.run(fatal).await {
+                // A refused commit whose answer is lost is found only to have ended.
+                Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Exists | ErrorKind::Expired) => {
+                    doomed.is_needed = false;
                 }
-                // A rename may go ahead though there is nothing left to replace.
-                Err(Fault(Errno::ENOENT)) => doomed.is_needed = false,
-                Err(fault) => return Err(fault),
+                result => return Ok(result.map(drop)?),
             }
         }
         Ok(self.files.run(step).await.map(drop)?)
@@ -241,11 +255,7 @@ impl Tree {
         let mut nodes = self.nodes.lock();
         nodes.rename(doomed.node.number, name, None);
         nodes.hidden.extend(hidden);
-        if doomed.is_needed && !self.is_transaction() && nodes.path(doomed.node.number).is_err() {
-            doomed.state.is_private = true;
-            // A count of links is not validated, so one made at this very moment may yet lead to the file.
-            nodes.retire(doomed.node.number);
-        }
+        doomed.state.is_private |= doomed.is_needed && !self.is_transaction();
     }
 
     async fn node_at(&self, name: &Name) -> Result<Option<Arc<Node>>> {

@@ -48,6 +48,7 @@ impl Draft {
         if transaction.has_writes() {
             transaction.validate(self)?;
         }
+        self.check_last_links(transaction)?;
         let blocks: NewBlocks<'_> = blocks.iter().map(|block| (block.index, block)).collect();
         let mut files = BTreeMap::new();
         let mut allowance = EXTENTS_REPLACED_MAX;
@@ -115,6 +116,15 @@ impl Draft {
             }
         }
         Ok(FileChange { old_size, patch, holes, replaced })
+    }
+
+    fn check_last_links(&self, transaction: &Transaction) -> Result<()> {
+        let mut doomed = transaction.writes.touches.iter().filter(|(_, touch)| touch.expects_no_links);
+        if doomed.any(|(&inode, touch)| add(self.view().activity(inode).links, touch.links) > 0) {
+            let id = transaction.id();
+            return Err(Error::exists(format!("a file that transaction {id} removes has another link")));
+        }
+        Ok(())
     }
 
     /// No extent may point at bytes that are not stored.

@@ -119,6 +119,11 @@ pub enum Op {
         path: FsPath,
         inode: InodeId,
     },
+    /// Makes the commit fail, as existing, unless it takes away the last link of what is now at `path`. Nothing
+    /// earlier can tell, since a count of links is not part of a snapshot.
+    ExpectLastLink {
+        path: FsPath,
+    },
 }
 
 impl Op {

@@ -158,6 +158,7 @@ impl Transaction {
             Op::WriteNote { path, note } => self.write_note(path, note)?,
             Op::CreateSnapshot { name } => self.create_snapshot(name)?,
             Op::DeleteSnapshot { name } => self.delete_snapshot(name)?,
+            Op::ExpectLastLink { path } => self.expect_last_link(path)?,
         }
         self.check_size().map(|()| Answer::Done)
     }

@@ -107,6 +107,12 @@ impl Transaction {
         Ok(())
     }
 
+    pub(super) fn expect_last_link(&mut self, path: &FsPath) -> Result<()> {
+        let entry = self.resolve(path, Walk::ToName)?.found()?;
+        self.writes.touch(entry).expects_no_links = true;
+        Ok(())
+    }
+
     /// A tree is removed without being visited, so the permissions of its top folder stand for all of it.
     fn require_emptying(&mut self, folder: InodeId, path: &FsPath) -> Result<()> {
         let inode = self.read_inode(folder)?;

@@ -24,6 +24,8 @@ const TOUCH_BYTES: usize = 32;
 pub(crate) struct Touch {
     pub kind: Kind,
     pub links: i64,
+    /// Whether the commit must fail rather than leave it any.
+    pub expects_no_links: bool,
     /// Whether its names or bytes changed.
     pub changed: bool,
     /// A time that was set outright, after any such change.
@@ -105,7 +107,14 @@ impl Writes {
         let before = self.touches.get(&inode).copied();
         self.step.touches.push((inode, before));
         self.bytes += if before.is_none() { TOUCH_BYTES } else { 0 };
-        self.touches.entry(inode).or_insert(Touch { kind, links: 0, changed: false, mtime_ns: None, recopy: false })
+        self.touches.entry(inode).or_insert(Touch {
+            kind,
+            links: 0,
+            expects_no_links: false,
+            changed: false,
+            mtime_ns: None,
+            recopy: false,
+        })
     }
 
     /// Notes that a folder's names or a file's bytes have changed.

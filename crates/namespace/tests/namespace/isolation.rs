@@ -21,6 +21,24 @@ fn write_skew_is_refused() {
 }
 
 #[test]
+fn a_removal_of_a_last_link_fails_if_another_has_been_made() {
+    check(
+        "
+        now put /f x
+        a last-link /f; unlink /f
+        b ln /f /g
+        b commit
+        a commit => exists
+        now unlink /f
+        c last-link /g; unlink /g
+        d ln /g /h
+        c commit
+        d commit => conflict
+    ",
+    );
+}
+
+#[test]
 fn an_update_is_not_lost() {
     check(
         "

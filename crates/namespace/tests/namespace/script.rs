@@ -116,6 +116,7 @@ pub fn parse(text: &str) -> Vec<Action> {
         "rm" => remove(Removal::FileOrEmptyFolder),
         "rm-r" => remove(Removal::Tree),
         "ln" => Op::Link { target: path(1), path: path(2) },
+        "last-link" => Op::ExpectLastLink { path: path(1) },
         "ln-s" => Op::Symlink { target: words[1].into(), path: path(2) },
         "chmod" => set(AttributeChange { mode: Some(u16::from_str_radix(words[2], 8).unwrap()), ..unset }),
         "chown" => set(AttributeChange { owner: Some(words[2].into()), ..unset }),

@@ -1,9 +1,9 @@
 //! `pactfs mount`, and what two of them see of each other.
 
 use std::fs::{self, File};
-use std::io::{ErrorKind, Read, Write};
+use std::io::{ErrorKind, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use super::{Mounted, cluster, has_mounts};
@@ -100,6 +100,102 @@ fn a_file_that_another_mount_saves_from_removal_keeps_what_is_written_to_it() {
     }
 }
 
+/// The descriptor once went on with a private copy, because the removal took its stale count of links for the truth.
+#[test]
+fn a_descriptor_never_confirms_writes_that_a_file_saved_from_removal_lacks() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let (here, there) = (Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there"));
+    for round in 0..300 {
+        let (doomed, saved) = (format!("doomed{round}"), format!("saved{round}"));
+        let mut open = File::create(here.path(&doomed)).unwrap();
+        let is_saved = std::thread::scope(|scope| {
+            scope.spawn(|| fs::remove_file(here.path(&doomed)).unwrap());
+            std::thread::sleep(Duration::from_micros(round * 5));
+            fs::hard_link(there.path(&doomed), there.path(&saved)).is_ok()
+        });
+        // Only once a mount has seen the new name can it write there.
+        let is_in_reach = !is_saved || (round % 2 == 0 && here.path(&saved).exists());
+        match open.write_all(b"confirmed").and_then(|()| open.sync_all()) {
+            Ok(()) if is_saved => assert_eq!(fs::read(there.path(&saved)).unwrap(), b"confirmed", "round {round}"),
+            Ok(()) => {}
+            Err(error) => assert!(!is_in_reach, "round {round}: {error}"),
+        }
+    }
+}
+
+/// Calls `check` over and over, on several threads, until `work` is done.
+fn check_during(work: impl FnOnce() + Send, check: impl Fn() + Sync) {
+    let done = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        for _ in 0..6 {
+            scope.spawn(|| {
+                while !done.load(Ordering::Relaxed) {
+                    check();
+                }
+            });
+        }
+        let worked = scope.spawn(work).join();
+        done.store(true, Ordering::Relaxed);
+        worked.unwrap();
+    });
+}
+
+/// The kernel once kept the older of two stats that were in flight together.
+#[test]
+fn no_stat_lacks_a_commit_that_came_before_it() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let (here, there) = (Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there"));
+    let (mut file, committed) = (File::create(here.path("f")).unwrap(), AtomicU64::new(0));
+    let grow = || {
+        for size in 1..=400 {
+            file.write_all(b"x").and_then(|()| file.sync_all()).unwrap();
+            committed.store(size, Ordering::SeqCst);
+        }
+    };
+    check_during(grow, || {
+        let least = committed.load(Ordering::SeqCst);
+        let size = match rand::random() {
+            true => fs::metadata(there.path("f")).unwrap().len(),
+            false => File::open(there.path("f")).unwrap().seek(SeekFrom::End(0)).unwrap(),
+        };
+        assert!(size >= least, "{size} bytes, after a commit of {least}");
+    });
+}
+
+#[test]
+fn writes_that_are_yet_to_commit_do_not_hide_anothers_size() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mounted = Mounted::new(&cluster, "mount");
+    let theirs = "printf theirs | pactfs write --append /log";
+    // Started first, since a child that closed our descriptor would commit its writes.
+    cluster.sh(&format!("(until test -e go; do sleep 0.01; done; {theirs}; touch done) > /dev/null 2>&1 &"));
+    let mut file = File::options().create(true).append(true).open(mounted.path("log")).unwrap();
+    file.write_all(b"mine").unwrap();
+    fs::write(cluster.scratch().join("go"), "").unwrap();
+    eventually("the other has appended", || cluster.scratch().join("done").exists());
+    assert_eq!(fs::metadata(mounted.path("log")).unwrap().len(), 10);
+}
+
+/// The kernel tries an open only twice, and both tries could find their file gone.
+#[test]
+fn a_file_can_be_opened_however_often_it_is_replaced() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let (here, there) = (Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there"));
+    let content = |round: usize| vec![round as u8; 1 + round % 256];
+    (0..300).for_each(|round| fs::write(here.path(&round.to_string()), content(round)).unwrap());
+    let replace = |round: usize| fs::rename(here.path(&round.to_string()), here.path("f")).unwrap();
+    replace(0);
+    check_during(
+        || (1..300).for_each(replace),
+        || {
+            let mut file = File::options().read(true).write(rand::random()).open(there.path("f")).unwrap();
+            let (size, mut read) = (file.metadata().unwrap().len(), Vec::new());
+            file.read_to_end(&mut read).unwrap();
+            assert_eq!((size, &read), (read.len() as u64, &content(read[0].into())));
+        },
+    );
+}
+
 #[test]
 fn a_mount_has_its_users_rights_and_no_more() {
     let Some(cluster) = cluster(&[]) else { return };
@@ -143,10 +239,6 @@ fn a_bad_folder_or_an_unreachable_cluster_says_what_to_do() {
 #[test]
 fn a_file_that_another_mount_extends_never_reads_as_zeros() {
     let Some(cluster) = cluster(&[]) else { return };
-    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
-    if release.split('.').take(2).map(|number| number.parse().unwrap_or(0)).lt([6, 6]) {
-        return eprintln!("skipped: this fault is known before Linux 6.6");
-    }
     let (here, there) = (Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there"));
     let (mut file, growing) = (File::create(here.path("growing")).unwrap(), there.path("growing"));
     std::thread::scope(|scope| {
@@ -158,4 +250,29 @@ fn a_file_that_another_mount_extends_never_reads_as_zeros() {
             assert!(fs::read(growing).unwrap().iter().all(|&byte| byte == b'x'));
         }
     });
+}
+
+/// sendfile(2) reads through the page cache even where read(2) does not.
+#[test]
+fn a_growing_file_is_copied_with_neither_zeros_nor_a_commit_missing() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let (here, there) = (Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there"));
+    for (name, writer) in [("theirs", &there), ("ours", &here)] {
+        let (mut file, committed) = (File::create(writer.path(name)).unwrap(), AtomicU64::new(0));
+        let grow = || {
+            for _ in 0..200 {
+                file.write_all(&[b'x'; 100]).and_then(|()| file.sync_all()).unwrap();
+                committed.fetch_add(100, Ordering::SeqCst);
+            }
+        };
+        check_during(grow, || {
+            let least = committed.load(Ordering::SeqCst);
+            let (original, mut copy) = (File::open(here.path(name)).unwrap(), tempfile::tempfile().unwrap());
+            while rustix::fs::sendfile(&copy, &original, None, 1 << 20).unwrap() > 0 {}
+            let mut read = Vec::new();
+            copy.rewind().and_then(|()| copy.read_to_end(&mut read)).unwrap();
+            assert!(read.iter().all(|&byte| byte == b'x'), "zeros in {name}");
+            assert!(read.len() as u64 >= least, "{} bytes of {name}, after a commit of {least}", read.len());
+        });
+    }
 }

@@ -23,7 +23,9 @@ fn tar_rsync_and_git() {
 #[test]
 fn fio_verifies_random_writes_and_mappings() {
     let script = r#"
-        for engine in psync mmap; do
+        # Before Linux 6.6 an everyday mount refuses shared mappings.
+        mmap=$(if printf '6.6\n%s\n' $(uname -r) | sort -CV; then echo mmap; fi)
+        for engine in psync $mmap; do
             fio --name=$engine --ioengine=$engine --rw=randwrite --bsrange=4k-64k --size=8m --numjobs=2 \
                 --verify=crc32c --verify_fatal=1 --verify_state_save=0 --output=/dev/null
         done
