@@ -87,6 +87,9 @@ The test of a failed fsync, run on two cores, found that waiting writers were to
 halted. They now hear nothing. The test of a full disk, run there too, found that failing to write a mark halted the
 process, though nothing needs the mark.
 
+On a very busy machine, a test once found a page still in use after all copies were deleted. By our reading the mark, then
+written after the receipt, had landed on a slot that was emptied already. That harms nothing, but it now comes first.
+
 ## Known gaps
 
 Scrubbing reads through the page cache, so it cannot see rot under a page that is still cached. It does not read slots:

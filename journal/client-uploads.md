@@ -35,6 +35,29 @@ We expected 300 ms for the pause. It is less because two of three copies are eno
 than 100 ms for the third. A block that wants only two copies, or a read sent to the paused datanode before anyone has
 noticed, should still wait about 300 ms; that case was not timed.
 
+## Past overload
+
+Judging by our own calls fails when a datanode has very many clients: it is busy, and yet each of them hears nothing for
+seconds. They all took its disk to be stuck and sent their blocks to the spares as well, then timed out and sent them
+again; and the datanodes wrote every one. `pactfs bench overload blocks --scale 0.25 --step-time 2` showed it, with each of
+8 datanodes held to 20 MB/s by a delay in its fsync, so that 51 blocks a second was the limit. One run each:
+
+| callers | 64 | 256 | 1,024 | few again | a datanode's peak memory | p99 at 1,024 |
+|---|---|---|---|---|---|---|
+| before, blocks a second | 45 | 28 | 19 | 15 | 1,094 MiB | 54 s |
+| asking after the block | 47 | 46 | 38 | 41 | 505 MiB | 26 s |
+
+The last step had 16 callers before and 64 after; either fills these disks. The cluster did not even recover when the load
+fell, presumably because it was still writing abandoned copies and repairing missing ones.
+
+Now a put that has waited half a second asks the datanode about its own block. While that is in a queue which has moved
+within the last second, the wait does not count. A stuck disk, a lost request and a dead connection all fail that test,
+and are passed over as before. A writer that is refused by a full queue pauses for up to 4 s, rather than 0.2.
+
+Two others were reasoned about and not built. A short queue that refuses the rest makes every refused part cross the
+network again and again. A window in each client that shrinks under delay cannot go below one block, and thousands of
+tasks have one block each.
+
 ## The third copy
 
 Waiting for it would let one slow datanode set the pace. Never waiting would make the coordinator adopt nearly every

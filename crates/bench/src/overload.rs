@@ -1,7 +1,7 @@
 //! Past overload: each step has four times the callers of the last, and the second is enough to keep a cluster busy.
 //!
-//! That one is run again at the end, since a growing namespace or a tiring disk lowers the rate too. The main figure
-//! is the worst rate of the steps between, as a share of the lower of those two.
+//! That one is run again at the end, to show whether the cluster recovers. The main figure is the worst rate after
+//! it, as a share of its own. A growing namespace or a tiring disk counts against that figure too.
 
 use std::time::{Duration, Instant};
 
@@ -68,8 +68,8 @@ pub(crate) async fn run(testbed: &Testbed, options: Options, seed: u64, scale: f
     testbed.clean_up(&admin).await?;
 
     let rates: Vec<f64> = steps.iter().map(|&(rate, _)| rate).collect();
-    let [_, first, ref between @ .., last] = rates[..] else { unreachable!("there are several steps") };
-    Ok(Report::new("share_kept", between.iter().copied().fold(f64::INFINITY, f64::min) / first.min(last))
+    let worst = rates[2..].iter().copied().fold(f64::INFINITY, f64::min);
+    Ok(Report::new("share_kept", worst / rates[1])
         .with("calls_per_s", Vec::from_iter(rates.iter().map(|rate| rate.round() as u64)))
         .with("given_up", steps.iter().map(|&(_, given_up)| given_up).sum::<usize>())
         .with("namenode_peak_mib", peak_mib(testbed, Role::Namenode)?)

@@ -68,7 +68,7 @@ pub struct Options {
     pub probe_timeout: Duration,
     /// A datanode that answers probes, but none of our calls for this long, is taken to have a stuck disk.
     pub stuck_after: Duration,
-    /// The limit on one call to a datanode.
+    /// The limit on one call to a datanode, not counting the time that a put spends in a queue which moves.
     pub datanode_timeout: Duration,
     /// How long a datanode that failed is avoided before it is probed again.
     pub suspect_for: Duration,

@@ -4,6 +4,9 @@
 //! under load, when sending every block again elsewhere is the worst thing to do. So we judge the datanode, not the
 //! call. One that is answering anything is only busy. One that has fallen silent is probed, on a connection that
 //! carries no uploads, and is paused only if the probe goes unanswered too.
+//!
+//! Past overload a datanode may have so many clients that each hears nothing for seconds. So a writer asks after its
+//! block, and waits on for as long as that is in a queue which moves.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -15,7 +18,7 @@ use bytes::Bytes;
 use pactfs_host::{Host, Instant, Network};
 use pactfs_net::{CallError, Channel, CoordinatorLink};
 use pactfs_types::datanode::{Datanode, DatanodeInfo, Refusal, Request, Response};
-use pactfs_types::{NodeName, Result, Role, coordinator};
+use pactfs_types::{BlockId, NodeName, Result, Role, coordinator};
 use parking_lot::Mutex;
 
 use crate::Options;
@@ -151,7 +154,7 @@ pub struct Peer {
 
 #[derive(Default)]
 struct Health {
-    /// By [`Lane`]. Probes do not count.
+    /// By [`Lane`]. Probes do not count, but word that a put is in a moving queue does.
     last_answer: [Instant; 2],
     last_sign_of_life: Instant,
     last_failed_probe: Option<Instant>,
@@ -194,7 +197,13 @@ impl Peer {
 
         self.calls_in_flight.fetch_add(1, Ordering::Relaxed);
         let _in_flight = InFlight(&self.calls_in_flight);
-        let answer = self.channels[lane as usize].call_with_body(request, body, self.options.datanode_timeout).await;
+        let give_up = async {
+            match request {
+                Request::Put(put) => self.neglects(put.ticket.claim.block).await,
+                _ => self.host.sleep(self.options.datanode_timeout).await,
+            }
+        };
+        let answer = self.channels[lane as usize].call_until(request, body, give_up).await;
         let (answer, body) = answer.map_err(CallFailure::Lost).inspect_err(|failure| self.suspect(failure))?;
         {
             let (mut health, now) = (self.health.lock(), self.host.now());
@@ -204,6 +213,23 @@ impl Peer {
             self.suspect(refusal);
         }
         answer.map(|response| (response, body)).map_err(CallFailure::Refused)
+    }
+
+    /// Resolves when a put of `block`, made now, has timed out. Time in a queue that moves does not count.
+    async fn neglects(&self, block: BlockId) {
+        let (host, options) = (&self.host, &self.options);
+        let (mut give_up_at, latest) = (host.now() + options.datanode_timeout, host.now() + options.timeout);
+        while host.now() + options.stuck_after / 2 < give_up_at {
+            host.sleep(options.stuck_after / 2).await;
+            let answer = self.channels[Lane::Read as usize].call(&Request::AskAfter(block), options.stuck_after).await;
+            if let Ok(Ok(Response::Queued { still_ms })) = answer
+                && Duration::from_millis(still_ms.into()) < options.stuck_after
+            {
+                self.health.lock().last_answer[Lane::Write as usize] = host.now();
+                give_up_at = give_up_at.max(latest.min(host.now() + options.datanode_timeout));
+            }
+        }
+        host.sleep_until(give_up_at).await;
     }
 
     pub fn suspect(&self, why: &dyn fmt::Display) {

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -30,6 +31,8 @@ const PARTS_AT_ONCE: usize = 4;
 const FULL_TICKETS_MAX: u32 = 6;
 /// After this many tickets any two receipts will do, and the coordinator, which knows more, judges them.
 const APART_TICKETS_MAX: u32 = 3;
+/// A full queue takes seconds to drain, and each try costs it a whole part to receive. So pauses are this much longer.
+const CROWDED_PAUSES: u32 = 20;
 
 type Stored = Result<Signed<Receipt>, CallFailure>;
 
@@ -89,7 +92,7 @@ impl Upload {
                 continue;
             }
             if self.tickets_used > 0 {
-                let pause = host.sleep(backoff::pause(host, self.tickets_used + 2));
+                let pause = host.sleep(self.pause());
                 tokio::select! {
                     biased;
                     progress = self.await_progress(), if !self.running.is_empty() => { progress?; continue }
@@ -145,6 +148,12 @@ impl Upload {
     /// Whether a copy on `name` and one that we have would make the block safe.
     fn is_apart(&self, name: NodeName) -> bool {
         self.holders().any(|holder| self.tickets.cluster.datanodes.are_apart(holder, name))
+    }
+
+    /// How long to wait before the next ticket.
+    fn pause(&self) -> Duration {
+        let is_crowded = matches!(self.last_failure, Some((_, CallFailure::Refused(Refusal::Busy))));
+        backoff::pause(&self.tickets.cluster.host, self.tickets_used + 2) * if is_crowded { CROWDED_PAUSES } else { 1 }
     }
 
     fn check_hope(&self, deadline: Instant) -> Result<()> {

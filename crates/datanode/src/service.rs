@@ -9,7 +9,7 @@ use pactfs_net::{Call, Reply};
 use pactfs_types::datanode::{BlockRange, Datanode, GET_BYTES_MAX, Put, Refusal, Request, Response};
 use pactfs_types::keeper::StoredCopy;
 use pactfs_types::ticket::{Bearer, Key, Receipt, Signed, WriteTicket};
-use pactfs_types::{Incarnation, NodeName};
+use pactfs_types::{BlockId, Incarnation, NodeName};
 
 use crate::gate::Gate;
 use crate::store::{BlockStore, Part, Whole};
@@ -34,6 +34,7 @@ impl Service {
             Request::Put(put) => Reply::new(self.put(bearer, put, call.body).await),
             Request::SignAgain(ticket) => Reply::new(self.sign_again(bearer, &ticket)),
             Request::Get(ranges) => self.get(bearer, &ranges).await,
+            Request::AskAfter(block) => Reply::new(self.ask_after(block)),
         }
     }
 
@@ -48,6 +49,11 @@ impl Service {
     fn sign_again(&self, bearer: Bearer, ticket: &Signed<WriteTicket>) -> Result<Response, Refusal> {
         let block = self.gate.admit_owner(ticket, bearer, self.host.now())?;
         Ok(self.receipt(self.store.held(block).ok_or(Refusal::NoCopy)?.vouch()?))
+    }
+
+    fn ask_after(&self, block: BlockId) -> Result<Response, Refusal> {
+        let still = self.host.now() - self.store.queue_moved_at(block).ok_or(Refusal::NoCopy)?;
+        Ok(Response::Queued { still_ms: still.as_millis().try_into().unwrap_or(u32::MAX) })
     }
 
     async fn get(&self, bearer: Bearer, ranges: &[BlockRange]) -> Reply<Datanode> {

@@ -94,13 +94,23 @@ impl<P: Protocol> Channel<P> {
         body: Bytes,
         timeout: Duration,
     ) -> Result<(P::Response, Bytes), CallError> {
-        let answer = self.dialer.call(wire::encode(request), body, timeout).await?;
+        self.call_until(request, body, async { self.dialer.host.sleep(timeout).await }).await
+    }
+
+    /// For a caller that has a better way than the clock to tell when to stop waiting.
+    pub async fn call_until(
+        &self,
+        request: &P::Request,
+        body: Bytes,
+        give_up: impl Future<Output = ()>,
+    ) -> Result<(P::Response, Bytes), CallError> {
+        let answer = self.dialer.call(wire::encode(request), body, give_up).await?;
         Ok((wire::decode(&answer.head).map_err(|_| CallError::Malformed)?, answer.body))
     }
 }
 
 impl Dialer {
-    async fn call(&self, head: Bytes, body: Bytes, timeout: Duration) -> Result<Frame, CallError> {
+    async fn call(&self, head: Bytes, body: Bytes, give_up: impl Future<Output = ()>) -> Result<Frame, CallError> {
         if head.len() + body.len() > FRAME_BYTES_MAX {
             return Err(CallError::Malformed);
         }
@@ -117,10 +127,14 @@ impl Dialer {
             sender.send(Frame { call: pending.call, head, body });
             answer.await.map_err(|_| CallError::Closed)
         };
-        self.host.timeout(timeout, exchange).await.unwrap_or_else(|_| {
-            self.hang_up_if_silent(&pending.line);
-            Err(CallError::TimedOut)
-        })
+        tokio::select! {
+            biased;
+            answer = exchange => answer,
+            () = give_up => {
+                self.hang_up_if_silent(&pending.line);
+                Err(CallError::TimedOut)
+            }
+        }
     }
 
     /// Gives a call its number on a connection that is open or being dialed.

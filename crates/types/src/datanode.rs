@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checksum::Chunk;
 use crate::ticket::{ReadTicket, Receipt, Signed, WriteTicket};
-use crate::{NodeName, wire};
+use crate::{BlockId, NodeName, wire};
 
 /// The most bytes of a block in one `Put`. A larger block goes in parts, at multiples of this.
 pub const PART_BYTES: u32 = 1 << 20;
@@ -29,6 +29,8 @@ pub enum Request {
     Get(Vec<BlockRange>),
     /// Asks for a receipt of the present incarnation for a block stored earlier. Answered by `Stored`.
     SignAgain(Signed<WriteTicket>),
+    /// Asks after a `Put` that has had no answer. Answered by `Queued` while a part of the block awaits the disk.
+    AskAfter(BlockId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,6 +63,10 @@ pub enum Response {
     Stored(Signed<Receipt>),
     /// For each range, its chunks as the writer described them.
     Ranges(Vec<Result<Vec<Chunk>, Refusal>>),
+    /// The part will be written in its turn. Its queue last moved this long ago.
+    Queued {
+        still_ms: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

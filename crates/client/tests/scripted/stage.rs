@@ -34,6 +34,11 @@ pub enum Mood {
     Paused,
     /// Answers probes at once, and anything else after this long.
     Busy(Duration),
+    /// As `Busy`, but says of each put that it is in a queue, which last moved `still_ms` ago.
+    Queueing {
+        delay: Duration,
+        still_ms: u32,
+    },
     Full,
     /// Flips a bit of what it returns.
     Rotten,
@@ -148,8 +153,11 @@ async fn act_datanode(world: Arc<Mutex<World>>, place: usize, call: Call<Datanod
         _ if mood != Mood::Paused && matches!(&call.request, datanode::Request::Get(none) if none.is_empty()) => {
             return Reply::new(Ok(datanode::Response::Ranges(Vec::new())));
         }
+        Mood::Queueing { still_ms, .. } if matches!(call.request, datanode::Request::AskAfter(_)) => {
+            return Reply::new(Ok(datanode::Response::Queued { still_ms }));
+        }
         Mood::Paused => pending().await,
-        Mood::Busy(delay) => tokio::time::sleep(delay).await,
+        Mood::Busy(delay) | Mood::Queueing { delay, .. } => tokio::time::sleep(delay).await,
         Mood::Full => return Reply::new(Err(datanode::Refusal::Full)),
         Mood::Well | Mood::Rotten => {}
     }
@@ -164,6 +172,7 @@ async fn act_datanode(world: Arc<Mutex<World>>, place: usize, call: Call<Datanod
         }
         datanode::Request::SignAgain(ticket) => Reply::new(disk.sign(name, ticket.claim.block)),
         datanode::Request::Get(ranges) => disk.get(&ranges),
+        datanode::Request::AskAfter(_) => Reply::new(Err(datanode::Refusal::NoCopy)),
     }
 }
 

@@ -68,6 +68,17 @@ async fn busy_datanodes_are_not_mistaken_for_paused_ones() {
     assert_eq!(stage.copies(), [1, 1, 1, 0, 0]);
 }
 
+/// Past overload every put used to time out and go to other datanodes too, which lengthened their queues in turn.
+#[tokio::test]
+async fn a_put_outwaits_its_timeout_in_a_queue_that_moves_but_not_in_one_that_is_stuck() {
+    let second = Duration::from_secs(1);
+    let stage = Stage::new("aaaaa", Options { stuck_after: 2 * second, datanode_timeout: 3 * second, ..patient() });
+    stage.world().disks[0].mood = Mood::Queueing { delay: 3600 * second, still_ms: 60_000 };
+    stage.world().disks[1..3].iter_mut().for_each(|disk| disk.mood = Mood::Queueing { delay: 4 * second, still_ms: 0 });
+    stage.client.put(&path("/a"), noise(10)).await.unwrap();
+    assert_eq!(stage.copies(), [0, 1, 1, 1, 0]);
+}
+
 #[tokio::test]
 async fn a_third_copy_that_never_comes_does_not_hold_up_the_commit() {
     let stage = Stage::new("aaa", Options { last_copies_grace: Duration::from_millis(1), ..patient() });

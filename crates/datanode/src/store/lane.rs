@@ -46,6 +46,11 @@ struct Queue {
     parts: VecDeque<(Part, oneshot::Sender<Outcome>)>,
     bytes: u64,
     running: bool,
+    /// The blocks of the group that is being written, and when it was begun.
+    in_hand: Vec<BlockId>,
+    moved_at: Instant,
+    /// How many parts each block has in `parts` or in hand.
+    unwritten: BTreeMap<BlockId, u32>,
 }
 
 struct Upload {
@@ -80,6 +85,7 @@ impl Lane {
             return Err(Refusal::Busy);
         }
         queue.bytes += cost(&part);
+        *queue.unwritten.entry(part.whole.block).or_default() += 1;
         queue.parts.push_back((part, answer));
         Ok(!std::mem::replace(&mut queue.running, true))
     }
@@ -88,9 +94,15 @@ impl Lane {
         self.queue.lock().parts.len()
     }
 
+    /// When the last group was begun, if a part of `block` is in it or behind it.
+    pub fn moved_at(&self, block: BlockId) -> Option<Instant> {
+        let queue = self.queue.lock();
+        queue.unwritten.contains_key(&block).then_some(queue.moved_at)
+    }
+
     /// Writes groups until the queue is empty.
     pub fn run(&self, store: &BlockStore, lane: usize) {
-        while let Some(group) = self.next_group() {
+        while let Some(group) = self.next_group(store.host.now()) {
             let mut writer = Writer { store, lane, uploads: &mut self.uploads.lock() };
             let mut waiting = Vec::new();
             for (part, answer) in group {
@@ -115,13 +127,22 @@ impl Lane {
         }
     }
 
-    fn next_group(&self) -> Option<Vec<(Part, oneshot::Sender<Outcome>)>> {
-        let mut queue = self.queue.lock();
+    fn next_group(&self, now: Instant) -> Option<Vec<(Part, oneshot::Sender<Outcome>)>> {
+        let queue = &mut *self.queue.lock();
+        for block in queue.in_hand.drain(..) {
+            let parts = queue.unwritten.get_mut(&block).expect("it was counted when it came");
+            *parts -= 1;
+            if *parts == 0 {
+                queue.unwritten.remove(&block);
+            }
+        }
+        queue.moved_at = now;
         let (mut group, mut bytes) = (Vec::new(), 0);
         while bytes < GROUP_BYTES_MAX
             && let Some((part, answer)) = queue.parts.pop_front()
         {
             bytes += cost(&part);
+            queue.in_hand.push(part.whole.block);
             group.push((part, answer));
         }
         queue.bytes -= bytes;
@@ -199,7 +220,7 @@ impl Writer<'_> {
         warn_if_unfreed(self.store.segments.release(&[upload.place]));
     }
 
-    fn commit(&mut self, mut waiting: Vec<(BlockId, oneshot::Sender<Outcome>)>) {
+    fn commit(&mut self, waiting: Vec<(BlockId, oneshot::Sender<Outcome>)>) {
         let mut reserved = Vec::new();
         let finish = |(block, _): &(BlockId, _)| {
             let Upload { mut place, file, table, pages_written, .. } = self.uploads.remove(block)?;
@@ -210,21 +231,19 @@ impl Writer<'_> {
         };
         let mut copies: Vec<_> = waiting.iter().filter_map(finish).collect();
         copies.sort_unstable_by_key(|(record, _)| record.place);
+        // After a failed fsync nobody hears anything before the process halts.
+        self.store.or_halt("make copies durable", Segments::commit(&copies));
 
-        // `waiting` is only borrowed, so that after a failed fsync nobody hears anything before the process halts.
-        let committed = Segments::commit(&copies, || {
-            let mut index = self.store.index.lock();
-            reserved.into_iter().for_each(|(block, size)| index.end_upload(block, size));
-            for (record, _) in &copies {
-                index.insert(*record);
-                index.events.stored.push(record.copy);
-            }
-            let stored = |(block, answer)| (index.get(block).map(|held| held.stored), answer);
-            let answers: Vec<_> = waiting.drain(..).map(stored).collect();
-            drop(index);
-            answers.into_iter().for_each(|(stored, answer)| _ = answer.send(Ok(stored)));
-        });
-        self.store.or_halt("make copies durable", committed);
+        let mut index = self.store.index.lock();
+        reserved.into_iter().for_each(|(block, size)| index.end_upload(block, size));
+        for (record, _) in &copies {
+            index.insert(*record);
+            index.events.stored.push(record.copy);
+        }
+        let stored = |(block, answer)| (index.get(block).map(|held| held.stored), answer);
+        let answers: Vec<_> = waiting.into_iter().map(stored).collect();
+        drop(index);
+        answers.into_iter().for_each(|(stored, answer)| _ = answer.send(Ok(stored)));
     }
 
     /// No promise needs this. But left to pile up, the parts of big blocks reach the disk in one burst, and every

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use pactfs_host::{Disk, Host};
+use pactfs_host::{Disk, Host, Instant};
 use pactfs_types::checksum::{CHUNK_BYTES, Chunk};
 use pactfs_types::datanode::Refusal;
 use pactfs_types::keeper::StoredCopy;
@@ -111,6 +111,11 @@ impl BlockStore {
             drop(self.host.blocking(move || store.lanes[lane].run(&store, lane)));
         }
         outcome.await.unwrap_or(Err(Refusal::Busy))
+    }
+
+    /// If a part of `block` awaits the disk, when its queue last moved.
+    pub fn queue_moved_at(&self, block: BlockId) -> Option<Instant> {
+        self.lanes.iter().find_map(|lane| lane.moved_at(block))
     }
 
     /// Reads whole chunks. The caller bounds their total size.

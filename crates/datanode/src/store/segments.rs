@@ -108,8 +108,8 @@ impl Segments {
         Ok((place, next.file.clone()))
     }
 
-    /// Makes copies durable whose bytes and sums are written, and calls `durable` as soon as they are.
-    pub fn commit(copies: &[(Record, Arc<dyn File>)], durable: impl FnOnce()) -> io::Result<()> {
+    /// Makes copies durable whose bytes and sums are written.
+    pub fn commit(copies: &[(Record, Arc<dyn File>)]) -> io::Result<()> {
         // A crash before the fsync ends may keep a slot and lose its bytes. It is unmarked, so recovery reads them.
         for of_segment in copies.chunk_by(|(a, _), (b, _)| a.place.segment == b.place.segment) {
             for (record, file) in of_segment {
@@ -117,7 +117,7 @@ impl Segments {
             }
             of_segment[0].1.sync()?;
         }
-        durable();
+        // Before anyone can know of a copy and delete it, or the mark could land on its emptied slot.
         copies.iter().for_each(|(record, file)| mark(&**file, &record.place));
         Ok(())
     }

@@ -8,8 +8,8 @@
 //! Numbers are little-endian. The CRC covers what comes before it, and the slot's own segment and number. A slot
 //! that fails it is empty, so a flipped bit or a torn write costs one copy at most.
 //!
-//! The mark is set once the copy's bytes are known to be durable. It lies outside the CRC because it is set after
-//! the receipt is given: however that write is torn, the slot stays good.
+//! The mark is set once the copy's bytes are known to be durable. It lies outside the CRC because no fsync covers it
+//! when the receipt is given: however that write is torn, the slot stays good.
 
 use std::io;
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::join_all;
 use pactfs_compression::StoredChunks;
 use pactfs_datanode::Tunables;
@@ -182,6 +183,21 @@ async fn compressed_copies_count_for_the_pages_that_they_take_also_after_a_resta
     assert_eq!(restarted.usage().used_bytes, usage.used_bytes);
     store.copies(None).for_each(|held| store.doom(held.stored.copy));
     eventually("nothing is left", || disk.pages_in_use() == 0 && store.usage().uncompressed_bytes == 0).await;
+}
+
+#[tokio::test]
+async fn a_block_is_said_to_be_queued_for_just_as_long_as_it_awaits_the_disk() {
+    let disk = TestDisk::default();
+    let (store, blocks) = (TestStore::open(disk.clone()), [Block::new(1, 100), Block::new(2, 100), Block::new(3, 100)]);
+    let queued = || blocks.each_ref().map(|block| store.queue_moved_at(block.id).is_some());
+    let mut puts = join_all([0, 1, 1].map(|nth| store.put(blocks[nth].part(0))));
+    {
+        let _stuck = disk.state();
+        assert!((&mut puts).now_or_never().is_none());
+        assert_eq!(queued(), [true, true, false]);
+    }
+    assert!(puts.await.iter().all(Result::is_ok));
+    eventually("nothing is queued", || queued() == [false; 3]).await;
 }
 
 #[tokio::test]
