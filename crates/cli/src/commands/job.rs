@@ -36,7 +36,7 @@ pub enum Job {
     /// Show a job's progress and counters
     #[command(after_help = "Example:\n  pactfs job status --json count")]
     Status { name: String },
-    /// List jobs
+    /// List jobs: those that run, and those that ended within the scheduler's --job-history
     #[command(after_help = "Example:\n  pactfs job list")]
     List,
     /// Show each attempt, with the end of its stderr

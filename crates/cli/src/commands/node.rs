@@ -60,7 +60,7 @@ pub enum Serve {
     Datanode(DatanodeFlags),
     /// Run a scheduler of jobs. One is active, and the others stand by
     #[command(after_help = "Example:\n  pactfs scheduler --config sched1.toml")]
-    Scheduler(Flags),
+    Scheduler(SchedulerFlags),
     /// Run a worker, which runs jobs' tasks
     #[command(
         after_help = "Example:\n  pactfs worker --config worker1.toml --data /scratch/pactfs --task-accounts 60000-60999"
@@ -110,6 +110,15 @@ pub struct DatanodeFlags {
 }
 
 #[derive(Args)]
+pub struct SchedulerFlags {
+    /// How long a job that has ended keeps its name, its status and its logs
+    #[arg(long, value_name = "TIME", env = "PACTFS_JOB_HISTORY", default_value = "30d", value_parser = units::parse_duration)]
+    job_history: Duration,
+    #[command(flatten)]
+    flags: Flags,
+}
+
+#[derive(Args)]
 pub struct WorkerFlags {
     /// Scratch space for tasks, and for maps' output
     #[arg(long, value_name = "DIR")]
@@ -134,7 +143,7 @@ impl Serve {
             Self::Namenode { flags, .. } => (Role::Namenode, flags, cores().clamp(2, 12)),
             Self::Arbiter(flags) => (Role::Arbiter, flags, 1),
             Self::Datanode(datanode) => (Role::Datanode, &datanode.flags, cores().clamp(2, 4)),
-            Self::Scheduler(flags) => (Role::Scheduler, flags, cores().clamp(2, 4)),
+            Self::Scheduler(scheduler) => (Role::Scheduler, &scheduler.flags, cores().clamp(2, 4)),
             Self::Worker(worker) => (Role::Worker, &worker.flags, cores().clamp(2, 4)),
         };
         start_logging(&flags.log, context.json || flags.log_format == "json")?;
@@ -149,7 +158,7 @@ impl Serve {
                 Arc::new(Arbiter::start(Host::current(), node.network.clone(), node.listen()?, node.replica_config())?)
             }
             Self::Datanode(flags) => node.start_datanode(flags)?,
-            Self::Scheduler(_) => node.start_scheduler()?,
+            Self::Scheduler(flags) => node.start_scheduler(flags)?,
             Self::Worker(flags) => node.start_worker(flags)?,
         };
         let dashboard = (role == Role::Scheduler)
@@ -269,8 +278,9 @@ impl Node {
         Ok(Arc::new(Datanode::start(Host::current(), self.network.clone(), listener, disk, config)?))
     }
 
-    fn start_scheduler(&self) -> Result<Running> {
-        let config = SchedulerConfig::new(self.config.name, self.config.roster.clone());
+    fn start_scheduler(&self, flags: &SchedulerFlags) -> Result<Running> {
+        let config =
+            SchedulerConfig { name: self.config.name, roster: self.config.roster.clone(), history: flags.job_history };
         Ok(Arc::new(Scheduler::start(Host::current(), self.network.clone(), self.listen()?, config)?))
     }
 

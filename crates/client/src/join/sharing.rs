@@ -58,6 +58,12 @@ impl Sharing {
         activity.in_progress > 0 || activity.last_answer.is_some_and(|answered| answered.elapsed() < BUSY_AFTERWARDS)
     }
 
+    /// If participants are waiting for us: since when none has had an answer.
+    pub fn unanswered_since(&self) -> Option<Instant> {
+        let activity = self.shared.activity.lock();
+        activity.busy_since.max(activity.last_answer).filter(|_| activity.in_progress > 0)
+    }
+
     /// Cuts the participants off, and says whether any of them made a request. If none did, none will be acted on.
     pub fn close(self) -> bool {
         let mut activity = self.shared.activity.lock();
@@ -96,6 +102,7 @@ struct Shared {
 #[derive(Default)]
 struct Activity {
     in_progress: usize,
+    busy_since: Option<Instant>,
     last_answer: Option<Instant>,
     closed: bool,
 }
@@ -108,7 +115,10 @@ impl Shared {
             let (request, body) = connection.receive(wire::USER_VALUES_MAX, body_bytes_max).await?;
             match &mut *self.activity.lock() {
                 Activity { closed: true, .. } => return Ok(()),
-                activity => activity.in_progress += 1,
+                idle @ Activity { in_progress: 0, .. } => {
+                    (idle.in_progress, idle.busy_since) = (1, Some(Instant::now()))
+                }
+                busy => busy.in_progress += 1,
             }
             // An outage ends the transaction even if it was met in reading a named snapshot.
             let answer = self.answer(request, body).await.map_err(|error| self.txn.driver().met(error));

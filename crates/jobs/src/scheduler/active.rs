@@ -31,6 +31,8 @@ const STALL_MIN: Duration = Duration::from_millis(200);
 /// A scheduler that has not seen its lease for this long turns everybody away. The standby then challenges it, and
 /// workers look for a successor of which it cannot hear.
 const OUT_OF_TOUCH_MIN: Duration = Duration::from_secs(3);
+const PRUNING_GAP_MIN: Duration = Duration::from_secs(1);
+const PRUNING_GAP_MAX: Duration = Duration::from_secs(600);
 const JOBS_PER_USER_MAX: usize = 1000;
 
 pub(super) struct Active {
@@ -79,11 +81,12 @@ impl Active {
     }
 
     /// Returns once another scheduler has the lease.
-    pub async fn serve_term(self: &Arc<Self>) {
+    pub async fn serve_term(self: &Arc<Self>, history: Duration) {
         tokio::select! {
             () = self.hold_lease() => {}
             () = self.tick() => {}
             () = self.save_timelines() => {}
+            () = self.prune_history(history) => {}
         }
     }
 
@@ -176,6 +179,18 @@ impl Active {
                 }
             });
             join_all(saves).await;
+        }
+    }
+
+    async fn prune_history(&self, history: Duration) {
+        loop {
+            // Read on both sides of the gap, so that a clock which leaps ahead cannot take a job that has just ended.
+            let before = self.host.wall_clock();
+            self.host.sleep(history.clamp(PRUNING_GAP_MIN, PRUNING_GAP_MAX)).await;
+            let horizon = before.min(self.host.wall_clock()).saturating_sub(history);
+            if let Err(error) = self.ledger.forget_ended_before(horizon.as_millis() as u64).await {
+                tracing::warn!(%error, "cannot prune the history of jobs");
+            }
         }
     }
 

@@ -9,6 +9,7 @@
 //! | `fall_back` | the job with another shuffle, and wins that no longer count | revokes those, and runs the rest |
 //! | `publish` | the output, and `work/published` | retires it as published |
 //! | `retire` | the final status and the timeline | never sees it |
+//! | `forget_ended_before` | nothing of it but its output | |
 
 use std::time::Duration;
 
@@ -190,6 +191,29 @@ impl Ledger {
             Ok(Some(named.status))
         })
         .await
+    }
+
+    /// Removes all trace of the jobs that were retired by then, which frees their names.
+    pub async fn forget_ended_before(&self, horizon_ms: u64) -> Result<()> {
+        let is_old = |named: &Named| named.status.ended_ms.is_some_and(|ended_ms| ended_ms < horizon_ms);
+        let mut after = None;
+        loop {
+            let (mut entries, more) = self.list(job::names(), after, NAMES_AT_ONCE).await?;
+            for entry in entries.iter().filter(|entry| note_of(entry).is_ok_and(|named| is_old(&named))) {
+                let name = &job::names().join(&entry.name)?;
+                self.transact(&self.client, |txn| async move {
+                    // The name may have passed to a new job since it was listed.
+                    let [named] = self.look(&txn, [Op::ReadNote { path: name.clone() }]).await?;
+                    if named.map(note_in).transpose()?.is_some_and(|named| is_old(&named)) {
+                        txn.commit_with(vec![Op::Remove { path: name.clone(), what: Removal::Tree }]).await?;
+                    }
+                    Ok(())
+                })
+                .await?;
+            }
+            let Some(last) = entries.pop().filter(|_| more) else { return Ok(()) };
+            after = Some(last.name);
+        }
     }
 
     /// Adds to a running job's timeline.

@@ -24,6 +24,7 @@ mod whereabouts;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pactfs_client::{Client, Options};
 use pactfs_host::{Host, Listener, Network, Task};
@@ -41,12 +42,8 @@ pub struct SchedulerConfig {
     /// As in the roster.
     pub name: NodeName,
     pub roster: Roster,
-}
-
-impl SchedulerConfig {
-    pub fn new(name: NodeName, roster: Roster) -> Self {
-        Self { name, roster }
-    }
+    /// How long a job that has ended keeps its name, its status and its logs.
+    pub history: Duration,
 }
 
 /// Runs until dropped.
@@ -83,7 +80,7 @@ impl Scheduler {
                 match Active::begin(&host, &client, config.name, term).await {
                     Ok((active, _term_guard)) => {
                         *current.lock() = Some(active.clone());
-                        active.serve_term().await;
+                        active.serve_term(config.history).await;
                         *current.lock() = None;
                         tracing::warn!(term = term.0, "deposed; standing by");
                     }

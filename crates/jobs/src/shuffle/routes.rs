@@ -11,6 +11,7 @@ use pactfs_types::NodeName;
 use serde::{Deserialize, Serialize};
 
 /// What the scheduler works out once all maps have won.
+#[cfg_attr(test, derive(Debug, PartialEq))]
 pub struct Routes {
     /// By reduce.
     shares: Vec<(Partition, Vec<Segment>)>,
@@ -34,7 +35,7 @@ pub struct ReduceInput {
 }
 
 /// Some bytes of a map's run.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Segment {
     pub map: u32,
     pub bytes: Range<u64>,
@@ -73,5 +74,30 @@ impl Segment {
 
     pub fn first(&self, bytes: u64) -> Self {
         Self { map: self.map, bytes: self.bytes.start..self.bytes.start + self.length().min(bytes) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pactfs_records::{Budget, Sorter};
+
+    use super::*;
+
+    const PARTITIONING: Partitioning = Partitioning::Range { parts: 4 };
+
+    fn index(first_line: &str) -> RunIndex {
+        let mut sorter = Sorter::new(PARTITIONING, Budget { memory_bytes: 1 << 20, scratch: "unused".into() });
+        sorter.push(first_line.as_bytes()).unwrap();
+        (1000..2000).for_each(|key| sorter.push(format!("{key}\n").as_bytes()).unwrap());
+        sorter.finish(&mut Vec::new()).unwrap()
+    }
+
+    /// Routes once kept the indexes, and searched all of them for each reduce under the board's lock. On 128 machines a
+    /// large sort held it until the standby took over.
+    #[test]
+    fn routes_keep_only_the_answers_and_so_have_nothing_left_to_search() {
+        let [one, other] = ["0001\n", "0002\n"].map(index);
+        assert_ne!(one, other);
+        assert_eq!(Routes::new(PARTITIONING, vec![one]), Routes::new(PARTITIONING, vec![other]));
     }
 }

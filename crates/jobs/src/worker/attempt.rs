@@ -24,6 +24,7 @@ use tokio::sync::SemaphorePermit;
 use super::premises::AttemptFolder;
 use super::setback::{Fallible, Setback};
 use super::streams::{Feed, SplitSource, StderrTail, on_thread, store_all, wide_pipe};
+use super::timeout::Timeout;
 use super::warden::{Exit, Launch};
 use super::{LocalJob, Shop, shell};
 use crate::job::Win;
@@ -36,8 +37,6 @@ use crate::{Stage, shuffle};
 /// An attempt that has waited this long for a slot goes back to the scheduler, which may know of a free one. A duplicate
 /// runs without one instead, or a cluster whose slots were all held by sleepers would wait for them.
 const SLOT_WAIT_MAX: Duration = Duration::from_millis(400);
-/// The most that a pause of the worker takes from an attempt's `timeout`.
-const TIMEOUT_STEP: Duration = Duration::from_millis(500);
 
 pub(super) struct Attempt {
     shop: Arc<Shop>,
@@ -46,6 +45,7 @@ pub(super) struct Attempt {
     started: Mutex<Option<Instant>>,
     cpu_ms: AtomicU64,
     stderr: StderrTail,
+    timeout: Timeout,
 }
 
 /// What an attempt's commands run in.
@@ -85,6 +85,7 @@ impl Attempt {
             started: Mutex::new(None),
             cpu_ms: AtomicU64::new(0),
             stderr: StderrTail::default(),
+            timeout: Timeout::default(),
         }
     }
 
@@ -156,7 +157,7 @@ impl Attempt {
             biased;
             Err(error) = txn.ended() => Err(error.into()),
             ran = self.run_commands(&setting, feed) => ran,
-            timeout = self.time_out() => Err(timeout),
+            timeout = self.time_out(&sharing) => Err(timeout),
         };
         drop(slot);
         let (used_txn, (input_bytes, printed)) = (sharing.close(), ran?);
@@ -180,19 +181,22 @@ impl Attempt {
 
     /// Input is read outside the attempt's transaction: it cannot change, so it belongs in no read set.
     async fn start_feed(&self) -> Fallible<Feed> {
-        let (job, budget) = (self.job.clone(), self.budget());
+        let (job, budget, fetching) = (self.job.clone(), self.budget(), self.timeout.fetching.clone());
         let feed = match (self.assignment.input.clone(), job.job.spec.format.records()) {
             (Input::File { path, split: Some(split) }, Some(format)) => {
                 Feed::start(move |runtime, stdin| {
                     let pinned = job.client.at(&job.job.pin);
-                    split.copy_records(format, &mut SplitSource::new(runtime, &pinned, &path, split), stdin).map(drop)
+                    let mut source = SplitSource::new(runtime, &pinned, &path, split);
+                    fetching.between_writes(stdin, |stdin| split.copy_records(format, &mut source, stdin).map(drop))
                 })
                 .await
             }
             (Input::Shuffle(input), _) => {
                 let depot = self.shop.depot.clone();
                 Feed::start(move |runtime, stdin| {
-                    input.merge_into(runtime, &depot, &job.client, &job.job, &budget, stdin).map(drop)
+                    fetching.between_writes(stdin, |stdin| {
+                        input.merge_into(runtime, &depot, &job.client, &job.job, &budget, stdin).map(drop)
+                    })
                 })
                 .await
             }
@@ -209,22 +213,18 @@ impl Attempt {
         }
     }
 
-    /// Only time for which this worker is awake counts, or pausing it could fail a job.
-    async fn time_out(&self) -> Setback {
+    async fn time_out(&self, sharing: &Sharing) -> Setback {
         let Some(timeout) = self.job.job.spec.timeout else { return std::future::pending().await };
-        let mut left = timeout;
-        while !left.is_zero() {
-            let step = left.min(TIMEOUT_STEP);
-            self.shop.host.sleep(step).await;
-            left -= step;
-        }
+        self.timeout.run_out(&self.shop.host, timeout, sharing).await;
         Setback::Failed(format!("timed out after {timeout:?}"))
     }
 
     /// Returns how many bytes the task was fed, and what it printed.
     async fn run_commands(&self, setting: &Setting<'_>, feed: Feed) -> Fallible<(u64, Printed)> {
         let spec = &self.job.job.spec;
-        let store = |stdout| store_all(stdout, setting.txn.stager(None)).map(|staged| staged.map(Printed::Part));
+        let store = |stdout| {
+            store_all(stdout, setting.txn.stager(None), &self.timeout.storing).map(|staged| staged.map(Printed::Part))
+        };
         let sort = |partitioning| {
             let mut sorter = Sorter::new(partitioning, self.budget());
             move |mut stdout: PipeReader| on_thread(move |_| sorter.read_from(&mut stdout).map(|()| sorter))

@@ -5,10 +5,10 @@
 //!
 //! | file | owns |
 //! |---|---|
-//! | `attempt`, with `streams` and `setback` | one attempt, from its input to its commit |
+//! | `attempt`, with `streams`, `timeout` and `setback` | one attempt, from its input to its commit |
 //! | `holdings` | what the scheduler must be told |
 //! | `premises` | local folders, and the accounts that keep users apart |
-//! | `warden`, `process`, `shell` | starting processes, and making sure that they end |
+//! | `warden`, `process`, `shell`, `strays` | starting processes, and making sure that they end |
 
 mod attempt;
 mod holdings;
@@ -16,7 +16,9 @@ mod premises;
 mod process;
 mod setback;
 mod shell;
+mod strays;
 mod streams;
+mod timeout;
 mod warden;
 
 use std::io;

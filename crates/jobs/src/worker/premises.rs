@@ -27,7 +27,7 @@ use pactfs_host::Host;
 use pactfs_types::{Error, check_name};
 use parking_lot::Mutex;
 
-use super::WorkerConfig;
+use super::{WorkerConfig, strays};
 use crate::job::AttemptId;
 use crate::submission::Bundle;
 
@@ -69,6 +69,7 @@ impl Premises {
     pub fn open(host: &Host, config: &WorkerConfig) -> io::Result<Self> {
         fs::create_dir_all(&config.folder)?;
         let folder = config.folder.canonicalize()?;
+        strays::kill_leftovers(&folder.join("jobs"));
         for name in ["bin", "jobs"] {
             _ = fs::remove_dir_all(folder.join(name));
             fs::create_dir_all(folder.join(name))?;

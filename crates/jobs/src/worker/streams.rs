@@ -22,6 +22,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::oneshot;
 
 use super::setback::{Fallible, Setback};
+use super::timeout::Wait;
 
 /// Four times the default, for a quarter of the context switches. With more, a few dozen slots would pass the kernel's
 /// limit for an unprivileged user, after which every new pipe, the tasks' own included, is tiny.
@@ -150,15 +151,15 @@ impl ReadAt for SplitSource<'_> {
 }
 
 /// Stores a command's stdout as it comes.
-pub(super) async fn store_all(stdout: PipeReader, mut stager: Stager) -> Fallible<Staged> {
+pub(super) async fn store_all(stdout: PipeReader, mut stager: Stager, storing: &Wait) -> Fallible<Staged> {
     let (mut stdout, mut buffer) = (Receiver::from_owned_fd(stdout.into())?, BytesMut::new());
     loop {
         buffer.reserve(PIPE_BYTES.min(4096 + buffer.len()));
         if stdout.read_buf(&mut buffer).await? == 0 {
-            return Ok(stager.finish_with(buffer.freeze()).await?);
+            return Ok(storing.during(stager.finish_with(buffer.freeze())).await?);
         }
         if buffer.len() >= PIPE_BYTES {
-            stager.write(buffer.split().freeze()).await?;
+            storing.during(stager.write(buffer.split().freeze())).await?;
             buffer.reserve(PIPE_BYTES);
         }
     }

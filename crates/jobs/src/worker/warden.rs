@@ -26,6 +26,7 @@ use rustix::process::{Pid, PidfdFlags, Signal, WaitOptions, WaitStatus};
 use serde::{Deserialize, Serialize};
 
 use super::shell;
+use super::strays::Tripwire;
 
 /// A process started under this name is a warden, with its worker on stdin.
 pub(super) const PROGRAM_NAME: &str = "pactfs-warden";
@@ -83,10 +84,11 @@ pub fn become_warden_if_asked() {
 fn serve() -> io::Result<()> {
     rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
     let mut worker = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let tripwire = Tripwire::new()?;
     loop {
         let (launch, streams) = receive(&mut worker)?;
         let cpu_before = reaped_cpu();
-        let exit = match spawn(launch, streams) {
+        let exit = match spawn(launch, streams).inspect(|&group| tripwire.aim_at(group)) {
             Ok(command) => watch(command, &mut worker)?,
             Err(error) => Exit::NotStarted(error.to_string()),
         };

@@ -212,6 +212,31 @@ fn a_pause_of_its_worker_does_not_time_a_task_out() {
 }
 
 #[test]
+fn an_outage_does_not_time_a_task_out_whatever_it_waits_for() {
+    let rig = Rig::new(1, 3);
+    rig.put("/in/small", "x\n");
+    rig.sh("seq 8000000 | pactfs put - /in/large");
+    let jobs =
+        [("calls", "small", "pactfs cat /in/small"), ("reads", "large", "wc -l"), ("prints", "small", "seq 8000000")];
+    // They begin to wait in the instant that the outage begins, and have little to do afterwards.
+    let submitters = jobs.map(|(name, input, command)| {
+        let stages = format!(
+            "split = '1GiB'\nmax_attempts = 1\ntimeout = '12s'\nduplicates = false\n\
+             map.command = 'touch $LOCAL/{name}; until [ -e $LOCAL/go ]; do sleep 0.02; done; {command}'"
+        );
+        rig.spawn(&format!("pactfs job run {}", rig.spec(name, &format!("/in/{input}"), &stages)))
+    });
+    eventually("all tasks ran", || jobs.iter().all(|(name, ..)| rig.local.join(name).exists()));
+    let nodes = [rig.nodes(Role::Namenode), rig.nodes(Role::Datanode)].concat();
+    nodes.iter().for_each(|node| rig.pause(node).unwrap());
+    rig.sh("touch local/go");
+    std::thread::sleep(Duration::from_secs(14));
+    nodes.iter().for_each(|node| rig.resume(node).unwrap());
+    submitters.into_iter().for_each(succeeded);
+    assert_eq!((rig.output("calls"), rig.output("reads")), ("x\n".into(), "8000000\n".into()));
+}
+
+#[test]
 fn a_deposed_scheduler_cannot_publish() {
     let rig = rig_with_input(1);
     let (spec, deposed) = (counting_job(&rig, "late"), rig.holder_of("scheduler"));

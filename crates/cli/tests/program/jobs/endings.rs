@@ -47,11 +47,12 @@ fn a_failed_job_says_why_publishes_nothing_and_frees_its_name() {
     rig.put("/binary", b"text\n\0\x01");
     rig.put("/cut.fastq", "@r1\nACGT\n+\nIIII\n@r2\nAC");
     rig.sh("seq 100000 | gzip > whole.gz; head -c 100000 whole.gz | pactfs put - /cut.gz");
-    let cases: [(&str, &str, &[&str]); 7] = [
+    let cases: [(&str, &str, &[&str]); 8] = [
         ("/in", "map.command = 'grep x || { seq 9999 >&2; exit 7; }'", &["/in/poison", "4 times", "status 7", "9999"]),
         ("/in/good", "map.command = 'false | cat'", &["status 1"]),
         ("/in/good", "map.command = 'cat'\nreduce.command = 'kill -9 $$'", &["reduce task 0", "signal 9"]),
         ("/in/good", "timeout = '200ms'\nmap.command = 'echo stuck >&2; sleep 1000'", &["timed out"]),
+        ("/in/good", "timeout = '200ms'\nmap.command = 'while pactfs stat /in; do :; done'", &["timed out"]),
         ("/binary", "map.command = 'cat'", &["/binary", "bad data"]),
         ("/cut.fastq", "format = 'fastq'\nmap.command = 'cat'", &["/cut.fastq", "bad data"]),
         ("/cut.gz", "map.command = 'cat'", &["/cut.gz", "truncated"]),
@@ -148,6 +149,46 @@ fn no_process_outlives_its_warden_and_the_task_is_not_to_blame() {
     rig.sh("touch local/go");
     succeeded(submitter);
     assert_eq!(rig.output("job"), "1\n0\n");
+}
+
+#[test]
+fn no_process_survives_a_worker_and_a_warden_that_are_killed_together() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    let stages = "duplicates = false\nmap.command = '''[ $PACTFS_ATTEMPT = 0 ] || exit 0
+        (setsid sleep 1000 & echo $! > $LOCAL/daemon); (sleep 1000 & echo $! > $LOCAL/grandchild)
+        echo $$ > $LOCAL/shell; sleep 0.2; echo $PPID > $LOCAL/warden; sleep 1000'''";
+    let submitter = rig.spawn(&format!("pactfs job run {}", rig.spec("job", "/in", stages)));
+    let pid = |name| wait_for(name, || std::fs::read_to_string(rig.local.join(name)).ok()?.trim().parse::<u32>().ok());
+    // Nobody may be left to reap them.
+    let has_died = |pid| std::fs::read_to_string(format!("/proc/{pid}/stat")).map_or(true, |stat| stat.contains(") Z"));
+    let ([warden, shell, grandchild, daemon], worker) =
+        (["warden", "shell", "grandchild", "daemon"].map(pid), rig.nodes(Role::Worker).remove(0));
+    // Paused, the worker cannot act in the moment between the two deaths.
+    rig.pause(&worker).unwrap();
+    rig.sh(&format!("kill -9 {warden}"));
+    rig.kill(&worker).unwrap();
+    eventually("the command's group died", || has_died(shell) && has_died(grandchild));
+    rig.restart(&worker);
+    eventually("the daemon died", || has_died(daemon));
+    succeeded(submitter);
+}
+
+#[test]
+fn ended_jobs_are_forgotten_in_time_but_their_output_and_running_jobs_are_not() {
+    let rig = Rig::new(1, 2);
+    rig.put("/in", "x\n");
+    let lasting = rig.spec("lasting", "/in", "duplicates = false\nmap.command = 'sleep 1000'");
+    rig.sh(&format!("pactfs job submit {lasting}"));
+    rig.run("done", "/in", "map.command = 'cat'");
+    rig.refused(&format!("pactfs job run {}", rig.spec("failed", "/in", "map.command = 'false'")));
+    for scheduler in rig.nodes(Role::Scheduler) {
+        rig.kill(&scheduler).unwrap();
+        rig.sh(&format!("PACTFS_JOB_HISTORY=1s pactfs cluster start --dir cluster {scheduler}"));
+    }
+    eventually("only the running job was left", || rig.sh("pactfs ls /.pactfs/jobs/named") == "lasting\n");
+    check_says(&rig.refused("pactfs job status done"), &["no job called"]);
+    assert_eq!((rig.output("done"), rig.status("lasting").state), ("x\n".into(), JobState::Running));
 }
 
 #[test]
