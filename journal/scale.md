@@ -65,4 +65,10 @@ The first run of `scripts/crowd` ended before its fault: while 6,000 tasks start
 got no answer. That is a finding: nothing gives namenodes the processor before tasks on their machine. The script now says so and polls on,
 which is less strict before the fault, and as strict after it. In the second run every `status` was answered. It had every answer right, and no task was tried again,
 but it still **exits 1**: 173 attempts were reported as interrupted. Those that we looked at had lost to a duplicate a moment before.
-We suspect that a commit which lost its conflict was sent again, and answered as expired. That is not confirmed, and we left the script's demand as it is.
+We suspect that a commit which lost its conflict was sent again, and answered as expired. We left the script's demand as it is.
+
+Later we tested the suspicion. Without the ledger's `refused` bit, a repeat of a commit that lost is indeed told `expired`; with it, `conflict`, whether it comes
+during the decision, after it, or to a successor. The bit had landed (5af1a9d) minutes before that run, and we do not know which build the run used.
+A quarter of the crowd, 1,500 tasks on 4 cores, then passed, with 166 duplicates and nothing interrupted. On 3 cores that others were using too it failed in five runs
+of five, two without the bit and three with it, and on one core the job did not finish. In the one of those runs whose log we read, no attempt had expired: the scheduler had
+given up on starved workers 61 times and counted 738 attempts as interrupted, all but one of which carried on. The full size has not been run again.

@@ -55,5 +55,23 @@ Two holes turned up while designing it:
 ## A turn for losers
 
 A transaction that commits in its first request has shown its client nothing, so the coordinator itself runs it again after a conflict.
-After three losses it runs alone in the sequencer, with nothing in flight, and cannot lose. A transaction of several requests gets no
-such turn, because others would have to wait for its client. It can starve: against four writers of one row it lost 21 of 21 tries.
+After three losses it runs alone in the sequencer, with nothing in flight, and cannot lose. A transaction of several requests at first got no
+turn, because others would have to wait for its client, and against four writers of one row it lost 21 of 21 tries.
+
+| option | why not, or why |
+|---|---|
+| replay its log on the newest snapshot, and commit if the answers are the same | holds nobody up, but helps only where the change did not matter; a counter's answer always differs |
+| refuse the rivals | a writer that read nothing must never conflict |
+| reserve for the loser's whole session | one session is thousands of transactions, the rivals often among them |
+| guess that a session's next transaction is the retry | needs no word from the client, but the next may only read, and a reader must never delay a writer |
+| **the client names the transaction that it retries; the rows that it lost on are reserved, for a bounded time** | rivals are delayed and never refused, and nobody else notices |
+
+Every design that lets a true read-modify-write win must keep its rows still from its snapshot to its commit, so some wait for a client
+cannot be avoided. What can be chosen is who waits, and how long. After three losses the retry's first request reserves those rows (16 at most),
+lets the batches in flight be decided, and only then takes its snapshot. A commit that would change them waits outside the sequencer until the
+holder ends, or for two seconds, and then goes before the next turn. After a turn that ran out, its queue rests for two seconds more, so stalled
+clients can take at most half of a row's time. Validation is unchanged, so a mistake here can cost time and never an answer.
+
+In the simulator, a transaction that thinks for half a turn, against four writers who never stop, commits at its fourth try in each of 8 seeds.
+Left as it is: work that takes longer than a turn can still starve; a task's next attempt does not name its last; a failover forgets the losses;
+and a retry that in the end only reads has delayed writers for nothing.

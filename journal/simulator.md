@@ -88,7 +88,5 @@ by the deposed coordinator, and left it before it could answer wrongly. Each cli
 - TLS, redb, jobs, the mounts, joined transactions, links, permissions, changes of the roster, and forgetting a datanode.
 - A failed fsync, and blocks of more than one part (over 1 MiB).
 - That a conflict was necessary.
-- The outcome of a transaction that only read. Its commit is acknowledged before it is recorded, so after a failover `outcome` may
-  call it aborted (from reading the code). Nothing was changed either way.
 - `corrupt` is a failure only until a run has lost two datanodes' storage, because nobody repairs an open transaction's own blocks.
   The final reads must succeed regardless.

@@ -79,8 +79,8 @@ class Client(Files):
         if self.joined:
             return work(self)
         deadline = time.monotonic() + self._timeout
+        txn = self.transaction()
         for tries in itertools.count(1):
-            txn = self.transaction()
             try:
                 with txn:
                     return work(txn)
@@ -91,6 +91,7 @@ class Client(Files):
                     raise
             # Rivals that collided once would otherwise keep in step.
             time.sleep(_jitter.uniform(0, min(0.001 * 2 ** min(tries, 16), _PAUSE_S_MAX)))
+            txn = Transaction(self._own("it cannot be run again").begin_again(txn.id))
         raise AssertionError("the count never ends")
 
     def outcome(self, txid: str) -> Literal["open", "committed", "aborted"]:

@@ -48,6 +48,11 @@ impl Client {
         self.0.call(py, |client| client.begin()).map(|txn| Transaction(Local::new(txn)))
     }
 
+    fn begin_again(&self, py: Python, lost: &str) -> PyResult<Transaction> {
+        let lost: TxnId = lost.parse().map_err(raise)?;
+        self.0.call(py, |client| client.begin_again(lost)).map(|txn| Transaction(Local::new(txn)))
+    }
+
     fn outcome(&self, py: Python, txn: &str) -> PyResult<&'static str> {
         let txn: TxnId = txn.parse().map_err(raise)?;
         Ok(match self.0.call(py, |client| client.outcome(txn))? {

@@ -108,7 +108,7 @@ fn no_transaction() -> Error {
 
 impl View {
     pub async fn begin(&self) -> Result<Transaction> {
-        self.account.begin(self.at.clone()).await
+        self.account.begin(self.at.clone(), None).await
     }
 
     /// Runs steps that only read, with no session and no pin.

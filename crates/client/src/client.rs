@@ -49,23 +49,27 @@ impl Client {
 
     /// Begins a transaction at no round trip: it takes its snapshot with its first request.
     pub async fn begin(&self) -> Result<Transaction> {
-        self.account.begin(None).await
+        self.account.begin(None, None).await
+    }
+
+    /// Begins another try at the work with which `lost` met a conflict. Work that keeps losing gets a turn: for up to
+    /// two seconds from its first request, other commits that would change what it lost on are held back.
+    pub async fn begin_again(&self, lost: TxnId) -> Result<Transaction> {
+        self.account.begin(None, Some(lost)).await
     }
 
     /// Begins a transaction that has its snapshot when this returns.
     pub async fn begin_now(&self) -> Result<Transaction> {
-        let txn = self.begin().await?;
-        txn.run_steps(Vec::new()).await?;
-        Ok(txn)
+        self.begin().await?.with_snapshot().await
     }
 
     /// Begins a transaction that reads a named snapshot and cannot write.
     pub async fn begin_at(&self, snapshot: &str) -> Result<Transaction> {
-        self.account.begin(Some(snapshot.to_owned())).await
+        self.account.begin(Some(snapshot.to_owned()), None).await
     }
 
     /// Runs `work` in a transaction and commits it, unless `work` has. After a conflict, or the end of our session,
-    /// it backs off and runs `work` again in a new one, until the timeout.
+    /// it backs off and runs `work` again, as [`Self::begin_again`] describes, until the timeout.
     pub async fn transact<T, F>(&self, work: impl FnMut(Transaction) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use pactfs_types::coordinator::{Grant, Held, Outcome, Request};
+use pactfs_types::coordinator::{Grant, Held, Outcome, Request, Start};
 use pactfs_types::op::{Answer, Piece, Step, StepResult};
 use pactfs_types::ticket::Signed;
 use pactfs_types::{Error, ErrorKind, Reign, Result, TxnId, wire};
@@ -77,9 +77,9 @@ enum Work {
 }
 
 impl Driver {
-    pub fn new(id: TxnId, account: Arc<Account>, session: Arc<Session>, at: Option<String>) -> Arc<Self> {
+    pub fn new(id: TxnId, account: Arc<Account>, session: Arc<Session>, start: Start) -> Arc<Self> {
         let blocks = Blocks::new(account.cluster.clone(), id, session.layout, session.uploads.clone());
-        let idle_log = Some(RequestLog::new(id, at));
+        let idle_log = Some(RequestLog::new(id, start));
         let state = State {
             phase: Phase::Open,
             first_sent_in: None,

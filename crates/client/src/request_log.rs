@@ -39,14 +39,14 @@ pub enum Failure {
 }
 
 impl RequestLog {
-    pub fn new(txn: TxnId, at: Option<String>) -> Self {
-        Self { txn, start: at.map_or(Start::Fresh, Start::Named), answered: Vec::new(), commit_possibly_sent: false }
+    pub fn new(txn: TxnId, start: Start) -> Self {
+        Self { txn, start, answered: Vec::new(), commit_possibly_sent: false }
     }
 
     pub fn grant(&self) -> Option<&Signed<Grant>> {
         match &self.start {
             Start::Granted(grant) => Some(grant),
-            Start::Fresh | Start::Named(_) => None,
+            Start::Fresh | Start::Named(_) | Start::Retry { .. } => None,
         }
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use pactfs_host::{Instant, Task};
 use pactfs_types::config::Layout;
-use pactfs_types::coordinator::{LEASE_MS, Renewal, Request, Response};
+use pactfs_types::coordinator::{LEASE_MS, Renewal, Request, Response, Start};
 use pactfs_types::{Error, ErrorKind, Reign, Result, SessionId, TxnId, User};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -57,11 +57,17 @@ impl Account {
         Ok(session)
     }
 
-    pub async fn begin(self: &Arc<Self>, at: Option<String>) -> Result<Transaction> {
+    /// `lost` is an earlier try at the same work.
+    pub async fn begin(self: &Arc<Self>, at: Option<String>, lost: Option<TxnId>) -> Result<Transaction> {
         let session = self.session().await?;
+        let start = match (at, lost) {
+            (Some(snapshot), _) => Start::Named(snapshot),
+            (None, Some(lost)) if lost.session == session.id => Start::Retry { lost_seq: lost.seq },
+            (None, _) => Start::Fresh,
+        };
         let mut state = session.state.lock();
         let id = TxnId { session: session.id, seq: state.next_seq };
-        let driver = Driver::new(id, self.clone(), session.clone(), at);
+        let driver = Driver::new(id, self.clone(), session.clone(), start);
         state.next_seq += 1;
         state.open.insert(id.seq, Arc::downgrade(&driver));
         Ok(Transaction::new(driver))
@@ -76,8 +82,9 @@ impl Account {
         F: Future<Output = Result<T>>,
     {
         let (host, deadline, mut tries) = (&self.cluster.host, self.cluster.deadline(), 0);
+        let mut lost = None;
         loop {
-            let txn = self.begin(at.clone()).await?;
+            let txn = self.begin(at.clone(), lost).await?;
             let error = match work(txn.clone()).await {
                 Ok(value) => match txn.commit().await {
                     Ok(()) => return Ok(value),
@@ -86,7 +93,7 @@ impl Account {
                 Err(error) => error,
             };
             txn.driver().abandon();
-            tries += 1;
+            (tries, lost) = (tries + 1, Some(txn.id()));
             let try_again = match error.kind {
                 // The error may be from another transaction that `work` used, after it committed ours.
                 _ if txn.driver().may_have_committed() => false,

@@ -44,6 +44,11 @@ impl Transaction {
         self.driver.id
     }
 
+    /// Has it take its snapshot now, if it has none.
+    pub async fn with_snapshot(self) -> Result<Self> {
+        self.run_steps(Vec::new()).await.map(|_| self)
+    }
+
     /// Ends the transaction, whatever the result. Once begun, a commit goes on even if this future is dropped, and
     /// calling again gives the same result.
     pub async fn commit(&self) -> Result<()> {

@@ -18,6 +18,8 @@ pub struct Config {
     pub user_transactions_max: usize,
     /// About the most memory that one user's open transactions may hold: what they wrote and read, and their last answers.
     pub user_bytes_max: usize,
+    /// The longest that a transaction which keeps losing may hold back its rivals' commits, and wait for that turn.
+    pub turn_max: Duration,
     /// A batch takes no more changes once it has this many bytes.
     pub batch_bytes: usize,
     pub batches_in_flight_max: usize,
@@ -38,6 +40,7 @@ impl Config {
             outcome_retention: Duration::from_secs(3600),
             user_transactions_max: 20_000,
             user_bytes_max: 1 << 30,
+            turn_max: Duration::from_secs(2),
             batch_bytes: 1 << 20,
             batches_in_flight_max: 2,
             upkeep_pause: Duration::from_millis(100),

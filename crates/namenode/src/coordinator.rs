@@ -20,6 +20,7 @@ use crate::ledger::{self, ServedTime};
 use crate::pins::Pins;
 use crate::pipeline::Pipeline;
 use crate::sessions::Sessions;
+use crate::turns::Turns;
 use crate::{Config, require_admin};
 
 /// Placement searches this list many times over, under a lock that commits need.
@@ -36,8 +37,9 @@ pub(crate) struct Coordinator {
     pub sessions: Sessions,
     pub keeper: Keeper,
     pub ticket_key: Key,
-    /// Where losers wait for their turn, so that only one at a time holds up the pipeline.
-    pub turn: tokio::sync::Mutex<()>,
+    pub turns: Turns,
+    /// Where losers wait to run alone, so that only one at a time holds up the pipeline.
+    pub alone: tokio::sync::Mutex<()>,
     pub commits: parking_lot::Mutex<Commits>,
     took_over: Instant,
     served_before: ServedTime,
@@ -87,7 +89,8 @@ impl Coordinator {
                 keeper: Keeper::start(host.clone(), setup, Arc::new(for_keeper), config.keeper.clone()),
                 ticket_key: config.key.for_tickets(),
                 served_before: ledger::served_time(View::newest(store)),
-                turn: tokio::sync::Mutex::new(()),
+                turns: Turns::default(),
+                alone: tokio::sync::Mutex::new(()),
                 commits: Default::default(),
                 config,
                 leadership,

@@ -20,10 +20,9 @@ use crate::ledger;
 use crate::pins::Pin;
 use crate::sessions::{OpenTxn, Session, Snapshot};
 use crate::steps::{answer_bytes, check_count, is_brief, run_all};
+use crate::turns::{HeldBack, LOSSES_BEFORE_TURN, Losses, Turn};
 
-/// How often a transaction that we may run again loses before it gets a turn alone.
-const LOSSES_BEFORE_TURN: u32 = 3;
-/// How often one that is too large for a turn is run again, before its client is told of the conflict.
+/// How often a transaction that is too large to run alone is run again, before its client is told of the conflict.
 const LOSSES_MAX: u32 = 8;
 /// 256 TiB in blocks of 64 MiB.
 const BLOCKS_MAX: usize = 1 << 22;
@@ -39,6 +38,9 @@ pub(crate) struct Progress {
     transaction: Option<Transaction>,
     /// By block index; the last from each datanode.
     receipts: BTreeMap<u32, Vec<Signed<Receipt>>>,
+    /// Of the transactions that this one retries, and the turn that they have earned it.
+    losses: Losses,
+    _turn: Option<Turn>,
 }
 
 impl Progress {
@@ -67,6 +69,8 @@ enum Verdict {
     Aborted(Error),
     /// It conflicted, and is still open.
     Lost,
+    /// It must wait for somebody's turn to end.
+    HeldBack(HeldBack),
     /// These blocks lack receipts. It is still open.
     NeedCopies(Vec<u32>),
     /// An earlier request ended it, with this outcome if that is still known.
@@ -111,7 +115,7 @@ impl Coordinator {
                 return resumed.map(|open| (open, false)).ok_or_else(|| expired(txn));
             }
             Start::Named(name) => Some(name.as_str()),
-            Start::Fresh => None,
+            Start::Fresh | Start::Retry { .. } => None,
         };
         if let Some(open) = session.txn(txn.seq) {
             return Ok((open, false));
@@ -142,6 +146,13 @@ impl Coordinator {
                 _ if request.number > progress.next => Ok(Executed::Replay { from: progress.next }),
                 _ => Ok(Executed::Replay { from: progress.next - 1 }),
             };
+        }
+        if let Start::Retry { lost_seq } = request.start
+            && unseen
+        {
+            progress.losses = self.turns.take_losses(TxnId { seq: lost_seq, ..open.id });
+            progress._turn = self.take_turn(open.id, &mut progress.losses).await?;
+            progress.transaction = Some(self.start_over(&open));
         }
         let grant = open.grant();
         let transaction = match progress.transaction.take() {
@@ -185,31 +196,40 @@ impl Coordinator {
         mut results: Vec<StepResult>,
         again: Option<Arc<[Step]>>,
     ) -> Result<Executed, Refusal> {
-        let (asked, mut losses) = (self.host.now(), 0);
+        let (asked, mut losses, mut waited) = (self.host.now(), 0, None);
         let verdict = loop {
             let (this, txn) = (self.clone(), open.clone());
             let turn = again.clone().filter(|steps| losses >= LOSSES_BEFORE_TURN && is_brief(steps));
             let may_lose = again.is_some() && losses < LOSSES_MAX;
-            let alone = turn.is_some();
+            let (alone, waited_before) = (turn.is_some(), waited.take());
             let decide = move |draft: &mut Draft| {
                 if let Some(steps) = turn {
                     results = run_all(progress.transaction.insert(this.start_over(&txn)), &steps, false);
                 }
-                let verdict = this.decide(draft, &txn, &progress, &results, may_lose);
+                let transaction = progress.transaction.as_ref().filter(|_| waited_before.is_none());
+                let verdict = match transaction.and_then(|transaction| this.turns.hold_back(transaction)) {
+                    Some(held_back) => Verdict::HeldBack(held_back),
+                    None => this.decide(draft, &txn, &progress, &results, may_lose),
+                };
                 (verdict, progress, results)
             };
             let verdict;
             (verdict, progress, results) = if alone {
-                let _turn = self.turn.lock().await;
+                let _alone = self.alone.lock().await;
                 self.pipeline.submit_alone(decide).await?
             } else {
                 self.pipeline.submit(decide).await?
             };
-            let (Verdict::Lost, Some(steps)) = (&verdict, &again) else { break verdict };
-            losses += 1;
-            let transaction;
-            (transaction, results) = self.run_steps(self.start_over(&open), steps.clone(), false).await;
-            progress.transaction = Some(transaction);
+            match (verdict, &again) {
+                (Verdict::HeldBack(held_back), _) => waited.insert(held_back).turn_is_over().await,
+                (Verdict::Lost, Some(steps)) => {
+                    losses += 1;
+                    let transaction;
+                    (transaction, results) = self.run_steps(self.start_over(&open), steps.clone(), false).await;
+                    progress.transaction = Some(transaction);
+                }
+                (verdict, _) => break verdict,
+            }
         };
 
         let ended = |progress: &mut Progress, outcome| {
@@ -234,7 +254,7 @@ impl Coordinator {
                 Ok(progress.answered(Executed::NeedCopies { grant: open.grant(), results, block_indexes }))
             }
             Verdict::EndedBefore(outcome) => self.answer_for(open.id, outcome, expired(open.id)),
-            Verdict::Lost => unreachable!("only a transaction that can run again may lose"),
+            Verdict::Lost | Verdict::HeldBack(_) => unreachable!("these are tried again"),
         }
     }
 
@@ -278,8 +298,11 @@ impl Coordinator {
                 draft.commit(transaction, &blocks)
             }
         };
-        if may_lose && committed.as_ref().is_err_and(|error| error.kind == ErrorKind::Conflict) {
-            return Verdict::Lost;
+        if committed.as_ref().is_err_and(|error| error.kind == ErrorKind::Conflict) {
+            if may_lose {
+                return Verdict::Lost;
+            }
+            self.turns.note_loss(txn, &progress.losses, transaction.contested(draft));
         }
         match committed {
             Ok(()) => ledger::record(draft, txn, true, self.served_time()),

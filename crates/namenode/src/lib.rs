@@ -16,6 +16,7 @@ mod pipeline;
 mod pruning;
 mod sessions;
 mod steps;
+mod turns;
 mod upkeep;
 
 use std::io;

@@ -27,5 +27,5 @@ pub use extents::Extent;
 pub use key::{Key, KeyPart, Parts, Table};
 pub use rows::Counters;
 pub use sequencer::{Draft, Sequencer};
-pub use transaction::{NamedBlock, Transaction, answer_bytes};
+pub use transaction::{Contested, NamedBlock, Transaction, answer_bytes};
 pub use view::{Rows, View};

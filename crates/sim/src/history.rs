@@ -97,6 +97,11 @@ impl<'a> Recorder<'a> {
         Ok(Self::new(history, txn.files(), Some(txn), at))
     }
 
+    pub async fn begin_again(history: &'a History, client: &Client, lost: TxnId) -> Result<Self> {
+        let txn = client.begin_again(lost).await?;
+        Ok(Self::new(history, txn.files(), Some(txn), None))
+    }
+
     /// For one question, outside any transaction.
     pub fn query(history: &'a History, client: &Client, at: Option<String>) -> Self {
         Self::new(history, at.as_ref().map_or(client.files(), |snapshot| client.at(snapshot)), None, at)

@@ -81,6 +81,7 @@ fn namenode_config(roster: &Roster, dice: &Dice) -> pactfs_namenode::Config {
         lease: dice.millis(2000..=6000),
         // A short retention also brings a batch every few milliseconds, which is slow to simulate.
         outcome_retention: Duration::from_secs(if dice.percent(3) { 6 } else { 3600 }),
+        turn_max: dice.millis(200..=2000),
         batch_bytes: dice.pick(&[1, 500, 1 << 20]),
         batches_in_flight_max: dice.pick(&[1, 2, 8]),
         upkeep_pause: dice.millis(50..=500),

@@ -3,15 +3,17 @@
 //! A script runs on a calm cluster. It is still run from several seeds, for their shapes, settings and schedules.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join;
-use pactfs_client::Client;
+use pactfs_client::{Client, Transaction};
 use pactfs_host::Disk;
+use pactfs_host::Task;
 use pactfs_namespace::View;
 use pactfs_types::coordinator::Outcome;
+use pactfs_types::op::Detail;
 use pactfs_types::{CopyId, ErrorKind, FsPath, Identity, Role};
 
 use crate::machine::{Image, Process};
@@ -182,5 +184,71 @@ fn a_commit_that_lost_a_conflict_is_told_so_even_if_it_is_sent_again() {
             replace_coordinator(&world);
         };
         assert_eq!(join(loser.commit(), crash).await.0.unwrap_err().kind, ErrorKind::Conflict);
+    });
+}
+
+/// Four writers who never stop changing `/hot/file` and the names beside it, and the count of their commits.
+async fn start_rivals(world: &World) -> (Vec<Task>, Arc<AtomicU32>) {
+    let (client, commits) = (world.client(Role::User), Arc::new(AtomicU32::new(0)));
+    client.put(&path("/hot/file"), "0".into()).await.unwrap();
+    let rivals = (0..4).map(|rival| {
+        let (client, commits) = (client.clone(), commits.clone());
+        world.host.spawn(async move {
+            for size in 1.. {
+                match rival {
+                    0 | 1 => client.truncate(&path("/hot/file"), 2 * size + rival).await.unwrap(),
+                    _ => client.mkdir(&path(&format!("/hot/{rival}-{size}"))).await.unwrap(),
+                }
+                commits.fetch_add(1, Relaxed);
+            }
+        })
+    });
+    (rivals.collect(), commits)
+}
+
+async fn read_what_is_hot(txn: &Transaction) -> pactfs_types::Result<()> {
+    txn.stat(&path("/hot/file")).await?;
+    txn.list(&path("/hot"), Detail::Names).await.map(drop)
+}
+
+#[test]
+fn a_transaction_that_thinks_between_its_requests_gets_a_turn() {
+    play(8, |world| async move {
+        let (_rivals, tries) = (start_rivals(&world).await, &AtomicU32::new(0));
+        let (host, thought) = (&world.host, world.knobs.namenode.turn_max / 2);
+        let work = |txn: Transaction| async move {
+            tries.fetch_add(1, Relaxed);
+            read_what_is_hot(&txn).await?;
+            host.sleep(thought).await;
+            txn.mkdir(&path("/won")).await
+        };
+        world.client(Role::User).transact(work).await.unwrap();
+        assert_eq!(tries.load(Relaxed), 4);
+    });
+}
+
+#[test]
+fn a_client_that_stalls_in_its_turn_holds_up_only_its_rivals_and_not_for_long() {
+    play(4, |world| async move {
+        let (_rivals, commits) = start_rivals(&world).await;
+        let (client, turn_max) = (world.client(Role::User), world.knobs.namenode.turn_max);
+        let mut txn = client.begin().await.unwrap();
+        for _ in 0..3 {
+            read_what_is_hot(&txn).await.unwrap();
+            world.host.sleep(turn_max).await;
+            txn.mkdir(&path("/won")).await.unwrap();
+            assert_eq!(txn.commit().await.unwrap_err().kind, ErrorKind::Conflict);
+            txn = client.begin_again(txn.id()).await.unwrap();
+        }
+        read_what_is_hot(&txn).await.unwrap();
+
+        let before = commits.load(Relaxed);
+        client.mkdir(&path("/elsewhere")).await.unwrap();
+        client.stat(&path("/hot/file")).await.unwrap();
+        assert_eq!(commits.load(Relaxed), before);
+        world.host.sleep(turn_max * 2).await;
+        assert!(commits.load(Relaxed) > before);
+        txn.mkdir(&path("/won")).await.unwrap();
+        assert_eq!(txn.commit().await.unwrap_err().kind, ErrorKind::Conflict);
     });
 }

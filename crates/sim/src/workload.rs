@@ -40,7 +40,8 @@ impl User<'_> {
         while !is_winding_down.load(Relaxed) {
             let result = match dice.below(20) {
                 0..7 => self.write_at_once().await,
-                7..12 => self.read_and_write().await,
+                7..11 => self.read_and_write().await,
+                11 => self.persist().await,
                 12..14 => self.only_read().await,
                 14..18 => self.query().await,
                 _ => self.meddle().await,
@@ -90,6 +91,22 @@ impl User<'_> {
             0 => txn.abort().await.map(drop),
             1 => Ok(()),
             _ => self.world.check_commit(txn, Vec::new()).await,
+        }
+    }
+
+    /// Reads the order file, which every commit changes, and tries until it wins. That often takes a turn.
+    async fn persist(&self) -> Result<()> {
+        let (history, client) = (&self.world.history, &self.client);
+        let mut txn = Recorder::begin(history, client, None).await?;
+        loop {
+            _ = txn.ask(Question::Size(ORDER_FILE.clone())).await?;
+            self.dawdle(60).await;
+            let tried = txn.id();
+            match self.world.check_commit(txn, Vec::new()).await {
+                Err(error) if error.kind == ErrorKind::Conflict && !self.world.is_winding_down.load(Relaxed) => {}
+                result => return result,
+            }
+            txn = Recorder::begin_again(history, client, tried).await?;
         }
     }
 

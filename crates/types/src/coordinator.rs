@@ -161,6 +161,10 @@ pub enum Start {
     Named(String),
     /// Every request after the first answer says this, replayed ones included.
     Granted(Signed<Grant>),
+    /// As `Fresh`, for the same work as a transaction of this session that lost a conflict. It may be given a turn.
+    Retry {
+        lost_seq: u64,
+    },
 }
 
 /// An `Execute` that is refused with `Failed` has ended its transaction for good.

@@ -5,6 +5,8 @@ use pactfs_client::{Change, Client, Files, Transaction};
 use pactfs_types::coordinator::Outcome;
 use pactfs_types::op::Detail;
 use pactfs_types::{Error, ErrorKind, Result, TxnId};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use serde::Serialize;
 use serde_json::Value;
 
@@ -12,12 +14,20 @@ use super::request::{Action, Edit, Request};
 use crate::commands::Description;
 use crate::context::Context;
 
+/// Labels that are never used again must not pile up.
+const LOSERS_MAX: usize = 16_384;
+
 pub struct Executor {
     /// Where requests with no label go, if this process was started under a transaction.
     joined: Option<Files>,
     /// A task has a transaction to join but no credentials, which matters only if it begins another.
     client: Result<Client>,
+    /// The labels whose last commit lost a conflict. The next transaction under each is taken for a retry.
+    losers: Mutex<FxHashMap<String, TxnId>>,
 }
+
+/// A label, and its transaction if it has one.
+pub type Labelled<'a> = (&'a str, &'a mut Option<Transaction>);
 
 #[derive(Serialize)]
 struct Reply {
@@ -56,7 +66,7 @@ impl Executor {
     pub fn new(context: &Context) -> Result<Self> {
         match (Files::join_from_env(), context.client()) {
             (None, Err(error)) => Err(error),
-            (joined, client) => Ok(Self { joined, client }),
+            (joined, client) => Ok(Self { joined, client, losers: Mutex::default() }),
         }
     }
 
@@ -67,9 +77,9 @@ impl Executor {
         }
     }
 
-    /// The reply, as a line. `lane` is the transaction of the request's label, if it has a label.
-    pub async fn answer(&self, request: Request, lane: Option<&mut Option<Transaction>>) -> Vec<u8> {
-        let mut concerned = lane.as_deref().and_then(Option::as_ref).map(Transaction::id);
+    /// The reply, as a line.
+    pub async fn answer(&self, request: Request, lane: Option<Labelled<'_>>) -> Vec<u8> {
+        let mut concerned = lane.as_ref().and_then(|(_, txn)| txn.as_ref()).map(Transaction::id);
         let result = async { self.perform(request.action?, lane, &mut concerned).await }.await;
         let ok = result.is_ok();
         let body = result.unwrap_or_else(|Error { kind, message }| {
@@ -82,12 +92,8 @@ impl Executor {
     }
 
     /// Leaves in `concerned` the transaction that an `unknown` error would be about.
-    async fn perform(
-        &self,
-        action: Action,
-        lane: Option<&mut Option<Transaction>>,
-        concerned: &mut Option<TxnId>,
-    ) -> Result<Body> {
+    async fn perform(&self, action: Action, lane: Option<Labelled<'_>>, concerned: &mut Option<TxnId>) -> Result<Body> {
+        let (label, lane) = lane.map_or(("", None), |(label, txn)| (label, Some(txn)));
         match (action, lane) {
             (Action::Outcome(txn), _) => {
                 *concerned = Some(txn);
@@ -100,9 +106,9 @@ impl Executor {
                 return Err(Error::invalid("this label is in use; commit or abort first"));
             }
             (Action::Begin, Some(lane)) => {
-                return Ok(Body::Begun { txid: lane.insert(self.client()?.begin_now().await?).id().to_string() });
+                return Ok(Body::Begun { txid: lane.insert(self.begin(label).await?).id().to_string() });
             }
-            (Action::Commit, Some(lane)) => lane.take().ok_or_else(not_begun)?.commit().await?,
+            (Action::Commit, Some(lane)) => self.commit(label, lane.take().ok_or_else(not_begun)?).await?,
             (Action::Abort, Some(lane)) => drop(lane.take().ok_or_else(not_begun)?.abort().await?),
             (Action::Edit(edit), None) if self.joined.is_none() => {
                 let attempt = |txn: Transaction| {
@@ -127,6 +133,26 @@ impl Executor {
             }
         }
         Ok(Body::Done {})
+    }
+
+    async fn begin(&self, label: &str) -> Result<Transaction> {
+        let lost = self.losers.lock().remove(label);
+        match lost {
+            Some(lost) => self.client()?.begin_again(lost).await?.with_snapshot().await,
+            None => self.client()?.begin_now().await,
+        }
+    }
+
+    async fn commit(&self, label: &str, txn: Transaction) -> Result<()> {
+        let committed = txn.commit().await;
+        if committed.as_ref().is_err_and(|error| error.kind == ErrorKind::Conflict) {
+            let mut losers = self.losers.lock();
+            if losers.len() == LOSERS_MAX {
+                losers.clear();
+            }
+            losers.insert(label.to_owned(), txn.id());
+        }
+        committed
     }
 
     fn client(&self) -> Result<&Client> {

@@ -20,7 +20,7 @@ use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use self::execute::Executor;
+use self::execute::{Executor, Labelled};
 use self::request::{Action, Request};
 use crate::context::{Context, block_on_sparingly};
 
@@ -50,7 +50,8 @@ A request with no label is a transaction of its own. At the end of input, open t
 
 `data` is base64. After not_found, exists, not_a_directory, is_a_directory, not_empty, invalid, denied or corrupt the
 transaction goes on. After conflict, expired, no_space or unavailable it will never commit. After unknown it may have
-committed: ask `outcome` about the reply's `txid`."#)]
+committed: ask `outcome` about the reply's `txid`. Retry a conflict under the same label: work that keeps losing
+then gets a turn."#)]
 pub struct Batch {}
 
 impl Batch {
@@ -148,7 +149,7 @@ impl Dispatcher {
 
     async fn run_lane(self: Arc<Self>, label: String, mut txn: Option<Transaction>, mut pending: Pending) {
         loop {
-            self.answer(pending, Some(&mut txn)).await;
+            self.answer(pending, Some((&label, &mut txn))).await;
             let mut lanes = self.lanes.lock();
             let Some(Lane::Busy(queue)) = lanes.get_mut(&label) else { unreachable!("only its task ends a busy lane") };
             match (queue.pop_front(), &txn) {
@@ -159,7 +160,7 @@ impl Dispatcher {
         }
     }
 
-    async fn answer(&self, Pending { request, cost }: Pending, lane: Option<&mut Option<Transaction>>) {
+    async fn answer(&self, Pending { request, cost }: Pending, lane: Option<Labelled<'_>>) {
         let is_read = matches!(request.action, Ok(Action::Read { .. }));
         let read = if is_read { self.reads.clone().acquire_owned().await.ok() } else { None };
         let line = self.executor.answer(request, lane).await;

@@ -8,7 +8,7 @@ use std::process::ExitStatus;
 
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use clap::Args;
-use pactfs_client::{CLUSTER_VARIABLE, Client, Files, TRANSACTION_VARIABLE, Transaction};
+use pactfs_client::{CLUSTER_VARIABLE, Files, TRANSACTION_VARIABLE, Transaction};
 use pactfs_mount::{Mount, Scope};
 use pactfs_types::{Error, ErrorKind};
 use rustix::process::{Pid, Signal, kill_process};
@@ -54,8 +54,10 @@ impl Run {
             let mut terminate = signal(SignalKind::terminate())?;
             let mut stop_asked = async || tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} };
             let mut retries_left = self.retries;
+            let mut txn = client.begin().await?;
             loop {
-                match self.attempt(context, client, stop_asked()).await {
+                let tried = txn.id();
+                match self.attempt(context, txn.with_snapshot().await?, stop_asked()).await {
                     Err(error) if retries_left > 0 && is_conflict(&error) => {
                         output::note(format!("pactfs: {error}; retrying"))
                     }
@@ -65,12 +67,12 @@ impl Run {
                 // Rivals that collided once would otherwise keep in step.
                 let pause_ms_max = 10 << (self.retries - retries_left).min(6);
                 tokio::time::sleep(std::time::Duration::from_millis(rand::random_range(0..pause_ms_max))).await;
+                txn = client.begin_again(tried).await?;
             }
         })
     }
 
-    async fn attempt(&self, context: &Context, client: &Client, stop_asked: impl Future<Output = ()>) -> Result<()> {
-        let txn = client.begin_now().await?;
+    async fn attempt(&self, context: &Context, txn: Transaction, stop_asked: impl Future<Output = ()>) -> Result<()> {
         let failure = match self.supervise(context, &txn, stop_asked).await {
             Ok(status) if status.success() => return Ok(txn.commit().await?),
             Ok(status) => anyhow!("the command failed ({status}), so transaction {} changed nothing", txn.id()),

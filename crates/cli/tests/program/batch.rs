@@ -1,5 +1,8 @@
 //! `pactfs batch`.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
 use serde_json::{Value, json};
 
 use crate::support::{Cluster, base64, finish};
@@ -74,4 +77,33 @@ fn a_conflict_frees_the_label_and_the_end_of_input_aborts() {
     batch.finish();
     assert_eq!(cluster.json(&format!("txn outcome {txid}"))["state"], "aborted");
     assert_eq!(cluster.sh("pactfs ls /"), "rival\n");
+}
+
+#[test]
+fn a_label_that_keeps_losing_gets_a_turn() {
+    let cluster = Cluster::new();
+    let (mut batch, append) = (cluster.batch(), json!({"op": "append", "path": "/hot", "data": base64("r")}));
+    batch.ok(append.clone());
+    let stop = AtomicBool::new(false);
+    let has_won = std::thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| {
+                let mut rival = cluster.batch();
+                while !stop.load(Relaxed) {
+                    rival.ok(append.clone());
+                }
+            });
+        }
+        while batch.ok(json!({"op": "stat", "path": "/hot"}))["size"].as_u64() < Some(20) {}
+        let has_won = (0..20).any(|_| {
+            batch.ok(json!({"op": "begin", "txn": "t"}));
+            batch.ok(json!({"op": "stat", "txn": "t", "path": "/hot"}));
+            batch.ok(json!({"op": "create", "txn": "t", "path": "/won"}));
+            std::thread::sleep(Duration::from_millis(100));
+            batch.call(json!({"op": "commit", "txn": "t"}))["ok"] == true
+        });
+        stop.store(true, Relaxed);
+        has_won
+    });
+    assert!(has_won);
 }

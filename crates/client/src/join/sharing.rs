@@ -178,7 +178,7 @@ impl Shared {
         if let Some(txn) = self.snapshots.lock().get(&snapshot) {
             return Ok(txn.clone());
         }
-        let txn = self.txn.driver().account.begin(Some(snapshot.clone())).await?;
+        let txn = self.txn.driver().account.begin(Some(snapshot.clone()), None).await?;
         txn.driver().run(Vec::new()).await?;
         let mut snapshots = self.snapshots.lock();
         if snapshots.len() >= SNAPSHOTS_MAX {

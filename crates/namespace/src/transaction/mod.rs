@@ -25,11 +25,12 @@ use serde::de::DeserializeOwned;
 
 pub(crate) use self::content::{Content, Patch};
 pub use self::inspect::answer_bytes;
+pub use self::reads::Contested;
 use self::reads::{READS_MAX, Reads};
 pub(crate) use self::writes::Touch;
 use self::writes::Writes;
 use crate::commit::COMMIT_BYTES_MAX;
-use crate::key::Key;
+use crate::key::{Key, Table};
 use crate::rows::Inode;
 use crate::sequencer::Draft;
 use crate::view::{View, decode};
@@ -177,12 +178,26 @@ impl Transaction {
     /// Checks that everything read is the same in the draft's rows.
     pub(crate) fn validate(&self, draft: &Draft) -> Result<()> {
         self.check_size()?;
-        match self.reads.first_stale(draft, self.snapshot) {
-            Some(subject) => Err(Error::conflict(format!(
+        match self.reads.stale(draft, self.snapshot).next() {
+            Some((_, subject)) => Err(Error::conflict(format!(
                 "transaction {} lost a conflict on {subject} and changed nothing; run it again",
                 self.id
             ))),
             None => Ok(()),
+        }
+    }
+
+    /// What this has read, and others have changed since.
+    pub fn contested(&self, draft: &Draft) -> impl Iterator<Item = Contested> {
+        self.reads.stale(draft, self.snapshot).map(|(contested, _)| contested)
+    }
+
+    /// Whether committing this may change what a reader of `contested` saw.
+    pub fn changes(&self, contested: &Contested) -> bool {
+        match contested {
+            Contested::Row(key) if key.is_in(Table::Size) => self.writes.contents.contains_key(&key.parts().take()),
+            Contested::Row(key) => self.writes.rows.rows.contains_key(key),
+            Contested::Inode(inode) => self.writes.touches.get(inode).is_some_and(|touch| touch.changed),
         }
     }
 

@@ -22,6 +22,14 @@ const READ_BYTES: usize = 128;
 /// The path of the operation that made a read, for the message of a conflict.
 type Subject = Arc<str>;
 
+/// Something that a transaction can lose a conflict on.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Contested {
+    Row(Key),
+    /// A folder's names, or a file's bytes.
+    Inode(InodeId),
+}
+
 #[derive(Default)]
 pub(super) struct Reads {
     subject: Subject,
@@ -108,24 +116,22 @@ impl Reads {
         }
     }
 
-    /// The subject of a read that would come out differently now than it did at `snapshot`.
-    pub fn first_stale(&self, draft: &Draft, snapshot: Position) -> Option<&str> {
-        let row_changed = |key: &Key, was_present: bool| {
+    /// The reads that would come out differently now than they did at `snapshot`, with their subjects.
+    pub fn stale(&self, draft: &Draft, snapshot: Position) -> impl Iterator<Item = (Contested, &Subject)> {
+        let row_changed = move |key: &Key, was_present: bool| {
             draft.may_have_changed(key, snapshot)
                 && draft.view().row(key).map_or(was_present, |row| row.written > snapshot)
         };
-        let inode_changed = |inode: InodeId| {
+        let inode_changed = move |inode: InodeId| {
             draft.may_have_changed(&Activity::key(inode), snapshot) && draft.view().activity(inode).changed > snapshot
         };
-        let rows = self.rows.iter().filter(|(key, (present, _))| row_changed(key, *present));
-        let listings = self.listings.iter().filter(|(folder, _)| inode_changed(**folder));
-        let files =
-            self.files.iter().filter(|(file, reads)| inode_changed(**file) && !reads.hold(**file, draft, snapshot));
-        rows.map(|(_, (_, subject))| subject)
-            .chain(listings.map(|(_, subject)| subject))
-            .chain(files.map(|(_, reads)| &reads.subject))
-            .map(|subject| &**subject)
-            .next()
+        let rows = self.rows.iter().filter(move |(key, (present, _))| row_changed(key, *present));
+        let listings = self.listings.iter().filter(move |(folder, _)| inode_changed(**folder));
+        let files = self.files.iter().filter(move |(file, _)| inode_changed(**file));
+        let files = files.filter(move |(file, reads)| !reads.hold(**file, draft, snapshot));
+        rows.map(|(key, (_, subject))| (Contested::Row(key.clone()), subject))
+            .chain(listings.map(|(folder, subject)| (Contested::Inode(*folder), subject)))
+            .chain(files.map(|(file, reads)| (Contested::Inode(*file), &reads.subject)))
     }
 }
 
