@@ -132,3 +132,7 @@ file a new node would split its locks. So the mount has the padded page dropped 
 very answer that tells, and the kernel kept the old size; storing no bytes at the new end does not raise it either (copies came out
 empty). Storing the real last byte does. This is the `FUSE_NOTIFY_STORE` that we had shunned for fear of a hang when killed: we now
 prefer a rare hang that shows to zeros that do not.
+
+**A folder that another had moved could not be renamed**, as the independent check found (`ESTALE`, 15 times in 2.5 minutes). Shown a
+folder that it has in another parent, the kernel moves its entry, but only *tries* the rename lock, which the asking `rename` holds.
+Having it drop the old entry first would wait for that same rename. So a folder now has a node for each parent that it is found in.

@@ -84,6 +84,8 @@ impl Kernel {
 
     fn attributes(&self, ino: INodeNo, mut stat: Stat) -> AttrResponse {
         stat.links = stat.links.saturating_sub(self.tree.nodes.lock().hidden.contains_key(&ino).into());
+        // Programs take this for the inode's number, which must be the same by each of a folder's nodes.
+        let ino = if stat.kind == Kind::Dir { usual_number(stat.inode) } else { ino };
         AttrResponse::new(self.stat_time(), self.accounts.attributes(ino, &stat))
     }
 

@@ -2,7 +2,11 @@
 //!
 //! A node lives until the kernel has forgotten it as often as it was told of it. Names are kept as (folder, name), so
 //! renaming a folder changes one node.
+//!
+//! The kernel keeps a folder's node in one parent. Shown it in another it moves it there, but fails if some rename
+//! holds a lock, even the one that is asking. So a folder has a node for each parent in which it is found.
 
+use std::collections::hash_map::Entry;
 use std::ffi::OsStr;
 use std::sync::Arc;
 
@@ -44,6 +48,8 @@ struct Known {
     node: Arc<Node>,
     inode: InodeId,
     lookups: u64,
+    /// Of a folder: the parent in which the kernel has this node.
+    home: Option<INodeNo>,
     /// The one seen last comes first.
     names: Vec<Name>,
 }
@@ -51,7 +57,7 @@ struct Known {
 #[derive(Default)]
 pub struct Nodes {
     known: FxHashMap<INodeNo, Known>,
-    numbers: FxHashMap<InodeId, INodeNo>,
+    numbers: FxHashMap<InodeId, Vec<INodeNo>>,
     /// Where a transaction keeps the files that were removed while open.
     pub hidden: FxHashMap<INodeNo, Name>,
 }
@@ -67,29 +73,47 @@ pub fn usual_number(inode: InodeId) -> INodeNo {
 impl Nodes {
     pub fn new(root: Stat) -> Self {
         let mut nodes = Self::default();
-        nodes.count_lookup(root);
+        nodes.count_lookup(root, None);
         nodes
     }
 
     /// Counts one more time that the kernel is told of this file.
     pub fn remember(&mut self, name: Name, stat: Stat) -> Arc<Node> {
         let names_max = if stat.kind == Kind::File { NAMES_MAX.min(stat.links as usize) } else { 1 };
-        let known = self.count_lookup(stat);
+        let home = (stat.kind == Kind::Dir).then_some(name.folder);
+        let known = self.count_lookup(stat, home);
         known.names.retain(|other| *other != name);
         known.names.insert(0, name);
         known.names.truncate(names_max);
-        known.node.clone()
+        let node = known.node.clone();
+        self.share_name(node.number);
+        node
     }
 
-    fn count_lookup(&mut self, stat: Stat) -> &mut Known {
+    /// Lets those who are in a folder by its other nodes follow it.
+    fn share_name(&mut self, number: INodeNo) -> Option<()> {
+        let known = self.known.get(&number).filter(|known| self.numbers[&known.inode].len() > 1)?;
+        let (name, others) = (known.names.first()?.clone(), self.numbers[&known.inode].clone());
+        for other in others {
+            let is_same = |own: &Name| own.name == name.name && self.inode(own.folder) == self.inode(name.folder);
+            if !self.name_of(other).is_some_and(is_same) {
+                self.known.get_mut(&other)?.names = vec![name.clone()];
+            }
+        }
+        Some(())
+    }
+
+    fn count_lookup(&mut self, stat: Stat, home: Option<INodeNo>) -> &mut Known {
         let inode = stat.inode;
-        let number = *self.numbers.entry(inode).or_insert_with(|| {
+        let number = self.find(inode, home).map(|node| node.number).unwrap_or_else(|| {
             let mut candidates = (usual_number(inode).0..).map(INodeNo);
-            candidates.find(|number| !self.known.contains_key(number)).expect("numbers outlast memory")
+            let number = candidates.find(|number| !self.known.contains_key(number)).expect("numbers outlast memory");
+            self.numbers.entry(inode).or_default().push(number);
+            number
         });
         let known = self.known.entry(number).or_insert_with(|| {
             let node = Arc::new(Node { number, pages: Pages::new(stat.size), state: Mutex::new(State::new(stat)) });
-            Known { node, inode, lookups: 0, names: Vec::new() }
+            Known { node, inode, lookups: 0, home, names: Vec::new() }
         });
         known.lookups += 1;
         known
@@ -99,7 +123,12 @@ impl Nodes {
         let Some(known) = self.known.get_mut(&number).filter(|_| number != INodeNo::ROOT) else { return };
         known.lookups = known.lookups.saturating_sub(lookups);
         if known.lookups == 0 {
-            self.numbers.remove(&known.inode);
+            if let Entry::Occupied(mut numbers) = self.numbers.entry(known.inode) {
+                numbers.get_mut().retain(|other| *other != number);
+                if numbers.get().is_empty() {
+                    numbers.remove();
+                }
+            }
             self.known.remove(&number);
         }
     }
@@ -108,8 +137,14 @@ impl Nodes {
         Ok(self.known(number)?.node.clone())
     }
 
-    pub fn of_inode(&self, inode: InodeId) -> Option<Arc<Node>> {
-        self.get(*self.numbers.get(&inode)?).ok()
+    /// The node by which the kernel knows what was found in `folder`.
+    pub fn found_in(&self, folder: INodeNo, stat: &Stat) -> Option<Arc<Node>> {
+        self.find(stat.inode, (stat.kind == Kind::Dir).then_some(folder)).cloned()
+    }
+
+    fn find(&self, inode: InodeId, home: Option<INodeNo>) -> Option<&Arc<Node>> {
+        let mut nodes = self.numbers.get(&inode)?.iter().map(|number| &self.known[number]);
+        nodes.find(|known| known.home == home).map(|known| &known.node)
     }
 
     pub fn all(&self) -> Vec<Arc<Node>> {
@@ -128,8 +163,10 @@ impl Nodes {
     pub fn rename(&mut self, number: INodeNo, old: &Name, new: Option<Name>) {
         if let Some(known) = self.known.get_mut(&number) {
             known.names.retain(|name| name != old);
+            known.home = known.home.map(|home| new.as_ref().map_or(home, |new| new.folder));
             known.names.splice(0..0, new);
         }
+        self.share_name(number);
     }
 
     pub fn path(&self, mut number: INodeNo) -> Result<FsPath> {

@@ -262,7 +262,7 @@ impl Tree {
         let _names = self.names.read().await;
         let path = self.locate(name, &mut Step::new())?;
         match self.files.lstat(&path).await.map_err(Fault::from) {
-            Ok(stat) => Ok(self.nodes.lock().of_inode(stat.inode)),
+            Ok(stat) => Ok(self.nodes.lock().found_in(name.folder, &stat)),
             Err(Fault(Errno::ENOENT)) => Ok(None),
             Err(fault) => Err(fault),
         }

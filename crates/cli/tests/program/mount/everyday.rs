@@ -2,7 +2,8 @@
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read, Seek, SeekFrom, Write};
-use std::os::unix::fs::FileExt;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -194,6 +195,20 @@ fn a_file_can_be_opened_however_often_it_is_replaced() {
             assert_eq!((size, &read), (read.len() as u64, &content(read[0].into())));
         },
     );
+}
+
+/// The kernel refused to move its own entry for the folder while it held the lock for the rename.
+#[test]
+fn a_folder_that_another_has_moved_can_be_moved_again_and_keeps_its_number() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mounted = Mounted::new(&cluster, "mount");
+    cluster.sh("mkdir -p mount/a/d/inner mount/b mount/c; echo kept > mount/a/d/inner/f");
+    let open = File::open(mounted.path("a/d/inner")).unwrap();
+    cluster.sh("pactfs mv /a/d /b/d");
+    fs::rename(mounted.path("b/d"), mounted.path("c/d")).unwrap();
+    fs::rename(mounted.path("c/d/inner"), mounted.path("a/inner")).unwrap();
+    assert_eq!(fs::metadata(mounted.path("a/inner")).unwrap().ino(), open.metadata().unwrap().ino());
+    assert_eq!(fs::read(format!("/proc/self/fd/{}/f", open.as_raw_fd())).unwrap(), b"kept\n");
 }
 
 #[test]
