@@ -13,6 +13,7 @@ mod config;
 mod fetch;
 mod gate;
 mod ledger;
+mod relay;
 mod reporter;
 mod scrub;
 mod service;
@@ -30,6 +31,7 @@ use pactfs_types::keeper::Location;
 pub use crate::config::{Config, Tunables};
 use crate::fetch::Fetcher;
 use crate::gate::Gate;
+use crate::relay::Relay;
 use crate::reporter::Reporter;
 use crate::service::Service;
 use crate::store::BlockStore;
@@ -63,6 +65,7 @@ impl Datanode {
             receipt_key: config.receipt_key,
             gate: gate.clone(),
             store: store.clone(),
+            relay: Relay::new(host.clone(), network.clone()),
             received_bytes: Default::default(),
             sent_bytes: Default::default(),
         });
