@@ -26,7 +26,8 @@ mod worker;
 
 pub use job_client::JobClient;
 pub use report::{
-    AttemptOutcome, AttemptReport, Counters, JobState, JobStatus, SchedulerStatus, Stage, StageStatus, WorkerStatus,
+    AttemptOutcome, AttemptReport, Counters, Interruption, JobState, JobStatus, SchedulerStatus, Stage, StageStatus,
+    WorkerStatus,
 };
 pub use scheduler::{Scheduler, SchedulerConfig};
 pub use submission::Submission;

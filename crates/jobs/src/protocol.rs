@@ -215,6 +215,8 @@ pub enum Verdict {
     /// By the task's own fault.
     Failed(String),
     Conflicted(String),
-    /// By trouble in the cluster or on the worker.
+    /// By the filesystem.
+    CutShort(String),
+    /// By trouble on the worker.
     Interrupted(String),
 }

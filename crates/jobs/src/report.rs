@@ -93,6 +93,8 @@ pub struct AttemptReport {
     pub duration_ms: u64,
     pub cpu_ms: u64,
     pub outcome: AttemptOutcome,
+    /// Of an attempt that was interrupted.
+    pub cause: Option<Interruption>,
     /// Why it did not commit, or nothing.
     pub reason: String,
     /// The end of what its commands wrote there.
@@ -112,6 +114,18 @@ pub enum AttemptOutcome {
     Interrupted,
     /// Another attempt won, or the job ended.
     Superseded,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Interruption {
+    Conflict,
+    /// Its transaction expired, or namenodes or datanodes were out of reach for too long.
+    Filesystem,
+    /// Its worker was lost, or met trouble of its own.
+    Worker,
+    /// A map's output was lost, which it was to read or failed to recompute.
+    Shuffle,
 }
 
 /// The active scheduler's view of the cluster.

@@ -16,7 +16,7 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use futures::future::{OptionFuture, try_join_all};
 use pactfs_client::Client;
-use pactfs_jobs::{JobState, JobStatus, Submission};
+use pactfs_jobs::{AttemptReport, Interruption, JobState, JobStatus, Submission};
 use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::keeper;
 
@@ -119,8 +119,10 @@ pub(crate) async fn run(
         await_reclaim(&admin).await?;
         report = report.with("orphans_gone_s", (start.elapsed() - time).as_secs_f64());
     }
+    let timeline = timeline(&testbed, &statuses).await?;
+    report = describe_reruns(report, &timeline);
     if let Some(file) = options.timeline {
-        write_timeline(&testbed, &statuses, &file).await?;
+        write_timeline(&timeline, &file)?;
     }
     eprintln!("the last output was published after {:.2} s; checking", time.as_secs_f64());
     check::all(&plan, expected, &place, crew).await?;
@@ -190,14 +192,31 @@ async fn space(admin: &Client) -> Result<keeper::Space> {
     }
 }
 
-async fn write_timeline(testbed: &Testbed, jobs: &[JobStatus], file: &Path) -> Result<()> {
-    let (client, mut text) = (testbed.jobs(None)?, String::new());
+/// Every attempt, with its job's name.
+async fn timeline<'a>(testbed: &Testbed, jobs: &'a [JobStatus]) -> Result<Vec<(&'a str, AttemptReport)>> {
+    let (client, mut timeline) = (testbed.jobs(None)?, Vec::new());
     for job in jobs {
-        for attempt in client.attempts(&job.name).await? {
-            let mut line = serde_json::to_value(attempt)?;
-            line["job"] = job.name.clone().into();
-            text.extend([line.to_string(), "\n".into()]);
-        }
+        timeline.extend(client.attempts(&job.name).await?.into_iter().map(|attempt| (&job.name[..], attempt)));
+    }
+    Ok(timeline)
+}
+
+/// A fault of a namenode could run a task again only by way of the first two causes, or of a needless duplicate.
+fn describe_reruns(report: Report, timeline: &[(&str, AttemptReport)]) -> Report {
+    let caused_by = |cause| timeline.iter().filter(|(_, attempt)| attempt.cause == Some(cause)).count();
+    report
+        .with("interrupted_by_filesystem", caused_by(Interruption::Filesystem))
+        .with("interrupted_by_conflict", caused_by(Interruption::Conflict))
+        .with("interrupted_by_worker", caused_by(Interruption::Worker))
+        .with("interrupted_by_lost_run", caused_by(Interruption::Shuffle))
+}
+
+fn write_timeline(timeline: &[(&str, AttemptReport)], file: &Path) -> Result<()> {
+    let mut text = String::new();
+    for &(job, ref attempt) in timeline {
+        let mut line = serde_json::to_value(attempt)?;
+        line["job"] = job.into();
+        text.extend([line.to_string(), "\n".into()]);
     }
     Ok(std::fs::write(file, text)?)
 }

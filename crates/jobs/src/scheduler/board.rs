@@ -19,7 +19,7 @@ use super::stragglers;
 use crate::job::{AttemptId, Job, JobId, TaskId, Term};
 use crate::protocol::{Assignment, Attempt, Ending, Enrol, Enrolment, Order, Progress, Update, Verdict};
 use crate::shuffle::Saving;
-use crate::{AttemptOutcome, AttemptReport, Stage};
+use crate::{AttemptOutcome, AttemptReport, Interruption, Stage};
 
 pub(super) const TICK: Duration = Duration::from_millis(50);
 /// After a takeover, the time that workers have to say what they are running before it is given to others.
@@ -60,6 +60,23 @@ struct Live {
     /// Whether it counts in its worker's load and its owners' shares.
     needs_slot: bool,
     told_to_stop: bool,
+}
+
+/// What the timeline says became of an attempt.
+struct Fate {
+    outcome: AttemptOutcome,
+    cause: Option<Interruption>,
+    reason: String,
+}
+
+impl Fate {
+    fn new(outcome: AttemptOutcome, reason: &str) -> Self {
+        Self { outcome, cause: None, reason: reason.to_owned() }
+    }
+
+    fn interrupted(cause: Interruption, reason: &str) -> Self {
+        Self { cause: Some(cause), ..Self::new(AttemptOutcome::Interrupted, reason) }
+    }
 }
 
 /// Jobs.
@@ -121,7 +138,7 @@ impl Board {
             self.live.values().filter(|live| live.attempt.job == job).map(|l| l.attempt.id).collect();
         for id in attempts {
             self.stop(id);
-            self.close(id, AttemptOutcome::Superseded, "its job ended", None);
+            self.close(id, Fate::new(AttemptOutcome::Superseded, "its job ended"), None);
         }
         self.jobs.get(&job)
     }
@@ -140,7 +157,7 @@ impl Board {
 
     pub fn running_attempts(&self, job: JobId) -> impl Iterator<Item = (AttemptId, AttemptReport)> {
         let attempts = self.live.values().filter(move |live| live.attempt.job == job);
-        attempts.map(|live| (live.attempt.id, self.report(live, AttemptOutcome::Running, "", None)))
+        attempts.map(|live| (live.attempt.id, self.report(live, Fate::new(AttemptOutcome::Running, ""), None)))
     }
 }
 
@@ -248,7 +265,7 @@ impl Board {
 
     fn lose_attempt(&mut self, id: AttemptId) {
         let Attempt { job, task, .. } = self.live[&id].attempt;
-        self.close(id, AttemptOutcome::Interrupted, "its worker was lost", None);
+        self.close(id, Fate::interrupted(Interruption::Worker, "its worker was lost"), None);
         self.change_job(job, |job| job.retry(task));
     }
 
@@ -293,19 +310,22 @@ impl Board {
     }
 
     fn end(&mut self, Attempt { id, job, task, .. }: Attempt, worker: NodeName, ending: &Ending) {
-        let (outcome, reason) = match &ending.verdict {
-            Verdict::Committed(_) => (AttemptOutcome::Committed, ""),
-            Verdict::Recomputed(_) => (AttemptOutcome::Recomputed, ""),
-            Verdict::Stopped if !self.job(job).is_done(task) => (AttemptOutcome::Interrupted, "its input was lost"),
-            Verdict::Beaten(_) | Verdict::Stopped => (AttemptOutcome::Superseded, "another attempt won"),
-            Verdict::Failed(why) => (AttemptOutcome::Failed, &why[..]),
-            Verdict::Conflicted(why) | Verdict::Interrupted(why) | Verdict::Mismatched(why) => {
-                (AttemptOutcome::Interrupted, &why[..])
+        let fate = match &ending.verdict {
+            Verdict::Committed(_) => Fate::new(AttemptOutcome::Committed, ""),
+            Verdict::Recomputed(_) => Fate::new(AttemptOutcome::Recomputed, ""),
+            Verdict::Stopped if !self.job(job).is_done(task) => {
+                Fate::interrupted(Interruption::Shuffle, "its input was lost")
             }
-            Verdict::Starved(starved) => (AttemptOutcome::Interrupted, &starved.to_string()[..]),
+            Verdict::Beaten(_) | Verdict::Stopped => Fate::new(AttemptOutcome::Superseded, "another attempt won"),
+            Verdict::Failed(why) => Fate::new(AttemptOutcome::Failed, why),
+            Verdict::Conflicted(why) => Fate::interrupted(Interruption::Conflict, why),
+            Verdict::CutShort(why) => Fate::interrupted(Interruption::Filesystem, why),
+            Verdict::Interrupted(why) => Fate::interrupted(Interruption::Worker, why),
+            Verdict::Mismatched(why) => Fate::interrupted(Interruption::Shuffle, why),
+            Verdict::Starved(starved) => Fate::interrupted(Interruption::Shuffle, &starved.to_string()),
         };
         self.note_exit(id);
-        self.close(id, outcome, reason, Some(ending));
+        self.close(id, fate, Some(ending));
         match &ending.verdict {
             Verdict::Committed(win) | Verdict::Recomputed(win) => {
                 self.worker(worker).note_commit();
@@ -314,13 +334,13 @@ impl Board {
                 if win.shelved.is_some() {
                     job.note_holder(task.index, worker, &addr);
                 }
-                if outcome == AttemptOutcome::Recomputed {
+                if matches!(ending.verdict, Verdict::Recomputed(_)) {
                     job.runs.note_recomputed(task.index);
                 }
             }
             Verdict::Beaten(win) => self.job(job).note_win(task, win),
             Verdict::Mismatched(_) => self.change_job(job, |job| job.note_mismatch(task.index)),
-            Verdict::Interrupted(_) => {
+            Verdict::CutShort(_) | Verdict::Interrupted(_) => {
                 let now = self.now.instant;
                 self.worker(worker).rest(now);
             }
@@ -492,9 +512,9 @@ impl Board {
         live
     }
 
-    fn close(&mut self, id: AttemptId, outcome: AttemptOutcome, reason: &str, ending: Option<&Ending>) {
+    fn close(&mut self, id: AttemptId, fate: Fate, ending: Option<&Ending>) {
         let live = self.take(id);
-        let report = self.report(&live, outcome, reason, ending);
+        let report = self.report(&live, fate, ending);
         let (now, job) = (self.now.instant, self.job(live.attempt.job));
         job.last_ending = now;
         job.record(id, report);
@@ -508,7 +528,7 @@ impl Board {
         }
     }
 
-    fn report(&self, live: &Live, outcome: AttemptOutcome, reason: &str, ending: Option<&Ending>) -> AttemptReport {
+    fn report(&self, live: &Live, fate: Fate, ending: Option<&Ending>) -> AttemptReport {
         let duration_ms = ending.map_or(self.now.instant - live.since, |ending| ending.duration).as_millis() as u64;
         AttemptReport {
             stage: live.attempt.task.stage,
@@ -520,8 +540,9 @@ impl Board {
             started_ms: self.now.wall_ms.saturating_sub(duration_ms),
             duration_ms,
             cpu_ms: ending.map_or(0, |ending| ending.cpu_ms),
-            outcome,
-            reason: reason.to_owned(),
+            outcome: fate.outcome,
+            cause: fate.cause,
+            reason: fate.reason,
             stderr: ending.map(|ending| ending.stderr.clone()).unwrap_or_default(),
         }
     }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use pactfs_host::Instant;
 use pactfs_records::RunIndex;
 use pactfs_types::NodeName;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::watch;
 
 use super::crew::{Crew, Place};
@@ -23,7 +23,7 @@ use super::whereabouts::Whereabouts;
 use crate::job::{AttemptId, Job, TaskId, Win};
 use crate::protocol::Input;
 use crate::shuffle::{Routes, Shuffle};
-use crate::{AttemptOutcome, AttemptReport, Counters, JobState, JobStatus, Stage, StageStatus};
+use crate::{AttemptOutcome, AttemptReport, Counters, Interruption, JobState, JobStatus, Stage, StageStatus};
 
 /// A job whose reduces have been held up this often by lost runs has all of its runs saved, so that it ends even if
 /// workers come and go without end.
@@ -66,6 +66,8 @@ pub(super) struct JobProgress {
     pub verdict: watch::Sender<Option<JobStatus>>,
     attempts: u64,
     setbacks: u32,
+    /// The attempts that were given up with their worker, which may only have been silent.
+    given_up: FxHashSet<AttemptId>,
     stages: [StageTasks; 3],
     maps: Vec<MapTask>,
     routes: Option<Routes>,
@@ -126,6 +128,7 @@ impl JobProgress {
             verdict: watch::Sender::new(None),
             attempts: 0,
             setbacks: 0,
+            given_up: FxHashSet::default(),
             stages: Default::default(),
             maps: Vec::new(),
             routes: None,
@@ -164,7 +167,7 @@ impl JobProgress {
         &mut self,
         maps: Vec<MapTask>,
         wins: Vec<(TaskId, Win)>,
-        timeline: Vec<(AttemptId, AttemptReport)>,
+        mut timeline: Vec<(AttemptId, AttemptReport)>,
     ) -> Option<Chore> {
         if self.phase != Phase::Planning {
             return None;
@@ -183,6 +186,8 @@ impl JobProgress {
             }
         }
         let mut committed = Vec::new();
+        // Pages are in no order, and an attempt's commit comes after all else that befell it.
+        timeline.sort_by_key(|(_, report)| report.outcome == AttemptOutcome::Committed);
         for (id, report) in timeline {
             let task = TaskId { stage: report.stage, index: report.task };
             if self.may_have(task) {
@@ -434,7 +439,12 @@ impl JobProgress {
         self.counters.local_attempts += u64::from(report.local);
         self.counters.duplicate_attempts += u64::from(report.duplicate);
         self.counters.recomputed_maps += u64::from(report.outcome == AttemptOutcome::Recomputed);
-        self.counters.interrupted_attempts += u64::from(report.outcome == AttemptOutcome::Interrupted);
+        match (report.outcome, report.cause) {
+            (_, Some(Interruption::Worker)) if !self.given_up.insert(id) => {}
+            (AttemptOutcome::Interrupted, _) => self.counters.interrupted_attempts += 1,
+            (AttemptOutcome::Committed, _) if self.given_up.remove(&id) => self.counters.interrupted_attempts -= 1,
+            _ => {}
+        }
     }
 
     pub fn typical_time(&self, stage: Stage) -> Option<Duration> {

@@ -111,6 +111,7 @@ impl Attempt {
             Ok(verdict) => return Some(verdict),
             Err(Setback::NoSlot) => return None,
             Err(Setback::Starved(starved)) => return Some(Verdict::Starved(starved)),
+            Err(Setback::CutShort(why)) => return Some(Verdict::CutShort(brief(why))),
             Err(Setback::Interrupted(why)) => return Some(Verdict::Interrupted(brief(why))),
             Err(Setback::Conflicted(why) | Setback::Failed(why)) if self.assignment.recomputation.is_some() => {
                 return Some(Verdict::Mismatched(brief(why)));

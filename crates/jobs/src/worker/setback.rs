@@ -13,6 +13,7 @@ pub(super) type Fallible<T> = Result<T, Setback>;
 pub(super) enum Setback {
     Failed(String),
     Conflicted(String),
+    CutShort(String),
     Interrupted(String),
     Starved(Starved),
     /// It waited too long for a slot.
@@ -24,7 +25,7 @@ impl From<Error> for Setback {
         match error.kind {
             ErrorKind::Conflict => Self::Conflicted(format!("lost a conflict: {error}")),
             ErrorKind::Expired | ErrorKind::Unavailable | ErrorKind::Unknown => {
-                Self::Interrupted(format!("was cut short: {error}"))
+                Self::CutShort(format!("was cut short: {error}"))
             }
             _ => Self::Failed(format!("met an error: {error}")),
         }

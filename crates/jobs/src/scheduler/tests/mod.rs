@@ -279,6 +279,7 @@ fn a_silent_workers_tasks_go_to_others_but_its_attempts_may_still_win() {
     script.commit(paused);
     script.poll();
     assert_eq!(script.stopped, [second[0].id]);
+    assert_eq!(script.board.jobs[&paused.job].counters.interrupted_attempts, 0);
 }
 
 #[test]
