@@ -109,8 +109,9 @@ impl Worker {
     /// idles for a round trip. Behind long tasks it holds none, since another worker may come free first.
     pub fn has_room(&self, now: Instant) -> bool {
         let ahead = self.slots.min((self.recent_exits / 2.0) as u32);
-        // While commits are stalled, finished attempts pile up with their output in memory.
-        let committing_max = 4 * self.slots as usize + 8;
+        // While commits are stalled, finished attempts pile up with their output in memory. Quick tasks print little, so
+        // about a second's worth more may, which keeps the slots busy until a silent namenode has been evicted.
+        let committing_max = 4 * self.slots as usize + 8 + 4 * self.recent_exits as usize;
         self.load < self.slots + ahead
             && self.attempts.len() - (self.load as usize) < committing_max
             && now >= self.rests_until

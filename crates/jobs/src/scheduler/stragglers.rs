@@ -8,6 +8,8 @@
 use std::time::Duration;
 
 const ASLEEP_AMONG_PEERS_MIN: Duration = Duration::from_millis(200);
+/// A stage's last tasks hold up its job, and leave slots that nobody wants.
+const ASLEEP_WITH_SLOTS_TO_SPARE_MIN: Duration = Duration::from_millis(100);
 const ASLEEP_ALONE_MIN: Duration = Duration::from_millis(600);
 const BUSY_MIN: Duration = Duration::from_millis(1500);
 
@@ -19,6 +21,7 @@ pub(super) fn is_overdue(
     slots_to_spare: bool,
 ) -> bool {
     match (asleep_for, typical) {
+        (Some(_), Some(typical)) if slots_to_spare => elapsed > (typical * 2).max(ASLEEP_WITH_SLOTS_TO_SPARE_MIN),
         (Some(_), Some(typical)) => elapsed > (typical * 2).max(ASLEEP_AMONG_PEERS_MIN),
         // An hour's work is not duplicated for a minute's wait.
         (Some(asleep_for), None) => asleep_for > (elapsed / 2).max(ASLEEP_ALONE_MIN),

@@ -209,6 +209,16 @@ fn only_a_worker_whose_slots_turn_over_holds_more_than_it_can_run() {
 }
 
 #[test]
+fn quick_tasks_run_on_through_a_short_stall_of_commits_but_not_a_long_one() {
+    let mut script = Script::new(&[4]);
+    script.submit(0, "ann", 10_000);
+    let tick = |_| script.pass(50, true).into_iter().map(|it| script.report(it, Progress::Committing)).count();
+    let started = Vec::from_iter((0..60).map(tick));
+    assert!(started[..15].iter().all(|&count| count >= 4), "{started:?}");
+    assert!(started[40..].iter().all(|&count| count == 0), "{started:?}");
+}
+
+#[test]
 fn only_a_tasks_own_failures_fail_the_job_and_each_counts_once() {
     let mut script = Script::new(&[1, 1]);
     script.submit(0, "ann", 1);
