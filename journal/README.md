@@ -29,6 +29,7 @@ machine, as their entries say.
 | [jobs-exactly-once](jobs-exactly-once.md) | How does a job happen once, whoever dies? |
 | [scheduling](scheduling.md) | How are slots kept busy with short tasks, and stragglers found? |
 | [shuffle](shuffle.md) | Maps' output in the filesystem, or on the workers? |
+| [cut-links](cut-links.md) | How does the shuffle survive lost links between workers, and need few of them? |
 | [jobs-review](jobs-review.md) | What did a second reader find, and are the changed fault tests as strict? |
 | [splitting-and-sorting](splitting-and-sorting.md) | Where does a record start, and how are ranges chosen? |
 

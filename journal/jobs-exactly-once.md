@@ -53,8 +53,21 @@ record, but only of its own submitter's jobs, and it could as well have printed 
 
 A process group misses a child that calls `setsid`, the parent-death signal misses grandchildren, and cgroups and process
 namespaces need privileges. So each running command has a *warden*, a reused subreaper that kills its descendants when the command
-exits or the worker's socket closes. The worker is a subreaper too, and kills what a killed warden leaves. Known gap: if both are
-killed with -9 at once, the command's processes live on, though their transaction can never commit.
+exits or the worker's socket closes. The worker is a subreaper too, and kills what a killed warden leaves.
+
+If both are killed at once, only the kernel is left. Commands inherit the reading end of a pipe that only their warden could write, and the kernel is
+told to signal the command's process group when that pipe stirs, with SIGKILL in place of SIGIO. It needs no privilege, and one `fcntl` for each
+command. A process that has left the group lives until a worker next starts in that folder and finds it by its environment. One that has also
+changed its environment escapes, though its transaction can never commit.
+
+## Timeouts and history
+
+An outage used to count against a task's `timeout`, and so could fail a job. Leaving out all time spent waiting for the filesystem would never stop a
+command that calls it in a loop, and asking the namenodes whether they are well would miss an outage of datanodes. So the timeout runs in steps of half
+a second, and a step is not counted if a single wait lasted all through it: for a request, for the next input, or for output to be stored.
+
+An ended job's name, status and logs are removed after 30 days. The name is what makes a repeated submission join its job, so this is the one place
+where a clock could make a job run twice. The scheduler therefore reads the clock on both sides of a ten-minute sleep and believes the earlier.
 
 ## How we know
 

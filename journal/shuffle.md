@@ -39,8 +39,8 @@ These were weighed by reasoning; only the last was built.
 - That would be wrong if a committed reduce had changed anything but its part, and nobody knows beforehand whether one will. So a reduce
   that has used its transaction asks the holders to save all of the job's runs, and only then commits. Falling back needs a run that
   is not saved, and reads the note that saving writes, so only one of the two can happen.
-- A run that is lost a second time is saved when recomputed. Otherwise workers that reach the scheduler but not each other would
-  recompute for ever.
+- A run that is lost a second time is saved when recomputed. We meant that for workers that cannot reach each other, and it was
+  far too slow a way out: see [cut-links.md](cut-links.md).
 
 Where runs are is stored nowhere: workers say so when they enrol, so a new scheduler or a worker's pause loses none. When a holder is
 lost, its jobs go back to their map stage at once, ahead of their users' other jobs. Reduces that have their input carry on. Those
@@ -101,5 +101,4 @@ So the question and the refusal of later requests are one step (`Sharing::close`
 
 - Falling back redoes all of a job's shelved maps, not only the lost ones. The surviving holders could save theirs first.
 - A map that only reads the filesystem, such as a reference genome, could be shelved but is not.
-- A worker keeps 128 connections to other workers, so on a larger cluster each reduce dials anew. Nothing here has run on more than 4 workers.
 - Shelves' files are bounded only by the worker's disk. A full one interrupts the map, which is tried again.
