@@ -109,10 +109,12 @@ impl Shared {
     async fn rewrite(self: &Arc<Self>, run: Run) -> bool {
         let Ok(txn) = self.sequence(|shared, draft| shared.gatherings.lock().begin(draft)).await else { return false };
         self.gather(BlockId { txn, index: 0 }, &run).await;
+        // This looks at every open transaction, which the sequencer has no time for. An older answer is as good.
+        let oldest_snapshot = self.coordinator.oldest_snapshot();
         let swap = self.sequence(move |shared, draft| {
             let receipts = shared.gatherings.lock().open.get(&txn.seq).cloned().unwrap_or_default();
             let block = receipts::judge(&shared.registry.read(), &shared.losses.lock(), &receipts);
-            block.is_some_and(|block| draft.compact(&run, txn, &block, shared.coordinator.oldest_snapshot()))
+            block.is_some_and(|block| draft.compact(&run, txn, &block, oldest_snapshot))
         });
         let swapped = swap.await;
         // Verdicts read the end inside the sequencer, so one that sees it comes after the swap, if there ever is one.

@@ -68,7 +68,7 @@ pub trait Coordinator: Send + Sync + 'static {
     /// Whether decided rows show that `txn` can never commit anything more. It is also called inside the sequencer.
     fn has_ended(&self, txn: TxnId) -> bool;
     /// The oldest snapshot of any transaction that may still commit. One that is too new can cause a needless conflict,
-    /// and nothing worse. It is called inside the sequencer.
+    /// and nothing worse.
     fn oldest_snapshot(&self) -> Position;
     /// The clock of this reign's tickets.
     fn now_ms(&self) -> u64;

@@ -8,6 +8,7 @@
 //! knowing it. So its result is released only once its batch is decided or, if that was empty, once all earlier ones
 //! are and the reign has been confirmed.
 
+use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -16,7 +17,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::stream::{FuturesOrdered, StreamExt};
 use pactfs_host::{BoxFuture, Host, Task};
-use pactfs_namespace::{Draft, Sequencer};
+use pactfs_namespace::{Draft, Sequencer, View};
 use pactfs_replica::{Deposed, Leadership};
 use pactfs_store::Store;
 use pactfs_types::Position;
@@ -46,6 +47,7 @@ impl Pipeline {
     pub fn start(host: &Host, store: &Store, leadership: Leadership, pins: Pins, config: Arc<Config>) -> (Self, Task) {
         let (changes, queue) = mpsc::unbounded_channel();
         let backlog = Arc::new(AtomicUsize::new(0));
+        let named_pins = View::newest(store).named_pins().map(|named| (named.name, share(&pins, named.position))).collect();
         let mut batcher = Batcher {
             host: host.clone(),
             leadership,
@@ -56,9 +58,8 @@ impl Pipeline {
             in_flight: FuturesOrdered::new(),
             appended: store.applied(),
             pins,
-            named_pins: (0, Vec::new()),
+            named_pins,
         };
-        batcher.pin_named_snapshots();
         (Self { changes, backlog }, host.spawn(async move { _ = batcher.run(queue).await }))
     }
 
@@ -112,14 +113,14 @@ struct Batcher {
     in_flight: FuturesOrdered<BoxFuture<'static, Result<Decided, Deposed>>>,
     appended: Position,
     pins: Pins,
-    /// The draft's count of changes to named snapshots, and their pins as of that count.
-    named_pins: (u64, Vec<Pin>),
+    /// As of the last sealed batch.
+    named_pins: BTreeMap<String, Pin>,
 }
 
 struct Decided {
     position: Position,
     releases: Vec<Release>,
-    /// Named snapshots as they were before this batch. Readers could find them until now.
+    /// Named snapshots that this batch deletes or replaces. Readers could find them until now.
     _outlived: Vec<Pin>,
 }
 
@@ -172,8 +173,8 @@ impl Batcher {
             return;
         }
         let (releases, leadership) = (mem::take(&mut self.releases), self.leadership.clone());
-        let changed = self.draft().named_pin_changes() != self.named_pins.0;
-        let outlived = if changed { self.pin_named_snapshots() } else { Vec::new() };
+        let changed = self.draft().take_changed_named_pins();
+        let outlived = changed.into_iter().filter_map(|name| self.repin(name)).collect();
         let Some((position, batch)) = self.sequencer.seal() else {
             let appended = self.appended;
             return self.host.detach(async move {
@@ -194,13 +195,16 @@ impl Batcher {
         decided.releases.into_iter().for_each(|release| release());
     }
 
-    /// Pins the named snapshots that the open batch leaves, and returns the pins that they replace. A new one is
-    /// still pinned by the transaction that names it, whose result has not been released.
-    fn pin_named_snapshots(&mut self) -> Vec<Pin> {
-        let pins = self.pins.clone();
-        let draft = self.draft();
-        let named = draft.view().named_pins().map(|named| pins.share(named.position).expect("it is pinned"));
-        let now = (draft.named_pin_changes(), named.collect());
-        mem::replace(&mut self.named_pins, now).1
+    /// Pins what the open batch leaves under a snapshot's name, and returns the pin that this replaces. A new snapshot
+    /// is still pinned by the transaction that names it, whose result has not been released.
+    fn repin(&mut self, name: String) -> Option<Pin> {
+        match self.draft().view().named_pin(&name) {
+            Some(named) => self.named_pins.insert(name, share(&self.pins, named.position)),
+            None => self.named_pins.remove(&name),
+        }
     }
+}
+
+fn share(pins: &Pins, position: Position) -> Pin {
+    pins.share(position).expect("a named snapshot is pinned")
 }

@@ -68,7 +68,8 @@ impl Draft {
         }
         if let Some(count) = named_pins {
             self.counters.named_pins = count;
-            self.named_pin_changes += 1;
+            let changes = transaction.writes.rows.rows.range(Key::new(Table::NamedPin).all());
+            self.changed_named_pins.extend(changes.map(|(key, _)| key.parts().name().to_owned()));
         }
         Ok(())
     }

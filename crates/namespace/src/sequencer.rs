@@ -43,7 +43,7 @@ impl Sequencer {
             recent: RecentWrites::new(applied),
             counters,
             now_ns: 0,
-            named_pin_changes: 0,
+            changed_named_pins: BTreeSet::new(),
         };
         Self { draft, sealed_counters: counters }
     }
@@ -103,7 +103,7 @@ pub struct Draft {
     recent: RecentWrites,
     pub(crate) counters: Counters,
     pub(crate) now_ns: i64,
-    pub(crate) named_pin_changes: u64,
+    pub(crate) changed_named_pins: BTreeSet<String>,
 }
 
 impl Draft {
@@ -130,9 +130,9 @@ impl Draft {
         self.counters
     }
 
-    /// Rises whenever a commit makes or deletes a named pin.
-    pub fn named_pin_changes(&self) -> u64 {
-        self.named_pin_changes
+    /// The names of the pins that commits have made or deleted since the last call.
+    pub fn take_changed_named_pins(&mut self) -> BTreeSet<String> {
+        std::mem::take(&mut self.changed_named_pins)
     }
 
     pub fn set<T: Serialize + ?Sized>(&mut self, key: Key, value: &T) {
