@@ -41,6 +41,9 @@ pub(crate) struct Options {
     /// How long each rate is measured for
     #[arg(long, value_name = "SECONDS", default_value_t = 5)]
     rate_time: u64,
+    /// Measures again on the files that an earlier run left in this folder, which are as many as the first of --files
+    #[arg(long, value_name = "FOLDER")]
+    resume: Option<FsPath>,
     /// At the end, goes on writing and printing each stall, while you make namenodes on other machines fail
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
     hold: u64,
@@ -48,11 +51,14 @@ pub(crate) struct Options {
 
 pub(crate) async fn run(testbed: &Testbed, options: Options) -> Result<Report> {
     let admin = testbed.admin()?;
-    ensure!(admin.datanodes().await?.is_empty(), "this would spoil a cluster that has datanodes; give it a new one");
+    let is_unused = admin.datanodes().await?.iter().all(|datanode| datanode.addr.ends_with(phantoms::ADDR_SUFFIX));
+    ensure!(is_unused, "this would spoil a cluster that has datanodes; give it a new one");
     let (notary, mut phantoms) = phantoms::start(&testbed.keys, &testbed.config)?;
     until(&admin, |status| status.datanodes_live as usize == PHANTOMS).await?;
     let (folder_files, block_bytes) = (options.folder_files.get() as usize, admin.layout().await?.block_bytes);
-    let tree = Arc::new(Tree { root: testbed.root.clone(), folder_files, block_bytes, notary });
+    let root = options.resume.clone().unwrap_or_else(|| testbed.root.clone());
+    eprintln!("the files are in {root}");
+    let tree = Arc::new(Tree { root, folder_files, block_bytes, notary });
     let clients = (0..CLIENTS).map(|_| testbed.admin()).collect::<Result<Vec<_>>>()?;
     let writer = Writer { client: testbed.admin()?, file: testbed.path("pulse"), longest_stall: Mutex::default() };
     admin.mkdir_all(&testbed.root).await?;
@@ -62,6 +68,9 @@ pub(crate) async fn run(testbed: &Testbed, options: Options) -> Result<Report> {
         for size in options.files.iter().map(|size| size.get() as usize) {
             ensure!(size > files, "--files must rise");
             let start = Instant::now();
+            if files == 0 && options.resume.is_some() {
+                files = size;
+            }
             tree.fill(testbed, files..size).await?;
             let fill_per_s = (size - files) as f64 / start.elapsed().as_secs_f64();
             files = size;
@@ -69,8 +78,11 @@ pub(crate) async fn run(testbed: &Testbed, options: Options) -> Result<Report> {
 
             let traffic = Traffic { tree: tree.clone(), files, time: Duration::from_secs(options.rate_time) };
             let (stall, list_s) = (writer.take_longest_stall_s(), traffic.list_s(&admin).await?);
-            let mut report = Report::new("stat_per_s", traffic.rate(&clients, Traffic::stat).await?)
-                .with("commit_per_s", traffic.rate(&clients, Traffic::create).await?)
+            let stat_per_s = traffic.rate(&clients, Traffic::stat).await?;
+            let commit_per_s = traffic.rate(&clients, Traffic::create).await?;
+            eprintln!("{stat_per_s:.0} stats and {commit_per_s:.0} commits a second");
+            let mut report = Report::new("stat_per_s", stat_per_s)
+                .with("commit_per_s", commit_per_s)
                 .with("files", files)
                 .with("fill_per_s", fill_per_s)
                 .with("fill_longest_stall_s", stall)

@@ -17,6 +17,7 @@ use pactfs_types::ticket::{Key, Receipt, Signed};
 use pactfs_types::{BlockId, CopyId, Identity, Incarnation, NodeName, Role};
 
 pub const PHANTOMS: usize = 500;
+pub const ADDR_SUFFIX: &str = ".invalid:7003";
 const RACKS: usize = 25;
 const COPIES: usize = 3;
 const INCARNATION: Incarnation = Incarnation(1);
@@ -39,7 +40,7 @@ pub fn start(keys: &Path, config: &ClientConfig) -> Result<(Notary, Vec<Task>)> 
         let network: Arc<dyn Network> =
             Arc::new(TlsNetwork::new(&authority.issue(&Identity::new(Role::Datanode, &name))?)?);
         let rack = format!("rack{}", number % RACKS);
-        let location = Location { addr: format!("{name}.invalid:7003"), host: name.to_string(), rack };
+        let location = Location { addr: format!("{name}{ADDR_SUFFIX}"), host: name.to_string(), rack };
         tasks.push(host.spawn(report(host.clone(), CoordinatorLink::new(&host, &network, &config.roster), location)));
         signers.push((name, master_key.for_receipts_of(name)));
     }
