@@ -33,6 +33,9 @@ pub(super) const PROGRAM_NAME: &str = "pactfs-warden";
 /// A command is first looked at after this long, and then ever more rarely.
 const LOOK_GAP_MIN: Duration = Duration::from_millis(100);
 const LOOK_GAP_MAX: Duration = Duration::from_secs(5);
+/// Added to the niceness of a warden, and so of its commands. The worker, and a datanode beside it, then answer others
+/// and send their heartbeats however many tasks want the processor.
+const NICENESS: i32 = 5;
 /// The unit of times in `/proc`, on every Linux.
 const TICK: Duration = Duration::from_millis(10);
 
@@ -83,6 +86,7 @@ pub fn become_warden_if_asked() {
 
 fn serve() -> io::Result<()> {
     rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
+    rustix::process::nice(NICENESS)?;
     let mut worker = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     let tripwire = Tripwire::new()?;
     loop {
