@@ -44,6 +44,24 @@ they keep the device's queue full where files cannot. Give namenodes a disk of t
 
 With 900,000 copies of 100 bytes, a store opened in 0.8 s and took 85 MiB (one run, page cache warm).
 
+## On the troubled night
+
+That choice rested on the store alone, so files were later brought back against the whole system. Commit `6732837` has both:
+`PACTFS_LAYOUT=files pactfs bench night --troubled`. They ran alternately on a quiet 32-core virtual machine, on seeds 201 to 203.
+
+| | files | segments |
+|---|---|---|
+| **the night, s** | 15.0, 14.3, 15.9 | 14.2, 15.5, 14.6 |
+| longest write stall, s | 0.60, 0.61, 0.58 | 0.58, 0.58, 0.61 |
+| small jobs' p99, s | 0.71, 0.36, 0.41 | 0.30, 0.32, 0.30 |
+| the whole command, s: also loading, checking and removing the cluster | 36, 34, 38 | 24, 26, 26 |
+| its CPU, s | 536, 467, 490 | 445, 461, 450 |
+
+**The night cannot tell them apart**: the medians differ by 0.3 s, and each side's runs by 1.3 s or more. We had expected the
+store's 1.4 times to show. But by now the night keeps its shuffle on the workers and compresses the rest, and is bound by CPU.
+We did not separate which part of the rest of the command took files ten seconds longer. Segments stay, for the CPU and for
+the storm and the small writes above.
+
 ## Tried on the way
 
 Same machine, same noise, three alternating runs unless it says otherwise.

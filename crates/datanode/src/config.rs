@@ -29,8 +29,6 @@ pub struct Config {
 pub struct Tunables {
     /// Writes are refused as `Full` when the disk has less than this left.
     pub reserved_bytes: u64,
-    /// Keeps each copy in a file of its own, rather than in a segment. A disk must keep to one or the other.
-    pub file_per_copy: bool,
     /// A segment takes no more copies than this, nor more than its table has slots.
     pub segment_copies_max: u32,
     /// Writes are refused as `Busy` while this much is queued for one lane of the disk.
@@ -49,7 +47,6 @@ impl Default for Tunables {
     fn default() -> Self {
         Self {
             reserved_bytes: 256 << 20,
-            file_per_copy: false,
             segment_copies_max: 1024,
             queue_bytes_max: 512 << 20,
             upload_idle_max: Duration::from_secs(12),

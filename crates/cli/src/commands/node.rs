@@ -273,10 +273,7 @@ impl Node {
             ticket_key,
             receipt_key,
             capacity_bytes: flags.capacity,
-            tunables: pactfs_datanode::Tunables {
-                file_per_copy: std::env::var_os("PACTFS_LAYOUT").is_some_and(|layout| layout == "files"),
-                ..Default::default()
-            },
+            tunables: Default::default(),
         };
         Ok(Arc::new(Datanode::start(Host::current(), self.network.clone(), listener, disk, config)?))
     }

@@ -23,8 +23,8 @@ use super::segments::Segments;
 use super::{BlockStore, warn_if_unfreed};
 
 /// One for small blocks, so that their fsync does not wait for megabytes, and two for the rest, so that one can fill
-/// the page cache while the other waits for the disk. With a file for each copy, all blocks share four.
-pub const LANES: usize = 4;
+/// the page cache while the other waits for the disk.
+pub const LANES: usize = 3;
 const SMALL_BYTES_MAX: u32 = 256 << 10;
 /// The first of a group waits for the last, so a long queue is cut into several.
 const GROUP_BYTES_MAX: u64 = 8 << 20;
@@ -72,15 +72,9 @@ enum Taken {
     Whole,
 }
 
-pub fn lane_of(&Whole { block, bytes, .. }: &Whole, file_per_copy: bool) -> usize {
+pub fn lane_of(&Whole { block, bytes, .. }: &Whole) -> usize {
     let spread = block.txn.session.0 ^ block.txn.seq ^ u64::from(block.index);
-    if file_per_copy {
-        spread as usize % LANES
-    } else if bytes <= SMALL_BYTES_MAX {
-        0
-    } else {
-        1 + spread as usize % 2
-    }
+    if bytes <= SMALL_BYTES_MAX { 0 } else { 1 + spread as usize % (LANES - 1) }
 }
 
 impl Lane {
@@ -208,11 +202,7 @@ impl Writer<'_> {
         index.begin_upload(block, size)?;
         drop(index);
 
-        let reserved = match &self.store.files {
-            Some(files) => files.reserve(self.lane, size),
-            None => self.store.segments.reserve(self.lane, size),
-        };
-        let (place, file) = reserved.map_err(|error| {
+        let (place, file) = self.store.segments.reserve(self.lane, size).map_err(|error| {
             self.store.index.lock().end_upload(block, size);
             self.store.refuse_write(error)
         })?;
@@ -227,10 +217,7 @@ impl Writer<'_> {
     fn abandon(&mut self, block: BlockId) {
         let upload = self.uploads.remove(&block).expect("only an upload is abandoned");
         self.store.index.lock().end_upload(block, upload.place.size);
-        warn_if_unfreed(match &self.store.files {
-            Some(files) => files.abandon(&upload.place),
-            None => self.store.segments.release(&[upload.place]),
-        });
+        warn_if_unfreed(self.store.segments.release(&[upload.place]));
     }
 
     fn commit(&mut self, waiting: Vec<(BlockId, oneshot::Sender<Outcome>)>) {
@@ -245,11 +232,7 @@ impl Writer<'_> {
         let mut copies: Vec<_> = waiting.iter().filter_map(finish).collect();
         copies.sort_unstable_by_key(|(record, _)| record.place);
         // After a failed fsync nobody hears anything before the process halts.
-        let committed = match &self.store.files {
-            Some(files) => files.commit(&copies),
-            None => Segments::commit(&copies),
-        };
-        self.store.or_halt("make copies durable", committed);
+        self.store.or_halt("make copies durable", Segments::commit(&copies));
 
         let mut index = self.store.index.lock();
         reserved.into_iter().for_each(|(block, size)| index.end_upload(block, size));
@@ -269,7 +252,7 @@ impl Writer<'_> {
         let mut flushed = None;
         for upload in self.uploads.values_mut() {
             if std::mem::take(&mut upload.unflushed)
-                && (self.store.files.is_some() || flushed.replace(upload.place.segment) != Some(upload.place.segment))
+                && flushed.replace(upload.place.segment) != Some(upload.place.segment)
             {
                 self.store.or_halt("write a part", upload.file.sync());
             }

@@ -5,7 +5,6 @@
 //! - A copy goes only when it is doomed, and its space is then given back to the disk.
 //! - A failed fsync halts the process, since the kernel may have dropped the pages and would not say so again.
 
-mod files;
 mod index;
 mod lane;
 mod part;
@@ -21,7 +20,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use pactfs_host::{Disk, File, Host, Instant};
+use pactfs_host::{Disk, Host, Instant};
 use pactfs_types::checksum::{CHUNK_BYTES, Chunk};
 use pactfs_types::datanode::Refusal;
 use pactfs_types::keeper::StoredCopy;
@@ -29,12 +28,11 @@ use pactfs_types::{BlockId, CopyId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
-use self::files::Files;
 use self::index::Index;
 pub use self::index::{Condition, Events, Held};
 use self::lane::{LANES, Lane, lane_of};
 pub use self::part::{Part, Whole};
-use self::record::{Reach, Record};
+use self::record::Reach;
 use self::segments::Segments;
 pub use self::slot::TABLE_BYTES;
 use crate::Tunables;
@@ -52,8 +50,6 @@ pub struct BlockStore {
     capacity_bytes: u64,
     tunables: Tunables,
     segments: Segments,
-    /// If there are any, `segments` stays empty.
-    files: Option<Files>,
     /// Never held while waiting for the disk.
     index: Mutex<Index>,
     lanes: [Lane; LANES],
@@ -88,8 +84,6 @@ impl BlockStore {
     ) -> io::Result<Arc<Self>> {
         let mut index = Index::default();
         let segments = Segments::recover(disk.clone(), tunables.segment_copies_max, |record| index.insert(record))?;
-        let files =
-            tunables.file_per_copy.then(|| Files::recover(disk.clone(), |record| index.insert(record))).transpose()?;
         let store = Self {
             host,
             disk,
@@ -98,7 +92,6 @@ impl BlockStore {
             index: Mutex::new(index),
             lanes: Default::default(),
             segments,
-            files,
             disk_reads: Semaphore::new(DISK_READS_MAX),
             unread_bytes: Semaphore::new(UNREAD_BYTES_MAX),
             disk_free_bytes: AtomicU64::new(0),
@@ -111,7 +104,7 @@ impl BlockStore {
 
     /// Stores a part. Returns the copy if the block is now whole and durable, or was already.
     pub async fn put(self: &Arc<Self>, part: Part) -> Result<Option<StoredCopy>, Refusal> {
-        let lane = lane_of(&part.whole, self.files.is_some());
+        let lane = lane_of(&part.whole);
         let (answer, outcome) = oneshot::channel();
         if self.lanes[lane].submit(part, answer, self.tunables.queue_bytes_max)? {
             let store = self.clone();
@@ -151,7 +144,7 @@ impl BlockStore {
         self.wait_for_disk(move |store| {
             let record = store.index.lock().readable(copy.block).filter(|record| record.copy == copy);
             let record = record.ok_or(Refusal::NoCopy)?;
-            match store.file(&record).and_then(|file| record.verify(&*file)) {
+            match store.segments.file(record.place.segment).and_then(|file| record.verify(&*file)) {
                 Ok(()) => store.index.lock().judge(copy, true),
                 Err(error) => Err(store.refuse_read(copy, &error)),
             }
@@ -221,18 +214,12 @@ impl BlockStore {
         doomed.sort_unstable_by_key(|record| record.place);
         for of_segment in doomed.chunk_by(|a, b| a.place.segment == b.place.segment) {
             let places: Vec<_> = of_segment.iter().map(|record| record.place).collect();
-            let forgotten = match &self.files {
-                Some(files) => files.forget(of_segment),
-                None => self.segments.forget(&places),
-            };
-            match forgotten {
+            match self.segments.forget(&places) {
                 Err(error) if is_shortage(&error) => self.index.lock().doomed.extend(of_segment),
                 forgotten => {
                     self.or_halt("record a deletion", forgotten);
                     of_segment.iter().for_each(|record| self.index.lock().remove(record));
-                    if self.files.is_none() {
-                        warn_if_unfreed(self.segments.release(&places));
-                    }
+                    warn_if_unfreed(self.segments.release(&places));
                 }
             }
         }
@@ -241,13 +228,6 @@ impl BlockStore {
             lane.abandon_idle(self, number, self.tunables.upload_idle_max);
         }
         self.disk_free_bytes();
-    }
-
-    fn file(&self, copy: &Record) -> io::Result<Arc<dyn File>> {
-        match &self.files {
-            Some(files) => files.file(copy),
-            None => self.segments.file(copy.place.segment),
-        }
     }
 
     async fn wait_for_disk<T: Send + 'static>(self: &Arc<Self>, read: impl FnOnce(&Self) -> T + Send + 'static) -> T {
@@ -269,7 +249,8 @@ impl BlockStore {
         if !is_whole_chunks(&range, bytes) {
             return Err(Refusal::Invalid(format!("{range:?} is not whole chunks of a block of {bytes} bytes")));
         }
-        let read = self.file(&record).and_then(|file| record.read(&*file, range, Reach::Disk, out));
+        let read =
+            self.segments.file(record.place.segment).and_then(|file| record.read(&*file, range, Reach::Disk, out));
         read.map_err(|error| self.refuse_read(record.copy, &error))
     }
 
