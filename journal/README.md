@@ -42,4 +42,5 @@ machine, as their entries say.
 | [fault-check](fault-check.md) | What did real clients see while nodes failed under load? |
 | [scale](scale.md) | What gives way as the cluster and the namespace grow? |
 | [security](security.md) | What can a hostile peer do? |
+| [first-use](first-use.md) | Do our own instructions work, for root and for an ordinary user? |
 | [fair-peers](fair-peers.md) | What is a fair comparison with Spark, MapReduce and HDFS? |

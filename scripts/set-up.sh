@@ -19,24 +19,29 @@ install_programs() {
     install_packages "${missing[@]}" || { echo "Missing, and could not be installed: ${missing[*]}" >&2; return 1; }
 }
 
+rust_wanted=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
+
 has_rust() {
-    local wanted found
-    wanted=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
+    local found
     found=$(cargo --version 2> /dev/null | cut -d ' ' -f 2)
-    [[ $found ]] && printf '%s\n' "$wanted" "$found" | sort --check=quiet --version-sort
+    [[ $found ]] && printf '%s\n' "$rust_wanted" "$found" | sort --check=quiet --version-sort
+}
+
+install_rust() {
+    echo "Installing Rust for $(id -un), with rustup" >&2
+    if command -v rustup > /dev/null; then
+        rustup toolchain install stable --no-self-update
+    else
+        command -v curl > /dev/null || install_packages curl ca-certificates || return 1
+        curl --proto '=https' --tlsv1.2 -sSf https://sh.rustup.rs | sh -s -- -y --no-modify-path
+    fi
 }
 
 install_programs cc:build-essential || exit 1
 
 has_rust || PATH=${CARGO_HOME:-$HOME/.cargo}/bin:$PATH
-if ! has_rust; then
-    echo "Installing Rust for $(id -un), with rustup" >&2
-    if command -v rustup > /dev/null; then
-        rustup toolchain install stable --no-self-update
-    else
-        command -v curl > /dev/null || install_packages curl ca-certificates
-        curl --proto '=https' --tlsv1.2 -sSf https://sh.rustup.rs | sh -s -- -y --no-modify-path
-    fi
-    export RUSTUP_TOOLCHAIN=stable
-    has_rust || { echo "pactfs needs a recent Rust: see https://rustup.rs" >&2; exit 1; }
+has_rust || export RUSTUP_TOOLCHAIN=stable
+if ! has_rust && ! { install_rust && has_rust; }; then
+    echo "pactfs needs Rust $rust_wanted or later, which could not be installed. See https://rustup.rs, and run this again." >&2
+    exit 1
 fi

@@ -54,7 +54,7 @@ impl Namenode {
         }
         for name in names.all().filter(is_missing) {
             advice.push(format!(
-                "{name} is down, paused or cut off from {}: start it (`pactfs cluster start {name}`) or mend the network.",
+                "{name} is down, paused or cut off from {}: start it again, or mend the network.",
                 self.cx.me.name
             ));
         }

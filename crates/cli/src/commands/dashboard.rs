@@ -43,6 +43,9 @@ impl Dashboard {
         let is_here = |addr: &str| addr.parse().is_ok_and(|addr: SocketAddr| addr.ip().is_loopback());
         if self.port.is_none() && schedulers.iter().all(|scheduler| is_here(&scheduler.addr)) {
             let active = context.jobs(SCHEDULER_PATIENCE)?.scheduler_status().await.ok().map(|it| it.scheduler);
+            if active.is_none() {
+                output::note("No scheduler is active, so the link may not open yet; see `pactfs status`.");
+            }
             return report(url(&config.roster, active).expect("there are schedulers"));
         }
         let entrance = TcpListener::bind((Ipv4Addr::LOCALHOST, self.port.unwrap_or(0))).await;

@@ -85,6 +85,8 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
         "dashboard": dashboard,
     });
     context.report(&report, || {
+        // Zeros would tell an operator that the datanodes are gone too.
+        let if_known = |figures| status.coordinator.map_or("unknown without a coordinator".to_owned(), |_| figures);
         let rows = [
             row!["writable", if status.writable { "yes" } else { "NO" }],
             row!["coordinator", or_dash(status.coordinator)],
@@ -92,10 +94,10 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
             row!["arbiter", or_dash(status.arbiter)],
             row![
                 "transactions",
-                format!("{} open, {} batches in doubt", status.open_transactions, status.in_doubt_batches)
+                if_known(format!("{} open, {} batches in doubt", status.open_transactions, status.in_doubt_batches))
             ],
-            row!["datanodes", format!("{} live, {} dead", status.datanodes_live, status.datanodes_dead)],
-            row!["blocks", format!("{} under-replicated", status.under_replicated_blocks)],
+            row!["datanodes", if_known(format!("{} live, {} dead", status.datanodes_live, status.datanodes_dead))],
+            row!["blocks", if_known(format!("{} under-replicated", status.under_replicated_blocks))],
             row!["scheduler", or_dash(scheduler)],
             row!["workers", format!("{} live, {busy_slots} of {slots} slots busy, {jobs} jobs", workers.len())],
             row!["dashboard", or_dash(dashboard.map(|url| format!("{url}; `pactfs dashboard` lets you in")))],

@@ -57,6 +57,7 @@ fn a_cold_start_without_a_namenode_waits_until_it_is_declared_lost() {
     cluster.ps().iter().filter(|node| *node.name != *"nn3").for_each(|node| cluster.start(&node.name).unwrap());
     eventually("status says what to do", || cluster.sh("pactfs status").contains("declare-lost nn3"));
     assert_eq!(cluster.json("status")["writable"], false);
+    cluster.sh("pactfs status | grep 'datanodes *unknown'");
     cluster.try_sh("pactfs mkdir /d --timeout 300ms").failed(1, "");
     assert_eq!(cluster.sh("pactfs admin declare-lost nn3 > /dev/null; pactfs mkdir /d; pactfs cat /f"), "kept");
 }
