@@ -14,14 +14,17 @@ use mimalloc::MiMalloc;
 const AREA_BYTES: usize = 512 << 10;
 const AREA_OBJECT_BYTES_MAX: usize = 64 << 10;
 const AREA_ALIGNMENT: usize = 4096;
+const WORD_BYTES: usize = size_of::<usize>();
 const RETURN_MEMORY_EVERY: Duration = Duration::from_secs(10);
+
+unsafe extern "C" {
+    safe fn mi_collect(force: bool);
+    safe fn mi_malloc(size: usize) -> *mut u8;
+}
 
 /// Keeps handing free memory back to the kernel. mimalloc does that only in a thread that allocates, so a node that
 /// fell idle would keep all that it last used. It walks the heap, and so is not for a large one.
 pub async fn return_unused_memory() {
-    unsafe extern "C" {
-        safe fn mi_collect(force: bool);
-    }
     loop {
         tokio::time::sleep(RETURN_MEMORY_EVERY).await;
         for _ in 0..tokio::runtime::Handle::current().metrics().num_workers() {
@@ -70,8 +73,12 @@ impl Allocator {
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: the caller's promises are passed on.
-        self.cut(layout).unwrap_or_else(|| unsafe { MiMalloc.alloc(layout) })
+        self.cut(layout).unwrap_or_else(|| match layout.align() {
+            // Every object has this much, and asking for it takes a slower path.
+            ..=WORD_BYTES => mi_malloc(layout.size()),
+            // SAFETY: the caller's promises are passed on.
+            _ => unsafe { MiMalloc.alloc(layout) },
+        })
     }
 
     #[inline]

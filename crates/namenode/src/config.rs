@@ -22,6 +22,10 @@ pub struct Config {
     pub turn_max: Duration,
     /// A batch takes no more changes once it has this many bytes.
     pub batch_bytes: usize,
+    /// A batch leaves at once while fewer than this are in flight.
+    pub batches_in_flight_eager: usize,
+    /// Otherwise it waits until it has this many changes, and fewer than `batches_in_flight_max` are.
+    pub batch_changes: usize,
     pub batches_in_flight_max: usize,
     /// How often old versions are dropped and removed trees taken apart.
     pub upkeep_pause: Duration,
@@ -42,7 +46,9 @@ impl Config {
             user_bytes_max: 1 << 30,
             turn_max: Duration::from_secs(2),
             batch_bytes: 1 << 20,
-            batches_in_flight_max: 2,
+            batches_in_flight_eager: 2,
+            batch_changes: 64,
+            batches_in_flight_max: 8,
             upkeep_pause: Duration::from_millis(100),
             upkeep_rows: 1024,
         }

@@ -130,7 +130,7 @@ impl Coordinator {
     }
 
     fn grant(&self, txn: TxnId, pin: Pin, read_only: bool) -> Snapshot {
-        Snapshot { grant: self.config.key.sign(Grant { txn, snapshot: pin.position(), read_only }), _pin: pin }
+        Snapshot { grant: self.config.key.sign(Grant { txn, snapshot: pin.position(), read_only }), pin }
     }
 
     async fn continue_with(
@@ -157,9 +157,7 @@ impl Coordinator {
         let grant = open.grant();
         let transaction = match progress.transaction.take() {
             Some(transaction) => transaction,
-            None if progress.next == 0 => {
-                self.new_transaction(open.id, open.session.user.clone(), grant.claim.snapshot)
-            }
+            None if progress.next == 0 => self.new_transaction(&open),
             // An earlier copy of this request took it to its end, or was cut off on the way.
             None => return self.refuse(open.id, expired(open.id)).await,
         };
@@ -260,10 +258,8 @@ impl Coordinator {
 
     /// Moves a transaction whose client has seen nothing to the newest snapshot.
     fn start_over(&self, open: &OpenTxn) -> Transaction {
-        let pin = self.pins.newest();
-        let transaction = self.new_transaction(open.id, open.session.user.clone(), pin.position());
-        *open.snapshot.lock() = self.grant(open.id, pin, false);
-        transaction
+        *open.snapshot.lock() = self.grant(open.id, self.pins.newest(), false);
+        self.new_transaction(open)
     }
 
     fn decide(

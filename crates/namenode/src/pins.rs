@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use pactfs_namespace::Snapshot;
 use pactfs_store::Store;
 use pactfs_types::Position;
 use parking_lot::Mutex;
@@ -23,7 +24,8 @@ struct Shared {
 }
 
 struct State {
-    holders: BTreeMap<Position, usize>,
+    /// Each pinned position, with its count of pins.
+    holders: BTreeMap<Position, (Arc<Snapshot>, usize)>,
     /// The position of the takeover, while the inheritance is held.
     inherited: Option<Position>,
     /// Versions superseded up to here have been offered for pruning once.
@@ -35,7 +37,7 @@ struct State {
 
 pub(crate) struct Pin {
     pins: Pins,
-    position: Position,
+    pub snapshot: Arc<Snapshot>,
 }
 
 pub(crate) struct Inheritance(Pins);
@@ -74,8 +76,10 @@ impl Pins {
     }
 
     fn hold(&self, state: &mut State, position: Position) -> Pin {
-        *state.holders.entry(position).or_default() += 1;
-        Pin { pins: self.clone(), position }
+        let first = || (Snapshot::new(self.0.store.clone(), position), 0);
+        let (snapshot, holders) = state.holders.entry(position).or_insert_with(first);
+        *holders += 1;
+        Pin { pins: self.clone(), snapshot: snapshot.clone() }
     }
 
     /// Leaves in `versions` those that no pin can see. `life` is from where one was written to where it was superseded.
@@ -113,19 +117,19 @@ impl State {
 
 impl Pin {
     pub fn position(&self) -> Position {
-        self.position
+        self.snapshot.position()
     }
 }
 
 impl Drop for Pin {
     fn drop(&mut self) {
-        let mut state = self.pins.0.state.lock();
-        let holders = state.holders.get_mut(&self.position).expect("a pin is counted");
+        let (position, mut state) = (self.position(), self.pins.0.state.lock());
+        let (_, holders) = state.holders.get_mut(&position).expect("a pin is counted");
         *holders -= 1;
         if *holders == 0 {
-            state.holders.remove(&self.position);
-            if self.position < state.offered {
-                state.released.insert(self.position);
+            state.holders.remove(&position);
+            if position < state.offered {
+                state.released.insert(position);
             }
         }
     }

@@ -2,7 +2,8 @@
 //!
 //! Every change to a row is a short closure that runs on the open batch, one at a time, in the order of submission.
 //! None waits for anything. While earlier batches are on their way to the members' disks the open one fills, so
-//! batches grow with the load and a lone commit waits for nobody.
+//! batches grow with the load and a lone commit waits for nobody. But they do not grow far before they leave: callers
+//! that travel in one batch come back together, and then sequencing, writing and applying take turns and never overlap.
 //!
 //! A closure may have read a batch that is never decided, or may run on a coordinator that has been deposed without
 //! knowing it. So its result is released only once its batch is decided or, if that was empty, once all earlier ones
@@ -47,7 +48,8 @@ impl Pipeline {
     pub fn start(host: &Host, store: &Store, leadership: Leadership, pins: Pins, config: Arc<Config>) -> (Self, Task) {
         let (changes, queue) = mpsc::unbounded_channel();
         let backlog = Arc::new(AtomicUsize::new(0));
-        let named_pins = View::newest(store).named_pins().map(|named| (named.name, share(&pins, named.position))).collect();
+        let named_pins =
+            View::newest(store).named_pins().map(|named| (named.name, share(&pins, named.position))).collect();
         let mut batcher = Batcher {
             host: host.clone(),
             leadership,
@@ -127,7 +129,7 @@ struct Decided {
 impl Batcher {
     async fn run(&mut self, mut queue: mpsc::UnboundedReceiver<Change>) -> Result<(), Deposed> {
         loop {
-            let has_room = self.draft().bytes() < self.config.batch_bytes;
+            let has_room = self.sequencer.open_bytes() < self.config.batch_bytes;
             tokio::select! {
                 biased;
                 Some(decided) = self.in_flight.next() => self.settle(decided?),
@@ -135,16 +137,20 @@ impl Batcher {
             }
             // Taking only what is queued already keeps a steady stream of changes from holding the batch open.
             for _ in 0..queue.len() {
-                if self.draft().bytes() >= self.config.batch_bytes {
+                if self.sequencer.open_bytes() >= self.config.batch_bytes || self.should_leave_early() {
                     break;
                 }
                 let Ok(change) = queue.try_recv() else { break };
                 self.apply(change).await?;
             }
-            if self.in_flight.len() < self.config.batches_in_flight_max {
+            if self.in_flight.len() < self.config.batches_in_flight_eager || self.should_leave_early() {
                 self.seal();
             }
         }
+    }
+
+    fn should_leave_early(&self) -> bool {
+        self.releases.len() >= self.config.batch_changes && self.in_flight.len() < self.config.batches_in_flight_max
     }
 
     fn draft(&mut self) -> &mut Draft {

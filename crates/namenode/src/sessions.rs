@@ -79,7 +79,7 @@ pub(crate) struct OpenTxn {
 
 pub(crate) struct Snapshot {
     pub grant: Signed<Grant>,
-    pub _pin: Pin,
+    pub pin: Pin,
 }
 
 impl Sessions {
@@ -171,7 +171,7 @@ impl Session {
         }
         let resumable = state.inheritance.is_some() && state.marks.allow(txn.seq) && !coordinator.has_outcome(txn);
         let claim = coordinator.config.key.verify(grant).filter(|_| resumable)?;
-        let snapshot = Snapshot { _pin: coordinator.pins.share(claim.snapshot)?, grant: grant.clone() };
+        let snapshot = Snapshot { pin: coordinator.pins.share(claim.snapshot)?, grant: grant.clone() };
         // This displaces any that a stale copy of the first request began here on another snapshot.
         let open = OpenTxn::new(self, snapshot, coordinator.host.now());
         state.txns.insert(txn.seq, open.clone());

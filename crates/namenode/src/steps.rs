@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use pactfs_namespace::{Transaction, View};
+use pactfs_namespace::Transaction;
 use pactfs_types::coordinator::{Refusal, Response};
 use pactfs_types::op::{Answer, Op, Step, StepResult};
 use pactfs_types::ticket::{Bearer, ReadTicket};
-use pactfs_types::{Error, Identity, Position, TxnId, User};
+use pactfs_types::{Error, Identity, User};
 
 use crate::coordinator::Coordinator;
 use crate::pins::Pin;
+use crate::sessions::OpenTxn;
 
 /// More operations than this in a request are run where they delay no other caller.
 const INLINE_OPS_MAX: usize = 256;
@@ -31,7 +32,7 @@ impl Coordinator {
         // First, so that requests which wait for it hold no answers meanwhile.
         self.leadership.confirm().await?;
         let pin = pin?;
-        let transaction = self.new_transaction(TxnId::default(), Arc::new(user), pin.position());
+        let transaction = Transaction::for_query(Arc::new(user), pin.snapshot.clone());
         let (_, mut results) = self.run_steps(transaction, steps.into(), true).await;
         // The snapshot stays whole in our store only for as long as we are not deposed.
         if self.leadership.is_deposed() {
@@ -45,15 +46,16 @@ impl Coordinator {
     pub(crate) fn pin(&self, name: Option<&str>) -> Result<Pin, Error> {
         let newest = self.pins.newest();
         let Some(name) = name else { return Ok(newest) };
-        let named = View::at(&self.store, newest.position()).named_pin(name);
+        let named = newest.snapshot.view().named_pin(name);
         // If it is no longer pinned, it has just been deleted.
         named.and_then(|named| self.pins.share(named.position)).ok_or_else(|| {
             Error::not_found(format!("there is no snapshot named {name:?}; `pactfs snapshot list` shows them"))
         })
     }
 
-    pub(crate) fn new_transaction(&self, txn: TxnId, user: Arc<User>, snapshot: Position) -> Transaction {
-        Transaction::new(self.store.clone(), txn, user, snapshot, self.host.wall_clock().as_nanos() as i64)
+    pub(crate) fn new_transaction(&self, open: &OpenTxn) -> Transaction {
+        let snapshot = open.snapshot.lock().pin.snapshot.clone();
+        Transaction::new(open.id, open.session.user.clone(), snapshot, self.host.wall_clock().as_nanos() as i64)
     }
 
     pub(crate) async fn run_steps(

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pactfs_namespace::{NewBlock, Sequencer, Transaction};
+use pactfs_namespace::{NewBlock, Sequencer, Snapshot, Transaction};
 use pactfs_store::Store;
 use pactfs_types::batch::Batch;
 use pactfs_types::op::{IfExists, Op, Piece, WriteAt};
@@ -45,7 +45,8 @@ impl Coordinator {
         for step in steps {
             self.transactions += 1;
             let id = TxnId { session: SessionId(1), seq: self.transactions };
-            let mut txn = Transaction::new(self.store.clone(), id, self.user.clone(), self.store.applied(), 0);
+            let mut txn =
+                Transaction::new(id, self.user.clone(), Snapshot::new(self.store.clone(), self.store.applied()), 0);
             costs.time(0, || txn.run(&step)).expect("the step is sound");
             let blocks = Vec::from_iter(txn.blocks_named().into_iter().map(|named| {
                 let copies = ["dn1", "dn2", "dn3"].map(|name| (name.parse().expect("a plain name"), 1)).into();

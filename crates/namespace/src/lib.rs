@@ -16,6 +16,7 @@ mod extents;
 mod key;
 mod rows;
 mod sequencer;
+mod snapshot;
 mod transaction;
 mod view;
 
@@ -27,5 +28,6 @@ pub use extents::Extent;
 pub use key::{Key, KeyPart, Parts, Table};
 pub use rows::Counters;
 pub use sequencer::{Draft, Sequencer};
+pub use snapshot::Snapshot;
 pub use transaction::{Contested, NamedBlock, Transaction, answer_bytes};
 pub use view::{Rows, View};

@@ -54,6 +54,11 @@ impl Sequencer {
         &mut self.draft
     }
 
+    /// See [`Draft::bytes`].
+    pub fn open_bytes(&self) -> usize {
+        self.draft.bytes
+    }
+
     /// Closes the open batch, unless it is empty, and opens the next.
     pub fn seal(&mut self) -> Option<(Position, Batch)> {
         let draft = &mut self.draft;

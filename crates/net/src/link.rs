@@ -7,6 +7,7 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use pactfs_host::{Host, Instant, Network, Task};
 use pactfs_types::config::Roster;
@@ -91,18 +92,13 @@ impl CoordinatorLink {
                 _ = host.timeout(deadline - host.now(), self.next_reign(reign)).await;
                 continue;
             };
-            let superseded = async {
-                host.sleep(PATIENCE).await;
-                self.next_reign(reign).await
+            // Most calls are answered at once, so they set only this one timer.
+            let resend_at = deadline.min(host.now() + resend_after);
+            let give_up = async {
+                host.sleep_until(resend_at.min(host.now() + PATIENCE)).await;
+                _ = host.timeout(resend_at - host.now(), self.next_reign(reign)).await;
             };
-            let answer = tokio::select! {
-                biased;
-                answer = channel.call(request, resend_after.min(deadline - host.now())) => answer,
-                _ = superseded => {
-                    possibly_sent = true;
-                    continue;
-                }
-            };
+            let answer = channel.call_until(request, Bytes::new(), give_up).await.map(|(answer, _)| answer);
             possibly_sent |= !matches!(answer, Err(CallError::Unreachable(_)));
             let why = match answer {
                 Ok(Ok(response)) => return Ok((reign, response)),
@@ -111,6 +107,7 @@ impl CoordinatorLink {
                 Ok(Err(Refusal::NotCoordinator)) => {
                     format!("{name} is no longer the coordinator, and nobody else is yet")
                 }
+                Err(CallError::TimedOut) if self.reign() > reign => continue,
                 Err(error) => {
                     resend_after *= if error == CallError::TimedOut { 2 } else { 1 };
                     format!("coordinator {name}: {error}")

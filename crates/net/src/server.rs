@@ -10,7 +10,6 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use pactfs_host::{Connection, FRAME_BYTES_MAX, Frame, Host, Listener, Task};
 use pactfs_types::wire::{self, Protocol};
 use pactfs_types::{Identity, Role};
-use tokio::sync::Semaphore;
 
 /// The bytes of requests that one connection may have unanswered.
 const OUTSTANDING_BYTES_MAX: usize = FRAME_BYTES_MAX;
@@ -65,8 +64,8 @@ impl Hangup {
 
 /// Answers calls until the returned task is dropped. A call that has begun runs to its end, even if its caller has gone.
 ///
-/// A handler starts on its connection's task and gets one of its own only when it first waits, so it must hand long
-/// work to [`Host::blocking`].
+/// All calls of a connection run on its one task, so that those which are ready together share a wake-up, a processor's
+/// cache and a write. A handler must therefore hand long work to [`Host::blocking`].
 pub fn serve<P, H, F>(host: &Host, mut listener: Box<dyn Listener>, handler: H) -> Task
 where
     P: Protocol,
@@ -106,29 +105,44 @@ async fn answer_calls<P, H, F>(
     F: Future<Output = Reply<P>> + Send + 'static,
 {
     let Connection { peer, sender, mut receiver } = connection;
-    let outstanding = Arc::new(Semaphore::new(OUTSTANDING_BYTES_MAX));
     let values_max = if matches!(peer.role, Role::User | Role::Admin) { wire::USER_VALUES_MAX } else { usize::MAX };
-    while let Some(Frame { call, head, body }) = receiver.receive().await {
+    let (mut begun, mut outstanding_bytes) = (Begun { host, calls: FuturesUnordered::new() }, 0);
+    loop {
+        let has_room = sender.has_room();
+        let frame = tokio::select! {
+            biased;
+            Some((answer, weight)) = begun.calls.next() => {
+                sender.send(answer);
+                outstanding_bytes -= weight;
+                continue;
+            }
+            () = async { sender.room().await }, if !has_room => continue,
+            frame = async { receiver.receive().await }, if has_room && outstanding_bytes < OUTSTANDING_BYTES_MAX => frame,
+        };
+        let Some(Frame { call, head, body }) = frame else { return };
         let Ok((request, values)) = wire::decode_within(&head, values_max) else {
             tracing::warn!(peer = peer.name, "closing a connection that sent a malformed request");
             return;
         };
-        // Never the whole allowance, for which it would have to outwait every other call, with the rest stuck behind it.
+        // Never the whole allowance, or one call that waits for long would keep out all the rest.
         let bytes = head.len() + body.len() + values * VALUE_BYTES;
         let weight = bytes.clamp(REQUEST_BYTES_MIN, OUTSTANDING_BYTES_MAX * 3 / 4);
-        let permit = outstanding.clone().acquire_many_owned(weight as u32).await.expect("never closed");
-        let mut answer = Box::pin(handler(Call { peer: peer.clone(), request, body, connection: hangup.clone() }));
-        if let Some(reply) = answer.as_mut().now_or_never() {
-            sender.send(reply.into_frame(call));
-        } else {
-            let sender = sender.clone();
-            host.detach(async move {
-                sender.send(answer.await.into_frame(call));
-                drop(permit);
-            });
-        }
-        while !sender.has_room() {
-            sender.room().await;
+        outstanding_bytes += weight;
+        let reply = handler(Call { peer: peer.clone(), request, body, connection: hangup.clone() });
+        begun.calls.push(reply.map(move |reply| (reply.into_frame(call), weight)));
+    }
+}
+
+/// A connection's unanswered calls, which run on without it.
+struct Begun<F: Future<Output: Send> + Send + 'static> {
+    host: Host,
+    calls: FuturesUnordered<F>,
+}
+
+impl<F: Future<Output: Send> + Send + 'static> Drop for Begun<F> {
+    fn drop(&mut self) {
+        if !self.calls.is_empty() {
+            self.host.detach(std::mem::take(&mut self.calls).for_each(|_| async {}));
         }
     }
 }

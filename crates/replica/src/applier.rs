@@ -14,6 +14,9 @@ use crate::log::DiskLog;
 use crate::shared::Shared;
 use crate::writer::is_full;
 
+/// Applying this much takes about as long as handing it to another thread and back, and too little to delay a heartbeat.
+const INLINE_BYTES_MAX: usize = 8 << 10;
+
 fn apply(store: &Store, position: Position, batch: &[u8]) {
     store.apply(position, &wire::decode(batch).expect("a decided batch was encoded by a coordinator"));
 }
@@ -45,16 +48,23 @@ pub async fn apply_decided(shared: Arc<Shared>) {
             shared.wake_flusher.notify_one();
             shared.until(|_| (store.unflushed_bytes() <= config.unflushed_bytes_max).then_some(())).await;
         }
-        let applying = shared.blocking(move |shared| {
+        let bytes: usize = decided.iter().map(|(_, batch)| batch.len()).sum();
+        let apply_all = move |shared: &Shared| {
             shared.log.set_decided(last);
-            decided.iter().for_each(|(position, batch)| apply(&shared.store, *position, batch));
-            // From this thread, which saves those who wait for the decision one more wake-up.
-            shared.with(|core| {
-                core.unapplied_bytes -= decided.iter().map(|(_, batch)| batch.len()).sum::<usize>();
-                core.set_applied(last);
-            });
-        });
-        applying.await;
+            for (position, batch) in decided {
+                apply(&shared.store, position, &batch);
+                // From this thread, which saves those who wait for the decision one more wake-up.
+                shared.with(|core| {
+                    core.unapplied_bytes -= batch.len();
+                    core.set_applied(position);
+                });
+            }
+        };
+        if bytes <= INLINE_BYTES_MAX {
+            apply_all(&shared)
+        } else {
+            shared.blocking(apply_all).await
+        }
         shared.progress.notify_waiters();
         if store.unflushed_bytes() >= config.flush_bytes {
             shared.wake_flusher.notify_one();

@@ -83,7 +83,8 @@ fn namenode_config(roster: &Roster, dice: &Dice) -> pactfs_namenode::Config {
         outcome_retention: Duration::from_secs(if dice.percent(3) { 6 } else { 3600 }),
         turn_max: dice.millis(200..=2000),
         batch_bytes: dice.pick(&[1, 500, 1 << 20]),
-        batches_in_flight_max: dice.pick(&[1, 2, 8]),
+        batches_in_flight_eager: dice.pick(&[1, 2, 8]),
+        batch_changes: dice.pick(&[2, 64]),
         upkeep_pause: dice.millis(50..=500),
         upkeep_rows: dice.pick(&[2, 7, 1024]),
         ..pactfs_namenode::Config::new(roster.clone(), Key([7; 32]), layout)

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use pactfs_host::Host;
 use pactfs_keeper::{Config, Keeper, Setup};
-use pactfs_namespace::{Transaction, View};
+use pactfs_namespace::{Snapshot, Transaction, View};
 use pactfs_store::Store;
 use pactfs_types::config::Layout;
 use pactfs_types::coordinator::Refusal;
@@ -134,7 +134,8 @@ impl Rig {
     pub fn commit(&mut self, block: BlockId, holders: &str) -> bool {
         let Some(new) = self.keeper.judge_receipts(block, &self.receipts(block, holders)) else { return false };
         let (store, user) = (self.log.store.clone(), Identity::new(Role::Admin, "admin").user().unwrap());
-        let mut transaction = Transaction::new(store.clone(), block.txn, Arc::new(user), store.applied(), 0);
+        let mut transaction =
+            Transaction::new(block.txn, Arc::new(user), Snapshot::new(store.clone(), store.applied()), 0);
         let path: FsPath = format!("/{block}").parse().unwrap();
         let pieces = vec![Piece { block_index: 0, offset: 0, bytes: BLOCK_BYTES }];
         let create = Op::Create { path: path.clone(), if_exists: IfExists::Refuse, mode: None };

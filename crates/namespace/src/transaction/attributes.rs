@@ -81,7 +81,7 @@ impl Transaction {
             return Err(Error::exists(format!("a snapshot named {name} exists already")));
         }
         let (owner, created_ms) = (self.user.name.clone(), u64::try_from(self.now_ns / 1_000_000).unwrap_or(0));
-        let pin = NamedSnapshot { name: name.to_owned(), position: self.snapshot, owner, created_ms };
+        let pin = NamedSnapshot { name: name.to_owned(), position: self.snapshot(), owner, created_ms };
         self.put(named_pin_key(name), &pin);
         self.writes.changed(NAMED_PINS, Kind::Dir);
         Ok(())

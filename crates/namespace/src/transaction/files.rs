@@ -12,7 +12,7 @@ use super::content::{Edit, Patch, SizeNeed};
 use super::resolve::{READ, WRITE};
 use crate::extents::Extent;
 use crate::rows::size_key;
-use crate::view::{View, decode};
+use crate::view::decode;
 
 /// The extents of a range of a file as a transaction sees it, from its start up to `end`.
 struct Page {
@@ -61,7 +61,7 @@ impl Transaction {
 
     pub(super) fn edit(&mut self, file: InodeId, edit: Edit, path: &FsPath) -> Result<()> {
         let made = self.made(file);
-        let snapshot_size = || if made { 0 } else { View::at(&self.store, self.snapshot).size(file) };
+        let snapshot_size = || if made { 0 } else { self.snapshot.view().size(file) };
         if self.writes.edit(file, edit, snapshot_size).is_ok() {
             return self.check_size();
         }
@@ -140,7 +140,7 @@ impl Transaction {
         if range.is_empty() {
             return Page { extents: Vec::new(), end: range.start, end_of_file: false };
         }
-        let snapshot = View::at(&self.store, self.snapshot);
+        let snapshot = self.snapshot.view();
         let unedited;
         let patch = match self.writes.contents.get(&file) {
             Some(content) => content.patch(),

@@ -17,7 +17,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pactfs_store::Store;
 use pactfs_types::op::{Answer, Kind, Op, StepResult};
 use pactfs_types::{Error, InodeId, Position, Result, TxnId, User, wire};
 use serde::Serialize;
@@ -33,6 +32,7 @@ use crate::commit::COMMIT_BYTES_MAX;
 use crate::key::{Key, Table};
 use crate::rows::Inode;
 use crate::sequencer::Draft;
+use crate::snapshot::Snapshot;
 use crate::view::{View, decode};
 
 /// About the most that the answers to one step may take, so that they fit in a frame.
@@ -41,10 +41,9 @@ const ANSWER_BYTES_MAX: usize = 32 << 20;
 const FIRST_INODE_INDEX: u32 = 2;
 
 pub struct Transaction {
-    store: Store,
     id: TxnId,
     user: Arc<User>,
-    snapshot: Position,
+    snapshot: Arc<Snapshot>,
     now_ns: i64,
     inodes_made: u32,
     /// What the running step's last [`Op::Expect`] found.
@@ -64,9 +63,8 @@ pub struct NamedBlock {
 
 impl Transaction {
     /// The caller keeps `snapshot` pinned until the transaction has ended, or its commit is in a draft.
-    pub fn new(store: Store, id: TxnId, user: Arc<User>, snapshot: Position, now_ns: i64) -> Self {
+    pub fn new(id: TxnId, user: Arc<User>, snapshot: Arc<Snapshot>, now_ns: i64) -> Self {
         Self {
-            store,
             id,
             user,
             snapshot,
@@ -78,12 +76,17 @@ impl Transaction {
         }
     }
 
+    /// For steps that only read, and that nothing will be committed after. It need not remember what they read.
+    pub fn for_query(user: Arc<User>, snapshot: Arc<Snapshot>) -> Self {
+        Self { reads: Reads::forgetful(), ..Self::new(TxnId::default(), user, snapshot, 0) }
+    }
+
     pub fn id(&self) -> TxnId {
         self.id
     }
 
     pub fn snapshot(&self) -> Position {
-        self.snapshot
+        self.snapshot.position()
     }
 
     pub fn user(&self) -> &User {
@@ -178,7 +181,7 @@ impl Transaction {
     /// Checks that everything read is the same in the draft's rows.
     pub(crate) fn validate(&self, draft: &Draft) -> Result<()> {
         self.check_size()?;
-        match self.reads.stale(draft, self.snapshot).next() {
+        match self.reads.stale(draft, self.snapshot()).next() {
             Some((_, subject)) => Err(Error::conflict(format!(
                 "transaction {} lost a conflict on {subject} and changed nothing; run it again",
                 self.id
@@ -189,7 +192,7 @@ impl Transaction {
 
     /// What this has read, and others have changed since.
     pub fn contested(&self, draft: &Draft) -> impl Iterator<Item = Contested> {
-        self.reads.stale(draft, self.snapshot).map(|(contested, _)| contested)
+        self.reads.stale(draft, self.snapshot()).map(|(contested, _)| contested)
     }
 
     /// Whether committing this may change what a reader of `contested` saw.
@@ -218,20 +221,34 @@ impl Transaction {
 
     /// The snapshot under this transaction's rows. Reading through it records nothing.
     fn view(&self) -> View<'_> {
-        View::at(&self.store, self.snapshot).under(self.writes.layers())
+        self.snapshot.view().under(self.writes.layers())
     }
 
     fn read_bytes(&mut self, key: Key) -> Option<Bytes> {
         if let Some(own) = self.writes.rows.rows.get(&key) {
             return own.clone();
         }
-        let row = self.store.get(&key, self.snapshot);
+        let row = self.snapshot.view().row(&key);
         self.reads.row(key, row.is_some());
         row.map(|row| row.value)
     }
 
     fn read<T: DeserializeOwned>(&mut self, key: Key) -> Option<T> {
         self.read_bytes(key).map(|value| decode(&value))
+    }
+
+    /// As `read`, for the name or the inode of a folder that a path leads through.
+    fn read_on_the_way<T: DeserializeOwned>(&mut self, key: Key) -> Option<T> {
+        if self.writes.rows.rows.contains_key(&key) {
+            return self.read(key);
+        }
+        let row = self.snapshot.get_trodden(&key);
+        self.reads.row(key, row.is_some());
+        row
+    }
+
+    fn read_folder(&mut self, folder: InodeId) -> Result<Inode> {
+        self.read_on_the_way(Inode::key(folder)).ok_or_else(|| self.snapshot_lost())
     }
 
     fn read_inode(&mut self, inode: InodeId) -> Result<Inode> {

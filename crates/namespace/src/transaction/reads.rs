@@ -19,6 +19,9 @@ pub(super) const READS_MAX: usize = 1 << 20;
 /// About what one of them takes to remember.
 const READ_BYTES: usize = 128;
 
+/// Enough for a path five folders deep, so that most transactions never grow their map.
+const USUAL_ROWS: usize = 14;
+
 /// The path of the operation that made a read, for the message of a conflict.
 type Subject = Arc<str>;
 
@@ -49,9 +52,14 @@ struct FileReads {
 }
 
 impl Reads {
+    /// Remembers nothing, as if it had overflowed.
+    pub fn forgetful() -> Self {
+        Self { count: READS_MAX + 1, ..Self::default() }
+    }
+
     /// Names what the reads that follow are about.
     pub fn about(&mut self, subject: &str) {
-        if *self.subject != *subject {
+        if !self.overflowed() && *self.subject != *subject {
             self.subject = subject.into();
         }
     }
@@ -70,6 +78,11 @@ impl Reads {
     }
 
     pub fn row(&mut self, key: Key, present: bool) {
+        if self.overflowed() {
+            return;
+        } else if self.rows.is_empty() {
+            self.rows.reserve(USUAL_ROWS);
+        }
         if let Vacant(slot) = self.rows.entry(key) {
             slot.insert((present, self.subject.clone()));
             self.counted();

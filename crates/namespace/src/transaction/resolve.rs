@@ -69,7 +69,7 @@ pub(super) fn not_a_folder(path: &FsPath) -> Error {
 impl Transaction {
     pub(super) fn resolve<'p>(&mut self, path: &'p FsPath, walk: Walk) -> Result<Place<'p>> {
         self.reads.about(path.as_str());
-        let folder = self.read_inode(InodeId::ROOT)?;
+        let folder = self.read_folder(InodeId::ROOT)?;
         let mut place = Place { path, ancestors: smallvec![InodeId::ROOT], folder, name: None, entry: None };
         // The names still to follow, the next one last.
         let mut names: SmallVec<[Cow<'p, str>; 8]> = path.names().rev().map(Cow::Borrowed).collect();
@@ -82,7 +82,8 @@ impl Transaction {
                 continue;
             }
             let last = names.is_empty();
-            place.entry = self.read(Entry::key(place.folder_id(), &name));
+            let key = Entry::key(place.folder_id(), &name);
+            place.entry = if last { self.read(key) } else { self.read_on_the_way(key) };
             place.name = Some(name);
             let next = match place.entry {
                 Some(Entry { inode, kind: Kind::Symlink }) if !last || walk != Walk::ToName => {
@@ -106,7 +107,7 @@ impl Transaction {
                 None if walk == Walk::MakingFolders => self.make_at(&place, Kind::Dir, None, None)?,
                 None => return Err(Error::not_found(format!("a folder on the way to {path} does not exist"))),
             };
-            place.folder = self.read_inode(next)?;
+            place.folder = self.read_folder(next)?;
             place.ancestors.push(next);
         }
         Ok(Place { name: None, entry: Some(Entry { inode: place.folder_id(), kind: Kind::Dir }), ..place })
@@ -115,7 +116,7 @@ impl Transaction {
     /// Goes back up until `depth` ancestors are left.
     fn climb(&mut self, place: &mut Place<'_>, depth: usize) -> Result<()> {
         place.ancestors.truncate(depth);
-        place.folder = self.read_inode(place.folder_id())?;
+        place.folder = self.read_folder(place.folder_id())?;
         Ok(())
     }
 

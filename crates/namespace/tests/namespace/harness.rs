@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use pactfs_namespace::{Copies, Draft, NewBlock, Run, Sequencer, Transaction, View, recount};
+use pactfs_namespace::{Copies, Draft, NewBlock, Run, Sequencer, Snapshot, Transaction, View, recount};
 use pactfs_store::{Store, Superseded};
 use pactfs_types::batch::Batch;
 use pactfs_types::op::{Answer, Kind, Located, Op, Piece, Stat, WriteAt};
@@ -93,7 +93,7 @@ impl Filesystem {
     /// `admin` is a superuser, and users whose names start alike share a group.
     pub fn begin_at(&mut self, user: &str, snapshot: Position) -> Transaction {
         let user = User { name: user.into(), groups: vec![user[..1].into()], superuser: user == "admin" };
-        Transaction::new(self.store.clone(), self.next_id(), Arc::new(user), snapshot, self.now_ns)
+        Transaction::new(self.next_id(), Arc::new(user), Snapshot::new(self.store.clone(), snapshot), self.now_ns)
     }
 
     pub fn begin(&mut self, user: &str) -> Transaction {
