@@ -10,11 +10,14 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use mimalloc::MiMalloc;
+use rustix::mm::{Advice, madvise};
 
 const AREA_BYTES: usize = 512 << 10;
 const AREA_OBJECT_BYTES_MAX: usize = 64 << 10;
 const AREA_ALIGNMENT: usize = 4096;
 const WORD_BYTES: usize = size_of::<usize>();
+const HUGE_HEAP_BYTES: usize = 512 << 20;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 const RETURN_MEMORY_EVERY: Duration = Duration::from_secs(10);
 
 unsafe extern "C" {
@@ -35,6 +38,15 @@ pub async fn return_unused_memory() {
             });
         }
     }
+}
+
+/// Asks for huge pages for the heap's next few hundred MiB, which mimalloc cuts from the range that we free here. The
+/// kernel copies to and from a mount page by page, and finds those of a huge one much sooner. Refusal costs only speed.
+pub fn prefer_huge_pages() {
+    let mut range = Vec::<u8>::with_capacity(HUGE_HEAP_BYTES);
+    let start = range.as_mut_ptr().map_addr(|address| address.next_multiple_of(HUGE_PAGE_BYTES));
+    // SAFETY: the range lies within our own allocation, and this advice changes none of its bytes.
+    _ = unsafe { madvise(start.cast(), HUGE_HEAP_BYTES - HUGE_PAGE_BYTES, Advice::LinuxHugepage) };
 }
 
 #[repr(C, align(4096))]

@@ -1,4 +1,4 @@
-//! FUSE's requests, each a task of its own, so that one that waits for the cluster holds up no other.
+//! FUSE's requests but for reads and writes, each a task of its own, so that one that waits for the cluster holds up no other.
 //!
 //! The kernel caches no name, so whatever is reached by a path is as the last commit left it. Where others can change
 //! a file it caches no stat either, since of two in flight it keeps the one that is answered first, which may be the
@@ -13,18 +13,17 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use fuser::asynchronous::{
-    AsyncFilesystem, AttrResponse, DirEntList, DirEntListBuilder, EntryResponse, OpenResponse, ReadResponse,
-    RequestContext, Result, StatfsResponse, WriteData,
+    AsyncFilesystem, AttrResponse, DirEntList, DirEntListBuilder, EntryResponse, OpenResponse, RequestContext, Result,
+    StatfsResponse,
 };
 use fuser::{
     AccessFlags, Errno, FileHandle, FileType, FopenFlags, Forget, Generation, INodeNo, InitFlags, KernelConfig,
-    LockOwner, Mode, OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr, WriteFlags,
+    LockOwner, Mode, OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr,
 };
-use nix::libc::{O_ACCMODE, O_APPEND, O_EXCL, O_RDONLY, O_TRUNC, O_WRONLY};
+use nix::libc::{O_ACCMODE, O_EXCL, O_RDONLY, O_TRUNC, O_WRONLY};
 use pactfs_types::coordinator::{Request, Response};
-use pactfs_types::op::{AttributeChange, Entry, IfExists, Kind, Op, Removal, Stat, WriteAt};
+use pactfs_types::op::{AttributeChange, Entry, IfExists, Kind, Op, Removal, Stat};
 use pactfs_types::{FsPath, NAME_BYTES_MAX, keeper};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -32,10 +31,11 @@ use rustc_hash::FxHashMap;
 use crate::Scope;
 use crate::attributes::{Accounts, TRANSFER_BYTES, file_type, now_ns};
 use crate::fault::Fault;
-use crate::file::{Access, OpenFile, Opening, STAT_TIME};
+use crate::file::{Access, Opening, STAT_TIME};
 use crate::nodes::{Name, Node, usual_number};
 use crate::page_cache::PageCache;
 use crate::reservations::Reservations;
+use crate::transfers::Transfers;
 use crate::tree::{HIDDEN_PREFIX, Tree};
 
 const BACKGROUND_REQUESTS_MAX: u16 = 64;
@@ -48,7 +48,7 @@ pub struct Kernel {
     page_cache: Arc<PageCache>,
     accounts: Accounts,
     reservations: Arc<Reservations>,
-    files: Mutex<FxHashMap<FileHandle, Arc<OpenFile>>>,
+    pub transfers: Arc<Transfers>,
     folders: Mutex<FxHashMap<FileHandle, OpenFolder>>,
 }
 
@@ -63,11 +63,11 @@ impl Kernel {
     pub fn new(tree: Arc<Tree>, page_cache: Arc<PageCache>) -> Self {
         let accounts = Accounts::new(!tree.is_transaction());
         Self {
+            transfers: Arc::new(Transfers::new(tree.clone(), page_cache.clone())),
             tree,
             page_cache,
             accounts,
             reservations: Arc::default(),
-            files: Mutex::default(),
             folders: Mutex::default(),
         }
     }
@@ -89,10 +89,6 @@ impl Kernel {
         AttrResponse::new(self.stat_time(), self.accounts.attributes(ino, &stat))
     }
 
-    fn file(&self, handle: FileHandle) -> Result<Arc<OpenFile>> {
-        self.files.lock().get(&handle).cloned().ok_or(Errno::EBADF)
-    }
-
     fn stat_time(&self) -> Duration {
         if self.tree.is_transaction() { STAT_TIME } else { Duration::ZERO }
     }
@@ -112,9 +108,7 @@ impl Kernel {
             self.page_cache.doubt_stat(node);
         }
         self.page_cache.before_stat(&self.tree, node, &stat).await;
-        let handle = FileHandle(self.tree.tick());
-        self.files.lock().insert(handle, Arc::new(file));
-        Ok((OpenResponse::new(handle, flags), stat))
+        Ok((OpenResponse::new(self.transfers.add(file), flags), stat))
     }
 
     /// Opens what has a name. Fails as existing if that is no file.
@@ -313,57 +307,16 @@ impl AsyncFilesystem for Kernel {
         Ok(opened?.0)
     }
 
-    async fn read(
-        &self,
-        _: &RequestContext,
-        _: INodeNo,
-        handle: FileHandle,
-        offset: u64,
-        size: u32,
-        _: OpenFlags,
-        owner: Option<LockOwner>,
-    ) -> Result<ReadResponse> {
-        let file = self.file(handle)?;
-        // A read that goes past the cache is made for some process, and names it.
-        if owner.is_none() {
-            file.node.pages.note_filling();
-        }
-        Ok(ReadResponse::new(self.tree.read(&file, offset..offset + u64::from(size)).await?))
-    }
-
-    async fn write(
-        &self,
-        _: &RequestContext,
-        _: INodeNo,
-        handle: FileHandle,
-        offset: u64,
-        data: WriteData,
-        how: WriteFlags,
-        flags: OpenFlags,
-        _: Option<LockOwner>,
-    ) -> Result<u32> {
-        // The kernel's offset for an append is where it last saw the end, which another mount may have moved.
-        let is_from_cache = how.contains(WriteFlags::FUSE_WRITE_CACHE);
-        let appends = flags.0 & O_APPEND != 0 && !is_from_cache;
-        let (at, bytes) = (if appends { WriteAt::End } else { WriteAt::Offset(offset) }, data.len() as u32);
-        let file = self.file(handle)?;
-        self.tree.write(&file, at, Bytes::from_owner(data)).await?;
-        if !is_from_cache && !self.tree.is_transaction() {
-            self.page_cache.before_written(&file.node, offset + u64::from(bytes));
-        }
-        Ok(bytes)
-    }
-
     async fn flush(&self, _: &RequestContext, _: INodeNo, handle: FileHandle, _: LockOwner) -> Result<()> {
-        Ok(self.tree.sync(&*self.file(handle)?).await?)
+        Ok(self.tree.sync(&*self.transfers.file(handle)?).await?)
     }
 
     async fn fsync(&self, _: &RequestContext, _: INodeNo, handle: FileHandle, _: bool) -> Result<()> {
-        Ok(self.tree.sync(&*self.file(handle)?).await?)
+        Ok(self.tree.sync(&*self.transfers.file(handle)?).await?)
     }
 
     async fn release(&self, _: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool) -> Result<()> {
-        let file = self.files.lock().remove(&handle).ok_or(Errno::EBADF)?;
+        let file = self.transfers.remove(handle)?;
         self.tree.release(&file).await;
         Ok(())
     }

@@ -7,7 +7,8 @@
 //! | module | owns |
 //! |---|---|
 //! | `session`, `isolation` | mounting, and leaving nothing mounted |
-//! | `kernel` | FUSE's requests, handles, and what the kernel may cache |
+//! | `dispatch` | which thread answers a request |
+//! | `kernel`, `transfers` | FUSE's requests, handles, and what the kernel may cache |
 //! | `page_cache` | what the kernel holds of a file that grows |
 //! | `tree`, `nodes` | names, and the numbers by which the kernel knows them |
 //! | `file`, `draft`, `read_ahead` | open files: what they read, and what they have yet to commit |
@@ -15,6 +16,7 @@
 //! | `attributes`, `fault` | stats, owners and errors as POSIX has them |
 
 mod attributes;
+mod dispatch;
 mod draft;
 mod fault;
 mod file;
@@ -25,6 +27,7 @@ mod page_cache;
 mod read_ahead;
 mod reservations;
 mod session;
+mod transfers;
 mod tree;
 
 use pactfs_client::{Client, Files};

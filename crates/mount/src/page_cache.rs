@@ -10,6 +10,7 @@
 //! So before the kernel hears that an open file has grown, we have it drop that page, and then hand it the last byte,
 //! which raises the size for certain. Both wait for any read of those pages, which needs the node's lock.
 
+use std::io;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -17,7 +18,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use fuser::Notifier;
 use pactfs_types::op::{Kind, Stat};
 use tokio::sync::Mutex;
-use tokio::task::block_in_place;
+use tokio::task::spawn_blocking;
 
 use crate::nodes::Node;
 use crate::tree::Tree;
@@ -57,10 +58,9 @@ impl PageCache {
 
     pub async fn before_stat(&self, tree: &Tree, node: &Node, stat: &Stat) {
         let has_grown = node.pages.sound_bytes.fetch_min(stat.size, SeqCst) < stat.size;
-        let Some(notifier) = self.0.get().filter(|_| has_grown && stat.kind == Kind::File && !tree.is_transaction())
-        else {
+        if !has_grown || stat.kind != Kind::File || tree.is_transaction() {
             return;
-        };
+        }
         let _extending = node.pages.extending.lock().await;
         if node.pages.sound_bytes.load(SeqCst) >= stat.size {
             return;
@@ -68,27 +68,35 @@ impl PageCache {
         // Opening a file drops its pages, so those of one that is not open do not matter.
         let Some(version) = tree.version_if_open(node).await.filter(|version| version.size > 0) else { return };
         let last = version.read(version.size - 1..version.size).await;
-        self.drop_padding(node);
+        self.drop_padding(node).await;
         if let Ok(last) = last {
             node.pages.note_filling();
-            if block_in_place(|| notifier.store(node.number, version.size - 1, &last)).is_ok() {
+            let (number, offset) = (node.number, version.size - 1);
+            if self.notify(move |kernel| kernel.store(number, offset, &last)).await {
                 node.pages.sound_bytes.fetch_max(version.size, SeqCst);
             }
         }
     }
 
     /// For a write that went past the cache, after which the kernel raises the size itself.
-    pub fn before_written(&self, node: &Node, end: u64) {
+    pub async fn before_written(&self, node: &Node, end: u64) {
         if node.pages.sound_bytes.load(SeqCst) < end {
-            self.drop_padding(node);
+            self.drop_padding(node).await;
             node.pages.sound_bytes.fetch_max(end, SeqCst);
         }
     }
 
-    fn drop_padding(&self, node: &Node) {
-        if let Some(notifier) = self.0.get().filter(|_| node.pages.may_exist.load(SeqCst)) {
-            _ = block_in_place(|| notifier.inval_inode(node.number, node.pages.sound_bytes.load(SeqCst) as i64, 0));
+    async fn drop_padding(&self, node: &Node) {
+        if node.pages.may_exist.load(SeqCst) {
+            let (number, offset) = (node.number, node.pages.sound_bytes.load(SeqCst) as i64);
+            self.notify(move |kernel| kernel.inval_inode(number, offset, 0)).await;
         }
+    }
+
+    /// On a thread that can be spared, since the others must answer the reads that this waits for.
+    async fn notify(&self, call: impl FnOnce(&Notifier) -> io::Result<()> + Send + 'static) -> bool {
+        let Some(notifier) = self.0.get().cloned() else { return false };
+        matches!(spawn_blocking(move || call(&notifier)).await, Ok(Ok(())))
     }
 
     /// Has the kernel ask for a stat before it next reads. With no range, this takes no lock that open(2) holds.

@@ -4,27 +4,25 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, anyhow, bail};
-use fuser::asynchronous::AsyncAdapter;
 use fuser::{Config, MountOption, Session, SessionUnmounter};
 use nix::unistd::Uid;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
-use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use crate::Scope;
+use crate::dispatch::Dispatch;
 use crate::kernel::Kernel;
 use crate::page_cache::PageCache;
 use crate::tree::Tree;
 
 const DEVICE: &str = "/dev/fuse";
-/// They only read requests and start their tasks.
-const THREADS: usize = 2;
 const KERNEL_READ_AHEAD_KIB: u32 = 2048;
 
 /// Dropping it unmounts, and loses the writes that were not yet committed.
@@ -44,15 +42,16 @@ impl Mount {
         let (tree, page_cache) = (Arc::new(Tree::new(scope).await?), Arc::new(PageCache::default()));
         let janitor = Janitor::start(&folder).context("cannot start sh")?;
 
-        let kernel = AsyncAdapter::with_runtime(Kernel::new(tree.clone(), page_cache.clone()), Handle::current());
+        let device = Arc::new(OnceLock::new());
+        let kernel = Dispatch::new(Kernel::new(tree.clone(), page_cache.clone()), device.clone());
         let mut config = Config::default();
         config.mount_options = vec![MountOption::FSName("pactfs".into()), MountOption::NoAtime];
-        config.n_threads = Some(THREADS);
         let mut session = tokio::task::block_in_place(|| Session::new(kernel, &folder, &config)).map_err(|error| {
             let advice = "mounting takes a folder of your own, and root or fusermount3 (the package is fuse3)";
             anyhow!("cannot mount {}: {}; {advice}", folder.display(), error.to_string().trim())
         })?;
         _ = widen_read_ahead(&folder);
+        _ = device.set(session.as_fd().try_clone_to_owned()?);
         page_cache.connect(session.notifier());
         let (unmounter, (serves, serving)) = (session.unmount_callable(), watch::channel(()));
         std::thread::spawn(move || {

@@ -12,7 +12,7 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 use crate::context::{Context, Threads, joined_socket};
-use crate::output;
+use crate::{allocator, output};
 
 #[derive(Args)]
 #[command(after_help = "Example:\n  mkdir ~/pactfs; pactfs mount ~/pactfs &\n\n\
@@ -28,6 +28,7 @@ impl Mount {
             joined_socket().is_none(),
             "this mount would commit outside the transaction; use `pactfs run --mount`, or unset {TRANSACTION_VARIABLE}"
         );
+        allocator::prefer_huge_pages();
         context.with_client(Threads::Many, async |client| {
             let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
             let mut mount = start(Scope::Everyday(client.clone()), &self.dir).await?;
