@@ -8,7 +8,7 @@
 use bytes::Bytes;
 use pactfs_client::{Change, Files, Stager};
 use pactfs_types::op::{AttributeChange, Op, Piece, WriteAt};
-use pactfs_types::{FsPath, InodeId, Result};
+use pactfs_types::{ErrorKind, FsPath, InodeId, Result};
 
 use crate::attributes::now_ns;
 
@@ -73,10 +73,11 @@ impl Draft {
     }
 
     /// Commits, or adds to the transaction that the draft was begun in.
-    pub async fn apply(mut self, path: &FsPath, inode: InodeId) -> Result<()> {
+    pub async fn apply(mut self, files: &Files, path: &FsPath, inode: InodeId) -> Result<()> {
         let mut stream = self.stager.finish().await?.pieces;
         stream.reverse();
-        self.change.push(Op::Expect { path: path.clone(), inode });
+        let expect = Op::Expect { path: path.clone(), inode };
+        self.change.push(expect.clone());
         self.change.extend(self.edits.into_iter().map(|edit| match edit {
             Edit::Write { at, bytes } => Op::Write { path: path.clone(), at, pieces: take(&mut stream, bytes) },
             Edit::Truncate(size) => Op::Truncate { path: path.clone(), size },
@@ -84,7 +85,11 @@ impl Draft {
         // Otherwise all that one transaction writes has the same time, and `make` cannot tell what came first.
         let change = AttributeChange { mtime_ns: Some(self.mtime_ns), ..AttributeChange::default() };
         self.change.push(Op::SetAttributes { path: path.clone(), change });
-        self.change.apply().await
+        match self.change.apply().await {
+            // A refusal loses its reason in a failover, and the usual one is that the file has gone.
+            Err(error) if error.kind == ErrorKind::Conflict => files.run(vec![expect]).await.and(Err(error)),
+            result => result,
+        }
     }
 }
 

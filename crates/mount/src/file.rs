@@ -377,7 +377,7 @@ impl Tree {
         let Some(draft) = state.draft.take() else { return Ok(()) };
         let (size, mtime_ns) = (draft.size_over(state.stat.size), draft.mtime_ns);
         let applied = match self.site(node, state).await {
-            Ok(site) => draft.apply(&site.path, state.stat.inode).await.map_err(Fault::of_known_file),
+            Ok(site) => draft.apply(&site.files, &site.path, state.stat.inode).await.map_err(Fault::of_known_file),
             Err(fault) => Err(fault),
         };
         applied.map_err(|fault| self.lose_writes(node, state, fault))?;

@@ -240,8 +240,7 @@ impl Tree {
             let is_same = Op::Expect { path: path.clone(), inode: doomed.state.shown().inode };
             let fatal = [is_same, Op::ExpectLastLink { path: path.clone() }].into_iter().chain(step.clone()).collect();
             match self.files.run(fatal).await {
-                // A refused commit whose answer is lost is found only to have ended.
-                Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Exists | ErrorKind::Expired) => {
+                Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Exists) => {
                     doomed.is_needed = false;
                 }
                 result => return Ok(result.map(drop)?),
