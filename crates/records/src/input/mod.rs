@@ -40,7 +40,7 @@ pub enum Format {
 
 /// A file that can be read at any offset.
 pub trait ReadAt {
-    /// Fills all of `buffer`. Callers stay within the file's size, ask for up to a MiB at a time, and move forward.
+    /// Fills all of `buffer`. Callers stay within the file's size, ask for about 64 KiB at a time, and move forward.
     fn read_exact_at(&mut self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 }
 

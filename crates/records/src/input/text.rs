@@ -10,9 +10,9 @@ use flate2::bufread::MultiGzDecoder;
 use super::{GZIP_MAGIC, ReadAt, Split, bgzf};
 use crate::{Error, LINE_BYTES_MAX, Result};
 
-const READ_BYTES_MAX: u64 = 1 << 20;
 /// Read past a split's end along with its last bytes: usually enough to finish the last record.
 const OVERHANG_BYTES: u64 = 4 << 10;
+/// Small enough to stay in the cache between being read, checked and written.
 const STEP_BYTES: usize = 64 << 10;
 
 /// A file's stored bytes from a split's start onward, buffered.
@@ -37,17 +37,35 @@ impl Stored<'_> {
         while self.buffer.len() - self.consumed < bytes && self.next_offset < self.split.file_bytes {
             self.buffer.drain(..self.consumed);
             self.consumed = 0;
-            let wanted = match self.split.end.checked_sub(self.next_offset) {
-                Some(rest_of_split) => (rest_of_split + OVERHANG_BYTES).min(READ_BYTES_MAX + OVERHANG_BYTES),
-                None => STEP_BYTES as u64,
-            };
-            let wanted = wanted.min(self.split.file_bytes - self.next_offset);
-            let held = self.buffer.len();
-            self.buffer.resize(held + wanted as usize, 0);
-            self.source.read_exact_at(self.next_offset, &mut self.buffer[held..]).map_err(Error::Read)?;
-            self.next_offset += wanted;
+            let mut buffer = std::mem::take(&mut self.buffer);
+            self.fetch_into(&mut buffer)?;
+            self.buffer = buffer;
         }
         Ok(&self.buffer[self.consumed..])
+    }
+
+    /// Appends the next bytes to `text`, or none at the end of the file. Unless they were peeked at, they go straight there.
+    fn read_into(&mut self, text: &mut Vec<u8>) -> Result<()> {
+        if self.consumed == self.buffer.len() {
+            return self.fetch_into(text);
+        }
+        text.extend_from_slice(&self.buffer[self.consumed..]);
+        self.consumed = self.buffer.len();
+        Ok(())
+    }
+
+    fn fetch_into(&mut self, buffer: &mut Vec<u8>) -> Result<()> {
+        let wanted = match self.split.end.checked_sub(self.next_offset) {
+            Some(rest_of_split) if rest_of_split <= STEP_BYTES as u64 => rest_of_split + OVERHANG_BYTES,
+            _ => STEP_BYTES as u64,
+        };
+        let (held, wanted) = (buffer.len(), wanted.min(self.split.file_bytes.saturating_sub(self.next_offset)));
+        if wanted > 0 {
+            buffer.resize(held + wanted as usize, 0);
+            self.source.read_exact_at(self.next_offset, &mut buffer[held..]).map_err(Error::Read)?;
+            self.next_offset += wanted;
+        }
+        Ok(())
     }
 }
 
@@ -83,13 +101,7 @@ impl Unpacker<'_> {
     /// Appends some text, or none at the end of the file.
     fn unpack_into(&mut self, text: &mut Vec<u8>) -> Result<()> {
         match self {
-            Unpacker::Plain(stored) => {
-                let available = stored.peek(1)?;
-                let bytes = available.len().min(STEP_BYTES);
-                text.extend_from_slice(&available[..bytes]);
-                stored.consume(bytes);
-                Ok(())
-            }
+            Unpacker::Plain(stored) => stored.read_into(text),
             Unpacker::Gzip(decoder) => match decoder.take(STEP_BYTES as u64).read_to_end(text) {
                 Ok(_) => Ok(()),
                 Err(damage) => Err(match decoder.get_mut().failure.take() {

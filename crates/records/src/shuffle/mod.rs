@@ -3,11 +3,16 @@
 //! A line's *key* is the text before its first tab, or all of it. A *run* is newline-ended lines, ordered by hash
 //! partition and then bytewise by key. Sorting and merging are stable, so the result does not depend on the budget.
 
+mod batch;
 mod key;
+mod line;
 mod merge;
+mod outlet;
 mod partition;
+mod repeats;
 mod scratch;
 mod sorter;
+mod tournament;
 
 use std::path::PathBuf;
 
@@ -23,6 +28,3 @@ pub struct Budget {
     /// For what does not fit. The files here have no names, so even a crash leaves none behind.
     pub scratch: PathBuf,
 }
-
-/// Output is handed on in pieces of this size: what a pipe holds.
-const WRITE_BYTES: usize = 64 << 10;

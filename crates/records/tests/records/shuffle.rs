@@ -3,6 +3,9 @@ use std::process::{Command, Stdio};
 
 use pactfs_records::{Budget, Error, Partition, Partitioning, Sorter, merge};
 use proptest::prelude::*;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 
 fn budget(memory_bytes: usize) -> Budget {
     Budget { memory_bytes, scratch: std::env::temp_dir() }
@@ -60,7 +63,7 @@ fn check(maps: &[Vec<u8>], partitioning: Partitioning, memory_bytes: usize, piec
 
 /// Keys that tie for long, and end on each side of every cached length, with the bytes that padding could hide.
 fn line() -> impl Strategy<Value = Vec<u8>> {
-    let stem = (prop::sample::select(vec![b'k', 0xff]), prop::sample::select(vec![0, 5, 13, 20, 126]));
+    let stem = (prop::sample::select(vec![b'k', 0xff]), prop::sample::select(vec![0, 8, 13, 18, 28, 126]));
     let tail = prop::collection::vec(prop::sample::select(vec![0, 1, b'a', 0xff]), 0..4);
     (stem, tail, "(\t[0-9\t]{0,6})?\n")
         .prop_map(|((byte, length), tail, value)| [vec![byte; length], tail, value.into_bytes()].concat())
@@ -76,6 +79,51 @@ proptest! {
         let partitioning = if by_range { Partitioning::Range { parts } } else { Partitioning::Hash { parts } };
         prop_assert_eq!(check(&maps, partitioning, memory_bytes, piece_bytes).len(), parts as usize);
     }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    /// Long enough for the table of repeats to grow, to be given up, and to see its keys again with other values.
+    #[test]
+    fn agrees_with_a_naive_sort_however_common_repeats_are(
+        stems in prop::collection::vec(line(), 1..20),
+        key_counts in prop::collection::vec(prop::sample::select(vec![1, 30, 3000, 1 << 30]), 1..4),
+        (seed, parts) in (any::<u64>(), 1..4u32),
+        (memory_bytes, piece_bytes) in (prop::sample::select(vec![300_000, 64 << 20]), 50..200_000usize),
+    ) {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let mut printed = Vec::new();
+        for keys in key_counts.into_iter().flat_map(|keys| std::iter::repeat_n(keys, 8000)) {
+            let number = random.random_range(0..keys);
+            let stem = &stems[(number + random.random_range(0..10) / 9) % stems.len()];
+            let (key, rest) = stem.split_at(key(stem).len());
+            printed.extend([key, number.to_string().as_bytes(), rest].concat());
+        }
+        check(&[printed], Partitioning::Hash { parts }, memory_bytes, piece_bytes);
+    }
+
+    /// Keys of two letters tie in every column, and each has many equals.
+    #[test]
+    fn merges_many_runs_whose_keys_part_at_any_depth(
+        keys in prop::collection::vec("a{0,45}b?a{0,12}", 1..60),
+        (seed, maps) in (any::<u64>(), 1..70usize),
+    ) {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let map = |map| (0..30).flat_map(|_| format!("{}\t{map}\n", keys.choose(random).unwrap()).into_bytes()).collect();
+        check(&(0..maps).map(map).collect::<Vec<_>>(), Partitioning::Range { parts: 3 }, 64 << 20, 4096);
+    }
+}
+
+#[test]
+fn repeats_take_no_memory_and_so_need_no_scratch() {
+    let printed = "pear\t1\napple\t1\n".repeat(200_000);
+    let mut sorter = Sorter::new(Partitioning::WHOLE, Budget { memory_bytes: 200_000, scratch: "/nowhere".into() });
+    sorter.push(printed.as_bytes()).unwrap();
+    assert_eq!((sorter.lines(), sorter.bytes()), (400_000, printed.len() as u64));
+    let mut run = Vec::new();
+    sorter.finish(&mut run).unwrap();
+    assert!(run == ["apple\t1\n".repeat(200_000), "pear\t1\n".repeat(200_000)].concat().as_bytes());
 }
 
 #[test]
