@@ -16,6 +16,8 @@ use crate::datanodes::Datanodes;
 
 /// How long a question for every namenode waits for one that is silent.
 const SILENT_NAMENODE_TIME: Duration = Duration::from_secs(1);
+/// How long it goes on asking while all of them are.
+const SILENT_CLUSTER_TIME: Duration = Duration::from_secs(20);
 
 pub struct Cluster {
     pub host: Host,
@@ -60,8 +62,25 @@ impl Cluster {
         answers.into_iter().map(|(_, answer)| answer.map_err(link_error)).collect()
     }
 
+    /// Namenodes that all refuse are down. If they are silent instead, they or we may only be short of processor time.
     pub async fn status(&self) -> Result<Status> {
-        let patience = SILENT_NAMENODE_TIME.min(self.options.timeout);
+        let (deadline, mut patience) = (
+            self.host.now() + SILENT_CLUSTER_TIME.min(self.options.timeout),
+            SILENT_NAMENODE_TIME.min(self.options.timeout),
+        );
+        loop {
+            let asked = self.host.now();
+            let status = self.status_within(patience).await;
+            let met_silence = self.host.now() >= asked + 2 * patience;
+            patience *= 2;
+            if status.is_ok() || !met_silence || self.host.now() + 2 * patience > deadline {
+                return status;
+            }
+        }
+    }
+
+    /// Asks the coordinator, and failing that every namenode, with so much patience each time.
+    async fn status_within(&self, patience: Duration) -> Result<Status> {
         if let Ok(Response::Status(status)) = self.ask_until(&Request::Status, self.host.now() + patience).await
             && status.coordinator == Some(status.from)
         {

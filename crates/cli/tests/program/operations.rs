@@ -20,6 +20,15 @@ fn reports_add_up() {
 }
 
 #[test]
+fn status_outwaits_namenodes_that_are_all_held_up_for_a_while() {
+    let cluster = Cluster::new();
+    let status = cluster.sh("for node in nn1 nn2 nn3; do pactfs cluster pause --dir cluster $node; done >&2
+        (sleep 3; for node in nn1 nn2 nn3; do pactfs cluster resume --dir cluster $node; done) >&2 &
+        pactfs status");
+    assert!(status.contains("coordinator"), "{status}");
+}
+
+#[test]
 fn an_open_transaction_can_be_found_and_aborted() {
     let cluster = Cluster::new();
     let mut batch = cluster.batch();
