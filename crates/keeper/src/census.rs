@@ -2,11 +2,12 @@
 //!
 //! The rows count a block as short only once its copy has left them, which for a datanode that is down is after the
 //! grace. Until then the copy is *stranded*, and the blocks that need it are counted here, by going round the copies
-//! of the datanodes that are down. Each census takes a step itself, so it is exact while those fit in one page. With
-//! more, it rises from a page's worth as the first round goes on, and afterwards lags by a round.
+//! of the datanodes that are down. While the count is small each census takes a step itself, so it is exact if those
+//! copies fit in one page. With more, it rises from a page's worth as the first round goes on, and afterwards lags by a round.
 
 use std::sync::Arc;
 
+use pactfs_namespace::{Block, View};
 use pactfs_types::{BlockId, NodeName};
 
 use crate::registry::Presence;
@@ -22,7 +23,7 @@ pub struct Census {
 }
 
 /// The count of blocks that are short only because of stranded copies.
-#[derive(Default)]
+#[derive(Clone, Default, PartialEq)]
 pub struct Stranded {
     /// In order of name.
     down: Vec<NodeName>,
@@ -39,21 +40,52 @@ impl Stranded {
         self.this_round = self.this_round.saturating_sub(copies as u64);
         self.last_round = self.last_round.saturating_sub(copies as u64);
     }
+
+    fn blocks(&self) -> u64 {
+        self.this_round.max(self.last_round)
+    }
+
+    fn count_page(&mut self, view: View, mut rows: usize) {
+        while let Some(&datanode) = self.down.get(self.finished) {
+            for copy in view.copies_on(datanode, self.after).take(rows) {
+                self.this_round +=
+                    u64::from(view.block(copy.block).is_some_and(|block| self.counts_at(datanode, &block)));
+                self.after = Some(copy.block);
+                rows -= 1;
+            }
+            if rows == 0 {
+                return;
+            }
+            (self.finished, self.after) = (self.finished + 1, None);
+        }
+        (self.last_round, self.this_round, self.finished) = (self.this_round, 0, 0);
+    }
+
+    /// A block with several stranded copies is counted at the first.
+    fn counts_at(&self, datanode: NodeName, block: &Block) -> bool {
+        let stranded = || block.copies.iter().map(|copy| copy.0).filter(|it| self.down.binary_search(it).is_ok());
+        let lacks_copies = block.copies.len() - stranded().count() < block.wanted.into();
+        lacks_copies && !block.is_short() && stranded().min() == Some(datanode)
+    }
 }
 
 impl Shared {
     pub fn census(&self) -> Census {
-        let (live, down) = (self.those_that_are(Presence::Reporting).len(), self.those_that_are(Presence::Down));
+        let (live, down) = (self.those_that_are(Presence::Reporting), self.those_that_are(Presence::Down));
+        let (live, dead) = (live.len() as u32, down.len() as u32);
         // Stranded ones first: a block that becomes short meanwhile must not be missed by both.
-        let stranded = self.count_stranded_page(&down);
-        let under_replicated_blocks = stranded + self.view().counters().under_replicated_blocks;
-        Census { live: live as u32, dead: down.len() as u32, under_replicated_blocks }
+        let count = self.stranded_on(down);
+        let stranded = if count.blocks() < self.config.page as u64 { self.advance(count) } else { count.blocks() };
+        Census { live, dead, under_replicated_blocks: stranded + self.view().counters().under_replicated_blocks }
     }
 
     pub async fn count_stranded(self: Arc<Self>) {
         loop {
             self.tick().await;
-            self.count_stranded_page(&self.those_that_are(Presence::Down));
+            let (shared, count) = (self.clone(), self.stranded_on(self.those_that_are(Presence::Down)));
+            if !count.down.is_empty() {
+                self.host.blocking(move || shared.advance(count)).await;
+            }
         }
     }
 
@@ -61,32 +93,24 @@ impl Shared {
         self.registry.read().all().filter(|it| it.presence == presence).map(|it| it.name).collect()
     }
 
-    /// Takes one step of the round, and returns the best count that there is.
-    fn count_stranded_page(&self, down: &[NodeName]) -> u64 {
-        let (view, mut count) = (self.view(), self.stranded.lock());
+    /// The count so far, which starts afresh whenever a datanode goes down or comes back.
+    fn stranded_on(&self, down: Vec<NodeName>) -> Stranded {
+        let mut count = self.stranded.lock();
         if count.down != down {
-            *count = Stranded { down: down.to_vec(), ..Stranded::default() };
+            *count = Stranded { down, ..Stranded::default() };
         }
-        let mut rows_left = self.config.page;
-        while let Some(&datanode) = down.get(count.finished) {
-            for copy in view.copies_on(datanode, count.after).take(rows_left) {
-                let is_stranded = view.block(copy.block).is_some_and(|block| {
-                    let stranded =
-                        || block.copies.iter().map(|copy| copy.0).filter(|it| down.binary_search(it).is_ok());
-                    let lacks_copies = block.copies.len() - stranded().count() < block.wanted.into();
-                    // A block with several stranded copies is counted at the first.
-                    lacks_copies && !block.is_short() && stranded().min() == Some(datanode)
-                });
-                count.this_round += u64::from(is_stranded);
-                count.after = Some(copy.block);
-                rows_left -= 1;
-            }
-            if rows_left == 0 {
-                return count.this_round.max(count.last_round);
-            }
-            (count.finished, count.after) = (count.finished + 1, None);
+        count.clone()
+    }
+
+    /// Counts one more page, and returns the blocks. The disk is read under no lock, so the step is kept only if
+    /// nobody else has changed the count meanwhile.
+    fn advance(&self, before: Stranded) -> u64 {
+        let mut after = before.clone();
+        after.count_page(self.view(), self.config.page);
+        let (blocks, mut count) = (after.blocks(), self.stranded.lock());
+        if *count == before {
+            *count = after;
         }
-        (count.last_round, count.this_round, count.finished) = (count.this_round, 0, 0);
-        count.last_round
+        blocks
     }
 }

@@ -16,6 +16,10 @@ use pactfs_types::{BlockId, NodeName};
 
 use crate::shared::Shared;
 
+/// After a power cut every datanode wants slices flat out, from rows that are not in memory. They must leave the disk
+/// and the threads to commits.
+pub const SLICE_READERS: usize = 2;
+
 #[derive(Default)]
 pub struct Inventory {
     /// How far the pass has got.
@@ -72,24 +76,35 @@ impl Inventory {
 }
 
 impl Shared {
-    pub fn next_check(&self, name: NodeName) -> Option<Check> {
+    /// A datanode whose slice cannot be read soon is answered without one, and has another chance at its next report.
+    pub async fn next_check(self: &Arc<Self>, name: NodeName) -> Option<Check> {
+        let after = self.due_slice(name)?;
+        let _reading = self.host.timeout(self.config.tick, self.slice_readers.acquire()).await.ok()?;
+        let (shared, page) = (self.clone(), self.config.page.min(ITEMS_MAX));
+        let listed: Vec<_> =
+            self.host.blocking(move || shared.view().copies_on(name, after).take(page).collect()).await;
+        let through = listed.get(page - 1).map(|copy| copy.block);
+
+        let mut inventories = self.inventories.lock();
+        // Meanwhile fsck may have started the pass over.
+        let inventory = inventories.get_mut(&name).filter(|inventory| inventory.after == after)?;
+        // The answer to an earlier coordinator's check may still be on its way, and must not pass for this one's.
+        let id = self.host.random();
+        inventory.slice = Some(Slice { id, through, copies: listed.len() as u64 });
+        inventory.due = self.host.now() + self.config.inventory_gap;
+        Some(Check { id, after, through, listed, read: inventory.reading })
+    }
+
+    /// Where the datanode's next slice starts, if it is time for one.
+    fn due_slice(&self, name: NodeName) -> Option<Option<BlockId>> {
         let (now, gap) = (self.host.now(), self.config.inventory_gap);
         let inventoried = self.registry.read().is(name, |datanode| datanode.row.inventoried);
         let mut inventories = self.inventories.lock();
         // Staggered, so that a new coordinator does not start on all datanodes at once.
         let stagger = || gap.mul_f64(f64::from(self.host.random() as u16) / f64::from(u16::MAX));
         let inventory = inventories.entry(name).or_insert_with(|| Inventory { due: now + stagger(), ..<_>::default() });
-        if inventory.slice.is_some() || (inventoried && !inventory.reading && now < inventory.due) {
-            return None;
-        }
-        let page = self.config.page.min(ITEMS_MAX);
-        let listed: Vec<_> = self.view().copies_on(name, inventory.after).take(page).collect();
-        let through = listed.get(page - 1).map(|copy| copy.block);
-        // The answer to an earlier coordinator's check may still be on its way, and must not pass for this one's.
-        let id = self.host.random();
-        inventory.slice = Some(Slice { id, through, copies: listed.len() as u64 });
-        inventory.due = now + gap;
-        Some(Check { id, after: inventory.after, through, listed, read: inventory.reading })
+        let is_due = !inventoried || inventory.reading || now >= inventory.due;
+        (is_due && inventory.slice.is_none()).then_some(inventory.after)
     }
 
     /// Called once what the check found missing is out of the rows.

@@ -73,7 +73,7 @@ impl Shared {
 
         let is_idle = news.stored.is_empty() && news.deleted.is_empty();
         let verdicts = self.hear(name, incarnation, news).await?;
-        Ok(self.orders(&mut dialogue, name, verdicts, is_idle))
+        Ok(self.orders(&mut dialogue, name, verdicts, is_idle).await)
     }
 
     fn admit(&self, from: &Identity, report: &Report) -> Result<NodeName, Error> {
@@ -179,9 +179,15 @@ impl Shared {
         Orders::unheard(Turn { reign: self.reign, number: dialogue.turn }, self.filesystem, self.coordinator.now_ms())
     }
 
-    fn orders(&self, dialogue: &mut Dialogue, name: NodeName, verdicts: Vec<Verdict>, is_idle: bool) -> Orders {
+    async fn orders(
+        self: &Arc<Self>,
+        dialogue: &mut Dialogue,
+        name: NodeName,
+        verdicts: Vec<Verdict>,
+        is_idle: bool,
+    ) -> Orders {
         let delete = self.doomed(dialogue, name);
-        let check = self.next_check(name);
+        let check = self.next_check(name).await;
         let (ended, revoked) = {
             let mut watches = self.watches.lock();
             (watches.take_ended(name), watches.revoked_since(&mut dialogue.revocations_told))

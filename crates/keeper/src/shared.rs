@@ -17,13 +17,14 @@ use pactfs_types::{FilesystemId, NodeName, Reign, TxnId};
 use parking_lot::{Mutex, RwLock};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use tokio::sync::Semaphore;
 
 use crate::census::Stranded;
 use crate::compaction::Gatherings;
 use crate::evacuation::Rebalance;
 use crate::fetches::Fetches;
 use crate::fsck::Run;
-use crate::inventory::Inventory;
+use crate::inventory::{Inventory, SLICE_READERS};
 use crate::receipts::Losses;
 use crate::registry::Registry;
 use crate::reports::Dialogue;
@@ -46,6 +47,7 @@ pub struct Shared {
     /// For each datanode, the closing of the connection that brought its last report.
     pub hangups: Mutex<BTreeMap<NodeName, BoxFuture<'static, ()>>>,
     pub inventories: Mutex<BTreeMap<NodeName, Inventory>>,
+    pub slice_readers: Semaphore,
     pub losses: Mutex<Losses>,
     pub watches: Mutex<Watches>,
     pub fetches: Mutex<Fetches>,
@@ -66,6 +68,7 @@ impl Shared {
             dialogues: Mutex::default(),
             hangups: Mutex::default(),
             inventories: Mutex::default(),
+            slice_readers: Semaphore::new(SLICE_READERS),
             watches: Mutex::default(),
             fetches: Mutex::default(),
             rebalance: Mutex::default(),
