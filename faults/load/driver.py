@@ -21,6 +21,8 @@ THINK_S = 0.12
 TXNS_PER_GENERATION = 600
 GENERATIONS_KEPT = 12
 SLEEPERS, SLEEP_S = 12, 30
+# A new coordinator forgets no version until the sleepers' leases have run out, so some snapshots must live far longer.
+SNAPSHOT_PAUSES_S = [4, 30, 60]
 WIND_DOWN_S = 180
 
 
@@ -65,7 +67,8 @@ class Load:
                 self._repeat(self._on_mount, mount)
         for work in [self._race, self._mounted, self._mounted] if self.mounts else []:
             self._repeat(work)
-        self._repeat(self._at_snapshot)
+        for pause_s in SNAPSHOT_PAUSES_S:
+            self._repeat(self._at_snapshot, pause_s)
         for work in [self._probe, self._outlive_abort, self._turn_over, self._tidy, *[self._run_job] * JOBS_AT_ONCE]:
             self._repeat(work)
 
@@ -178,11 +181,11 @@ class Load:
             race(self.recorder, draw, self.mounts, folder)
         self._remove(folder)
 
-    def _at_snapshot(self, draw):
+    def _at_snapshot(self, draw, pause_s):
         """Reads a named snapshot now and then, while its files are overwritten and faults come and go."""
 
         def linger(_txn, _draw):
-            self._stopping.wait(draw.uniform(0, 4))
+            self._stopping.wait(draw.uniform(0, pause_s))
 
         with self._generation() as generation:
             steps = [part for step in generation.snapshot_steps(draw) for part in (linger, step)]
