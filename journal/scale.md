@@ -44,8 +44,7 @@ The first night there crawled once its reduces began, and one machine had opened
 Only then did we read the counters: 297,522 interrupted attempts. The test network had lost some links of about ten machines. From the code, not from a trace:
 one starved reduce strikes a holder off, which stops every reduce of that job that still lacks its input; the runs are recomputed, perhaps on another such
 worker; and a job with runs on all machines nearly always has one that somebody cannot reach. A run is saved only when it is lost a second time, and that
-is too slow a way out for thousands of runs. Untried: have a holder that one reduce cannot reach save its runs, and stop nobody; or let a job
-fall back to the filesystem after a few starved reduces. Either needs a test that cuts links between some pairs of many workers.
+is too slow a way out for thousands of runs. [cut-links.md](cut-links.md) says how it was mended.
 
 ## Idle memory
 
@@ -62,13 +61,29 @@ mimalloc returns memory only while allocating, and a thread only its own pages. 
 ## The crowd on 8 cores
 
 The first run of `scripts/crowd` ended before its fault: while 6,000 tasks started, at a load of 280, a `pactfs status` that the script was polling
-got no answer. That is a finding: nothing gives namenodes the processor before tasks on their machine. The script now says so and polls on,
-which is less strict before the fault, and as strict after it. In the second run every `status` was answered. It had every answer right, and no task was tried again,
-but it still **exits 1**: 173 attempts were reported as interrupted. Those that we looked at had lost to a duplicate a moment before.
-We suspect that a commit which lost its conflict was sent again, and answered as expired. We left the script's demand as it is.
+got no answer. For a while the script was made to poll on, which was wrong of us; it fails again now, and we looked for the cause instead.
+The kernel there shares the processor out by session, and each of the 1,000 nodes is one.
 
-Later we tested the suspicion. Without the ledger's `refused` bit, a repeat of a commit that lost is indeed told `expired`; with it, `conflict`, whether it comes
-during the decision, after it, or to a successor. The bit had landed (5af1a9d) minutes before that run, and we do not know which build the run used.
-A quarter of the crowd, 1,500 tasks on 4 cores, then passed, with 166 duplicates and nothing interrupted. On 3 cores that others were using too it failed in five runs
-of five, two without the bit and three with it, and on one core the job did not finish. In the one of those runs whose log we read, no attempt had expired: the scheduler had
-given up on starved workers 61 times and counted 738 attempts as interrupted, all but one of which carried on. The full size has not been run again.
+| tried, on one machine of 8 cores | slowest `status` | after the coordinator is killed | interrupted attempts |
+|---|---|---|---|
+| nothing, twice | not timed; 3.2 s | 22 s, 22 s | 506; none, once a repeated commit no longer seemed to have expired |
+| namenodes, arbiters and schedulers weigh as 28 sessions each | **no answer** | | |
+| all workers together weigh as 7 sessions, three times | 9.3 s; 1.0 s; not kept | **166 s, 80 s, 61 s** | **101,899; 7,193; 23,261** |
+
+We had guessed that the namenodes were starved. The second row says otherwise: they hung up on a `status` that had not finished its handshake, so it is
+the command itself that gets a thousandth of the machine. The third is what happens when workers are slower than the scheduler that times them.
+Neither was kept. The real fault was that `status` gave up after 2 s, and asked whether the cluster was running. Now it does so only if
+every namenode refuses, and while they are silent it asks again, for 14 s.
+
+Tasks now also run at a niceness of 5, below their worker's. On 32 machines of one core, two nights each took 11.2 and 10.7 s at 0, 11.6 and 9.8 s at 5,
+and 11.2 and 10.0 s at 19, which is no difference; but the needless duplicates were 9 and 5, then 2 and 0, then none. 19 would leave tasks nothing on a busy machine.
+
+## Costs that grew
+
+These were found by reading, and the choices are reasoned, not measured.
+
+| cost | at the target | what we did |
+|---|---|---|
+| A batch that made or deleted a named snapshot pinned all of them again, in the sequencer | up to 20,000 rows, twice for each job | it pins only the names that it changed |
+| Compaction looked at every open transaction, in the sequencer | 6,000 locks for each block that it rewrote | it looks before it queues; an older answer only merges fewer rows |
+| A takeover reads a row for each open session and named snapshot | some thousands, and at most 20,000 snapshots | left: it does not grow with the files, and the crowd's failover takes 0.1 to 0.5 s |
