@@ -45,7 +45,7 @@ request to the filesystem outstanding.
 
 | | a peer has finished | none has |
 |---|---|---|
-| asleep | after twice the peers' mean, at least 0.2 s | once asleep for 0.6 s and for half its life |
+| asleep | after twice the peers' mean, at least 0.2 s, or 0.1 s if a slot is spare | once asleep for 0.6 s and for half its life |
 | busy | after three times the mean, at least 1.5 s, if a slot is spare | never |
 
 A job has at most three duplicates, or a tenth of its attempts, at once. None starts while the scheduler's own reads of its lease are slow,
@@ -77,3 +77,50 @@ of its successor's 0.5 s of grace, and see its tasks handed out again. They now 
 
 A command that waits for the filesystem keeps its slot. In one troubled night at scale 0.4, on a heavily loaded machine, a patch task took 357 ms
 from its start to its commit for 12 ms of CPU, and a scatter task 202 ms for 47. That is the first place to look.
+
+## What faults cost the troubled night
+
+Each interrupted attempt now has a cause, which `pactfs bench night` counts. Three troubled nights at f11b079, on tmpfs and a machine so busy that their
+seconds (21 to 22) mean nothing. Shares are of the time that all attempts ran.
+
+| seeds 701, 702, 703 | attempts | share, % |
+|---|---|---|
+| interrupted by the filesystem, or by a conflict | **0, 0, 0** | |
+| lost with the killed worker | 16, 16, 15 | 0.5, 0.8, 0.6, with the next row |
+| reduces stopped since their input was lost with it | 6, 15, 6 | |
+| maps recomputed | 258, 355, 178 | 1.6, 2.6, 1.5 |
+| planted failures | 111, 127, 129 | 1.5, 1.6, 1.7 |
+| duplicates, for 12 sleepers | 13, 13, 12 | 0.9, 0.8, 0.9 for the losers |
+
+So neither the paused replica nor the killed coordinator interrupted an attempt. One duplicate on the first night was needless, long after both. On the
+second, one of the twelve tasks had two.
+
+**Another order would spare little.** We hoped that finishing jobs sooner would leave fewer runs exposed, and that starting the largest first would
+shorten the idle tail. Either effect is smaller than the noise of a real night, so this is **a model, not a measurement**: 32 slots, the night's
+sizes of jobs, task times within 40% of fixed means, no overheads, and a quarter of the runs lost at 70%. Means of 40 nights.
+
+| among a user's jobs | seconds | maps recomputed | idle tail, s |
+|---|---|---|---|
+| **fewest slots, then in turn: kept** | 10.68 | 263 | 0.06 |
+| reduces first | 10.66 | 226 | 0.06 |
+| fewest slots, then most work left | 10.61 | 197 | 0.06 |
+| least work left | 10.55 | 154 | 0.06 |
+| most work left | 10.78 | 353 | 0.08 |
+| ignoring users too: all jobs that shuffle first | 10.39 | 0 | 0.06 |
+
+The tail is one task long whatever the order, since a job can use every slot. The best order within users' shares gains 1%, and can
+starve a job, when shares between jobs are promised. The last row wins only by knowing when the worker will die.
+
+**Two waits were worth shortening.** A worker took no more work once 40 of its attempts were committing, which is a quarter of a second's worth, and a paused
+replica stalls commits for 0.6 s. The limit is there for memory, and quick tasks print little, so it now grows by about a second's worth of recent exits.
+And a sleeper's duplicate waited 0.2 s even with slots idle; then it now waits 0.1 s. Jobs that only sleep, so that the machine's load matters little,
+on 4 workers of 8 slots, in turn:
+
+| seconds | 7c2c3d2 | f11b079 |
+|---|---|---|
+| 2,000 maps of `sleep 0.04` | 2.87, 2.98, 2.82, 2.86 | 2.92, 2.80, 2.82, 2.86 |
+| the same, with a name-replica paused after 1 s | 3.13, 3.12, 3.13, 3.14 | **2.82, 2.84, 2.83, 2.87** |
+| 16 quick maps, of which one first sleeps 30 s | 0.30, 0.29, 0.31, 0.30 | **0.19, 0.20, 0.22, 0.23** |
+
+The two were not timed alone on a whole night. More commits now wait out the stall, so a troubled night's commit p99 is part of it: 372 to 435 ms in the nights
+above, and 249 ms in one before. The longest stall is unchanged.

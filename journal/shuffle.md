@@ -81,7 +81,7 @@ several holders, should that change.
 
 **Finishing reduces sooner.** In six runs, 17%, 22%, 28%, 30%, 43% and 69% of the lost runs belonged to jobs that had begun to reduce.
 Putting reduces first could spare at most those, so about 1% of the night; the rest belong to jobs still mapping, which fair shares
-keep open side by side. Not tried.
+keep open side by side. A model of other orders agrees: [scheduling.md](scheduling.md).
 
 ## How we know that it is right
 
