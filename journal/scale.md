@@ -28,7 +28,7 @@ timed out and attempts were lost. The scheduler had sat at exactly one core for 
 Handing out one reduce of a sort searched every map's samples twice, under the board's lock and out of the cache. That is maps times reduces: nothing
 at 6,000 tasks, and sixteen times as much at 24,000. Now `Routes::new`, which already ran outside the lock, does all the searching, one run at a time.
 The scheduler also got four threads. The night of seed 1 went from 17.7 s to 14.9 s, and none of the four quiet nights that followed at that size lost an attempt.
-The price is 24 bytes for each pair of a map and a reduce that have lines in common. No test holds this, since only speed shows it.
+The price is 24 bytes for each pair of a map and a reduce that have lines in common. Only speed shows the fault itself, so its test checks that the routes keep nothing that could be searched.
 
 ## Not the shuffle, at 128
 
