@@ -108,7 +108,6 @@ impl Coordinator {
     pub async fn answer(self: Arc<Self>, call: Call<protocol::Coordinator>) -> Result<Response, Refusal> {
         let peer = &*call.peer;
         match call.request {
-            Request::Query { as_user, at, steps } => self.query(peer, rights_of(peer, as_user)?, at, steps).await,
             Request::OpenSession { as_user } => self.open_session(peer, as_user).await,
             Request::Renew(renewal) => self.renew(peer, renewal).await,
             Request::CloseSession { session } => {
@@ -150,8 +149,8 @@ impl Coordinator {
                 let agree = self.leadership.compare_replicas().await;
                 agree.map(Response::ReplicasAgree).map_err(|error| Refusal::Busy(error.message))
             }
-            Request::AwaitReign { .. } | Request::Status | Request::DeclareLost { .. } => {
-                unreachable!("every namenode answers these itself")
+            Request::Query { .. } | Request::AwaitReign { .. } | Request::Status | Request::DeclareLost { .. } => {
+                unreachable!("the namenode routes these itself")
             }
         }
     }

@@ -136,7 +136,11 @@ impl Node {
                 self.replica.declare_lost(namenode)?;
                 Ok(Response::Done)
             }
-            _ => self.coordinator().ok_or(Refusal::NotCoordinator)?.answer(call).await,
+            Request::Query { as_user, at, steps } => {
+                self.coordinator().ok_or(Refusal::NotCoordinator)?.query(&call.peer, as_user, at, steps).await
+            }
+            // Boxed, or every query would carry room for the largest of the others.
+            _ => Box::pin(self.coordinator().ok_or(Refusal::NotCoordinator)?.answer(call)).await,
         }
     }
 

@@ -8,7 +8,7 @@ use pactfs_types::op::{Answer, Op, Step, StepResult};
 use pactfs_types::ticket::{Bearer, ReadTicket};
 use pactfs_types::{Error, Identity, User};
 
-use crate::coordinator::Coordinator;
+use crate::coordinator::{Coordinator, rights_of};
 use crate::pins::Pin;
 use crate::sessions::OpenTxn;
 
@@ -23,17 +23,21 @@ impl Coordinator {
     pub(crate) async fn query(
         &self,
         peer: &Identity,
-        user: User,
+        as_user: Option<User>,
         at: Option<String>,
         steps: Vec<Step>,
     ) -> Result<Response, Refusal> {
+        let user = rights_of(peer, as_user)?;
         check_count(&steps)?;
         let pin = self.pin(at.as_deref());
         // First, so that requests which wait for it hold no answers meanwhile.
         self.leadership.confirm().await?;
         let pin = pin?;
-        let transaction = Transaction::for_query(Arc::new(user), pin.snapshot.clone());
-        let (_, mut results) = self.run_steps(transaction, steps.into(), true).await;
+        let transaction = || Transaction::for_query(Arc::new(user), pin.snapshot.clone());
+        let mut results = match is_brief(&steps) {
+            true => run_all(&mut transaction(), &steps, true),
+            false => Box::pin(self.run_steps(transaction(), steps.into(), true)).await.1,
+        };
         // The snapshot stays whole in our store only for as long as we are not deposed.
         if self.leadership.is_deposed() {
             return Err(Refusal::NotCoordinator);

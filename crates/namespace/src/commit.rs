@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use pactfs_types::config::{BLOCK_BYTES_MIN, COPIES_MIN};
 use pactfs_types::op::Kind;
-use pactfs_types::{BlockId, Error, InodeId, Result};
+use pactfs_types::{BlockId, Error, InodeId, Result, TxnId};
 
 use crate::blocks::{NewBlock, References};
 use crate::chores::Chore;
@@ -39,6 +39,15 @@ struct FileChange<'t> {
     replaced: Vec<StoredExtent>,
 }
 
+pub(crate) fn too_large(txn: TxnId) -> String {
+    format!(
+        "transaction {txn} changes more than {} MiB of metadata, as about 60,000 small files do; split the work into \
+         several transactions, such as one `put -r` or `cp -r` for each subfolder, and for all to appear at once, \
+         gather them under another name and `mv` that into place",
+        COMMIT_BYTES_MAX >> 20
+    )
+}
+
 impl Draft {
     /// Commits a transaction, unless something that it read has changed. If this fails the batch is as it was.
     ///
@@ -61,10 +70,7 @@ impl Draft {
         let named_pins = self.count_named_pins(transaction)?;
 
         if !self.change_within(COMMIT_BYTES_MAX, |draft| draft.apply(transaction, &files, &blocks)) {
-            let (id, limit) = (transaction.id(), COMMIT_BYTES_MAX >> 20);
-            return Err(Error::no_space(format!(
-                "transaction {id} changes more than {limit} MiB of metadata; split the work into several transactions"
-            )));
+            return Err(Error::no_space(too_large(transaction.id())));
         }
         if let Some(count) = named_pins {
             self.counters.named_pins = count;

@@ -28,7 +28,7 @@ pub use self::reads::Contested;
 use self::reads::{READS_MAX, Reads};
 pub(crate) use self::writes::Touch;
 use self::writes::Writes;
-use crate::commit::COMMIT_BYTES_MAX;
+use crate::commit::too_large;
 use crate::key::{Key, Table};
 use crate::rows::Inode;
 use crate::sequencer::Draft;
@@ -168,14 +168,17 @@ impl Transaction {
     }
 
     fn check_size(&self) -> Result<()> {
-        let excess = if self.writes.is_too_large() {
-            format!("changes more than {} MiB of metadata", COMMIT_BYTES_MAX >> 20)
+        if self.writes.is_too_large() {
+            Err(Error::invalid(too_large(self.id)))
         } else if self.reads.overflowed() {
-            format!("has read more than {READS_MAX} names and ranges, and so cannot write")
+            Err(Error::invalid(format!(
+                "transaction {} has read more than {READS_MAX} names and ranges, and so cannot write; \
+                 split the work into several transactions",
+                self.id
+            )))
         } else {
-            return Ok(());
-        };
-        Err(Error::invalid(format!("transaction {} {excess}; split the work into several transactions", self.id)))
+            Ok(())
+        }
     }
 
     /// Checks that everything read is the same in the draft's rows.
