@@ -1,9 +1,11 @@
 # The mount
 
-Every figure is from a 32-core virtual machine that was compiling and testing other things (load 70 to 120), with all nodes on it.
+Unless it says otherwise, every figure is from a 32-core virtual machine that was compiling and testing other things (load 70 to 120), with all nodes on it.
 Choices without figures are reasoned, not measured.
 
-## Large reads and writes: the target is met only for writes
+## Large reads and writes: at first the target was met only for writes
+
+[The last section](#reaching-half-the-librarys-speed) has the present figures.
 
 The aim was half the client library's speed. On so busy a machine a FUSE request is mostly three waits for a core, so we also ran
 cluster, mount and benchmark under `chrt -r 1`, to stand in for a quiet one. `pactfs bench mount --scale 0.5` at fc0d1ab, MB/s, two runs:
@@ -52,7 +54,7 @@ second transaction, so it does rename; nobody else can see that, and the name is
 ## What the kernel may cache
 
 No names, so that a commit is seen at once: a stat two folders deep took 3.8 ms on the busy machine, and making a small file 24 ms. Stats for
-20 ms, or every read(2) would ask the coordinator. No write-back cache, under which the kernel trusts its own size over another mount's.
+20 ms (since then, in transactions only), or every read(2) would ask the coordinator. No write-back cache, under which the kernel trusts its own size over another mount's.
 Folders' names could be cached safely, since `Expect` catches a stale one; that is the next thing to try for deep trees.
 
 ## Nothing stays mounted
@@ -136,3 +138,46 @@ prefer a rare hang that shows to zeros that do not.
 **A folder that another had moved could not be renamed**, as the independent check found (`ESTALE`, 15 times in 2.5 minutes). Shown a
 folder that it has in another parent, the kernel moves its entry, but only *tries* the rename lock, which the asking `rename` holds.
 Having it drop the old entry first would wait for that same rename. So a folder now has a node for each parent that it is found in.
+
+The same check once saw `EIO` from a `close` that met a failover. A refusal that is repeated to a new coordinator has lost its reason,
+and reads as a conflict; the mount now looks whether the file has gone, and says `ESTALE` if so. That is reasoned from the log, and has
+no test of its own.
+
+## Reaching half the library's speed
+
+With direct I/O the kernel sends one request at a time, so a lone reader's speed is one over a sum: waking the receiving thread, waking
+a task's thread, copying, and waking the reader. A buffer that is not aligned to a page makes two requests of each MiB. We guessed that
+fetching was too slow or the threads too few. Neither: a trip took 160 µs with no bytes to speak of, and the copy about 600 µs for
+each MiB, a third of it in finding our pages one by one.
+
+One reader of a file in memory, on a busy machine (load 50 to 170) under real-time priority. MB/s, the median of five; two figures are two
+trials, and differences under a fifth are noise:
+
+| by size of read(2) | 1 MiB, unaligned | 8 KiB |
+|---|---|---|
+| every request a task, two receivers (67d0ed7's way) | 1,028, 1,116 | 46, 46 |
+| answered by the receiver, of two | 1,376 | 92 |
+| of eight | 1,111 | 80 |
+| of four, each staying awake for the next | 1,419 | 104 |
+| one receiver, staying awake | 1,812, 1,579 | 205 |
+| that, with huge pages | 2,320, 2,208 | |
+| one receiver that sleeps, pinned to the reader's core | 2,231 | 334 |
+
+More receivers were *slower*, presumably since the kernel wakes the one that has slept longest. Pinning is best for small reads, but
+takes pinning the reader too. One receiver that served everything gave eight readers only 1,969 MB/s, against 3,400 or more with tasks,
+so it serves a transfer only while there is no other. It stays awake only if the last transfer came within 0.5 ms, so a program that
+computes between reads costs nothing. The variants were switches in one trial build, and were not kept.
+
+On a quiet machine, alternately, `pactfs bench mount` before (67d0ed7) and after (bcef336); the mount's share of the library's speed:
+
+| | reads before | reads after | writes before | writes after |
+|---|---|---|---|---|
+| one file, data in memory | 57, 51, 51% | 66, 70, 69% | 62, 55, 58% | 90, 85, 83% |
+| eight files, in memory | 76, 81, 84% | 76, 77, 96% | 97, 97, 95% | 96, 103, 95% |
+| one file of 64 MiB, on disk | 55, 60, 58% | 83, 70, 78% | 77, 82, 82% | 100, 90, 116% |
+
+So on a quiet machine the old code had just reached half already; nobody had measured it there. The margin depends on the library:
+on the busy machine under real-time priority that read at 3,700 MB/s, and the new mount got 45 and 47% of it, up from 33%.
+
+Not built: serving read(2) from the page cache, filled from several threads. It is the only way we know past one thread's copying, and
+to small reads at memory's speed. But it would put every read at the mercy of the two gaps that mappings and `sendfile` have.
