@@ -17,7 +17,8 @@ machine, as their entries say.
 |---|---|
 | [block-store](block-store.md) | A file for each block, or segments? |
 | [tickets](tickets.md) | What can a datanode judge without a clock? |
-| [client-uploads](client-uploads.md) | Is that datanode paused, or only busy? |
+| [client-uploads](client-uploads.md) | Is that datanode paused, or only busy, even past overload? |
+| [sending-copies](sending-copies.md) | Does the client send every copy, or do datanodes pass them along? |
 | [compression](compression.md) | Which codec, and where? |
 | [block-references](block-references.md) | When can nothing reach a block? |
 | [reclaim-and-repair](reclaim-and-repair.md) | What do datanodes delete and copy, and on whose word? |

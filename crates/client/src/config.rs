@@ -17,8 +17,6 @@ pub const CLUSTER_VARIABLE: &str = "PACTFS_CLUSTER";
 pub const TRANSACTION_VARIABLE: &str = "PACTFS_TXN";
 /// The environment variable that, set to `off`, clears [`Options::compress`].
 const COMPRESSION_VARIABLE: &str = "PACTFS_COMPRESSION";
-/// The environment variable that, set to `chain`, sets [`Options::chain`].
-const COPIES_VARIABLE: &str = "PACTFS_COPIES";
 
 /// The contents of a `client.toml`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -82,18 +80,12 @@ pub struct Options {
     pub upload_bytes_max: u32,
     /// Whether to compress what this client writes. It reads either kind.
     pub compress: bool,
-    /// Whether datanodes pass a block along to each other, rather than each getting it from this client.
-    pub chain: bool,
 }
 
 impl Options {
     /// The defaults, but without compression if `PACTFS_COMPRESSION` is `off`.
     pub fn from_env() -> Self {
-        Self {
-            chain: std::env::var_os(COPIES_VARIABLE).is_some_and(|value| value == "chain"),
-            compress: std::env::var_os(COMPRESSION_VARIABLE).is_none_or(|value| value != "off"),
-            ..Self::default()
-        }
+        Self { compress: std::env::var_os(COMPRESSION_VARIABLE).is_none_or(|value| value != "off"), ..Self::default() }
     }
 }
 
@@ -112,7 +104,6 @@ impl Default for Options {
             buffer_bytes_max: 64 << 20,
             upload_bytes_max: 48 << 20,
             compress: true,
-            chain: false,
         }
     }
 }

@@ -183,10 +183,6 @@ impl Peer {
         self.channels[0].addr() == info.addr && self.machine == info.host && self.rack == info.rack
     }
 
-    pub fn addr(&self) -> &str {
-        self.channels[0].addr()
-    }
-
     pub fn calls_in_flight(&self) -> usize {
         self.calls_in_flight.load(Ordering::Relaxed)
     }

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::channel::oneshot;
 use futures::{StreamExt, stream};
 use pactfs_host::Instant;
 use pactfs_net::CallError;
@@ -19,7 +18,7 @@ use pactfs_types::datanode::{Put, ReadPermit, Refusal, Request, Response};
 use pactfs_types::ticket::{Receipt, Signed, WriteTicket};
 use pactfs_types::{BlockId, Error, NodeName, Result};
 
-use crate::cluster::{Cluster, unexpected};
+use crate::cluster::unexpected;
 use crate::codec::StoredBlock;
 use crate::datanodes::{CallFailure, Lane, Peer};
 use crate::fetch::{Miss, Source, Want, fetch};
@@ -187,36 +186,21 @@ impl Upload {
     }
 
     fn start_puts(&mut self) {
-        let Some(ticket) = self.ticket.clone() else { return };
-        let peers: Vec<_> = std::iter::from_fn(|| self.choose()).collect();
-        let (cluster, mut upstream) = (&self.tickets.cluster, None);
-        for (place, peer) in peers.iter().enumerate() {
-            let (ticket, content) = (ticket.clone(), self.content.clone());
-            if !cluster.options.chain {
-                self.puts.start(peer.name, peer.clone(), Lane::Write, put(peer.clone(), ticket, content, Vec::new()));
-                continue;
+        let Some(ticket) = &self.ticket else { return };
+        loop {
+            let expected = self.receipts.len() + self.counted_on();
+            let needed = expected < COPIES_MIN.into() || (self.counted_on() == 0 && !self.is_safe());
+            if !needed && expected >= self.copies.into() {
+                return;
             }
-            let onward = peers[place + 1..].iter().map(|peer| peer.addr().to_owned()).collect();
-            let (stored, has_stored) = oneshot::channel();
-            let upstream = upstream.replace(Upstream { peer: peer.clone(), has_stored });
-            let link = Link { cluster: cluster.clone(), peer: peer.clone(), upstream, onward, stored };
-            self.puts.start(peer.name, peer.clone(), Lane::Write, link.store(ticket, content));
+            let crowds = |peer: &Peer| needed && !self.receipts.is_empty() && !self.is_apart(peer.name);
+            let ranked =
+                self.candidates.iter().enumerate().map(|(place, peer)| (peer.is_suspect(), crowds(peer), place));
+            let Some((_, _, place)) = ranked.min().filter(|&(suspect, ..)| needed || !suspect) else { return };
+            let peer = self.candidates.remove(place);
+            self.running.insert(peer.name, true);
+            self.puts.start(peer.name, peer.clone(), Lane::Write, put(peer, ticket.clone(), self.content.clone()));
         }
-    }
-
-    /// The next datanode to give a copy to, if one is wanted.
-    fn choose(&mut self) -> Option<Arc<Peer>> {
-        let expected = self.receipts.len() + self.counted_on();
-        let needed = expected < COPIES_MIN.into() || (self.counted_on() == 0 && !self.is_safe());
-        if !needed && expected >= self.copies.into() {
-            return None;
-        }
-        let crowds = |peer: &Peer| needed && !self.receipts.is_empty() && !self.is_apart(peer.name);
-        let ranked = self.candidates.iter().enumerate().map(|(place, peer)| (peer.is_suspect(), crowds(peer), place));
-        let (_, _, place) = ranked.min().filter(|&(suspect, ..)| needed || !suspect)?;
-        let peer = self.candidates.remove(place);
-        self.running.insert(peer.name, true);
-        Some(peer)
     }
 
     /// Safe to cancel.
@@ -243,88 +227,22 @@ impl Upload {
     }
 }
 
-/// One datanode of a chain.
-struct Link {
-    cluster: Arc<Cluster>,
-    peer: Arc<Peer>,
-    upstream: Option<Upstream>,
-    onward: Vec<String>,
-    stored: oneshot::Sender<()>,
-}
-
-struct Upstream {
-    peer: Arc<Peer>,
-    has_stored: oneshot::Receiver<()>,
-}
-
-impl Link {
-    /// Waits for the copy to come down the chain. Should it not, the rest of the chain starts again from here.
-    async fn store(self, ticket: Signed<WriteTicket>, content: Arc<StoredBlock>) -> Stored {
-        let Self { cluster, peer, upstream, onward, stored } = self;
-        let mut receipt = None;
-        if let Some(upstream) = upstream {
-            let request = Request::AwaitCopy(ticket.clone());
-            tokio::select! {
-                biased;
-                answer = peer.call(Lane::Write, &request, Bytes::new()) => {
-                    if let Ok((Response::Stored(signed), _)) = answer {
-                        receipt = Some(checked(signed, &peer, &ticket, &content)?);
-                    }
-                }
-                () = upstream.broken(&cluster) => {}
-            }
-        }
-        let receipt = match receipt {
-            Some(receipt) => receipt,
-            None => put(peer, ticket, content, onward).await?,
-        };
-        _ = stored.send(());
-        Ok(receipt)
-    }
-}
-
-impl Upstream {
-    /// Resolves when it has failed or stalled, or has had the block for so long that the link must be dead or slow.
-    async fn broken(self, cluster: &Cluster) {
-        let started = cluster.host.now();
-        tokio::select! {
-            biased;
-            stored = self.has_stored => if stored.is_ok() {
-                let patience = (cluster.host.now() - started).max(cluster.options.stuck_after / 2);
-                cluster.host.sleep(patience).await;
-            },
-            () = self.peer.stalled(Lane::Write) => {}
-        }
-    }
-}
-
-fn checked(receipt: Signed<Receipt>, peer: &Peer, ticket: &Signed<WriteTicket>, content: &StoredBlock) -> Stored {
-    let Receipt { copy, datanode, bytes, checksum, .. } = receipt.claim;
-    let fits =
-        (copy.block, datanode, bytes, checksum) == (ticket.claim.block, peer.name, content.bytes, content.checksum);
-    if fits { Ok(receipt) } else { Err(CallFailure::Lost(CallError::Malformed)) }
-}
-
 /// Sends one copy.
-async fn put(peer: Arc<Peer>, ticket: Signed<WriteTicket>, content: Arc<StoredBlock>, onward: Vec<String>) -> Stored {
+async fn put(peer: Arc<Peer>, ticket: Signed<WriteTicket>, content: Arc<StoredBlock>) -> Stored {
     let StoredBlock { ref parts, bytes: block_bytes, checksum: block_sum } = *content;
     let put_part = |number: usize| {
         let (offset, chunks) = (parts[number].range().start, parts[number].table().to_vec());
-        let request = Request::Put(Put {
-            ticket: ticket.clone(),
-            block_bytes,
-            block_sum,
-            offset,
-            chunks,
-            onward: onward.clone(),
-        });
+        let request = Request::Put(Put { ticket: ticket.clone(), block_bytes, block_sum, offset, chunks });
         let (peer, body) = (&peer, parts[number].body().clone());
         async move { peer.call(Lane::Write, &request, body).await }
     };
     let mut answers = stream::iter(0..parts.len()).map(put_part).buffer_unordered(PARTS_AT_ONCE);
     while let Some(answer) = answers.next().await {
         if let (Response::Stored(receipt), _) = answer? {
-            return checked(receipt, &peer, &ticket, &content);
+            let expected = (ticket.claim.block, peer.name, block_bytes, block_sum);
+            let Receipt { copy, datanode, bytes, checksum, .. } = receipt.claim;
+            let fits = (copy.block, datanode, bytes, checksum) == expected;
+            return if fits { Ok(receipt) } else { Err(CallFailure::Lost(CallError::Malformed)) };
         }
     }
     // It took every part and yet lacks some: it restarted in between.

@@ -13,7 +13,6 @@ mod config;
 mod fetch;
 mod gate;
 mod ledger;
-mod relay;
 mod reporter;
 mod scrub;
 mod service;
@@ -31,7 +30,6 @@ use pactfs_types::keeper::Location;
 pub use crate::config::{Config, Tunables};
 use crate::fetch::Fetcher;
 use crate::gate::Gate;
-use crate::relay::Relay;
 use crate::reporter::Reporter;
 use crate::service::Service;
 use crate::store::BlockStore;
@@ -65,7 +63,6 @@ impl Datanode {
             receipt_key: config.receipt_key,
             gate: gate.clone(),
             store: store.clone(),
-            relay: Relay::new(host.clone(), network.clone()),
             received_bytes: Default::default(),
             sent_bytes: Default::default(),
         });

@@ -9,10 +9,9 @@ use pactfs_net::{Call, Reply};
 use pactfs_types::datanode::{BlockRange, Datanode, GET_BYTES_MAX, Put, Refusal, Request, Response};
 use pactfs_types::keeper::StoredCopy;
 use pactfs_types::ticket::{Bearer, Key, Receipt, Signed, WriteTicket};
-use pactfs_types::{BlockId, Identity, Incarnation, NodeName, Role};
+use pactfs_types::{BlockId, Incarnation, NodeName};
 
 use crate::gate::Gate;
-use crate::relay::Relay;
 use crate::store::{BlockStore, Part, Whole};
 
 const GET_RANGES_MAX: usize = 4096;
@@ -24,7 +23,6 @@ pub struct Service {
     pub receipt_key: Key,
     pub gate: Arc<Gate>,
     pub store: Arc<BlockStore>,
-    pub relay: Relay,
     pub received_bytes: AtomicU64,
     pub sent_bytes: AtomicU64,
 }
@@ -33,8 +31,7 @@ impl Service {
     pub async fn answer(self: Arc<Self>, call: Call<Datanode>) -> Reply<Datanode> {
         let bearer = Bearer::of(&call.peer);
         match call.request {
-            Request::Put(put) => Reply::new(self.put(writer_of(&put.ticket, &call.peer), put, call.body).await),
-            Request::AwaitCopy(ticket) => Reply::new(self.await_copy(bearer, &ticket).await),
+            Request::Put(put) => Reply::new(self.put(bearer, put, call.body).await),
             Request::SignAgain(ticket) => Reply::new(self.sign_again(bearer, &ticket)),
             Request::Get(ranges) => self.get(bearer, &ranges).await,
             Request::AskAfter(block) => Reply::new(self.ask_after(block)),
@@ -45,17 +42,8 @@ impl Service {
         let block = self.gate.admit_put(&put.ticket, bearer, self.host.now())?;
         self.received_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
         let whole = Whole { block, bytes: put.block_bytes, checksum: Some(put.block_sum) };
-        let part = Part::new(whole, put.offset, put.chunks.clone(), body.clone())?;
-        self.relay.pass_on(put, body);
-        let Some(stored) = self.store.put(part).await? else { return Ok(Response::PartTaken) };
-        self.relay.announce(block);
-        Ok(self.receipt(stored))
-    }
-
-    async fn await_copy(&self, bearer: Bearer, ticket: &Signed<WriteTicket>) -> Result<Response, Refusal> {
-        let block = self.gate.admit_put(ticket, bearer, self.host.now())?;
-        self.relay.await_arrival(block, || self.store.held(block).is_some()).await;
-        Ok(self.receipt(self.store.held(block).ok_or(Refusal::NoCopy)?.vouch()?))
+        let part = Part::new(whole, put.offset, put.chunks, body)?;
+        Ok(self.store.put(part).await?.map_or(Response::PartTaken, |stored| self.receipt(stored)))
     }
 
     fn sign_again(&self, bearer: Bearer, ticket: &Signed<WriteTicket>) -> Result<Response, Refusal> {
@@ -88,10 +76,4 @@ impl Service {
         let receipt = Receipt { copy, bytes, checksum, datanode: self.name, incarnation: self.incarnation };
         Response::Stored(self.receipt_key.sign(receipt))
     }
-}
-
-/// A datanode that a ticket names may pass a part on for the ticket's bearer.
-fn writer_of(ticket: &Signed<WriteTicket>, peer: &Identity) -> Bearer {
-    let is_link = peer.role == Role::Datanode && ticket.claim.datanodes.iter().any(|name| **name == *peer.name);
-    if is_link { ticket.claim.bearer } else { Bearer::of(peer) }
 }

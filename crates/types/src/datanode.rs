@@ -31,8 +31,6 @@ pub enum Request {
     SignAgain(Signed<WriteTicket>),
     /// Asks after a `Put` that has had no answer. Answered by `Queued` while a part of the block awaits the disk.
     AskAfter(BlockId),
-    /// Answered by `Stored` once another datanode has passed the block on to this one, or by `NoCopy` after seconds.
-    AwaitCopy(Signed<WriteTicket>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,8 +40,6 @@ pub struct Put {
     pub block_sum: u32,
     pub offset: u32,
     pub chunks: Vec<Chunk>,
-    /// The addresses of the datanodes that the part is to be passed along to, in order. Nobody answers for that.
-    pub onward: Vec<String>,
 }
 
 /// Whole chunks of a block; see [`crate::checksum::whole_chunks`].

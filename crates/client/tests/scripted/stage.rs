@@ -172,7 +172,7 @@ async fn act_datanode(world: Arc<Mutex<World>>, place: usize, call: Call<Datanod
         }
         datanode::Request::SignAgain(ticket) => Reply::new(disk.sign(name, ticket.claim.block)),
         datanode::Request::Get(ranges) => disk.get(&ranges),
-        datanode::Request::AskAfter(_) | datanode::Request::AwaitCopy(_) => Reply::new(Err(datanode::Refusal::NoCopy)),
+        datanode::Request::AskAfter(_) => Reply::new(Err(datanode::Refusal::NoCopy)),
     }
 }
 

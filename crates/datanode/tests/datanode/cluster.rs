@@ -211,6 +211,5 @@ pub fn put_request(block: &Block, number: usize, ticket: Signed<WriteTicket>) ->
         block_sum: block.whole().checksum.unwrap(),
         offset: number as u32 * datanode::PART_BYTES,
         chunks: block.stored(number).table().to_vec(),
-        onward: Vec::new(),
     }
 }

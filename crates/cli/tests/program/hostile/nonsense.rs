@@ -128,7 +128,7 @@ async fn a_datanode_takes_any_request_that_has_a_good_ticket() {
                     ranges.iter_mut().for_each(|range| range.permit = ReadPermit::Writer(ticket.clone()));
                 }
                 datanode::Request::SignAgain(wild) if fuzzer.one_in(2) => *wild = ticket.clone(),
-                datanode::Request::SignAgain(_) | datanode::Request::AskAfter(_) | datanode::Request::AwaitCopy(_) => {}
+                datanode::Request::SignAgain(_) | datanode::Request::AskAfter(_) => {}
             }
             _ = datanode.call_with_body(&request, body, LONG).await.expect("it answers");
         }
