@@ -1,12 +1,13 @@
 //! The lines that a sorter has in memory.
 //!
-//! Text is read straight into one buffer. What gets sorted is one integer for each line: ten bytes of its key, then its
-//! number, which makes any sort stable. Lines that tie are given ten bytes from where they first differ and sorted
-//! again, so no comparison ever reads the text. Lines that come in order, as a combiner's do, cost one pass.
+//! Text is read straight into one buffer. What gets sorted is an [`Entry`] for each line, which holds ten bytes of its
+//! key. Lines that tie are given ten bytes from where they first differ and sorted again, so no comparison ever reads
+//! the text. Lines that come in order, as a combiner's do, are only checked.
 
 use std::hint::black_box;
 use std::io::{self, Read, Write};
 
+use super::entry::{self, Entry};
 use super::key::{Digit, WORD_BYTES, common_bytes};
 use super::line::{Line, Scan};
 use super::outlet::Outlet;
@@ -20,7 +21,7 @@ const MEMORY_BYTES_MAX: usize = 2 << 30;
 /// Keeps every count within a `u32`.
 const SEEN_LINES_MAX: usize = 1 << 31;
 /// A line, and what sorting wants beside it.
-const BYTES_PER_LINE: usize = size_of::<Line>() + size_of::<Entry>() + size_of::<u32>();
+const BYTES_PER_LINE: usize = size_of::<Line>() + 2 * size_of::<Entry>();
 /// Lines are fetched for writing this many at a time.
 const GROUP_LINES: usize = 64;
 
@@ -107,10 +108,12 @@ impl Batch {
     /// Writes the whole lines as a run and forgets them. Returns where each section ended.
     pub fn drain_sorted(&mut self, sections: usize, out: &mut dyn Write) -> Result<Vec<u64>> {
         self.repeats = Repeats::default();
-        let (mut entries, entry_ends) = self.entries_by_section(sections);
+        let depth = self.depth_of_difference(0..self.lines.len(), 0);
+        let (mut entries, entry_ends) = self.entries_by_section(sections, depth);
         let (mut outlet, mut ends, mut start) = (Outlet::new(out), Vec::with_capacity(sections), 0);
+        let mut spare = Vec::new();
         for end in entry_ends {
-            self.sort(&mut entries[start..end]);
+            self.sort(&mut entries[start..end], depth, &mut spare);
             entries[start..end].chunks(GROUP_LINES).try_for_each(|group| self.write(group, &mut outlet))?;
             ends.push(outlet.bytes());
             start = end;
@@ -136,21 +139,15 @@ impl Batch {
     }
 
     /// An entry for each line, section after section, and where among them each section ends.
-    fn entries_by_section(&self, sections: usize) -> (Vec<Entry>, Vec<usize>) {
-        let entries = (0..self.lines.len()).map(|number| self.entry(number, 0));
+    fn entries_by_section(&self, sections: usize, depth: usize) -> (Vec<Entry>, Vec<usize>) {
+        let entries = (0..self.lines.len()).map(|number| self.entry(number, depth));
         if sections == 1 {
             return (entries.collect(), vec![self.lines.len()]);
         }
         let homes: Vec<u32> = self.lines.iter().map(|line| section_of(line.key(&self.text), sections) as u32).collect();
-        let mut next = vec![0; sections];
-        homes.iter().for_each(|&home| next[home as usize] += 1);
-        next.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
-        let mut dealt = vec![Entry(0); self.lines.len()];
-        for (entry, home) in entries.zip(homes) {
-            dealt[next[home as usize]] = entry;
-            next[home as usize] += 1;
-        }
-        (dealt, next)
+        let (mut dealt, mut ends) = (vec![Entry::default(); self.lines.len()], vec![0; sections]);
+        entry::deal(entries, homes.iter().map(|&home| home as usize), &mut ends, &mut dealt);
+        (dealt, ends)
     }
 
     #[inline(always)]
@@ -159,14 +156,14 @@ impl Batch {
         Entry::new(Digit::new(&line.onward(&self.text)[depth..], line.key_bytes as usize - depth), number)
     }
 
-    fn sort(&self, entries: &mut [Entry]) {
+    fn sort(&self, entries: &mut [Entry], depth: usize, spare: &mut Vec<Entry>) {
         // A list and not recursion, since keys may part ways at a million depths.
-        let (mut next, mut unsorted) = (Some((entries, 0)), Vec::new());
+        let (mut next, mut unsorted) = (Some((entries, depth)), Vec::new());
         while let Some((entries, depth)) = next {
-            entries.sort_unstable();
+            entry::sort(entries, spare);
             for tie in entries.chunk_by_mut(|a, b| a.digit() == b.digit()) {
                 if tie.len() > 1 && !tie[0].digit().is_last() {
-                    let depth = self.depth_of_difference(tie, depth + Digit::BYTES);
+                    let depth = self.depth_of_difference(tie.iter().map(|entry| entry.number()), depth + Digit::BYTES);
                     tie.iter_mut().for_each(|entry| *entry = self.entry(entry.number(), depth));
                     unsorted.push((tie, depth));
                 }
@@ -175,33 +172,13 @@ impl Batch {
         }
     }
 
-    /// How far on these keys, which agree up to `depth`, can skip. It is not worth knowing to within a digit.
-    fn depth_of_difference(&self, tie: &[Entry], depth: usize) -> usize {
-        let mut rests = tie.iter().map(|entry| &self.lines[entry.number()].key(&self.text)[depth..]);
+    /// How far these lines' keys agree, given that they do up to `depth`. Less than a digit more is not worth a search.
+    fn depth_of_difference(&self, numbers: impl Iterator<Item = usize>, depth: usize) -> usize {
+        let mut rests = numbers.map(|number| &self.lines[number].key(&self.text)[depth..]);
         let first = rests.next().unwrap_or_default();
         let shared = rests.try_fold(first, |shared, rest| {
             (shared.len() >= Digit::BYTES).then(|| &shared[..common_bytes(shared, rest)])
         });
         depth + shared.map_or(0, <[u8]>::len)
-    }
-}
-
-/// A digit of a line's key, then the line's number.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Entry(u128);
-
-impl Entry {
-    const NUMBER_BITS: u32 = u128::BITS - Digit::BITS;
-
-    fn new(digit: Digit, number: usize) -> Entry {
-        Entry(digit.to_bits() << Entry::NUMBER_BITS | number as u128)
-    }
-
-    fn digit(self) -> Digit {
-        Digit::from_bits(self.0 >> Entry::NUMBER_BITS)
-    }
-
-    fn number(self) -> usize {
-        self.0 as u32 as usize
     }
 }

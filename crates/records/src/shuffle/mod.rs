@@ -4,6 +4,7 @@
 //! partition and then bytewise by key. Sorting and merging are stable, so the result does not depend on the budget.
 
 mod batch;
+mod entry;
 mod key;
 mod line;
 mod merge;
