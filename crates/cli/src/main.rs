@@ -6,6 +6,7 @@ mod allocator;
 mod batch;
 mod commands;
 mod context;
+mod math;
 mod output;
 mod units;
 mod walk;
@@ -56,7 +57,7 @@ fn arguments() -> Arguments {
 }
 
 #[global_allocator]
-static ALLOCATOR: allocator::Allocator = allocator::Allocator::new();
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 const FAILED: u8 = 1;
 const OUTCOME_UNKNOWN: u8 = 3;

@@ -107,7 +107,7 @@ impl Owner {
         let idle = self.idle.lock().pop();
         let mut connection = match idle {
             Some(connection) => connection,
-            None => Connection::new(UnixStream::connect(&ShortPath::of(&self.socket)?.path).await?),
+            None => Connection::new(UnixStream::connect(&ShortPath::of(&self.socket)?.path).await?)?,
         };
         connection.send(request, body).await?;
         let answer = connection.receive(usize::MAX, ROUND_BYTES_MAX as usize).await?;

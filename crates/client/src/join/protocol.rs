@@ -3,23 +3,31 @@
 //! A frame is three little-endian `u32`s (version, length of message, length of body), the message, and the body.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, IoSlice};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 
-use bytes::{BufMut, Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use pactfs_types::op::{Piece, Step, StepResult};
 use pactfs_types::{Result, TxnId, wire};
+use rustix::io::Errno;
+use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufStream};
-use tokio::net::UnixStream;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 
 use crate::FileRange;
 
 const VERSION: u32 = 1;
+const PREFIX_BYTES: usize = 12;
 const MESSAGE_BYTES_MAX: usize = 64 << 20;
+/// Most frames arrive in one read of this size.
+const READ_BYTES_MIN: usize = 8 << 10;
+/// The kernel's limit.
+const PARTS_AT_ONCE_MAX: usize = 1024;
 
 #[derive(Serialize, Deserialize)]
 pub struct Request {
@@ -61,23 +69,40 @@ pub struct Description {
     pub block_bytes: u32,
 }
 
-pub struct Connection(BufStream<UnixStream>);
+pub struct Connection {
+    /// Watched only for reading. Were it watched for room too, the kernel would wake us each time that the other side
+    /// read what we had sent, which is as often again as we have anything to do.
+    socket: AsyncFd<UnixStream>,
+    /// Received and not yet taken.
+    buffer: BytesMut,
+}
 
 impl Connection {
-    pub fn new(stream: UnixStream) -> Self {
-        Self(BufStream::new(stream))
+    pub fn new(stream: tokio::net::UnixStream) -> io::Result<Self> {
+        Ok(Self { socket: watch(stream.into_std()?, Interest::READABLE)?, buffer: BytesMut::new() })
     }
 
     pub async fn send(&mut self, message: &impl Serialize, body: &[Bytes]) -> io::Result<()> {
         let message = wire::encode(message);
+        let mut prefix = Vec::with_capacity(PREFIX_BYTES);
         for word in [VERSION as usize, message.len(), body.iter().map(Bytes::len).sum()] {
-            self.0.write_u32_le(u32::try_from(word).map_err(io::Error::other)?).await?;
+            prefix.put_u32_le(u32::try_from(word).map_err(io::Error::other)?);
         }
-        self.0.write_all(&message).await?;
-        for part in body {
-            self.0.write_all(part).await?;
+        let parts = [&prefix[..], &message].into_iter().chain(body.iter().map(|part| &part[..]));
+        let mut parts: Vec<_> = parts.map(IoSlice::new).collect();
+        let mut unsent = &mut parts[..];
+        while !unsent.is_empty() {
+            let some = &unsent[..unsent.len().min(PARTS_AT_ONCE_MAX)];
+            match sendmsg(&self.socket, some, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL) {
+                Err(Errno::AGAIN) => self.room().await?,
+                sent => IoSlice::advance_slices(&mut unsent, sent?),
+            }
         }
-        self.0.flush().await
+        Ok(())
+    }
+
+    async fn room(&self) -> io::Result<()> {
+        watch(self.socket.get_ref().try_clone()?, Interest::WRITABLE)?.writable().await.map(drop)
     }
 
     pub async fn receive<T: DeserializeOwned>(
@@ -85,27 +110,44 @@ impl Connection {
         values_max: usize,
         body_bytes_max: usize,
     ) -> io::Result<(T, Bytes)> {
-        if self.0.read_u32_le().await? != VERSION {
+        let mut prefix = self.read(PREFIX_BYTES).await?;
+        if prefix.get_u32_le() != VERSION {
             return Err(io::Error::other("the other process runs another version of pactfs"));
         }
-        let (message_bytes, body_bytes) = (self.0.read_u32_le().await? as usize, self.0.read_u32_le().await? as usize);
+        let (message_bytes, body_bytes) = (prefix.get_u32_le() as usize, prefix.get_u32_le() as usize);
         if message_bytes > MESSAGE_BYTES_MAX || body_bytes > body_bytes_max {
             return Err(io::Error::other("a frame is too large"));
         }
-        let message = self.read(message_bytes).await?;
-        let (message, _) = wire::decode_within(&message, values_max).map_err(io::Error::other)?;
-        Ok((message, self.read(body_bytes).await?))
+        let mut body = self.read(message_bytes + body_bytes).await?;
+        let (message, _) = wire::decode_within(&body.split_to(message_bytes), values_max).map_err(io::Error::other)?;
+        Ok((message, body))
     }
 
     async fn read(&mut self, bytes: usize) -> io::Result<Bytes> {
-        let mut buffer = BytesMut::with_capacity(bytes).limit(bytes);
-        while buffer.has_remaining_mut() {
-            if self.0.read_buf(&mut buffer).await? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
+        while self.buffer.len() < bytes {
+            self.buffer.reserve(READ_BYTES_MIN.max(bytes) - self.buffer.len());
+            let mut readable = self.socket.readable().await?;
+            let room = self.buffer.spare_capacity_mut();
+            let room_bytes = room.len();
+            let received = match rustix::io::read(&self.socket, room) {
+                Ok(([], _)) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                Err(Errno::AGAIN) => 0,
+                read => read?.0.len(),
+            };
+            // SAFETY: the kernel has just written that many bytes there.
+            unsafe { self.buffer.advance_mut(received) };
+            // A short read has drained the socket, which spares the call that would say so.
+            if received < room_bytes {
+                readable.clear_ready();
             }
         }
-        Ok(buffer.into_inner().freeze())
+        Ok(self.buffer.split_to(bytes).freeze())
     }
+}
+
+fn watch(socket: UnixStream, interest: Interest) -> io::Result<AsyncFd<UnixStream>> {
+    // SAFETY: the stream owns its descriptor, and we never replace it.
+    Ok(unsafe { AsyncFd::register_with_interest(socket, interest) }?)
 }
 
 /// A name for a socket that fits in a socket address, which holds about 100 bytes, however deep its folder is.

@@ -11,7 +11,7 @@ use pactfs_host::{Host, Task};
 use pactfs_types::op::Answer;
 use pactfs_types::{Error, Result, wire};
 use parking_lot::Mutex;
-use tokio::net::UnixListener;
+use tokio::net::{UnixListener, UnixStream};
 use tokio::task::JoinSet;
 
 use super::protocol::{Action, Connection, Description, Request, Response, ShortPath, take};
@@ -85,7 +85,7 @@ async fn accept(listener: UnixListener, shared: Arc<Shared>) {
             biased;
             Some(_) = connections.join_next() => {}
             accepted = listener.accept(), if connections.len() < CONNECTIONS_MAX => match accepted {
-                Ok((stream, _)) => _ = connections.spawn(shared.clone().serve(Connection::new(stream))),
+                Ok((stream, _)) => _ = connections.spawn(shared.clone().serve(stream)),
                 Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
             },
         }
@@ -109,7 +109,8 @@ struct Activity {
 
 impl Shared {
     /// A request is acted on only when all of it has come, so a participant that dies while sending changes nothing.
-    async fn serve(self: Arc<Self>, mut connection: Connection) -> io::Result<()> {
+    async fn serve(self: Arc<Self>, stream: UnixStream) -> io::Result<()> {
+        let mut connection = Connection::new(stream)?;
         let body_bytes_max = HELD_BYTES_MAX.max(self.describe().block_bytes as usize);
         loop {
             let (request, body) = connection.receive(wire::USER_VALUES_MAX, body_bytes_max).await?;

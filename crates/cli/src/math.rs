@@ -1,0 +1,12 @@
+//! The only two functions that the program would need of the C math library. Loading it for them was a tenth of
+//! what a task's call costs.
+
+#[unsafe(no_mangle)]
+extern "C" fn pow(base: f64, exponent: f64) -> f64 {
+    libm::pow(base, exponent)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn powf(base: f32, exponent: f32) -> f32 {
+    libm::powf(base, exponent)
+}
