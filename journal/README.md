@@ -33,6 +33,7 @@ machine, as their entries say.
 | [cut-links](cut-links.md) | How does the shuffle survive lost links between workers, and need few of them? |
 | [jobs-review](jobs-review.md) | What did a second reader find, and are the changed fault tests as strict? |
 | [splitting-and-sorting](splitting-and-sorting.md) | Where does a record start, and how are ranges chosen? |
+| [cheaper-lines](cheaper-lines.md) | How little CPU can sorting and merging a line take? |
 
 | the whole | the question |
 |---|---|

@@ -35,6 +35,7 @@ core, MB/s. One run, on a machine that was also compiling, so only large differe
 | 200-byte alignments | 967 | 1,094 | 875 | 804 |
 
 Cached key bytes pay on short lines and do nothing for long ones. The gain in the sort was smaller than expected.
+Both have since been rewritten: see [cheaper-lines.md](cheaper-lines.md).
 
 A combiner is one process for a whole map, not one for each partition: with 20 reduces that would be 20 process starts for a
 MiB of input. It gets the output sorted as a whole, and what it prints is partitioned afresh, so it may even change keys.
