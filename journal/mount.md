@@ -166,7 +166,8 @@ trials, and differences under a fifth are noise:
 More receivers were *slower*, presumably since the kernel wakes the one that has slept longest. Pinning is best for small reads, but
 takes pinning the reader too. One receiver that served everything gave eight readers only 1,969 MB/s, against 3,400 or more with tasks,
 so it serves a transfer only while there is no other. It stays awake only if the last transfer came within 0.5 ms, so a program that
-computes between reads costs nothing. The variants were switches in one trial build, and were not kept.
+computes between reads costs nothing. Reads that fill the page cache, as under `run --mount`, stay tasks: serving them on the receiver
+made no difference (940, 876, 970 MB/s against 943, 946, 937). The variants were switches in trial builds, and were not kept.
 
 On a quiet machine, alternately, `pactfs bench mount` before (67d0ed7) and after (bcef336); the mount's share of the library's speed:
 

@@ -103,12 +103,14 @@ impl Filesystem for Dispatch {
     ) {
         // A read that goes past the page cache is made for some process, and names it.
         let (transfers, fills_cache) = (self.transfers.clone(), owner.is_none());
-        self.transfer(async move {
+        let work = async move {
             match transfers.read(handle, offset..offset + u64::from(size), fills_cache).await {
                 Ok(data) => reply.data(&data),
                 Err(fault) => reply.error(fault.into()),
             }
-        });
+        };
+        // The cache is filled ahead of its reader, by several requests at once.
+        if fills_cache { drop(self.runtime.spawn(work)) } else { self.transfer(work) }
     }
 
     fn write(
