@@ -212,7 +212,7 @@ impl Board {
         match self.jobs.get(&id) {
             Some(job) if job.phase == Phase::Planning => Saving::UnderWay,
             Some(job) if job.phase != Phase::Ending => {
-                let saving = maps.iter().map(|&map| job.runs.saving(map)).max().unwrap_or(Saving::Done);
+                let saving = maps.iter().map(|&map| job.saving(map)).max().unwrap_or(Saving::Done);
                 self.order_saving(id, maps.iter().copied());
                 saving
             }
@@ -221,7 +221,8 @@ impl Board {
     }
 
     fn order_saving(&mut self, job: JobId, maps: impl IntoIterator<Item = u32>) {
-        for (holder, maps) in self.job(job).runs.begin_saving(maps) {
+        let now = self.now.instant;
+        for (holder, maps) in self.job(job).runs.begin_saving(maps, now) {
             self.worker(holder).order(Order::Save { job, maps });
         }
     }

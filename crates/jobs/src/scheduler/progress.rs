@@ -22,7 +22,7 @@ use super::plan::{MapTask, TASKS_MAX};
 use super::whereabouts::Whereabouts;
 use crate::job::{AttemptId, Job, TaskId, Win};
 use crate::protocol::Input;
-use crate::shuffle::{Routes, Shuffle};
+use crate::shuffle::{Routes, Saving, Shuffle};
 use crate::{AttemptOutcome, AttemptReport, Counters, Interruption, JobState, JobStatus, Stage, StageStatus};
 
 /// A job whose reduces have been held up this often by lost runs has all of its runs saved, so that it ends even if
@@ -266,6 +266,12 @@ impl JobProgress {
         if self.is_done(map) {
             self.stop_waiting(map);
         }
+    }
+
+    /// A reduce commits on the strength of [`Saving::Done`], so that is never said for want of knowing better.
+    pub fn saving(&self, map: u32) -> Saving {
+        let has_won = self.stages[Stage::Map as usize].tasks.get(map as usize).is_some_and(|task| task.won);
+        if has_won { self.runs.saving(map) } else { Saving::Lost }
     }
 
     pub fn note_saved(&mut self, holder: NodeName, maps: Vec<u32>) {

@@ -5,7 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
+use pactfs_host::Instant;
 use pactfs_types::NodeName;
 
 use crate::protocol::Recomputation;
@@ -13,6 +15,8 @@ use crate::shuffle::{Holder, Saving};
 
 /// One failure to recompute a run may be bad luck.
 const MISMATCHES_MAX: u32 = 2;
+/// A holder that has not reported by then is told again to save, since its report may have gone to a deposed scheduler.
+const SAVING_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Whereabouts {
@@ -21,8 +25,8 @@ pub(super) struct Whereabouts {
     /// The shelved runs that are not saved and have no holder.
     lost: BTreeSet<u32>,
     addrs: BTreeMap<NodeName, Arc<str>>,
-    /// The holders that have been told to save, and have yet to report.
-    saving: BTreeSet<NodeName>,
+    /// The holders that have been told to save and have yet to report, with when they were told.
+    saving: BTreeMap<NodeName, Instant>,
     /// What reduces are told, until something changes.
     directory: Option<Arc<[Holder]>>,
 }
@@ -97,6 +101,7 @@ impl Whereabouts {
         &self.lost
     }
 
+    /// Of a map that has won.
     pub fn saving(&self, map: u32) -> Saving {
         match self.runs.get(&map) {
             _ if self.is_lost(map) => Saving::Lost,
@@ -106,11 +111,12 @@ impl Whereabouts {
     }
 
     /// Returns who must now be told to save what, so that these runs are saved. A holder saves all that it has.
-    pub fn begin_saving(&mut self, maps: impl IntoIterator<Item = u32>) -> BTreeMap<NodeName, Vec<u32>> {
+    pub fn begin_saving(&mut self, maps: impl IntoIterator<Item = u32>, now: Instant) -> BTreeMap<NodeName, Vec<u32>> {
         let saver = |run: &Run| run.holders.first().copied().filter(|_| run.is_only_shelved());
         let savers = maps.into_iter().filter_map(|map| saver(self.runs.get(&map)?));
-        let mut orders: BTreeMap<_, _> =
-            savers.filter(|&holder| self.saving.insert(holder)).map(|holder| (holder, Vec::new())).collect();
+        let is_untold = |holder: &NodeName| self.saving.get(holder).is_none_or(|&told| now - told >= SAVING_PATIENCE);
+        let mut orders: BTreeMap<_, _> = savers.filter(is_untold).map(|holder| (holder, Vec::new())).collect();
+        self.saving.extend(orders.keys().map(|&holder| (holder, now)));
         if !orders.is_empty() {
             for (map, holder) in self.runs.iter().filter_map(|(&map, run)| Some((map, saver(run)?))) {
                 orders.entry(holder).and_modify(|maps| maps.push(map));

@@ -117,6 +117,28 @@ fn a_holder_that_enrols_again_is_told_again_to_save() {
     assert_eq!(script.savings, [("w1".to_owned(), vec![1])]);
 }
 
+/// Its report may have gone to a scheduler that has been deposed, and does not know it yet.
+#[test]
+fn a_holder_whose_report_never_comes_is_told_again_to_save() {
+    let (mut script, _) = reducing();
+    for _ in 0..2 {
+        assert_eq!(script.want_saved(1), Saving::UnderWay);
+        script.now.instant = script.now.instant + Duration::from_secs(60);
+    }
+    script.poll();
+    assert_eq!(script.savings, vec![("w1".to_owned(), vec![1]); 2]);
+}
+
+/// Such a scheduler may be asked by a reduce that its successor began. On its word that reduce would commit what it did
+/// through its transaction, though the job could still fall back.
+#[test]
+fn a_scheduler_that_has_not_heard_of_a_win_never_says_that_its_run_is_saved() {
+    let mut script = Script::new(&[1, 1]);
+    script.admit_stages(JOB, "ann", "map.command = 'cat'\nreduce = { command = 'cat', tasks = 1 }");
+    script.plan(JOB, 2, &[0]);
+    assert_eq!([0, 1, u32::MAX].map(|map| script.want_saved(map)), [Saving::Done, Saving::Lost, Saving::Lost]);
+}
+
 #[test]
 fn a_run_that_no_holder_can_keep_ends_up_in_the_filesystem() {
     let (mut script, mut reduce) = reducing();
