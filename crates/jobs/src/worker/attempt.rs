@@ -276,6 +276,7 @@ impl Attempt {
 
     fn launch(&self, setting: &Setting, program: &Program) -> Launch {
         let (premises, attempt, folder) = (&self.shop.premises, self.assignment.attempt, &setting.folder.folder.path);
+        premises.pactfs.note_use();
         let mut environment = premises.environment.clone();
         let mut set = |name: &str, value: OsString| environment.push((name.into(), value));
         set(TRANSACTION_VARIABLE, setting.folder.socket.clone().into());
@@ -292,7 +293,7 @@ impl Attempt {
         }
         let mut words: Vec<OsString> = Vec::new();
         if let Some(mount) = setting.folder.mount.as_ref().filter(|_| program.mount) {
-            words.extend([premises.pactfs.clone().into(), "run".into(), "--mount".into()]);
+            words.extend([premises.pactfs.path.clone().into(), "run".into(), "--mount".into()]);
             words.extend(["--mount-at".into(), mount.path.clone().into(), "--".into()]);
         }
         words.extend([

@@ -7,13 +7,14 @@
 //! |---|---|
 //! | `attempt`, with `streams`, `timeout` and `setback` | one attempt, from its input to its commit |
 //! | `holdings` | what the scheduler must be told |
-//! | `premises` | local folders, and the accounts that keep users apart |
+//! | `premises`, with `program` | local folders, and the accounts that keep users apart |
 //! | `warden`, `process`, `shell`, `strays` | starting processes, and making sure that they end |
 
 mod attempt;
 mod holdings;
 mod premises;
 mod process;
+mod program;
 mod setback;
 mod shell;
 mod strays;

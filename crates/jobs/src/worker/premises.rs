@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! FOLDER/accounts         the submitters seen so far, one a line; the line's number picks the account
-//! FOLDER/bin/pactfs       a link to this program, first on the tasks' PATH
+//! FOLDER/bin/pactfs       this program, first on the tasks' PATH
 //! FOLDER/runs/            maps' output that does not fit in memory: see `shuffle`
 //! FOLDER/jobs/N/          one job; only its account may enter
 //!     files/              what it ships
@@ -18,7 +18,7 @@ use std::ffi::OsString;
 use std::fs::{self, DirBuilder, Permissions};
 use std::io::{self, Write};
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt, chown, symlink};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -27,6 +27,7 @@ use pactfs_host::Host;
 use pactfs_types::{Error, check_name};
 use parking_lot::Mutex;
 
+use super::program::OwnProgram;
 use super::{WorkerConfig, strays};
 use crate::job::AttemptId;
 use crate::submission::Bundle;
@@ -38,7 +39,7 @@ pub(super) struct Premises {
     host: Host,
     folder: PathBuf,
     pub bash: PathBuf,
-    pub pactfs: PathBuf,
+    pub pactfs: OwnProgram,
     pub environment: Vec<(OsString, OsString)>,
     /// The ids to use, and who has the first few.
     accounts: Option<(Range<u32>, Mutex<Vec<String>>)>,
@@ -75,8 +76,7 @@ impl Premises {
             fs::create_dir_all(folder.join(name))?;
             fs::set_permissions(folder.join(name), Permissions::from_mode(0o711))?;
         }
-        let pactfs = folder.join("bin/pactfs");
-        symlink(std::env::current_exe()?, &pactfs)?;
+        let pactfs = OwnProgram::link(host, folder.join("bin/pactfs"))?;
 
         let path = std::env::var_os("PATH").unwrap_or_else(|| "/usr/local/bin:/usr/bin:/bin".into());
         let bash = std::env::split_paths(&path).map(|folder| folder.join("bash")).find(|bash| bash.is_file());

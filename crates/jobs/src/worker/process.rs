@@ -1,7 +1,7 @@
 //! Running a command under a warden: the worker's side of `warden.rs`.
 //!
 //! The worker is a subreaper too. If a warden is killed, the processes of its command become the worker's children,
-//! and the worker kills those of its children that are not wardens. So its program may have no others.
+//! and the worker kills those of its children that are not wardens. So its program may have no others that matter.
 
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;

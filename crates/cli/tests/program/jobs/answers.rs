@@ -125,3 +125,13 @@ fn a_straggler_is_overtaken_even_when_it_holds_the_only_slot() {
         [(Stage::Map, 0, false, AttemptOutcome::Superseded), (Stage::Map, 1, true, AttemptOutcome::Committed)]
     );
 }
+
+#[test]
+fn no_task_notices_when_a_busy_worker_swaps_in_its_copy_of_the_program() {
+    let rig = Rig::new(1, 4);
+    rig.put("/in", "x\n".repeat(60));
+    let command = "pactfs cat --length 2 /in; [ $PACTFS_TASK != 59 ] || while [ -L $(type -P pactfs) ]; do sleep 0.1; done; \
+                   pactfs cat --length 2 /in";
+    let stages = format!("split = 2\nmax_attempts = 1\ntimeout = '60s'\nmap.command = '{command}'");
+    assert_eq!(rig.run("busy", "/in", &stages), "x\n".repeat(120));
+}
