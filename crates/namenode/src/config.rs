@@ -47,8 +47,8 @@ impl Config {
             turn_max: Duration::from_secs(2),
             batch_bytes: 1 << 20,
             batches_in_flight_eager: 2,
-            batch_changes: 64,
-            batches_in_flight_max: 8,
+            batch_changes: 32,
+            batches_in_flight_max: 16,
             upkeep_pause: Duration::from_millis(100),
             upkeep_rows: 1024,
         }

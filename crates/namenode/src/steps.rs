@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::join;
 use pactfs_namespace::Transaction;
 use pactfs_types::coordinator::{Refusal, Response};
 use pactfs_types::op::{Answer, Op, Step, StepResult};
@@ -30,14 +31,21 @@ impl Coordinator {
         let user = rights_of(peer, as_user)?;
         check_count(&steps)?;
         let pin = self.pin(at.as_deref());
-        // First, so that requests which wait for it hold no answers meanwhile.
-        self.leadership.confirm().await?;
-        let pin = pin?;
-        let transaction = || Transaction::for_query(Arc::new(user), pin.snapshot.clone());
-        let mut results = match is_brief(&steps) {
-            true => run_all(&mut transaction(), &steps, true),
-            false => Box::pin(self.run_steps(transaction(), steps.into(), true)).await.1,
+        let confirming = self.leadership.confirm();
+        let has_small_answer = matches!(&steps[..], [step] if matches!(step[..], [Op::Stat { .. }]));
+        let running = async {
+            let pin = pin?;
+            let transaction = || Transaction::for_query(Arc::new(user), pin.snapshot.clone());
+            Ok::<_, Error>(match is_brief(&steps) {
+                true => run_all(&mut transaction(), &steps, true),
+                false => Box::pin(self.run_steps(transaction(), steps.into(), true)).await.1,
+            })
         };
+        // Others run afterwards, so that requests which wait to be confirmed hold no large answers meanwhile.
+        let (confirmed, results) =
+            if has_small_answer { join(confirming, running).await } else { (confirming.await, running.await) };
+        confirmed?;
+        let mut results = results?;
         // The snapshot stays whole in our store only for as long as we are not deposed.
         if self.leadership.is_deposed() {
             return Err(Refusal::NotCoordinator);
