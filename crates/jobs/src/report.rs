@@ -74,7 +74,7 @@ pub struct Counters {
     pub duplicate_attempts: u64,
     /// Attempts that count towards `max_attempts`.
     pub failed_attempts: u64,
-    /// Attempts undone by a conflict, an expiry or a lost node.
+    /// Attempts undone by a conflict, an expiry or a lost node. One that was given up and committed after all is not.
     pub interrupted_attempts: u64,
     /// Maps that had committed, and were run again because their output was lost with a worker.
     pub recomputed_maps: u64,

@@ -18,10 +18,12 @@ use tokio::sync::OwnedMutexGuard;
 use crate::coordinator::{Coordinator, expired, forgotten};
 use crate::ledger;
 use crate::pins::Pin;
-use crate::sessions::{OpenTxn, Session, Snapshot};
+use crate::sessions::{Granted, OpenTxn, Session};
 use crate::steps::{answer_bytes, check_count, is_brief, run_all};
-use crate::turns::{HeldBack, LOSSES_BEFORE_TURN, Losses, Turn};
+use crate::turns::{HeldBack, Losses, Turn};
 
+/// How often a transaction that we may run again loses before it runs alone, where it cannot.
+const LOSSES_BEFORE_ALONE: u32 = 3;
 /// How often a transaction that is too large to run alone is run again, before its client is told of the conflict.
 const LOSSES_MAX: u32 = 8;
 /// 256 TiB in blocks of 64 MiB.
@@ -129,8 +131,8 @@ impl Coordinator {
         open.map(|open| (open, name.is_none())).ok_or_else(|| expired(txn))
     }
 
-    fn grant(&self, txn: TxnId, pin: Pin, read_only: bool) -> Snapshot {
-        Snapshot { grant: self.config.key.sign(Grant { txn, snapshot: pin.position(), read_only }), pin }
+    fn grant(&self, txn: TxnId, pin: Pin, read_only: bool) -> Granted {
+        Granted { grant: self.config.key.sign(Grant { txn, snapshot: pin.position(), read_only }), pin }
     }
 
     async fn continue_with(
@@ -197,11 +199,11 @@ impl Coordinator {
         let (asked, mut losses, mut waited) = (self.host.now(), 0, None);
         let verdict = loop {
             let (this, txn) = (self.clone(), open.clone());
-            let turn = again.clone().filter(|steps| losses >= LOSSES_BEFORE_TURN && is_brief(steps));
+            let steps_alone = again.clone().filter(|steps| losses >= LOSSES_BEFORE_ALONE && is_brief(steps));
             let may_lose = again.is_some() && losses < LOSSES_MAX;
-            let (alone, waited_before) = (turn.is_some(), waited.take());
+            let (alone, waited_before) = (steps_alone.is_some(), waited.take());
             let decide = move |draft: &mut Draft| {
-                if let Some(steps) = turn {
+                if let Some(steps) = steps_alone {
                     results = run_all(progress.transaction.insert(this.start_over(&txn)), &steps, false);
                 }
                 let transaction = progress.transaction.as_ref().filter(|_| waited_before.is_none());

@@ -3,7 +3,7 @@
 //! Every change to a row is a short closure that runs on the open batch, one at a time, in the order of submission.
 //! None waits for anything. While earlier batches are on their way to the members' disks the open one fills, so
 //! batches grow with the load and a lone commit waits for nobody. But they do not grow far before they leave: callers
-//! that travel in one batch come back together, and then sequencing, writing and applying take turns and never overlap.
+//! that travel in one batch come back together, and then sequencing, writing and applying never overlap.
 //!
 //! A closure may have read a batch that is never decided, or may run on a coordinator that has been deposed without
 //! knowing it. So its result is released only once its batch is decided or, if that was empty, once all earlier ones
@@ -75,7 +75,7 @@ impl Pipeline {
     }
 
     /// Like [`Self::submit`], but `change` runs when the store holds all changes before it. It holds up everyone
-    /// else for one round of commit, and is how a transaction that keeps losing gets its turn.
+    /// else for one round of commit, and is how a transaction of one request that keeps losing comes to win.
     pub fn submit_alone<T, F>(&self, change: F) -> impl Future<Output = Result<T, Deposed>> + Send + use<T, F>
     where
         T: Send + 'static,

@@ -72,12 +72,13 @@ pub(crate) struct OpenTxn {
     begun: Instant,
     /// Its share of its user's `Usage::bytes`.
     bytes: AtomicUsize,
-    pub snapshot: Mutex<Snapshot>,
+    pub snapshot: Mutex<Granted>,
     /// Held while a request is served, so that its repeat waits and then finds the answer.
     pub progress: Arc<tokio::sync::Mutex<Progress>>,
 }
 
-pub(crate) struct Snapshot {
+/// A snapshot, as the client is told of it and as we keep it.
+pub(crate) struct Granted {
     pub grant: Signed<Grant>,
     pub pin: Pin,
 }
@@ -157,7 +158,7 @@ impl Session {
     }
 
     /// Takes in a transaction on the snapshot that it has just been given, unless a repeat of the request came first.
-    pub fn begin(self: &Arc<Self>, snapshot: Snapshot, now: Instant) -> Option<Arc<OpenTxn>> {
+    pub fn begin(self: &Arc<Self>, snapshot: Granted, now: Instant) -> Option<Arc<OpenTxn>> {
         let (mut state, seq) = (self.state.lock(), snapshot.grant.claim.txn.seq);
         let allowed = !state.ended && state.marks.allow(seq);
         allowed.then(|| state.txns.entry(seq).or_insert_with(|| OpenTxn::new(self, snapshot, now)).clone())
@@ -171,7 +172,7 @@ impl Session {
         }
         let resumable = state.inheritance.is_some() && state.marks.allow(txn.seq) && !coordinator.has_outcome(txn);
         let claim = coordinator.config.key.verify(grant).filter(|_| resumable)?;
-        let snapshot = Snapshot { pin: coordinator.pins.share(claim.snapshot)?, grant: grant.clone() };
+        let snapshot = Granted { pin: coordinator.pins.share(claim.snapshot)?, grant: grant.clone() };
         // This displaces any that a stale copy of the first request began here on another snapshot.
         let open = OpenTxn::new(self, snapshot, coordinator.host.now());
         state.txns.insert(txn.seq, open.clone());
@@ -207,7 +208,7 @@ impl Session {
 }
 
 impl OpenTxn {
-    fn new(session: &Arc<Session>, snapshot: Snapshot, begun: Instant) -> Arc<Self> {
+    fn new(session: &Arc<Session>, snapshot: Granted, begun: Instant) -> Arc<Self> {
         session.usage.transactions.fetch_add(1, Ordering::Relaxed);
         let (id, session) = (snapshot.grant.claim.txn, session.clone());
         Arc::new(Self {

@@ -22,7 +22,7 @@ use tokio::sync::watch;
 
 use crate::coordinator::Coordinator;
 
-pub(crate) const LOSSES_BEFORE_TURN: u32 = 3;
+const LOSSES_BEFORE_TURN: u32 = 3;
 /// The most rows that one turn reserves.
 const ROWS_MAX: usize = 16;
 /// How many recent losers are remembered.

@@ -56,10 +56,6 @@ impl Hangup {
     pub fn is_closed(&self) -> bool {
         self.0.clone().now_or_never().is_some()
     }
-
-    pub fn is_same_connection(&self, other: &Self) -> bool {
-        self.0.ptr_eq(&other.0)
-    }
 }
 
 /// Answers calls until the returned task is dropped. A call that has begun runs to its end, even if its caller has gone.
