@@ -1,8 +1,8 @@
 # The journal
 
 One entry for each decision: the problem, the options with their numbers, the choice, and what went wrong on the way. Each
-says what was measured and what was only reasoned. Figures are of the code at that time, and many were taken on a busy
-machine, as their entries say.
+says what was measured and what was only reasoned. Figures are of the code at that time: where an entry names no commit,
+`git blame` gives the one that recorded the figure, soon after it was taken. Many were taken on a busy machine, as their entries say.
 
 | metadata | the question |
 |---|---|
@@ -44,5 +44,6 @@ machine, as their entries say.
 | [fault-check](fault-check.md) | What did real clients see while nodes failed under load? |
 | [scale](scale.md) | What gives way as the cluster and the namespace grow? |
 | [security](security.md) | What can a hostile peer do? |
+| [speed-review](speed-review.md) | What did a second reader find in the work on speed and scale, and are its fault tests as strict? |
 | [first-use](first-use.md) | Do our own instructions work, for root and for an ordinary user? |
 | [fair-peers](fair-peers.md) | What is a fair comparison with Spark, MapReduce and HDFS? |

@@ -26,7 +26,7 @@ passed until then. A task that its job lacks is now ignored wherever a worker ca
 The parent-death signal would also cover a worker and warden killed together. It reaches no grandchild, and needs a fork in
 place of `posix_spawn`, so we did not take it.
 
-Still open, all by reading:
+Still open then, all by reading. The first has since been [mended](jobs-exactly-once.md#timeouts-and-history):
 
 - Time spent waiting for the filesystem, or for a paused holder's run, does count towards `timeout`. Leaving it out would let
   a task that calls `pactfs` in a loop run for ever.

@@ -1,8 +1,8 @@
 //! The active scheduler's picture of jobs, workers and attempts, and its decisions. It does no I/O and reads no clock.
 //!
 //! Nothing here needs to be right for answers to be right. A lost or wrong picture runs a task twice, and the
-//! filesystem lets one attempt commit. The one thing it must not do is believe in a win that did not happen, and it
-//! learns of wins only from their commits.
+//! filesystem lets one attempt commit. The two things that it must not do are to believe in a win that did not happen,
+//! and to call a run saved that is not. It learns of both only from their commits.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
