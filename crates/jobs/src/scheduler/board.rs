@@ -197,6 +197,13 @@ impl Board {
         Some(worker)
     }
 
+    /// A closed connection means that the worker has died; but in a crush, more likely that it has dialed again.
+    pub fn note_hangup(&mut self, enrolment: Enrolment) {
+        if !self.fleet.is_in_crush(self.now.instant) {
+            self.lose_worker(enrolment);
+        }
+    }
+
     /// Gives a worker's tasks to others. If it was only paused it will enrol again, and its attempts may still win.
     pub fn lose_worker(&mut self, enrolment: Enrolment) {
         let Some(worker) = self.fleet.enrolled(enrolment) else { return };
@@ -363,6 +370,7 @@ impl Board {
     /// duplicate would only wait beside them.
     pub fn tick(&mut self, flowing: bool) {
         let now = self.now.instant;
+        self.fleet.look_for_crush(now);
         if now - std::mem::replace(&mut self.last_tick, now) > OWN_PAUSE_MIN {
             return self.fleet.workers.values_mut().for_each(|worker| worker.heard = now);
         }

@@ -21,10 +21,17 @@ const EXITS_DECAY: f32 = 0.8;
 const ORDERS_AT_ONCE_MAX: usize = 64;
 /// A reduce's order names every map's run, and an answer must fit one frame.
 const RUNS_NAMED_AT_ONCE: usize = 100_000;
+/// When more workers than this, and more than an eighth of all, are late at once, the likely cause is a crush: they, we
+/// or the network are overloaded. Running their tasks again would make that worse.
+const CRUSH_WORKERS: usize = 16;
+const LATE_AFTER: Duration = Duration::from_millis(800);
+/// How long a crush is taken to last after its last sign, and how long a worker may be silent during one.
+const CRUSH_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Fleet {
     pub workers: BTreeMap<NodeName, Worker>,
+    crush_ends: Instant,
 }
 
 pub(super) struct Worker {
@@ -58,10 +65,22 @@ impl Fleet {
         self.workers.values().filter(|worker| worker.has_room(now)).collect()
     }
 
+    pub fn look_for_crush(&mut self, now: Instant) {
+        let late = self.workers.values().filter(|worker| now - worker.heard > LATE_AFTER).count();
+        if late > CRUSH_WORKERS.max(self.workers.len() / 8) {
+            self.crush_ends = now + CRUSH_TIME;
+        }
+    }
+
+    pub fn is_in_crush(&self, now: Instant) -> bool {
+        now < self.crush_ends
+    }
+
     /// Returns the workers that have been silent for too long.
     pub fn tick(&mut self, now: Instant) -> Vec<Enrolment> {
         self.workers.values_mut().for_each(|worker| worker.recent_exits *= EXITS_DECAY);
-        self.workers.values().filter(|worker| now - worker.heard > SILENCE_MAX).map(|worker| worker.enrolment).collect()
+        let silence_max = if self.is_in_crush(now) { CRUSH_TIME } else { SILENCE_MAX };
+        self.workers.values().filter(|worker| now - worker.heard > silence_max).map(|worker| worker.enrolment).collect()
     }
 
     pub fn forget(&mut self, job: JobId) {

@@ -66,7 +66,7 @@ impl Active {
         let enrolment = self.step(|board| board.enrol(enrol));
         self.spawn(|active| async move {
             connection.closed().await;
-            active.step(|board| board.lose_worker(enrolment));
+            active.step(|board| board.note_hangup(enrolment));
         });
         Ok(Response::Enrolled(enrolment))
     }

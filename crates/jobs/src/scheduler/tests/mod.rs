@@ -293,6 +293,17 @@ fn a_silent_workers_tasks_go_to_others_but_its_attempts_may_still_win() {
 }
 
 #[test]
+fn when_many_workers_are_late_at_once_they_are_given_longer_but_not_for_ever() {
+    let mut script = Script::new(&[1; 40]);
+    let late = script.workers.split_off(20);
+    script.pass(3000, true);
+    script.step(|board| board.note_hangup(late[0].0));
+    assert_eq!(script.board.fleet.workers.len(), 40);
+    script.pass(8000, true);
+    assert_eq!(script.board.fleet.workers.len(), 20);
+}
+
+#[test]
 fn a_scheduler_that_was_paused_does_not_blame_its_workers() {
     let mut script = Script::new(&[1]);
     script.now.instant = script.now.instant + Duration::from_secs(10);
