@@ -74,7 +74,15 @@ pub(super) fn section_of(key: &[u8], sections: usize) -> usize {
 
 /// `parts - 1` ascending keys that cut the runs' bytes evenly. A hot key repeats, leaving empty partitions.
 fn split_points<'a>(runs: impl IntoIterator<Item = &'a RunIndex>, parts: u32) -> Vec<Vec<u8>> {
-    let mut weighted: Vec<(&[u8], u64)> = runs.into_iter().flat_map(RunIndex::weighted_samples).collect();
+    /// Enough to even the parts within a few percent. All samples together grow as maps times reduces.
+    const SAMPLES_PER_PART: usize = 1024;
+    let runs = Vec::from_iter(runs);
+    let samples: usize = runs.iter().map(|run| run.samples.len()).sum();
+    let stride = (samples / (SAMPLES_PER_PART * parts.max(1) as usize)).max(1);
+    // Each run starts elsewhere, or runs that are alike would all offer the same few keys.
+    let thinned =
+        runs.iter().enumerate().flat_map(|(nth, run)| run.weighted_samples().skip(nth % stride).step_by(stride));
+    let mut weighted: Vec<(&[u8], u64)> = thinned.collect();
     weighted.sort_unstable();
     let total: u128 = weighted.iter().map(|&(_, bytes)| u128::from(bytes)).sum();
     let (mut next, mut passed) = (0, 0);

@@ -150,6 +150,14 @@ fn ranges_are_even_when_each_map_has_its_own_keys() {
 }
 
 #[test]
+fn ranges_are_even_when_so_many_maps_are_alike_that_their_samples_are_thinned() {
+    let map = |number: usize| (0..200).flat_map(|line| format!("{line:03}-{number:04}\n").into_bytes()).collect();
+    let parts = check(&(0..1200).map(map).collect::<Vec<_>>(), Partitioning::Range { parts: 7 }, 1 << 20, 4096);
+    let even_bytes = parts.concat().len() / 7;
+    assert!(parts.iter().all(|part| part.len().abs_diff(even_bytes) < even_bytes / 5));
+}
+
+#[test]
 fn the_hash_never_changes() {
     let parts = shuffle(&[b"a\nb\nc\nd\ne\nf".to_vec()], Partitioning::Hash { parts: 3 }, 1000, 1000);
     let parts: Vec<_> = parts.iter().map(|part| str::from_utf8(part).unwrap()).collect();
