@@ -10,7 +10,7 @@ commits just after), on Debian 12. The machine was busy throughout, at a load of
 | `scripts/demo`, with nothing built | root | right; 3 min 17 s, with 8 compilers at a time |
 | the README's commands, the four example jobs, both mounts, and the Python page's examples | an ordinary user | right |
 | the program's 142 tests, Python's 218 with the browser's, and a short fault check | an ordinary user | passed; one that needs root says that it is skipped |
-| a Snakemake workflow of bwa, samtools and bcftools | an ordinary user | the same calls on a local disk and under both mounts |
+| a Snakemake workflow of bwa, samtools and bcftools | an ordinary user | the same calls on a local disk and under both mounts; again at 87fecd9 |
 | `pip install` from a git address, and completions in bash, zsh and fish | root | right; zsh's were only loaded |
 | the deployment guide, on a network namespace and a host name for each of 11 machines, with the units' own commands | unprivileged servers, and task accounts | a small night was right, and so was the bwa example |
 | runbooks there: one namenode's disk lost, then two; `declare-lost`; adding a namenode, a scheduler and datanodes; removing a namenode; draining, emptying and forgetting datanodes | | each ended as it says |

@@ -55,9 +55,9 @@ The last two rows are too noisy to show a small cost; repeat them on a quiet mac
 
 ## What a troubled night looked like
 
-In docs/dashboard.png the worst latency after submission comes from the *paused* name-replica, which everyone waits for until it is evicted.
-The killed coordinator barely dents the commit rate. It leaves no spike in latency either, but only because that is measured at the
-coordinator. And with a datanode dead, no block counts as short of copies until the grace has passed. The documentation now says both.
+In docs/dashboard.png (87fecd9, on a busy machine) the worst latency after submission comes from the *paused* name-replica, which everyone waits for until it is evicted.
+The killed coordinator empties one sample of the commit rate. It leaves no spike in latency, but only because that is measured at the
+coordinator. An earlier picture showed a dead datanode beside "0 blocks short of copies", since none counted until the grace had passed. Now they do.
 
 ## Python
 
