@@ -12,6 +12,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [database](database.md) | A B-tree or a merge tree? |
 | [sessions-and-pins](sessions-and-pins.md) | What shows a transaction open, and keeps its snapshot, with no write to begin it? |
 | [client-resume](client-resume.md) | How does an open transaction outlive its coordinator? |
+| [metadata-rates](metadata-rates.md) | What limits creates, renames and stats a second? |
 
 | blocks | the question |
 |---|---|

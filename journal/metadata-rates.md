@@ -1,0 +1,58 @@
+# Creates, renames and stats a second
+
+## The problem
+
+`pactfs bench meta` gave 66,000 creates, 74,000 renames and 281,000 stats a second, against targets of about 142,000, 80,000 and 415,000.
+Its 512 callers each wait for their answer, so the rate is 512 over the latency: 142,000 means 3.6 ms for a commit, fsync included.
+
+Processor times below are from `perf` on a machine at a load of 30 to 60, for one whole run of 2.8 million calls. They are a guide, and no more.
+
+## In the order that we met them
+
+1. **Threads fighting over cache lines.** The coordinator spent 50 µs on a call. The allocator led the profile, and we had blamed zeroed
+   memory, from the name `_mi_page_malloc_zero`. That is only its ordinary path, waiting for blocks that another thread had freed. Each
+   waiting call had a task of its own, so it changed threads, and each path took the store's locks on the same few rows. Now a connection's
+   calls all run on its task, a snapshot keeps the folders that paths lead through, a query remembers no reads, and a client sets one timer
+   for a call and not two. The coordinator went from 139 s to 102 s, and the callers from 88 s to 68 s. The price: one connection's
+   requests use one core of a server.
+2. **A convoy.** With two batches in flight, their sizes swung between a few commits and 500. Callers that share a batch come back
+   together, so sequencing (5 µs a commit), writing and applying ran in turn and never overlapped. Now a batch also leaves once it has 32
+   changes, with up to 16 in flight. They still share fsyncs, and a light load is batched as before.
+3. **A write for each frame** took a third of the callers' time. After frames have come in a burst, the writer now yields once before it
+   writes. The callers went from about 60 s to 48 s, and a connection that has one call at a time pays nothing.
+4. **Too many threads.** A namenode now has eight at most, not twelve.
+5. **A stat** now runs while its round of confirmation is on the way. This was not measured alone.
+
+On a quiet machine of 32 cores, at 7ca2748 with one setting changed at a time; thousands a second, in the worse layout:
+
+| | creates | renames | stats |
+|---|---|---|---|
+| two batches in flight, as before (two runs) | 54, 55 | 58, 56 | 210, 213 |
+| batches leave at 64, 12 threads (two runs) | 71, 70 | 66, 69 | 219, 206 |
+| at 128 | 69 | 68 | 214 |
+| at 32, 16 in flight | 75 | 79 | 234 |
+| 6 threads | 83 | 78 | 216 |
+| 20 threads | 69 | 68 | 192 |
+| four times the row cache | 69 | 75 | 218 |
+| flushing a quarter as often | 65 | 78 | 233 |
+| the *benchmark* on 8 threads, not 32 | 75 | 87 | 310 |
+
+The last row says that the callers' own runtime limits stats. We left the benchmark as it is, so that its figures stay comparable.
+
+## What did not help
+
+- **mimalloc 2** in place of 3: 24 and 25 s in the allocator, against 24 and 20 s.
+- **None of this lowered the namenodes' share of a night.** At 0.3 of its size they took 4.7, 5.3 and 5.2 s before, and 5.3, 5.5 and 5.9 s
+  after step 1, with small batches applied in place, eight threads and a few counters for measuring. A night has few calls at a time, so there is no fight to remove. Of the time of their
+  serving threads, a quarter is in the kernel, a fifth runs steps, a seventh is TLS handshakes, and 7% is the sequencer.
+
+## Found on the way: 50 ms in every process
+
+A tenth of the replicas' time in that small night was AWS-LC seeding its generator by timing the processor, once in each process. So every command
+that dials the cluster paid it too. `.cargo/config.toml` now has it seed from the kernel's `getrandom` instead. `pactfs ls /` took
+62, 67 and 58 ms, and now takes 11, 9 and 9 (alternately, means of 20, on a busy machine). What is given up is a source of entropy that does not rest on the kernel.
+
+## What is left
+
+A commit crosses about ten threads and waits for one fsync or two, and about 9 of the 32 cores are busy. The sequencer's one thread would
+stop at about 190,000 commits a second (reasoned from its profile). Reads of rows that the store has just flushed start on a cold cache.
