@@ -25,17 +25,19 @@ def check_waits(history):
     """Work on a mount or a named snapshot fails only after a long wait, or if the mount was killed or long paused."""
     breaks = [(fault["start"], fault["at"]) for fault in history.events["fault"] if fault["kind"] in BREAKS_A_MOUNT]
 
-    def is_excused(start, end, everyday):
-        return end - start >= PATIENCE_S or everyday and any(began < end and start < at for began, at in breaks)
+    def was_broken(start, end):
+        return any(began < end and start < at for began, at in breaks)
 
     for txn in history.txns.values():
-        if txn.failure and txn.failure["error"] == "io" and not is_excused(txn.start, txn.end, txn.purpose == "mount"):
-            yield "waits", f"{txn} got {txn.failure}"
+        if txn.failure and txn.failure["error"] == "io":
+            if txn.end - txn.start < PATIENCE_S and not (txn.purpose == "mount" and was_broken(txn.start, txn.end)):
+                yield "waits", f"{txn} got {txn.failure}"
         elif txn.failure and txn.failure["error"] == "unreadable":
             yield "snapshots", f"{txn} got {txn.failure}"
     for race in history.events["race"]:
         for error in race["errors"]:
-            if not is_excused(error["start"], error["at"], everyday=True):
+            # A race keeps the mounts that it began with.
+            if error["at"] - error["start"] < PATIENCE_S and not was_broken(race["start"], error["at"]):
                 yield "waits", f"{_describe(race)}: {error}"
 
 

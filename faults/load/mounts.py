@@ -33,14 +33,13 @@ class Mount:
 
     def __init__(self, name, program, recorder):
         self.name, self._program, self._recorder = name, program, recorder
-        self._process = self._folder = self._batch = None
+        self._process = self._killed = self._folder = self._batch = None
         self._lock = threading.RLock()
 
     def folder(self):
         with self._lock:
-            if self._process and (code := self._process.poll()) is not None:
-                self._recorder.add("death", node=self.name, code=code, log="", excuse=None)
-                self.kill()
+            if self._process and self._process.poll() is not None:
+                self._note_death()
             while not self._process:
                 self._mount()
             return self._folder
@@ -55,6 +54,10 @@ class Mount:
         """Its next user mounts it, since that may have to wait for the cluster."""
 
     def kill(self):
+        # First without the lock, whose holder may be waiting for a paused process to mount.
+        if process := self._process:
+            self._killed = process
+            process.kill()
         with self._lock:
             if self._batch:
                 self._batch.end_input()
@@ -81,12 +84,15 @@ class Mount:
         with self._log() as log:
             self._process = self._program.spawn("mount", self._folder, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         while self._folder not in Path("/proc/self/mountinfo").read_text():
-            if (code := self._process.poll()) is not None:
-                self.kill()
-                if code != 1:  # Which is a mount that could not reach the cluster.
-                    self._recorder.add("death", node=self.name, code=code, log="", excuse=None)
-                return time.sleep(1)
+            if self._process.poll() is not None:
+                self._note_death(unless=1)  # Which is a mount that could not reach the cluster.
+                return time.sleep(0.2)
             time.sleep(0.01)
+
+    def _note_death(self, unless=None):
+        if self._process is not self._killed and self._process.returncode != unless:
+            self._recorder.add("death", node=self.name, code=self._process.returncode, log="", excuse=None)
+        self.kill()
 
     def _log(self):
         return open(self._recorder.logs / f"{self.name}.log", "ab")
@@ -94,9 +100,9 @@ class Mount:
 
 def race(recorder, draw, mounts, folder):
     """Runs one of `load.races` in an empty folder, and records it."""
+    start = now()
     name, seed, mounts = draw.choice(RACES), draw.randrange(10**9), draw.sample(mounts, 2)
     command = [sys.executable, "-m", "load.races", name, str(seed), *(mount.folder() for mount in mounts), folder]
-    start = now()
     try:
         done = subprocess.run(command, cwd=HARNESS, capture_output=True, text=True, timeout=HANG_S)
     except subprocess.TimeoutExpired:
