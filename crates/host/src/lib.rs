@@ -4,6 +4,7 @@
 //! production code in one thread, from a seed. For a seed to repeat itself that code must also
 //!
 //! - write `tokio::select!` with `biased;`, and use nothing else of tokio's but `tokio::sync`;
+//! - never have several tasks wait on one `watch` channel, which wakes them in a random order;
 //! - never iterate a randomly keyed hash map;
 //! - never block on a lock or channel that another task must run to release.
 

@@ -18,7 +18,7 @@ use pactfs_replica::Deposed;
 use pactfs_types::TxnId;
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 use crate::coordinator::Coordinator;
 
@@ -53,7 +53,10 @@ struct Losers {
 struct Reservation {
     holder: TxnId,
     rows: BTreeSet<Contested>,
-    is_over: watch::Sender<bool>,
+    /// Has no permits, and is closed when the turn ends, which wakes its waiters in the order that they came.
+    barrier: Arc<Semaphore>,
+    /// Has a receiver for each [`HeldBack`].
+    places: watch::Sender<()>,
 }
 
 /// Dropping this ends the turn.
@@ -62,11 +65,14 @@ pub(crate) struct Turn {
 }
 
 /// A commit's place behind a turn. The next in that queue begins only when this is dropped.
-pub(crate) struct HeldBack(watch::Receiver<bool>);
+pub(crate) struct HeldBack {
+    barrier: Arc<Semaphore>,
+    _place: watch::Receiver<()>,
+}
 
 impl HeldBack {
     pub async fn turn_is_over(&mut self) {
-        _ = self.0.wait_for(|is_over| *is_over).await;
+        _ = self.barrier.acquire().await;
     }
 }
 
@@ -94,7 +100,7 @@ impl Turns {
             return None;
         }
         let spoilt = reservations.iter().find(|reserved| reserved.rows.iter().any(|row| transaction.changes(row)))?;
-        Some(HeldBack(spoilt.is_over.subscribe()))
+        Some(HeldBack { barrier: spoilt.barrier.clone(), _place: spoilt.places.subscribe() })
     }
 }
 
@@ -115,15 +121,20 @@ impl Coordinator {
         };
         // Work that is too slow for a turn has to earn each one anew.
         losses.count = 0;
-        let (is_over, rows) = (watch::Sender::new(false), losses.rows.clone());
-        self.turns.reservations.lock().push(Reservation { holder, rows, is_over: is_over.clone() });
+        let (barrier, places, rows) = (Arc::new(Semaphore::new(0)), watch::Sender::new(()), losses.rows.clone());
+        self.turns.reservations.lock().push(Reservation {
+            holder,
+            rows,
+            barrier: barrier.clone(),
+            places: places.clone(),
+        });
 
         let (this, (held, ended)) = (self.clone(), oneshot::channel());
         self.host.detach(async move {
             let ran_out = this.host.timeout(turn_max, ended).await.is_err();
-            this.turns.reservations.lock().retain(|reserved| !reserved.is_over.same_channel(&is_over));
-            is_over.send_replace(true);
-            is_over.closed().await;
+            this.turns.reservations.lock().retain(|reserved| !Arc::ptr_eq(&reserved.barrier, &barrier));
+            barrier.close();
+            places.closed().await;
             if ran_out {
                 this.host.sleep(turn_max).await;
             }
