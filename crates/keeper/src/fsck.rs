@@ -7,6 +7,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::channel::oneshot;
 use pactfs_host::{Instant, Task};
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::keeper::Fsck;
@@ -32,13 +34,17 @@ pub struct Run {
     /// Whether its caller has had the final figures.
     delivered: bool,
     figures: watch::Receiver<Fsck>,
+    ended: Ended,
     _task: Task,
 }
 
+/// Resolves when a run has finished, or has given way.
+type Ended = futures::future::Shared<oneshot::Receiver<()>>;
+
 impl Shared {
     pub async fn fsck(self: &Arc<Self>, id: u64) -> Result<Fsck, Refusal> {
-        let mut figures = self.join_or_start_fsck(id)?;
-        _ = self.host.timeout(WAIT, figures.wait_for(|figures| figures.finished)).await;
+        let (figures, ended) = self.join_or_start_fsck(id)?;
+        _ = self.host.timeout(WAIT, ended).await;
         let figures = figures.borrow().clone();
         if let Some(run) = self.fsck.lock().as_mut().filter(|run| run.id == id) {
             run.delivered = figures.finished;
@@ -46,7 +52,7 @@ impl Shared {
         Ok(figures)
     }
 
-    fn join_or_start_fsck(self: &Arc<Self>, id: u64) -> Result<watch::Receiver<Fsck>, Refusal> {
+    fn join_or_start_fsck(self: &Arc<Self>, id: u64) -> Result<(watch::Receiver<Fsck>, Ended), Refusal> {
         let (now, mut current) = (self.host.now(), self.fsck.lock());
         let run = match &mut *current {
             Some(run) if run.id == id => run,
@@ -54,13 +60,20 @@ impl Shared {
                 return Err(Refusal::Busy("another fsck is running".to_owned()));
             }
             _ => {
-                let (progress, figures) = watch::channel(Fsck::default());
-                let task = self.host.spawn(self.clone().run_fsck(progress));
-                current.insert(Run { id, last_asked: now, delivered: false, figures, _task: task })
+                let ((progress, figures), (running, ended)) = (watch::channel(Fsck::default()), oneshot::channel());
+                let task = self.host.spawn(self.clone().run_fsck(progress).map(|()| drop(running)));
+                current.insert(Run {
+                    id,
+                    last_asked: now,
+                    delivered: false,
+                    figures,
+                    ended: ended.shared(),
+                    _task: task,
+                })
             }
         };
         run.last_asked = now;
-        Ok(run.figures.clone())
+        Ok((run.figures.clone(), run.ended.clone()))
     }
 
     async fn run_fsck(self: Arc<Self>, progress: watch::Sender<Fsck>) {
