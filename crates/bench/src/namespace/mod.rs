@@ -41,6 +41,9 @@ pub(crate) struct Options {
     /// How long each rate is measured for
     #[arg(long, value_name = "SECONDS", default_value_t = 5)]
     rate_time: u64,
+    /// Measures stats this many times over, to show the caches warming. The first is the one reported
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    stat_rounds: u32,
     /// Measures again on the files that an earlier run left in this folder, which are as many as the first of --files
     #[arg(long, value_name = "FOLDER")]
     resume: Option<FsPath>,
@@ -79,6 +82,9 @@ pub(crate) async fn run(testbed: &Testbed, options: Options) -> Result<Report> {
             let traffic = Traffic { tree: tree.clone(), files, time: Duration::from_secs(options.rate_time) };
             let (stall, list_s) = (writer.take_longest_stall_s(), traffic.list_s(&admin).await?);
             let stat_per_s = traffic.rate(&clients, Traffic::stat).await?;
+            for round in 2..=options.stat_rounds {
+                eprintln!("{:.0} stats a second in round {round}", traffic.rate(&clients, Traffic::stat).await?);
+            }
             let commit_per_s = traffic.rate(&clients, Traffic::create).await?;
             eprintln!("{stat_per_s:.0} stats and {commit_per_s:.0} commits a second");
             let mut report = Report::new("stat_per_s", stat_per_s)
