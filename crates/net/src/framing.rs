@@ -6,7 +6,6 @@
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use pactfs_host::{BoxFuture, Connection, FRAME_BYTES_MAX, Frame, FrameReceiver, FrameSender};
@@ -46,8 +45,6 @@ struct Outbox {
     queue: Mutex<Queue>,
     filled: Notify,
     drained: Notify,
-    /// Several frames have come in together, so several are likely to go out in return.
-    expects_burst: AtomicBool,
 }
 
 #[derive(Default)]
@@ -124,9 +121,6 @@ async fn write_all(outbox: &Outbox, writer: impl AsyncWrite) -> io::Result<()> {
     let (mut frames, mut gathered) = (Vec::new(), Vec::new());
     loop {
         outbox.filled.notified().await;
-        if outbox.expects_burst.swap(false, Relaxed) {
-            tokio::task::yield_now().await;
-        }
         std::mem::swap(&mut frames, &mut outbox.queue.lock().frames);
         let mut bytes = 0;
         for frame in frames.drain(..) {
@@ -206,9 +200,6 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
         }
         let mut content = Vec::with_capacity(total_bytes);
         content.put((&mut self.buffer).take(total_bytes));
-        if !self.buffer.is_empty() {
-            self.outbox.expects_burst.store(true, Relaxed);
-        }
         Some(Arriving { call, head_bytes, total_bytes, content })
     }
 }

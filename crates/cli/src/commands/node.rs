@@ -140,7 +140,7 @@ impl Serve {
     pub fn run(self, context: &Context) -> Result<()> {
         // With its main thread and its disk threads, an idle datanode or worker stays within eight.
         let (role, flags, threads) = match &self {
-            Self::Namenode { flags, .. } => (Role::Namenode, flags, cores().clamp(2, 8)),
+            Self::Namenode { flags, .. } => (Role::Namenode, flags, cores().clamp(2, 12)),
             Self::Arbiter(flags) => (Role::Arbiter, flags, 1),
             Self::Datanode(datanode) => (Role::Datanode, &datanode.flags, cores().clamp(2, 4)),
             Self::Scheduler(scheduler) => (Role::Scheduler, &scheduler.flags, cores().clamp(2, 4)),
