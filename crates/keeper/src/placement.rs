@@ -79,11 +79,16 @@ pub struct Wish<'a> {
 pub fn place(registry: &Registry, wish: &Wish, rng: &mut impl Rng) -> Result<Vec<NodeName>, Refusal> {
     let takers = registry.takers();
     if takers.count() < COPIES_MIN.into() {
-        let in_service = registry.all().filter(|datanode| datanode.is_in_service()).count();
-        return Err(if in_service >= COPIES_MIN.into() {
-            Error::no_space("fewer than 2 datanodes have room; remove files or add datanodes (see `pactfs df`)").into()
-        } else {
+        let count = |test: &dyn Fn(&Datanode) -> bool| registry.all().filter(|datanode| test(datanode)).count();
+        // Those that are down may be about to return, as when all restart and a full one reports first.
+        let with_room = count(&|datanode| registry.would_take_copies(datanode));
+        let in_service = count(&Datanode::is_in_service);
+        return Err(if in_service < COPIES_MIN.into() {
             Refusal::Busy(format!("a write needs 2 datanodes in service, and there are {in_service}"))
+        } else if with_room >= COPIES_MIN.into() {
+            Refusal::Busy("a write needs 2 datanodes with room, and those that had some are down".into())
+        } else {
+            Error::no_space("fewer than 2 datanodes have room; remove files or add datanodes (see `pactfs df`)").into()
         });
     }
     let count = takers.count().min(usize::from(wish.copies) + wish.spares);
@@ -224,6 +229,8 @@ mod tests {
 
         let mut rng = SmallRng::seed_from_u64(1);
         registry.edit("b", |it| it.presence = Presence::Down);
+        assert!(matches!(place(&registry, &THREE, &mut rng), Err(Refusal::Busy(_))), "those with room may return");
+        ["b", "down"].into_iter().for_each(|name| registry.edit(name, |it| it.row.written_off = true));
         let refusal = place(&registry, &THREE, &mut rng);
         assert!(matches!(refusal, Err(Refusal::Failed(Error { kind: ErrorKind::NoSpace, .. }))));
         registry.edit("full", |it| it.presence = Presence::Down);

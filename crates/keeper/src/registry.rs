@@ -196,6 +196,11 @@ impl Registry {
         self.by_name.values().map(|&index| &self.datanodes[index])
     }
 
+    /// Whether it takes copies, or will if it returns within its grace as it was last heard of.
+    pub fn would_take_copies(&self, datanode: &Datanode) -> bool {
+        !datanode.row.draining && !datanode.row.written_off && datanode.gauges.free_bytes >= self.block_bytes.into()
+    }
+
     pub fn takers(&self) -> Takers<'_> {
         Takers { datanodes: &self.datanodes, indexes: &self.takers }
     }
