@@ -45,6 +45,9 @@ pub struct CoordinatorLink(Arc<Link>);
 struct Link {
     host: Host,
     namenodes: Vec<(NodeName, Channel<Coordinator>)>,
+    /// The same again, for renewals. Behind a large answer they could outwait the lease, and on timing out they would
+    /// hang up on that answer too.
+    renewal_channels: Vec<Channel<Coordinator>>,
     known: Mutex<Known>,
     moved: Notify,
     /// Runs for as long as someone waits for a later reign.
@@ -62,11 +65,11 @@ struct Known {
 
 impl CoordinatorLink {
     pub fn new(host: &Host, network: &Arc<dyn Network>, roster: &Roster) -> Self {
-        let channels =
-            roster.namenodes.iter().map(|nn| (nn.name, Channel::new(host, network, &nn.addr, Role::Namenode)));
+        let channels = || roster.namenodes.iter().map(|nn| Channel::new(host, network, &nn.addr, Role::Namenode));
         Self(Arc::new(Link {
             host: host.clone(),
-            namenodes: channels.collect(),
+            namenodes: roster.namenodes.iter().map(|nn| nn.name).zip(channels()).collect(),
+            renewal_channels: channels().collect(),
             known: Mutex::default(),
             moved: Notify::new(),
             search: Mutex::default(),
@@ -88,7 +91,7 @@ impl CoordinatorLink {
                 let known = self.0.known.lock();
                 (known.reign, known.coordinator)
             };
-            let Some((name, channel)) = coordinator.map(|index| &self.0.namenodes[index]) else {
+            let Some((name, channel)) = coordinator.map(|index| self.0.route(index, request)) else {
                 _ = host.timeout(deadline - host.now(), self.next_reign(reign)).await;
                 continue;
             };
@@ -171,6 +174,11 @@ impl CoordinatorLink {
 }
 
 impl Link {
+    fn route(&self, index: usize, request: &Request) -> (NodeName, &Channel<Coordinator>) {
+        let (name, channel) = &self.namenodes[index];
+        (*name, if matches!(request, Request::Renew(_)) { &self.renewal_channels[index] } else { channel })
+    }
+
     /// Keeps asking one namenode whether it has become the coordinator.
     async fn watch(&self, index: usize) {
         let (name, channel) = &self.namenodes[index];

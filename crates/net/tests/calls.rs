@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pactfs_host::{Frame, Host, Network, Task};
-use pactfs_net::{Authority, Call, CallError, Channel, Reply, TlsNetwork, serve};
+use pactfs_net::{Authority, Call, CallError, Channel, CoordinatorLink, Reply, TlsNetwork, serve};
+use pactfs_types::config::{NamenodeAddress, Roster};
+use pactfs_types::coordinator::{Coordinator, Renewal, Request, Response};
 use pactfs_types::wire::Protocol;
-use pactfs_types::{Identity, Role};
+use pactfs_types::{Identity, Reign, Role, SessionId};
 
 const LONG: Duration = Duration::from_secs(60);
 
@@ -85,4 +87,28 @@ async fn a_malformed_request_ends_only_its_own_connection() {
     raw.sender.send(Frame { call: 1, head: Bytes::from_static(&[7]), body: Bytes::new() });
     assert!(raw.receiver.receive().await.is_none());
     channel(&authority, &addr).call(&false, LONG).await.unwrap();
+}
+
+/// A session once expired on a crowded machine while its client read an answer of 24 MiB.
+#[tokio::test]
+async fn a_renewal_shares_its_connection_with_no_other_call() {
+    let (authority, host) = (Authority::generate().unwrap(), Host::current());
+    let listener = network(&authority, &Identity::new(Role::Namenode, "nn1")).listen("127.0.0.1:0").unwrap();
+    let nn1 = NamenodeAddress { name: "nn1".parse().unwrap(), addr: listener.addr(), peer_addr: String::new() };
+    let (note, served_on) = std::sync::mpsc::channel();
+    let _server = serve(&host, listener, move |call: Call<Coordinator>| {
+        // Each connection has a task of its own.
+        if !matches!(call.request, Request::AwaitReign { .. }) {
+            note.send((matches!(call.request, Request::Renew(_)), tokio::task::id())).unwrap();
+        }
+        async { Reply::new(Ok(Response::Reigning(Reign(1)))) }
+    });
+    let roster = Roster { namenodes: vec![nn1], arbiters: Vec::new(), schedulers: Vec::new() };
+    let link = CoordinatorLink::new(&host, &network(&authority, &ada()), &roster);
+    let renewal = Renewal { session: SessionId(1), reign: Reign(1), next_seq: 0, open: Vec::new() };
+    for request in [Request::Datanodes, Request::Renew(renewal)] {
+        link.call(&request, host.now() + LONG).await.unwrap();
+    }
+    let (renewals, others): (Vec<_>, Vec<_>) = served_on.try_iter().partition(|&(is_renewal, _)| is_renewal);
+    assert!(renewals.iter().all(|(_, task)| others.iter().all(|(_, other)| other != task)));
 }
