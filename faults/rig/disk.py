@@ -104,6 +104,8 @@ class Volume(Folder):
 
     def make_room(self):
         (self.root / "ballast").unlink()
+        # Or a power cut would bring the ballast back, with nothing in the record to say so.
+        shell("sync", self.root)
 
     def stall(self, seconds):
         """Blocks all writes for a while. Another process does it, which thaws the disk even if we are killed."""

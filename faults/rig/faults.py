@@ -83,6 +83,17 @@ def without_power(*nodes):
 
 
 @contextlib.contextmanager
+def filled(node):
+    node.excuse = "full disk"
+    node.disk.fill()
+    yield
+    node.disk.make_room()
+    node.revive()
+    node.excuse = None
+    node.start()
+
+
+@contextlib.contextmanager
 def separated(scene, side, rest=None):
     names = [node.name for node in side]
     rest = [node.name for node in rest] if rest else [host for host in scene.cluster.hosts if host not in names]
@@ -225,14 +236,20 @@ def crash_all_and_lose_disks(scene, _role):
 @fault("full disk", [*STORING, "worker"], "volume", masked=True)
 def full_disk(scene, role):
     node = scene.claim(role)
-    node.excuse = "full disk"
-    for _ in range(scene.draw.randint(10, 40)):
-        node.disk.fill()
-        time.sleep(0.2)
-    node.disk.make_room()
-    node.revive()
-    node.excuse = None
-    node.start()
+    with filled(node):
+        for _ in range(scene.draw.randint(10, 40)):
+            node.disk.fill()
+            time.sleep(0.2)
+
+
+@fault("leave two datanodes, one of them full", needs="volume")
+def leave_full_datanode(scene, _role):
+    """Writes must wait for the others, and not be told that there is no space."""
+    full, _, *others = (scene.claim("datanode") for _ in scene.cluster.with_role("datanode"))
+    with filled(full):
+        scene.hold(1, 2)
+        with dead(*others):
+            scene.hold(2, 4)
 
 
 @fault("slow disk", [*STORING, "worker"], "volume", masked=True)
