@@ -27,6 +27,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | jobs | the question |
 |---|---|
 | [the-night](the-night.md) | The baseline; then what was slow, in order, and what did not help? |
+| [waiting-for-a-core](waiting-for-a-core.md) | Why is a seventh of the processors idle during the night, and can priorities fill it? |
 | [starting-a-task](starting-a-task.md) | What does a task pay to start, and to call `pactfs`? |
 | [jobs-exactly-once](jobs-exactly-once.md) | How does a job happen once, whoever dies? |
 | [scheduling](scheduling.md) | How are slots kept busy with short tasks, and stragglers found? |

@@ -23,6 +23,8 @@ Processor times below are from `perf` on a machine at a load of 30 to 60, for on
 4. **Too many threads.** A namenode now has eight at most, not twelve.
 5. **A stat** now runs while its round of confirmation is on the way. This was not measured alone.
 
+Steps 3 and 4 were taken back in `9fe0e86`: yielding saved processor time, but cost stats their latency.
+
 On a quiet machine of 32 cores, at 7ca2748 with one setting changed at a time; thousands a second, in the worse layout:
 
 | | creates | renames | stats |

@@ -1,6 +1,6 @@
 # Reviewing the work on speed and scale
 
-The changes from `d27caea` to `87fecd9` were read by someone who wrote none of them, looking for lost data, wrong answers, hangs and
+The changes from `d27caea` to `799c8c8` were read by someone who wrote none of them, looking for lost data, wrong answers, hangs and
 unbounded growth. They touch the commit pipeline, pins, the shuffle, the sorter, the mount and the allocator.
 
 ## What was found
@@ -25,6 +25,9 @@ Nothing was found in the rest. What we tried to break:
 | A snapshot's shared first folders | They belong to one position of one reign, and each use is still noted as a read |
 | Pinning only the names that a batch changes | The transaction's own pin lasts until its batch is decided |
 | A connection's calls on one task | Receiving is safe to cancel, and calls that outlive their connection are handed on |
+| Renewals on a connection of their own | Calls could overtake each other already, and no session ends with a connection |
+| Thinned samples for a sort's ranges | They follow from the maps' records in the maps' order, so a successor cuts the same ranges |
+| A worker's copy of the program | It is tried before it is renamed into place, and any failure leaves the link |
 | Counted repeats, radix sort, offset-value codes | They agreed with a plain stable sort, with the general property raised to 3,000 cases |
 
 Still open, by reading:
@@ -32,6 +35,8 @@ Still open, by reading:
 - A user can earn turns on any row that it may read, by losing on purpose while that row changes, and so delay its writers by two seconds in
   every four. It is one more way to be [greedy](security.md).
 - A commit that only read is now recorded, so it waits or is refused while the cluster cannot write. Reads outside a transaction are not.
+- A client that renews now keeps two connections to the coordinator, and a busy worker a copy of the program on its disk. Neither was
+  measured at scale.
 - `AskAfter` needs no ticket, and tells any user whether a block with a guessed id is in a datanode's queue.
 
 ## Changed fault tests
@@ -47,3 +52,6 @@ Still open, by reading:
 | `3cb97e7`: the test for zeros in a growing file runs on every kernel; `fio` maps files only from Linux 6.6 | Stricter from 6.6, and the same there for `fio`. Before 6.6 an everyday mount now refuses shared mappings, so that case is gone with the feature |
 | `c6df199`: the sorter's keys end around other lengths | As strict: they moved with the digit, from 7 bytes to 10 |
 | `91fd898`: the fault check allows a size to count unclosed writes, and a name of unknown fate to be seen | As strict. Both apply only to calls on an everyday mount, which it did not make before |
+| `3627254`: an error in a race between mounts is excused if one of them was killed or long paused at any time since the race began, and not only during that call | **Wider, and the old rule was wrong**: a race keeps the folder of a mount that has died, so its later calls must fail. Every race uses both mounts, and what it saw is judged as before. It excuses a little too much: a mount that was killed and came back while the race waited for its folders |
+| `781670d`: placement's test expects "wait" while datanodes with room are only down | As strict. It still demands `no_space`, once they are written off |
+| `a31a6e9`: the fault check syncs after freeing a full disk | As strict. That removes a full disk which the record did not show, and a new fault makes the same state on purpose |
