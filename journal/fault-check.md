@@ -1,8 +1,8 @@
 # The fault check: what ran, and what it found
 
 [docs/promises.md](../docs/promises.md) says what `faults/` checks and how. It was written without reading the system's
-code, from the design, the interface, `--help`, the documents and the nodes' logs. Its limits were set before its first
-run and have not changed.
+code, from the design, the interface, `--help`, the documents and the nodes' logs. Its limits were set before their first
+runs and have not changed. The last two runs, on the final code, are [with the promises](../docs/promises.md#what-was-checked).
 
 ## What ran
 
@@ -18,10 +18,15 @@ run and have not changed.
 | 13 machines | `7aa4e64` | 8.7 | 41 | 80,576 | 707 | held |
 | one machine, seed 401 | `0c9ccf8` | 11.2 | 160 | 63,998 | 957 | held |
 | one machine, seed 1255 | `7108d98` | 15.0 | 202 | 93,686 | 1,352 | held |
-
-**The hour and the half hour came after the fix for the bug below, but not after every fix.** Block compression and
-mends to the jobs, the namenode and the datanode landed later, and have had only the shorter runs. Both long runs are due
-again.
+| one machine, seed 2001 | `d27caea` | 15.1 | 212 | 85,285 | 1,075 | held |
+| *From here on with mounts, named snapshots, four workers, and the outcomes of readers* | | | | | | |
+| seeds 2002-2004, chosen faults | `d27caea` | 5.6 | 77 | 42,091 | 328 | **five bugs** |
+| seed 2005 | `91fd898` | 9.1 | 121 | 61,598 | 644 | the mount's four again, and **`EIO` at a failover** |
+| seeds 2006, 2007 | `3e08aec` | 13.1 | 199 | 87,184 | 1,046 | `EIO` at a failover, once |
+| seed 2008 | `7e60e10` | 8.0 | 124 | 59,757 | 724 | held |
+| seed 2009; and 2010, with chosen faults and `sendfile` for `read` | `f04ae25` | 12.3 | 183 | 88,860 | 1,120 | held |
+| seed 2011 | `2457b08` | 9.0 | 133 | 70,725 | 861 | **a false `no_space`** |
+| seeds 2012-2015, chosen faults | `2457b08`, `3627254` | 12.1 | 176 | 92,243 | 1,138 | held |
 
 The 13 machines were virtual: a core for each of 3 namenodes, 2 arbiters with schedulers, 5 datanodes and 2 workers, and 3
 cores for the clients. Their power cuts dropped all that had not been synced. Their faults came one after another.
@@ -37,6 +42,23 @@ the second fault run in `scripts/test`, which fails on `81c5334`.
 
 We first tried to reproduce it on a newer build without knowing of the fix, failed, and suspected the harness. Reproduce
 on the binary that failed.
+
+The rest were found once the check used mounts. The causes are as their menders gave them. The first three were known, and
+show that the check sees them.
+
+| bug | cause | seen | mended |
+|---|---|---|---|
+| `fsync` succeeded, but a file's other name lacked the bytes | The mount decided that a removed file had died while another mount was linking it, and wrote on to a private copy. | 150 times in 9 minutes | `3cb97e7` |
+| `stat` gave a size from just before a commit | The kernel answered from attributes that it had kept. | 49 times in 9 minutes | `3cb97e7` |
+| `outcome` called a commit that only read `aborted` | It was acknowledged before it was recorded. | 105 answers in 2 minutes of failovers | `660d414` |
+| **`stat` missed others' commits for seconds** | While a file had an unclosed append, its mount gave the size that it had known. | 50 times in 9 minutes | `3cb97e7` |
+| **Renaming a folder failed with `ESTALE`** | Another client had moved it to another parent, and the mount showed the kernel one node in both places. | 35 times in 9 minutes | `96fd352` |
+| **`EIO` at a failover** | A commit was refused because its file had gone. The new coordinator knew only that it was refused, and the mount made `EIO` of that. Only this check tests the mend. | 3 times in 25 minutes | `bcef336` |
+| **`no_space`, with four datanodes nearly empty** | All had been down, and a full one was among the first two to return. Placement counted only those that were up. | once | `781670d` |
+
+The last took an accident. A power cut brought back the ballast of an earlier full disk, whose removal the harness had not
+synced, and we first reported that no disk was full. The removal is now synced, and the combination is a fault of its own:
+in 40 s it breaks `waits` 164 times on `2457b08`, and never on `781670d`.
 
 **Not a bug:** in one run a paused client died of SIGHUP, just as the shell that had started the harness in the
 background ended. A paused `sleep` started in the same way dies too. Start long runs with `setsid`.
@@ -82,9 +104,37 @@ The patches in `faults/planted` were written by someone who knows the code; we r
 | 6. A new coordinator frees the blocks of transactions not yet resumed | `durable` 12 times, `serializable` |
 | 7. A namenode rejoins without catching up | `replicas` only, which rests on `fsck` |
 
+Six more came with the newer promises. They had the ordinary mix too, for a minute at `f04ae25`, except as noted.
+
+| planted bug | reported as |
+|---|---|
+| 8. `close` and `fsync` return before their commit | `mounts` 887 times, `fresh`, `durable`, `serializable`, `waits` |
+| 9. The kernel keeps names and sizes for a second | `mounts` 82 times, `fresh`, `serializable` |
+| 10. A mount's commit gives up after 0.3 s | `waits` 6 times |
+| 11. A mounted transaction drops some writes | `durable`, `serializable`, `bytes`, once each |
+| 12. A new coordinator does not pin named snapshots (3 minutes, `b5de08e`) | **missed at first**; then `snapshots` and `serializable`, twice each |
+| 13. Runs that cannot be fetched are never saved (only cuts between workers, `f11b079`) | `progress` |
+
+Number 12 was missed because snapshots lived for 12 s, and a new coordinator forgets nothing until the sleepers' leases have
+run out. Some now live for minutes. `faults/plant` had called it found, but the broken promise was the real `EIO` above:
+read the report, not only the verdict.
+
 Two more were planted from outside, by preloading a library. With `fsync` doing nothing, a power cut on one machine lost
 acknowledged commits, so those power cuts are real. With datanodes unable to unlink or punch holes, `reclaim` failed.
-No planted bug set off `stale`, `bytes` or `repair`: only the hand-made histories in `faults/tests` show that those can fail.
+No planted bug set off `stale` or `repair`: only the hand-made histories in `faults/tests` show that those can fail.
+
+## Changed fault tests
+
+Each was read by someone who did not write it. [speed-review.md](speed-review.md) has a second reading of the later ones.
+
+| change | verdict |
+|---|---|
+| `f0eb7d4` restores `scripts/crowd`, which `fe77ab6` had let outwait an unanswered `status` | Restored byte for byte. |
+| `c5dbb39` restores the datanode's refusal of 9 bytes for a block of 10, which `309824f` had dropped | Restored word for word, and stricter: every cut of a true frame is refused too. The repair test's forged chunk now has a frame's headers, and its assertions are unchanged. A frame that is forged inside still earns a receipt; no test ever refused that. |
+| `7aa4e64` checks the night's patched file cell by cell, not by one hash | As strict. Each cell's hash covers its number, the cells are counted, and the last read reaches past the end. Its test changes a bit, the length both ways, and the cells' order. |
+| `660d414`: the simulator judges the outcomes of readers | Stricter. |
+| `55f6234`: scheduler tests lose a run because its holder cannot save it | As strict. The assertions are the same, and the old cause has new tests. |
+| `3cb97e7`: zeros in a growing file are looked for on every kernel; `fio` maps files only from Linux 6.6 | Stricter for the first. The second is looser before 6.6, where the mount now refuses shared mappings. |
 
 ## What we got wrong, and what is missing
 
@@ -98,4 +148,7 @@ No planted bug set off `stale`, `bytes` or `repair`: only the hand-made historie
   wrongly. A bug in the confirming of reads has not been planted, and might be missed.
 - The load is modest: 65 to 155 transactions a second, with bursts at each fault, and some 1,200 files. Recovery at the
   target's size is not tested here.
+- **Four workers are too few for the livelock of 484.** Before `55f6234`, cut links only slowed six jobs to 32 s, which passes.
+  After it they took 7 to 11 s.
+- The mount's `ESTALE` on opening a file that keeps being replaced was known, and this check never met it.
 - On one machine only the wall clock jumps, and a power cut never tears a write.
