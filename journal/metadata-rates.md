@@ -18,12 +18,10 @@ Processor times below are from `perf` on a machine at a load of 30 to 60, for on
 2. **A convoy.** With two batches in flight, their sizes swung between a few commits and 500. Callers that share a batch come back
    together, so sequencing (5 µs a commit), writing and applying ran in turn and never overlapped. Now a batch also leaves once it has 32
    changes, with up to 16 in flight. They still share fsyncs, and a light load is batched as before.
-3. **A write for each frame** took a third of the callers' time. After frames have come in a burst, the writer now yields once before it
-   writes. The callers went from about 60 s to 48 s, and a connection that has one call at a time pays nothing.
-4. **Too many threads.** A namenode now has eight at most, not twelve.
-5. **A stat** now runs while its round of confirmation is on the way. This was not measured alone.
+3. **A stat** now runs while its round of confirmation is on the way. Switched off and on, a run each: 231,000 against 255,000 in one
+   setting, and 272,000 against 259,000 and 270,000 in another. So the gain is not established.
 
-Steps 3 and 4 were taken back in `9fe0e86`: yielding saved processor time, but cost stats their latency.
+Two more changes were made and taken back; see below.
 
 On a quiet machine of 32 cores, at 7ca2748 with one setting changed at a time; thousands a second, in the worse layout:
 
@@ -41,8 +39,25 @@ On a quiet machine of 32 cores, at 7ca2748 with one setting changed at a time; t
 
 The last row says that the callers' own runtime limits stats. We left the benchmark as it is, so that its figures stay comparable.
 
+## The result
+
+Before (5f5375f) and after (781670d), alternately on that machine, with new seeds; thousands a second, in the worse layout:
+
+| | before | after | target | |
+|---|---|---|---|---|
+| creates | 64, 66, 57 | 90, 86, 78 | 142 | **missed** |
+| renames | 67, 78, 65 | 95, 92, 89 | 80 | reached |
+| stats | 294, 294, 231 | 387, 384, 334 | 415 | **missed** |
+| processor seconds for the run | 284, 276, 287 | 220, 212, 236 | | |
+
+The host was busy in the third pair. The targets are multiples of HDFS's rates in an earlier run; it was not run again here.
+
 ## What did not help
 
+- **Gathering writes** (7ca2748) **and eight threads** for a namenode, not twelve (4ddc2d3). A write for each frame took a third of the callers' time, so
+  after a burst of frames the writer yielded once before it wrote. Together they made the cheapest build, 168 to 172 processor seconds against 270 to 286, with
+  88,000 to 91,000 creates. But its stats were *slower* than before we began: 271,000 to 276,000 against 296,000 to 308,000. We had chosen the yield by processor time
+  on a busy machine, and the threads while the yield hid their worth. Without the yield stats reached 259,000 and 270,000, and with twelve threads as well, 374,000.
 - **mimalloc 2** in place of 3: 24 and 25 s in the allocator, against 24 and 20 s.
 - **None of this lowered the namenodes' share of a night.** At 0.3 of its size they took 4.7, 5.3 and 5.2 s before, and 5.3, 5.5 and 5.9 s
   after step 1, with small batches applied in place, eight threads and a few counters for measuring. A night has few calls at a time, so there is no fight to remove. Of the time of their

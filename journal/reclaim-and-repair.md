@@ -115,3 +115,10 @@ closed connection is now noticed at the next tick, within 0.1 s. Workers' heartb
 - Blocks are not moved just because a rack has been added since they were written.
 - `fsck` names missing blocks, not their files: there is no index from blocks back to extents.
 - A new coordinator starts each background inventory again from the first block. At the target one pass takes 7 hours.
+
+## A full datanode that came back first
+
+The fault check saw five transactions refused with `no_space` just as five datanodes restarted together. Two had reported, and one of those had no room:
+probably a power cut had brought back the file that filled its disk, though the record does not show that. Placement counted only datanodes in service, and the
+other three were 40 to 60 ms from reporting. Now it says `no_space` only if those that are down, and not yet written off, had no room either; until then the writer
+waits. The unit test that expected `no_space` there now expects waiting, and `no_space` once they are written off. The fault itself was not replayed.
