@@ -46,6 +46,51 @@ one starved reduce strikes a holder off, which stops every reduce of that job th
 worker; and a job with runs on all machines nearly always has one that somebody cannot reach. A run is saved only when it is lost a second time, and that
 is too slow a way out for thousands of runs. [cut-links.md](cut-links.md) says how it was mended.
 
+## At 500
+
+The night now finishes there, at the first try and with links lost again. It runs no more tasks a second than at 128, but for another reason. At 128 every slot is full of a task
+that waits for round trips. At 500 over 8,000 attempts are waiting to commit, while an analyst's read has a p99 of 69 ms.
+
+We had expected the store's flush to be that limit, and had a build ready that syncs it a few MiB at a time. But the other name-replicas, which flush just as much, used under a core
+on average. In the troubled night only 74 batches left a second, against 330 at 128. That points at the sequencer. Our one profile was taken too late in the night to say, so it is **not shown**.
+
+The troubled night found something that smaller ones cannot. Five seconds of commits at that rate are more than the 64 MiB of log that is kept, so the paused name-replica needed a checkpoint,
+and was not back when the coordinator was killed 7 s later. It then fetched another from the start. Keeping a GiB of log looks the cheapest cure; it is untried.
+We also saw 282 sessions expire in the quiet night, with no attempt lost, and do not know why.
+
+## A wide sort's ranges
+
+In one night at 128, for a second only 41 slots of 256 were busy, and the scheduler ran at just over a core. From the code: it sorted every sample of every map to choose the ranges,
+and samples grow as maps times reduces. It now takes about 1,024 for each range, starting elsewhere in each run. That night went from 11.4 s to 10.5 s, one run each, and the gap
+was gone. Locating each range in each run still grows the same way, and is the likely cause of a gap of 3 s at 500.
+
+## Stats on a store larger than memory
+
+We guessed that a few threads, each waiting for the disk, were the limit, and that the kernel's 8 MiB of read-ahead made it worse. Each variant started from an empty cache, one run each:
+
+| 25 million files, stats a second in the first 10 s | |
+|---|---|
+| as it is | 17,400 |
+| no read-ahead | 19,300 |
+| and a read that must wait hands its thread's other tasks to another thread | 19,000, and 17,300 with the flush synced every 4 MiB |
+
+Both guesses were wrong. With more threads the reads only queued for longer, so the disk was the limit; and the kernel had been reading 5 KiB at a time anyway. A stat needs three leaves: the name, the
+inode and the size. So we tried warming the cache faster, by reading around each miss:
+
+| 15 million files | coordinator | stats a second, in three rounds of 8 s | GB that it read |
+|---|---|---|---|
+| as it is | nn1 | 20,700, 26,000, 36,600 | 4.1 |
+| 16 KiB around | nn2 | 24,800, 53,200, 63,200 | 9.6 |
+| 64 KiB | nn2 | 27,100, 54,800, 65,000 | 12.7 |
+| 256 KiB | nn1 | 19,200, 44,400, 55,800 | 12.3 |
+
+That looks like a gain, but it is one run each on two different machines, and on a store many times the memory it would evict more than it brings. **None of these was kept.**
+Next would be to measure 16 KiB properly, and to keep a file's size in its inode's leaf.
+
+One run found a worse fault by accident. All 500 datanodes had been away for longer than the grace, and when they returned **a write waited 9.3 s**. Each wanted its inventory flat out, and
+slices were read from the cold disk under one lock, on the threads that serve commits. A power cut would do the same. Slices are now read on other threads, two at a time, and a datanode that cannot have
+one within a tick is answered without. The cause is from reading the code, the cure **has not been measured**, and no test holds it.
+
 ## Idle memory
 
 After a small night on 4 datanodes and 2 workers, and 25 s of rest (resident MiB, on a busy machine, one run each):
@@ -74,6 +119,11 @@ We had guessed that the namenodes were starved. The second row says otherwise: t
 the command itself that gets a thousandth of the machine. The third is what happens when workers are slower than the scheduler that times them.
 Neither was kept. The real fault was that `status` gave up after 2 s, and asked whether the cluster was running. Now it does so only if
 every namenode refuses, and while they are silent it asks again, for 14 s.
+
+Then `status` was always answered, but three runs of three still lost attempts: 1,136, 18 and 2. In the worst, after the coordinator was killed, every worker enrolled again within two seconds,
+and 111 were given up for 1.2 s of silence. Running their tasks again only adds to such a *crush*. So when more than an eighth of the workers, and more than 16, are late at once, the scheduler
+allows 10 s. Of three runs since, two passed, and **one failed**, having given up one worker. We have not mended that. The price showed at 500 machines, where a rack that froze during
+an outage was given up after 16 s.
 
 Tasks now also run at a niceness of 5, below their worker's. On 32 machines of one core, two nights each took 11.2 and 10.7 s at 0, 11.6 and 9.8 s at 5,
 and 11.2 and 10.0 s at 19, which is no difference; but the needless duplicates were 9 and 5, then 2 and 0, then none. 19 would leave tasks nothing on a busy machine.
