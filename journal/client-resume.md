@@ -69,3 +69,11 @@ credentials, a TLS handshake and a session. Giving them tickets to reach datanod
 
 A participant stages its bytes and then sends one step, which the owner acts on only when all of it has come. So one
 that is killed leaves only blocks that nothing names, and the commit neither waits for those nor sends their receipts.
+
+## A renewal's own connection
+
+Once, with the whole suite running at the same time, a test that reads an answer of 24 MiB found its session expired. It takes 1.3 s
+alone, and did not fail again in 24 runs, half of them crowded onto two cores, so **the cause is from reading**. Renewals shared the connection with that answer. A
+server reads no more from a caller that has 8 MiB unread, and a call that times out hangs up on a connection that has delivered no whole
+frame. So on a slow enough path a renewal waits behind the answer, tears it down, and meets it again when it is resent. Renewals now have a
+connection of their own (799c8c8), which a command that ends within two seconds never opens.

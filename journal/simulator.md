@@ -57,6 +57,11 @@ of a busy machine). That is 397 simulated hours, 1.46 million commits, 5.4 milli
 loss of a namenode's storage 123,328 times and of a datanode's 16,279 times. The run of 100,000 before it, at 80684e6, had the
 label's two failures.
 
+At 799c8c8, after the work on speed and scale, none of 100,000 others failed either (`scripts/simulate 7000000 --seeds 100000`).
+Shortly before, seed 5 had stopped repeating itself. Tokio's `watch` channel wakes several waiters in a random order. We blamed the
+new turns, which had one, and the test then passed once, by luck. The one that seed 5 met was fsck's, with a repeated request
+waiting twice. Both are gone, and [`host`](../crates/host/src/lib.rs) states the rule.
+
 ## Planted mistakes
 
 `crates/sim/mutants` has 54 patches: the model's 25 that are mistakes in code rather than overstated claims, and 29 of our own.

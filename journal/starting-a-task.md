@@ -34,6 +34,41 @@ left out of the short parser, which only commands that users' tasks call go thro
 Timing the other commands that users' tasks call, which the night does not, found two more. A joined `batch` started eight threads
 that it had no use for (7.95 ms, now 4.57). And `put` of 4 KB reserved a MiB, which made mimalloc set itself up (3.24 ms, now 3.01).
 
+## Loading it, again
+
+In a later night 19,500 starts still cost about 50 of its 290 core-seconds, and the largest part was mapping the program's pages and
+unmapping them. Median CPU in ms, and faults, of 300 interleaved runs under `pactfs run`, at load 35. Compare within a table.
+
+| build | `stat` | `put` of 260 KB | a task program |
+|---|---|---|---|
+| `/bin/true` | 1.20, 51 | | |
+| before (3cb97e7) | 2.86, 177 | 4.07, 375 | 2.88, 254 |
+| whole-program optimisation, which took 8.5 minutes to build | 2.92, 190 | 4.10, 382 | 2.78, 262 |
+| the C library's heap in place of the area, and no libm: **kept** (9edc53a) | 2.72, 157 | 3.40, 234 | 2.57, 192 |
+
+So the area is gone, and the allocator is simpler for it. Then we tried the same bytes in different files:
+
+| the program's file | `stat` | a task program |
+|---|---|---|
+| as the linker wrote it | 3.38 | 3.11 |
+| copied 4 KiB at a time | 3.80 | 3.42 |
+| copied 4 MiB at a time: **kept** (9dddf98) | 2.72 | 2.61 |
+
+The page cache keeps a file in pieces as large as the writes that made it, and maps each piece at once. So a worker that has run 32
+commands makes itself such a copy, of the 23 MB that are ever loaded. Aligning the program for pages of 2 MiB saved a further 6 to 8%;
+we left that, fearing for idle nodes' resident size.
+
+On whole troubled nights the copy did less than we had reckoned. Three seeds, alternately, on an idle machine:
+
+| | seconds | tasks' CPU, s |
+|---|---|---|
+| a link | 11.56 (the machine's first full night), 10.17, 10.51 | 113, 99, 102 |
+| the copy | 9.98, 10.44, 10.53 | 93, 96, 97 |
+| the copy, and thin link-time optimisation | 10.15, 10.53, 9.99 | 93, 97, 95 |
+
+Tasks use 3 to 5% less, and **the night's seconds show no gain**. We kept the copy for the CPU, and not the optimisation. The bare
+night has no such copy, which flatters us a little beside it.
+
 ## Not starting bash
 
 `bash -c :` cost 2.9 ms there. A command that is only a program and plain words is now started directly, as make does, and anything

@@ -65,19 +65,35 @@ waiting for the worker's threads to get a core. Quiet nights at scale 0.4, on tm
 
 All are within the noise, so none was kept.
 
-## Where that left it
+Alternately with the baseline, 6ad1148's troubled nights then took 13.1, 12.2 and 11.4 s against 20.9, 16.5 and 23.1; its quiet ones 11.1,
+11.6 and 10.1 against 29.4, 17.8 and 16.5; and its bare ones 8.7, 8.2 and 8.0. The host was busier in the baseline's first two rounds.
 
-Alternately with the baseline, 6ad1148's troubled nights took 13.1, 12.2 and 11.4 s against 20.9, 16.5 and 23.1, and its bare ones
-8.7, 8.2 and 8.0. [docs/performance.md](../docs/performance.md) has all the runs, and what disturbed them.
+## 4. No one thing
+
+A profile of a troubled night at d706950, on an idle machine: 12.1 s, in which the processors were busy for 303 core-seconds, half of
+it in the kernel, and idle for 80.
+
+| `pactfs` as a task or a call | workers | sorting and merging | datanodes | bash | namenodes | the benchmark | wardens |
+|---|---|---|---|---|---|---|---|
+| 84 | 58 | 51 | 34 | 26 | 24 | 7 | 5 |
+
+With the cluster on tmpfs it took 11.3 s, so the disk was no longer the limit. We went after each share in turn:
+
+| | what came of it |
+|---|---|
+| sorting and merging | [two fifths less](cheaper-lines.md) |
+| starting `pactfs` | [5 to 16% less, and a fifth less again on a busy worker](starting-a-task.md#loading-it-again) |
+| slots that stood still while a paused name-replica was evicted, and late duplicates | [mended](scheduling.md) |
+| the idle seventh | [priorities only move the waiting](waiting-for-a-core.md) |
+| the namenodes | [more commits a second, but no less CPU on the night](metadata-rates.md) |
+| a file for each block; datanodes passing copies along | [neither](block-store.md) [was kept](sending-copies.md) |
+| huge pages; never returning memory; link-time optimisation | within the noise |
+
+[docs/performance.md](../docs/performance.md) has where that left it.
 
 ## What is left
 
-A profile of a quiet night on tmpfs, 312 core-seconds in all, taken before bash was bypassed and the sorter's last two changes:
-
-| tasks' programs | sorting and merging | workers | datanodes | bash | namenodes | the benchmark | wardens |
-|---|---|---|---|---|---|---|---|
-| 86 | 60 | 57 | 33 | 28 | 28 | 8 | 5 |
-
-No single function was above 5%. We would try next: answering a task's small reads from a block map that the worker
-keeps, so that a patch task waits for one hop and not three; huge pages for busy workers; and fewer, larger batches when commits are
-many and small. Not yet built: datanodes passing copies along, to compare with the client sending each.
+No function is above 5%. Three times Spark's own code would leave 120 core-seconds for the jobs that it can run, and tasks' processes
+alone, with their shells and their starting, take about 80 in a whole quiet night. So we do not expect to reach that figure with tasks that
+are processes of a tenth of a second. We would try next: a small static program for tasks' calls, which the one program would have to carry
+inside it; answering a task's write without waking it; and reusing attempts' folders and sockets, which cost 3 core-seconds to make.
