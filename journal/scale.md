@@ -58,6 +58,17 @@ The troubled night found something that smaller ones cannot. Five seconds of com
 and was not back when the coordinator was killed 7 s later. It then fetched another from the start. Keeping a GiB of log looks the cheapest cure; it is untried.
 We also saw 282 sessions expire in the quiet night, with no attempt lost, and do not know why.
 
+## The sequencer, on one machine
+
+Afterwards we made that queue on one machine, with a throwaway driver and no tasks: 1,000 transactions at once, each locating and then writing 32 ranges of one of eight files of
+1 GiB. At 799c8c8 commits waited a second and went at about 900 a second, with **the sequencer's thread 95% busy**. The night on 500 machines made some 400 such commits a second among its
+others, on slower processors, so this is very likely its limit too. Most of the thread's time went to scanning extents: 32 scans to validate, and the same 32 again to see what is
+overwritten, each through the store's layers and up to 16 batches in flight. The thread that flushes the store was fully busy as well, and would be next.
+
+Commit 747902e, on the branch `sequencer-scans`, settles all decided batches at once and fetches no extent beyond a range's end. Alternately, on a machine at load 15 to 20, it made 1,198 and 1,203
+commits a second against 878 and 861. But `bench meta` then gave fewer renames (72, 63 and 62 thousand against 83, 82 and 76), and it came after the fault check's last run had begun, so **it is not on main**.
+Using validation's scans again for the overwriting would save about half of what is left (reasoned).
+
 ## A wide sort's ranges
 
 In one night at 128, for a second only 41 slots of 256 were busy, and the scheduler ran at just over a core. From the code: it sorted every sample of every map to choose the ranges,
