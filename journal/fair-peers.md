@@ -23,6 +23,12 @@ Spark. The trials run in this order on executors that are still warming, which f
 therefore makes them again each time, and quotes only the runs that follow. More than two tasks for each core was not
 tried.
 
+## HDFS's threads in the storm
+
+The first comparison ended at HDFS's trial with a thread for each of the 6,000 tasks, which the machine refused. A trial that fails is
+now reported as not run, and HDFS is timed on new daemons at the best of the others. Nothing suggests that it lost by this: with 128,
+512 and 2,048 threads it took 18.0, 20.1 and 20.6 s. Fewer than 128 were not tried.
+
 ## Reasoned, not measured
 
 - Bytes in place of strings, a hash table in place of `reduceByKey`, and one shuffled array for each pair of map and

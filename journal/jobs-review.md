@@ -49,7 +49,7 @@ first three rows we also planted the bug that each test is for, and it failed at
 | `5af1a9d`: the waypoint before a submission's commit holds repeats too | As strict; the test is unchanged. A submitter that is kept waiting sends again, and that copy rightly made the job while the test believed it held. Now both race when they are released |
 | `309824f`: power cuts, flipped bits, rot and lost copies at the datanode and client | Stricter. Each old case remains or moved with the layout, and most run again on compressed data. Sizes grew with the chunk, so as to span as many |
 | `309824f`: the simulator's data partly compresses | As strict. Lengths and draws are the same, and both kinds of chunk occur |
-| `309824f`: a part of 9 bytes for a block of 10 is no longer expected to be refused | **Weaker at the datanode, by design**: a short chunk now means a compressed one, which datanodes do not open. A body that disagrees with its table is still refused, and a new test shows that a reader gets `corrupt`, never bytes. So a lying writer can commit a block that nobody can read, in a file that it could as well have filled with nonsense |
+| `309824f`: a part of 9 bytes for a block of 10 is no longer expected to be refused | **Weaker at the datanode, by design**: a short chunk now means a compressed one, which datanodes do not open. A body that disagrees with its table is still refused, and a new test shows that a reader gets `corrupt`, never bytes. So a lying writer can commit a block that nobody can read, in a file that it could as well have filled with nonsense. Restored since, in `c5dbb39` ([fault-check.md](fault-check.md)) |
 
 That left a hole: no test killed each party at each step of a job whose runs are shelved, though that is the usual case.
 `crashes.rs` now runs every step with both kinds of job.
