@@ -27,10 +27,22 @@ runs and have not changed. The last two runs, on the final code, are [with the p
 | seed 2009; and 2010, with chosen faults and `sendfile` for `read` | `f04ae25` | 12.3 | 183 | 88,860 | 1,120 | held |
 | seed 2011 | `2457b08` | 9.0 | 133 | 70,725 | 861 | **a false `no_space`** |
 | seeds 2012-2015, chosen faults | `2457b08`, `3627254` | 12.1 | 176 | 92,243 | 1,138 | held |
+| **one machine**, seed 3001 | **`799c8c8`** | **60.4** | **879** | 504,720 | 6,694 | held |
+| 15 machines, seed 3101 | `799c8c8` | 9.7 | | 41,181 | 398 | [spoilt](#a-spoilt-run) |
+| **15 machines**, seed 3102 | **`799c8c8`** | **30.0** | 127 | 303,417 | 3,133 | held |
 
 The 13 machines were virtual: a core for each of 3 namenodes, 2 arbiters with schedulers, 5 datanodes and 2 workers, and 3
 cores for the clients. Their power cuts dropped all that had not been synced. Their faults came one after another.
 Overlapping faults, aimed ones and corrupt bytes ran only on one machine.
+The 15 had two more workers, and 6 cores for the clients.
+
+### A spoilt run
+
+In the first ten minutes on 15 machines writes stopped for minutes, and `status` said that a namenode was missing. It was.
+Our script had skipped many restarts after power cuts: those starts left no line in the nodes' logs. It looked a node up by its
+old process id, which we take to have been the dead process, not yet reaped. Waiting for a missing namenode is what pactfs
+promises, and writes resumed once that was started. The record shows no broken promise, but without its faults and disks it says
+nothing of stalls or reclaim, so it does not count. The script was made to check each start, and the run began again with new seeds.
 
 ## Bugs
 
@@ -65,6 +77,7 @@ background ended. A paused `sleep` started in the same way dies too. Start long 
 
 ## Stalls
 
+These are from the first two long runs; [the last two](../docs/promises.md#what-was-checked) have their own.
 The longest gap between two writes of a probe that tries every 40 ms, so about 0.1 s means none. The hour ran on a
 shared machine, with a load of 50 to 120 on 32 cores when we looked, and with its disks in memory. The separate machines'
 figures are from the 30 minutes, where most faults drew a node at random. Each is the worst of 1 to 16 tries.
