@@ -89,7 +89,7 @@ With the cluster on tmpfs it took 11.3 s, so the disk was no longer the limit. W
 | a file for each block; datanodes passing copies along | [neither](block-store.md) [was kept](sending-copies.md) |
 | huge pages; never returning memory; link-time optimisation | within the noise |
 
-[docs/performance.md](../docs/performance.md) has where that left it.
+Together these took the troubled night from 12.3 s to 10.6 s, in five alternate runs each; [docs/performance.md](../docs/performance.md) has them.
 
 ## What is left
 
