@@ -26,12 +26,12 @@ row goes once the datanode says that the deletion is durable, and a *late* repor
 
 - keep the row for ever (450 million tombstones a few times over), or for long enough (a promise resting on a clock);
 - number the reports within an incarnation, which still lets a dead incarnation's late report register it again;
-- **turns** (chosen): each answer names a turn, and only the first report to quote it is heard. Whatever a heard report
+- **cues** (chosen): each answer names a cue, and only the first report to quote it is heard. Whatever a heard report
   says is newer than every order the datanode will obey. It costs one more round trip after a failover or a lost answer.
-  It also gave one moment, "out of turn", at which both sides resend all that a lost message may have carried.
+  It also gave one moment, "off cue", at which both sides resend all that a lost message may have carried.
 
 This was reasoned, then scripted in `crates/keeper/tests/scenarios`. Five mistakes were planted by hand, and each failed
-one or two tests: hearing any turn; deciding `Delete` outside the sequencer, row first; trusting a datanode that is not
+one or two tests: hearing any cue; deciding `Delete` outside the sequencer, row first; trusting a datanode that is not
 inventoried; writing off a block's last copy; and keeping a copy's loss before its commit only in memory.
 
 ## Other choices
@@ -101,7 +101,7 @@ closed connection is now noticed at the next tick, within 0.1 s. Workers' heartb
   counter in a row, began at 0; but queries run as transaction 0-0, so they took the first compacted block for their own
   and reading that file failed. Scripted datanodes could show neither. The test on real processes found both.
 - **The most endangered block was not repaired first.** After a failover the keeper gave it to datanodes that had not
-  reported yet; their first report, being out of turn, cancelled that; and safer blocks took the freed places. Now only a
+  reported yet; their first report, being off cue, cancelled that; and safer blocks took the freed places. Now only a
   reporting datanode is given fetches, and blocks with one copy hold up the others while they wait.
 - **`status` said that no block was short while a datanode was dead.** It gave the rows' count, and a copy leaves the rows only after the
   grace. For the same reason it could say so in the middle of a repair, if fetching caught up with the dropping of copies. A counter of

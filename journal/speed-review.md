@@ -37,7 +37,7 @@ Still open, by reading:
 - A commit that only read is now recorded, so it waits or is refused while the cluster cannot write. Reads outside a transaction are not.
 - A client that renews now keeps two connections to the coordinator, and a busy worker a copy of the program on its disk. Neither was
   measured at scale.
-- `AskAfter` needs no ticket, and tells any user whether a block with a guessed id is in a datanode's queue.
+- `AskAfter` needed no ticket, and told any user whether a block with a guessed id was in a datanode's queue. It takes one now.
 
 ## Changed fault tests
 

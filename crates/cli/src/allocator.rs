@@ -8,6 +8,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use mimalloc::MiMalloc;
+use pactfs_client::TRANSACTION_VARIABLE;
 use rustix::mm::{Advice, madvise};
 
 const WORD_BYTES: usize = size_of::<usize>();
@@ -47,8 +48,12 @@ pub fn prefer_huge_pages() {
 pub struct Allocator;
 
 /// Asked of the C library, since `std::env` would allocate.
-// SAFETY: the name is a C string, and this program never changes its environment.
-static IS_JOINED: LazyLock<bool> = LazyLock::new(|| unsafe { !libc::getenv(c"PACTFS_TXN".as_ptr()).is_null() });
+static IS_JOINED: LazyLock<bool> = LazyLock::new(|| {
+    let mut name = [0; TRANSACTION_VARIABLE.len() + 1];
+    name[..TRANSACTION_VARIABLE.len()].copy_from_slice(TRANSACTION_VARIABLE.as_bytes());
+    // SAFETY: the name ends in a zero, and this program never changes its environment.
+    unsafe { !libc::getenv(name.as_ptr().cast()).is_null() }
+});
 
 // SAFETY: all calls of one process go to the same allocator, and the caller's promises are passed on.
 #[expect(unsafe_op_in_unsafe_fn, reason = "each function is one such call")]

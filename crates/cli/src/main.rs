@@ -2,10 +2,12 @@
 //!
 //! Tasks start it thousands of times a night, so it does nothing before it knows that the command needs it.
 
+mod address;
 mod allocator;
 mod batch;
 mod commands;
 mod context;
+mod daemon;
 mod math;
 mod output;
 mod units;

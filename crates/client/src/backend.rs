@@ -17,14 +17,14 @@ use crate::{FileRange, Transaction};
 
 #[derive(Clone)]
 pub enum Backend {
-    Cluster(View),
+    Cluster(Outside),
     Owned(Arc<Owner>),
     Joined(Participant),
 }
 
 /// The filesystem outside any transaction: as it is at each call, or at a named snapshot.
 #[derive(Clone)]
-pub struct View {
+pub struct Outside {
     pub account: Arc<Account>,
     pub at: Option<String>,
 }
@@ -46,7 +46,7 @@ impl From<Step> for Edit {
 impl Backend {
     pub fn host(&self) -> Host {
         match self {
-            Self::Cluster(view) => view.account.cluster.host.clone(),
+            Self::Cluster(outside) => outside.account.cluster.host.clone(),
             Self::Owned(owner) => owner.0.account.cluster.host.clone(),
             Self::Joined(_) => Host::current(),
         }
@@ -54,7 +54,7 @@ impl Backend {
 
     pub async fn run(&self, steps: Vec<Step>) -> Result<Vec<StepResult>> {
         match self {
-            Self::Cluster(view) => view.run(steps).await,
+            Self::Cluster(outside) => outside.run(steps).await,
             Self::Owned(owner) => owner.0.run(steps).await,
             Self::Joined(participant) => participant.run(steps).await,
         }
@@ -106,7 +106,7 @@ fn no_transaction() -> Error {
     Error::invalid("bytes are staged for a transaction; begin one, or use `Change::stager`")
 }
 
-impl View {
+impl Outside {
     pub async fn begin(&self) -> Result<Transaction> {
         self.account.begin(self.at.clone(), None).await
     }

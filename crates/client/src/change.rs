@@ -27,7 +27,7 @@ pub struct Change {
 impl Change {
     pub(crate) async fn new(backend: &Backend) -> Result<Self> {
         let (backend, alone) = match backend {
-            Backend::Cluster(view) => (view.begin().await?.files().0, true),
+            Backend::Cluster(outside) => (outside.begin().await?.files().0, true),
             _ => (backend.clone(), false),
         };
         Ok(Self { backend, alone, edit: Edit::default(), held_bytes: 0 })

@@ -10,7 +10,7 @@ use pactfs_types::coordinator::{OpenTransaction, Outcome, Request, Response, Sta
 use pactfs_types::datanode::DatanodeInfo;
 use pactfs_types::{Error, Result, TxnId, User};
 
-use crate::backend::{Backend, View};
+use crate::backend::{Backend, Outside};
 use crate::cluster::{Cluster, unexpected};
 use crate::session::Account;
 use crate::{ClientConfig, Files, Options, Transaction};
@@ -44,7 +44,7 @@ impl Client {
     }
 
     fn of(account: Arc<Account>) -> Self {
-        Self { files: Files(Backend::Cluster(View { account: account.clone(), at: None })), account }
+        Self { files: Files(Backend::Cluster(Outside { account: account.clone(), at: None })), account }
     }
 
     /// Begins a transaction at no round trip: it takes its snapshot with its first request.

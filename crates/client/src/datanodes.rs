@@ -18,7 +18,8 @@ use bytes::Bytes;
 use pactfs_host::{Host, Instant, Network};
 use pactfs_net::{CallError, Channel, CoordinatorLink};
 use pactfs_types::datanode::{Datanode, DatanodeInfo, Refusal, Request, Response};
-use pactfs_types::{BlockId, NodeName, Result, Role, coordinator};
+use pactfs_types::ticket::{Signed, WriteTicket};
+use pactfs_types::{NodeName, Result, Role, coordinator};
 use parking_lot::Mutex;
 
 use crate::Options;
@@ -199,7 +200,7 @@ impl Peer {
         let _in_flight = InFlight(&self.calls_in_flight);
         let give_up = async {
             match request {
-                Request::Put(put) => self.neglects(put.ticket.claim.block).await,
+                Request::Put(put) => self.neglects(&put.ticket).await,
                 _ => self.host.sleep(self.options.datanode_timeout).await,
             }
         };
@@ -215,13 +216,14 @@ impl Peer {
         answer.map(|response| (response, body)).map_err(CallFailure::Refused)
     }
 
-    /// Resolves when a put of `block`, made now, has timed out. Time in a queue that moves does not count.
-    async fn neglects(&self, block: BlockId) {
+    /// Resolves when a put with `ticket`, made now, has timed out. Time in a queue that moves does not count.
+    async fn neglects(&self, ticket: &Signed<WriteTicket>) {
         let (host, options) = (&self.host, &self.options);
         let (mut give_up_at, latest) = (host.now() + options.datanode_timeout, host.now() + options.timeout);
         while host.now() + options.stuck_after / 2 < give_up_at {
             host.sleep(options.stuck_after / 2).await;
-            let answer = self.channels[Lane::Read as usize].call(&Request::AskAfter(block), options.stuck_after).await;
+            let question = Request::AskAfter(ticket.clone());
+            let answer = self.channels[Lane::Read as usize].call(&question, options.stuck_after).await;
             if let Ok(Ok(Response::Queued { still_ms })) = answer
                 && Duration::from_millis(still_ms.into()) < options.stuck_after
             {

@@ -10,7 +10,7 @@ use pactfs_types::op::{
 use pactfs_types::{Error, ErrorKind, FsPath, Result, TxnId};
 use serde::{Deserialize, Serialize};
 
-use crate::backend::{Backend, View};
+use crate::backend::{Backend, Outside};
 use crate::cluster::unexpected;
 use crate::join::Participant;
 use crate::{Change, Client, ClientConfig, Options, Reader, Stager, TRANSACTION_VARIABLE, read};
@@ -57,8 +57,8 @@ impl Files {
     pub fn at(&self, snapshot: &str) -> Self {
         let at = Some(snapshot.to_owned());
         Self(match &self.0 {
-            Backend::Cluster(view) => Backend::Cluster(View { account: view.account.clone(), at }),
-            Backend::Owned(owner) => Backend::Cluster(View { account: owner.0.account.clone(), at }),
+            Backend::Cluster(outside) => Backend::Cluster(Outside { account: outside.account.clone(), at }),
+            Backend::Owned(owner) => Backend::Cluster(Outside { account: owner.0.account.clone(), at }),
             Backend::Joined(participant) => Backend::Joined(participant.at(snapshot)),
         })
     }
@@ -67,7 +67,7 @@ impl Files {
     /// is never committed.
     pub async fn consistent(&self) -> Result<Self> {
         match &self.0 {
-            Backend::Cluster(view) => Ok(view.begin().await?.files()),
+            Backend::Cluster(outside) => Ok(outside.begin().await?.files()),
             _ => Ok(self.clone()),
         }
     }
@@ -79,7 +79,7 @@ impl Files {
         F: Future<Output = Result<T>>,
     {
         match &self.0 {
-            Backend::Cluster(view) => view.account.transact(view.at.clone(), |txn| work(txn.files())).await,
+            Backend::Cluster(outside) => outside.account.transact(outside.at.clone(), |txn| work(txn.files())).await,
             _ => work(self.clone()).await,
         }
     }
@@ -95,8 +95,8 @@ impl Files {
 
     /// Does [`Client::close`] if this is a client, and otherwise nothing. Call it before a process exits.
     pub async fn close(&self) {
-        if let Backend::Cluster(view) = &self.0 {
-            view.account.close().await;
+        if let Backend::Cluster(outside) = &self.0 {
+            outside.account.close().await;
         }
     }
 }

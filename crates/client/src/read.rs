@@ -13,7 +13,7 @@ use pactfs_types::datanode::ReadPermit;
 use pactfs_types::op::{Answer, FILE_BYTES_MAX, Located, Op, Piece, Step, StepResult};
 use pactfs_types::{BlockId, Error, ErrorKind, Result};
 
-use crate::backend::{Backend, View};
+use crate::backend::{Backend, Outside};
 use crate::blocks::OwnBytes;
 use crate::cluster::{Cluster, unexpected};
 use crate::driver::Driver;
@@ -45,11 +45,11 @@ pub fn concatenate(mut parts: Vec<Bytes>) -> Bytes {
 pub async fn whole(backend: &Backend, ranges: &[FileRange]) -> Result<Vec<Result<Vec<Bytes>>>> {
     let pinned;
     let mut backend = backend;
-    if let Backend::Cluster(view) = backend {
-        if let Some(read) = unpinned(view, ranges, ROUND_BYTES_MAX).await? {
+    if let Backend::Cluster(outside) = backend {
+        if let Some(read) = unpinned(outside, ranges, ROUND_BYTES_MAX).await? {
             return Ok(read);
         }
-        pinned = view.begin().await?.files();
+        pinned = outside.begin().await?.files();
         backend = &pinned.0;
     }
     let mut results: Vec<Result<Vec<Bytes>>> = vec![Ok(Vec::new()); ranges.len()];
@@ -81,11 +81,15 @@ pub async fn whole(backend: &Backend, ranges: &[FileRange]) -> Result<Vec<Result
 }
 
 /// All of each range, with no session; or `None` if they exceed `bytes_max` or anything else stands in the way.
-pub async fn unpinned(view: &View, ranges: &[FileRange], bytes_max: u64) -> Result<Option<Vec<Result<Vec<Bytes>>>>> {
+pub async fn unpinned(
+    outside: &Outside,
+    ranges: &[FileRange],
+    bytes_max: u64,
+) -> Result<Option<Vec<Result<Vec<Bytes>>>>> {
     if ranges.len() > ROUND_RANGES_MAX {
         return Ok(None);
     }
-    let located = view.query(ranges.iter().map(|range| locate(range, bytes_max)).collect()).await?;
+    let located = outside.query(ranges.iter().map(|range| locate(range, bytes_max)).collect()).await?;
     let mut plan = Plan::new(bytes_max);
     for (range, located) in ranges.iter().zip(located) {
         plan.add(range, located, None).await?;
@@ -93,7 +97,7 @@ pub async fn unpinned(view: &View, ranges: &[FileRange], bytes_max: u64) -> Resu
     if plan.layouts.iter().flatten().any(|layout| !layout.finished) {
         return Ok(None);
     }
-    let read = plan.carry_out(&view.account.cluster).await?.into_iter().map(|read| match read {
+    let read = plan.carry_out(&outside.account.cluster).await?.into_iter().map(|read| match read {
         Ok(portion) => Some(Ok(portion.parts)),
         Err(Unread::Refused(error)) => Some(Err(error)),
         Err(Unread::Missed(_)) => None,

@@ -72,13 +72,15 @@ impl Reader {
     }
 
     async fn start(&mut self) -> Result<()> {
-        if let Backend::Cluster(view) = &self.backend {
-            if let Some(mut read) = read::unpinned(view, std::slice::from_ref(&self.rest), UNPINNED_BYTES_MAX).await? {
+        if let Backend::Cluster(outside) = &self.backend {
+            if let Some(mut read) =
+                read::unpinned(outside, std::slice::from_ref(&self.rest), UNPINNED_BYTES_MAX).await?
+            {
                 self.ready.extend(read.pop().ok_or_else(unexpected)??);
                 self.windows_ahead = 1;
                 return Ok(());
             }
-            self.backend = view.begin().await?.files().0;
+            self.backend = outside.begin().await?.files().0;
         }
         self.windows_ahead = 1;
         self.start_window();

@@ -88,12 +88,17 @@ impl Gate {
 
     /// The block that `bearer` is writing. A renewed ticket may name other datanodes than those that hold it.
     pub fn admit_owner(&self, ticket: &Signed<WriteTicket>, bearer: Bearer, now: Instant) -> Result<BlockId, Refusal> {
-        let ticket = self.key.verify(ticket).filter(|ticket| ticket.bearer == bearer).ok_or(Refusal::BadTicket)?;
+        let ticket = self.authentic(ticket, bearer)?;
         let mut state = self.state.lock();
         if state.revoked.contains(&ticket.block.txn) {
             return Err(Refusal::Revoked);
         }
         state.admit(ticket.validity, now).map(|()| ticket.block)
+    }
+
+    /// What the coordinator once gave to `bearer`, whether or not it still holds.
+    pub fn authentic<'t>(&self, ticket: &'t Signed<WriteTicket>, bearer: Bearer) -> Result<&'t WriteTicket, Refusal> {
+        self.key.verify(ticket).filter(|ticket| ticket.bearer == bearer).ok_or(Refusal::BadTicket)
     }
 
     /// The block that `bearer` may read.

@@ -1,7 +1,7 @@
 //! A datanode: it stores copies of blocks, serves them to ticket holders, and carries out the coordinator's orders.
 //!
 //! ```text
-//!  clients ─► service ─► gate (tickets)        coordinator ◄─► reporter ─► ledger (news)
+//!  clients ─► service ─► gate (tickets)        coordinator ◄─► reporter ─► outbox (news)
 //!                │                                                │
 //!                └────────► store ◄──── scrub, fetch ◄────────────┘
 //! ```
@@ -12,7 +12,7 @@ mod allegiance;
 mod config;
 mod fetch;
 mod gate;
-mod ledger;
+mod outbox;
 mod reporter;
 mod scrub;
 mod service;

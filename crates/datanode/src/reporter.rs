@@ -9,13 +9,13 @@ use std::time::Duration;
 use pactfs_host::{Disk, Host, Task};
 use pactfs_net::{CoordinatorLink, LinkError};
 use pactfs_types::coordinator::{Request, Response};
-use pactfs_types::keeper::{Check, Checked, Fetch, Location, News, Orders, Report, Turn};
+use pactfs_types::keeper::{Check, Checked, Cue, Fetch, Location, News, Orders, Report};
 use pactfs_types::{BlockId, FilesystemId, Incarnation};
 use tokio::sync::mpsc;
 
 use crate::fetch::Fetcher;
 use crate::gate::Gate;
-use crate::ledger::{Findings, Ledger};
+use crate::outbox::{Findings, Outbox};
 use crate::store::BlockStore;
 use crate::{allegiance, scrub};
 
@@ -45,8 +45,8 @@ enum Event {
 
 struct Reporting {
     node: Reporter,
-    ledger: Ledger,
-    turn: Option<Turn>,
+    outbox: Outbox,
+    cue: Option<Cue>,
     fetches: BTreeMap<BlockId, Task>,
     check: Option<(u64, Task)>,
     events: mpsc::Sender<Event>,
@@ -58,9 +58,9 @@ impl Reporter {
     pub async fn run(self) {
         let (events, mut inbox) = mpsc::channel(64);
         let (host, store) = (self.host.clone(), self.store.clone());
-        let ledger = Ledger::new(store.clone());
+        let outbox = Outbox::new(store.clone());
         let mut reporting =
-            Reporting { node: self, ledger, turn: None, fetches: BTreeMap::new(), check: None, events, trouble: None };
+            Reporting { node: self, outbox, cue: None, fetches: BTreeMap::new(), check: None, events, trouble: None };
         loop {
             let pause = reporting.report().await;
             tokio::select! {
@@ -79,10 +79,10 @@ impl Reporter {
 impl Reporting {
     /// Sends one report, obeys its answer, and returns how long to rest.
     async fn report(&mut self) -> Duration {
-        let (node, news) = (&self.node, self.ledger.news());
-        let (overflowed, usage) = (self.ledger.overflowed(&news), node.store.usage());
+        let (node, news) = (&self.node, self.outbox.news());
+        let (overflowed, usage) = (self.outbox.overflowed(&news), node.store.usage());
         let report = Report {
-            turn: self.turn,
+            cue: self.cue,
             filesystem: node.filesystem,
             incarnation: node.incarnation,
             location: node.location.clone(),
@@ -103,11 +103,11 @@ impl Reporting {
             return self
                 .stop_serving(format!("this disk belongs to filesystem {ours}, and the namenodes hold {theirs}"));
         }
-        if orders.turn.reign < node.gate.reign() {
-            return self.complain(format!("the coordinator of reign {} has been superseded", orders.turn.reign));
+        if orders.cue.reign < node.gate.reign() {
+            return self.complain(format!("the coordinator of reign {} has been superseded", orders.cue.reign));
         }
-        if self.turn.is_none_or(|turn| turn.reign != orders.turn.reign) || self.trouble.take().is_some() {
-            tracing::info!(reign = %orders.turn.reign, "reporting to the coordinator");
+        if self.cue.is_none_or(|cue| cue.reign != orders.cue.reign) || self.trouble.take().is_some() {
+            tracing::info!(reign = %orders.cue.reign, "reporting to the coordinator");
         }
         let pause = if orders.heard && !overflowed { orders.pause_ms } else { 0 };
         self.obey(&news, orders).await;
@@ -117,16 +117,16 @@ impl Reporting {
     async fn obey(&mut self, news: &News, mut orders: Orders) {
         let received = self.node.host.now();
         self.swear(orders.filesystem).await;
-        self.turn = Some(orders.turn);
-        self.node.gate.open(orders.turn.reign, orders.now_ms, &orders.revoked, received);
+        self.cue = Some(orders.cue);
+        self.node.gate.open(orders.cue.reign, orders.now_ms, &orders.revoked, received);
         if !orders.heard {
-            return self.ledger.unheard();
+            return self.outbox.unheard();
         }
         // Before the verdicts, since its list may have been read before they were reached.
         if let Some(check) = orders.check.take() {
             self.start_check(check);
         }
-        self.ledger.heard(news, &orders);
+        self.outbox.heard(news, &orders);
         orders.fetch.into_iter().for_each(|fetch| self.start_fetch(fetch));
     }
 
@@ -146,7 +146,7 @@ impl Reporting {
     }
 
     fn start_check(&mut self, check: Check) {
-        let (id, unlisted_bytes) = (check.id, self.ledger.find_unlisted(&check));
+        let (id, unlisted_bytes) = (check.id, self.outbox.find_unlisted(&check));
         let (host, store, events) = (self.node.host.clone(), self.node.store.clone(), self.events.clone());
         let checking = async move {
             let findings = scrub::examine(&host, &store, check.listed, check.read).await;
@@ -169,11 +169,11 @@ impl Reporting {
         match event {
             Event::FetchEnded { block, succeeded } => {
                 self.fetches.remove(&block);
-                self.ledger.fetch_ended(block, succeeded);
+                self.outbox.fetch_ended(block, succeeded);
             }
             Event::CheckEnded(checked, findings) => {
                 if self.check.take_if(|(id, _)| *id == checked.id).is_some() {
-                    self.ledger.check_ended(checked, findings);
+                    self.outbox.check_ended(checked, findings);
                 }
             }
         }

@@ -8,7 +8,7 @@ use pactfs_host::Host;
 use pactfs_types::datanode::Refusal;
 use pactfs_types::{BlockId, CopyId, SessionId, TxnId};
 
-use crate::ledger::Findings;
+use crate::outbox::Findings;
 use crate::store::{BlockStore, Condition};
 
 /// What a small copy counts for against the rate, since it too costs a seek.

@@ -9,7 +9,7 @@ use pactfs_net::{Call, Reply};
 use pactfs_types::datanode::{BlockRange, Datanode, GET_BYTES_MAX, Put, Refusal, Request, Response};
 use pactfs_types::keeper::StoredCopy;
 use pactfs_types::ticket::{Bearer, Key, Receipt, Signed, WriteTicket};
-use pactfs_types::{BlockId, Incarnation, NodeName};
+use pactfs_types::{Incarnation, NodeName};
 
 use crate::gate::Gate;
 use crate::store::{BlockStore, Part, Whole};
@@ -34,7 +34,7 @@ impl Service {
             Request::Put(put) => Reply::new(self.put(bearer, put, call.body).await),
             Request::SignAgain(ticket) => Reply::new(self.sign_again(bearer, &ticket)),
             Request::Get(ranges) => self.get(bearer, &ranges).await,
-            Request::AskAfter(block) => Reply::new(self.ask_after(block)),
+            Request::AskAfter(ticket) => Reply::new(self.ask_after(bearer, &ticket)),
         }
     }
 
@@ -51,7 +51,8 @@ impl Service {
         Ok(self.receipt(self.store.held(block).ok_or(Refusal::NoCopy)?.vouch()?))
     }
 
-    fn ask_after(&self, block: BlockId) -> Result<Response, Refusal> {
+    fn ask_after(&self, bearer: Bearer, ticket: &Signed<WriteTicket>) -> Result<Response, Refusal> {
+        let block = self.gate.authentic(ticket, bearer)?.block;
         let still = self.host.now() - self.store.queue_moved_at(block).ok_or(Refusal::NoCopy)?;
         Ok(Response::Queued { still_ms: still.as_millis().try_into().unwrap_or(u32::MAX) })
     }

@@ -113,7 +113,7 @@ impl Shared {
         let oldest_snapshot = self.coordinator.oldest_snapshot();
         let swap = self.sequence(move |shared, draft| {
             let receipts = shared.gatherings.lock().open.get(&txn.seq).cloned().unwrap_or_default();
-            let block = receipts::judge(&shared.registry.read(), &shared.losses.lock(), &receipts);
+            let block = receipts::judge(&shared.registry.read(), &shared.bad_copies.lock(), &receipts);
             block.is_some_and(|block| draft.compact(&run, txn, &block, oldest_snapshot))
         });
         let swapped = swap.await;
@@ -148,7 +148,7 @@ impl Shared {
             let source = *indexes.entry(extent.block).or_insert(sources.len() as u32);
             if source as usize == sources.len() {
                 let row = self.view().block(extent.block)?;
-                let intact = self.losses.lock().intact(extent.block, &row.copies);
+                let intact = self.bad_copies.lock().intact(extent.block, &row.copies);
                 let addrs = Some(addresses(&self.registry.read(), &intact, rng)).filter(|addrs| !addrs.is_empty())?;
                 sources.push(self.source(target, extent.block, row.bytes, addrs));
             }

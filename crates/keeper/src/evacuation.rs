@@ -135,7 +135,7 @@ impl Shared {
     /// the coordinator's, and it hears nobody, it must not forget where everything is.
     fn is_held_elsewhere(&self, view: View, name: NodeName, copy: CopyId) -> bool {
         let Some(block) = view.block(copy.block) else { return true };
-        let intact = self.losses.lock().intact(copy.block, &block.copies);
+        let intact = self.bad_copies.lock().intact(copy.block, &block.copies);
         let registry = self.registry.read();
         intact.iter().any(|&other| other != name && registry.is(other, |it| it.presence == Presence::Reporting))
     }

@@ -20,7 +20,7 @@ use crate::shared::Shared;
 
 #[derive(Default)]
 pub struct Fetches {
-    lanes: BTreeMap<NodeName, Lane>,
+    intakes: BTreeMap<NodeName, Intake>,
     /// The datanodes that are fetching each block.
     targets: BTreeMap<BlockId, SmallVec<[NodeName; 2]>>,
     /// Blocks whose fetch failed, and when to try again.
@@ -29,7 +29,7 @@ pub struct Fetches {
 
 /// One datanode's fetches.
 #[derive(Default)]
-struct Lane {
+struct Intake {
     running: BTreeMap<BlockId, Running>,
     running_bytes: u64,
     /// Those of them that wait for its next report.
@@ -46,18 +46,18 @@ struct Running {
 }
 
 impl Fetches {
-    /// A datanode that has not reported yet has none, for its first report is out of turn and abandons its fetches.
+    /// A datanode that has not reported yet has none, for its first report is off cue and abandons its fetches.
     pub fn has_room(&self, target: &Datanode, now: Instant, config: &Config) -> bool {
         target.presence == Presence::Reporting
-            && self.lanes.get(&target.name).is_none_or(|lane| {
-                lane.running.len() < ITEMS_MAX.min(config.fetches_max as usize)
-                    && lane.running_bytes < config.fetching_bytes_max
-                    && lane.paid_until <= now + config.heartbeat
+            && self.intakes.get(&target.name).is_none_or(|intake| {
+                intake.running.len() < ITEMS_MAX.min(config.fetches_max as usize)
+                    && intake.running_bytes < config.fetching_bytes_max
+                    && intake.paid_until <= now + config.heartbeat
             })
     }
 
     pub fn is_busy(&self, target: NodeName) -> bool {
-        self.lanes.get(&target).is_some_and(|lane| !lane.running.is_empty())
+        self.intakes.get(&target).is_some_and(|intake| !intake.running.is_empty())
     }
 
     pub fn is_resting(&self, block: BlockId) -> bool {
@@ -69,11 +69,11 @@ impl Fetches {
     }
 
     pub fn relieving(&self, block: BlockId, target: NodeName) -> Option<NodeName> {
-        self.lanes.get(&target)?.running.get(&block)?.relieving
+        self.intakes.get(&target)?.running.get(&block)?.relieving
     }
 
     pub fn any_relieving(&self) -> bool {
-        self.lanes.values().flat_map(|lane| lane.running.values()).any(|running| running.relieving.is_some())
+        self.intakes.values().flat_map(|intake| intake.running.values()).any(|running| running.relieving.is_some())
     }
 
     /// `target` is not fetching that block already.
@@ -86,25 +86,25 @@ impl Fetches {
         config: &Config,
     ) {
         let bytes = fetch.ranges.iter().map(|range| range.bytes).sum();
-        let lane = self.lanes.entry(target).or_default();
-        lane.running.insert(fetch.block, Running { bytes, deadline: now + config.fetch_timeout, relieving });
-        lane.running_bytes += u64::from(bytes);
+        let intake = self.intakes.entry(target).or_default();
+        intake.running.insert(fetch.block, Running { bytes, deadline: now + config.fetch_timeout, relieving });
+        intake.running_bytes += u64::from(bytes);
         let cost = Duration::from_secs_f64(f64::from(bytes) / config.fetch_bytes_per_second as f64);
-        lane.paid_until = lane.paid_until.max(now) + cost;
+        intake.paid_until = intake.paid_until.max(now) + cost;
         self.targets.entry(fetch.block).or_default().push(target);
-        lane.unsent.push(fetch);
+        intake.unsent.push(fetch);
     }
 
     pub fn take_orders(&mut self, target: NodeName) -> Vec<Fetch> {
-        self.lanes.get_mut(&target).map(|lane| std::mem::take(&mut lane.unsent)).unwrap_or_default()
+        self.intakes.get_mut(&target).map(|intake| std::mem::take(&mut intake.unsent)).unwrap_or_default()
     }
 
     /// Returns whether there was such a fetch.
     pub fn end(&mut self, block: BlockId, target: NodeName) -> bool {
-        let Some(lane) = self.lanes.get_mut(&target) else { return false };
-        let Some(running) = lane.running.remove(&block) else { return false };
-        lane.running_bytes -= u64::from(running.bytes);
-        lane.unsent.retain(|fetch| fetch.block != block);
+        let Some(intake) = self.intakes.get_mut(&target) else { return false };
+        let Some(running) = intake.running.remove(&block) else { return false };
+        intake.running_bytes -= u64::from(running.bytes);
+        intake.unsent.retain(|fetch| fetch.block != block);
         let targets = self.targets.get_mut(&block).expect("each running fetch is indexed by its block");
         targets.retain(|other| *other != target);
         if targets.is_empty() {
@@ -122,16 +122,17 @@ impl Fetches {
 
     /// One that goes on all the same makes a surplus copy at worst.
     pub fn abandon_all_on(&mut self, target: NodeName) {
-        let blocks: Vec<_> = self.lanes.get(&target).iter().flat_map(|lane| lane.running.keys().copied()).collect();
+        let blocks: Vec<_> =
+            self.intakes.get(&target).iter().flat_map(|intake| intake.running.keys().copied()).collect();
         blocks.into_iter().for_each(|block| _ = self.end(block, target));
     }
 
     /// Gives up the fetches that are overdue or on datanodes that are down, and ends the rests that are over.
     pub fn expire(&mut self, registry: &Registry, now: Instant) {
         let mut expired = Vec::new();
-        for (&target, lane) in &self.lanes {
+        for (&target, intake) in &self.intakes {
             let is_live = registry.is(target, |datanode| datanode.is_live());
-            let overdue = lane.running.iter().filter(|(_, running)| !is_live || running.deadline <= now);
+            let overdue = intake.running.iter().filter(|(_, running)| !is_live || running.deadline <= now);
             expired.extend(overdue.map(|(&block, _)| (block, target)));
         }
         expired.into_iter().for_each(|(block, target)| _ = self.end(block, target));

@@ -90,10 +90,10 @@ impl Shared {
             let shared = self.clone();
             let blocks: Vec<_> = self.host.blocking(move || shared.view().blocks(after).take(page).collect()).await;
             progress.send_modify(|figures| {
-                let losses = self.losses.lock();
+                let bad_copies = self.bad_copies.lock();
                 for (id, block) in &blocks {
                     figures.blocks += 1;
-                    match losses.intact(*id, &block.copies).iter().filter(|name| read.contains(name)).count() {
+                    match bad_copies.intact(*id, &block.copies).iter().filter(|name| read.contains(name)).count() {
                         0 => note_missing(figures, *id),
                         copies => figures.under_replicated_blocks += u64::from(copies < block.wanted.into()),
                     }
@@ -127,7 +127,7 @@ impl Shared {
     /// Returns the datanodes that are live at the end.
     async fn read_every_copy(&self, progress: &watch::Sender<Fsck>) -> BTreeSet<NodeName> {
         // Each is about to be read again, and one that failed for a passing reason gets its good name back.
-        self.losses.lock().rotten.clear();
+        self.bad_copies.lock().rotten.clear();
         let mut started = BTreeSet::new();
         loop {
             {

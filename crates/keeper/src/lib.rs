@@ -126,7 +126,7 @@ impl Keeper {
     }
 
     /// The block as it may be committed, if enough of `receipts` count. Those of other blocks are passed over.
-    /// Call it inside the sequencer, in the same turn as the commit.
+    /// Call it inside the sequencer, in the same change as the commit.
     pub fn judge_receipts<'a>(
         &self,
         block: BlockId,
@@ -134,7 +134,7 @@ impl Keeper {
     ) -> Option<NewBlock> {
         let shared = &self.shared;
         let authentic = receipts::authentic(&shared.key, block, receipts);
-        receipts::judge(&shared.registry.read(), &shared.losses.lock(), authentic)
+        receipts::judge(&shared.registry.read(), &shared.bad_copies.lock(), authentic)
     }
 
     /// Moves the datanodes that are thought to be down to the end.

@@ -19,7 +19,7 @@ const ROTTEN_MAX: usize = 1 << 16;
 
 /// Copies known to be bad that the blocks' rows cannot speak for.
 #[derive(Default)]
-pub struct Losses {
+pub struct BadCopies {
     /// Lost while their transactions were open, so that receipts for them may still be presented. Each is also a row,
     /// for the next coordinator, until its transaction ends. Changed only inside the sequencer.
     pub uncommitted: BTreeSet<(CopyId, NodeName)>,
@@ -27,7 +27,7 @@ pub struct Losses {
     pub rotten: BTreeSet<(CopyId, NodeName)>,
 }
 
-impl Losses {
+impl BadCopies {
     pub fn load(view: View) -> Self {
         let uncommitted = view.rows(Key::new(Table::Lost).all()).map(|(key, _)| key.parts().take()).collect();
         Self { uncommitted, rotten: BTreeSet::new() }
@@ -70,7 +70,7 @@ pub fn authentic<'a>(
 /// The block that authentic `receipts` describe, if two of them count, agree, and are as far apart as can be had.
 pub fn judge<'a>(
     registry: &Registry,
-    losses: &Losses,
+    bad_copies: &BadCopies,
     receipts: impl IntoIterator<Item = &'a Receipt>,
 ) -> Option<NewBlock> {
     let mut standing = SmallVec::<[(&Receipt, &Datanode); 4]>::new();
@@ -78,7 +78,7 @@ pub fn judge<'a>(
         let Some(datanode) = registry.get(receipt.datanode) else { continue };
         // A copy on a datanode that is being emptied is never listed, or the emptying could miss it.
         let is_leaving = datanode.row.draining || datanode.row.written_off;
-        let is_void = losses.uncommitted.contains(&(receipt.copy, receipt.datanode));
+        let is_void = bad_copies.uncommitted.contains(&(receipt.copy, receipt.datanode));
         if datanode.row.incarnation == receipt.incarnation && !is_leaving && !is_void {
             standing.retain(|(earlier, _)| earlier.datanode != receipt.datanode);
             standing.push((receipt, datanode));
@@ -118,14 +118,14 @@ mod tests {
     }
 
     /// The datanodes that the block would list, or nothing if it cannot be committed.
-    fn listed(registry: &Registry, losses: &Losses, receipts: &[Receipt]) -> String {
-        let copies = judge(registry, losses, receipts).map(|block| block.copies).unwrap_or_default();
+    fn listed(registry: &Registry, bad_copies: &BadCopies, receipts: &[Receipt]) -> String {
+        let copies = judge(registry, bad_copies, receipts).map(|block| block.copies).unwrap_or_default();
         copies.iter().map(|(name, _)| &**name).collect::<Vec<_>>().join(" ")
     }
 
     fn check(registry: &Registry, datanodes: &str, expected: &str) {
         let receipts: Vec<_> = datanodes.split(' ').map(receipt).collect();
-        assert_eq!(listed(registry, &Losses::default(), &receipts), expected, "receipts from {datanodes}");
+        assert_eq!(listed(registry, &BadCopies::default(), &receipts), expected, "receipts from {datanodes}");
     }
 
     #[test]
@@ -157,23 +157,26 @@ mod tests {
         registry.edit("gone", |it| it.row.written_off = true);
         check(&registry, "a restarted draining gone", "");
         let again = Receipt { incarnation: Incarnation(2), ..receipt("restarted") };
-        assert_eq!(listed(&registry, &Losses::default(), &[receipt("a"), again, receipt("restarted")]), "a restarted");
+        assert_eq!(
+            listed(&registry, &BadCopies::default(), &[receipt("a"), again, receipt("restarted")]),
+            "a restarted"
+        );
     }
 
     #[test]
     fn a_lost_copy_does_not_count_but_one_made_again_does() {
-        let (registry, mut losses) = (Registry::of("a@r/h b@r/h"), Losses::default());
+        let (registry, mut bad_copies) = (Registry::of("a@r/h b@r/h"), BadCopies::default());
         let lost = receipt("b");
-        losses.uncommitted.insert((lost.copy, lost.datanode));
-        assert_eq!(listed(&registry, &losses, &[receipt("a"), lost.clone()]), "");
+        bad_copies.uncommitted.insert((lost.copy, lost.datanode));
+        assert_eq!(listed(&registry, &bad_copies, &[receipt("a"), lost.clone()]), "");
         let again = Receipt { copy: CopyId { nonce: 6, ..lost.copy }, ..lost.clone() };
-        assert_eq!(listed(&registry, &losses, &[receipt("a"), again, lost]), "a b");
+        assert_eq!(listed(&registry, &bad_copies, &[receipt("a"), again, lost]), "a b");
     }
 
     #[test]
     fn receipts_that_disagree_commit_nothing() {
         let receipts = [receipt("a"), receipt("b"), Receipt { checksum: 10, ..receipt("c") }];
-        assert_eq!(listed(&Registry::of("a@r/h b@r/h c@r/h"), &Losses::default(), &receipts), "");
+        assert_eq!(listed(&Registry::of("a@r/h b@r/h c@r/h"), &BadCopies::default(), &receipts), "");
     }
 
     #[test]

@@ -135,7 +135,7 @@ impl Shared {
     pub fn top_up(&self, id: BlockId, relief: Option<Relief>) -> TopUp {
         let Some(block) = self.view().block(id) else { return TopUp::Ordered(0) };
         let (now, rng) = (self.host.now(), &mut self.rng());
-        let intact = self.losses.lock().intact(id, &block.copies);
+        let intact = self.bad_copies.lock().intact(id, &block.copies);
         let registry = self.registry.read();
         let mut fetches = self.fetches.lock();
         if fetches.is_resting(id) || !intact.iter().any(|&name| registry.is(name, Datanode::is_live)) {

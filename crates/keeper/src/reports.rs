@@ -2,16 +2,16 @@
 //!
 //! Reports may be lost, repeated or late. A late one is dangerous: it could speak of a copy that has since been doomed,
 //! deleted and struck from the rows, and get it adopted again; or bring back an incarnation that is dead. So each
-//! answer names a turn, and only the first report that quotes it is heard. What a heard report says is thus at least
+//! answer names a cue, and only the first report that quotes it is heard. What a heard report says is thus at least
 //! as new as every order that the datanode will ever obey, and no row has to remember deleted copies.
 //!
-//! A report with no news costs no turn in the sequencer and, if no batch has been applied since the last, reads no row.
+//! A report with no news does not go through the sequencer and, if no batch has been applied since the last, reads no row.
 
 use std::sync::Arc;
 
 use pactfs_namespace::Draft;
 use pactfs_types::coordinator::Refusal;
-use pactfs_types::keeper::{ITEMS_MAX, Location, News, Orders, Report, Turn, Verdict};
+use pactfs_types::keeper::{Cue, ITEMS_MAX, Location, News, Orders, Report, Verdict};
 use pactfs_types::{CopyId, Error, Identity, Incarnation, NodeName, Position, Role};
 
 use crate::registry::{DatanodeRow, Gauges};
@@ -22,7 +22,7 @@ const LOCATION_BYTES_MAX: usize = 1024;
 /// Locked for as long as one report is in hand.
 #[derive(Default)]
 pub struct Dialogue {
-    turn: u64,
+    cue: u64,
     /// The registry may show this datanode's row before it is decided, if the report that changed it was abandoned.
     row_in_doubt: bool,
     revocations_told: u64,
@@ -56,13 +56,13 @@ impl Shared {
         let name = self.admit(from, &report)?;
         let dialogue = self.dialogues.lock().entry(name).or_default().clone();
         let mut dialogue = dialogue.lock().await;
-        if report.turn != Some(Turn { reign: self.reign, number: dialogue.turn }) {
+        if report.cue != Some(Cue { reign: self.reign, number: dialogue.cue }) {
             // The last orders may never have arrived.
             self.fetches.lock().abandon_all_on(name);
             self.inventories.lock().entry(name).and_modify(|inventory| inventory.abandon_slice());
             return Ok(self.no_orders(&dialogue));
         }
-        dialogue.turn += 1;
+        dialogue.cue += 1;
         self.hangups.lock().remove(&name);
 
         let gauges = Gauges::of(&report);
@@ -164,7 +164,7 @@ impl Shared {
     }
 
     fn record(&self, draft: &mut Draft, name: NodeName, news: &News, harmless: &[Option<Verdict>]) -> Vec<Verdict> {
-        // Losses come first, so that no copy is given up for one of them; and deletions last, so that a doomed copy is
+        // BadCopies come first, so that no copy is given up for one of them; and deletions last, so that a doomed copy is
         // still known as such to the rest of the report.
         news.missing.iter().for_each(|&copy| self.note_missing(draft, name, copy));
         news.corrupt.iter().for_each(|&copy| self.note_corrupt(draft, name, copy));
@@ -176,7 +176,7 @@ impl Shared {
     }
 
     fn no_orders(&self, dialogue: &Dialogue) -> Orders {
-        Orders::unheard(Turn { reign: self.reign, number: dialogue.turn }, self.filesystem, self.coordinator.now_ms())
+        Orders::unheard(Cue { reign: self.reign, number: dialogue.cue }, self.filesystem, self.coordinator.now_ms())
     }
 
     async fn orders(

@@ -25,7 +25,7 @@ use crate::evacuation::Rebalance;
 use crate::fetches::Fetches;
 use crate::fsck::Run;
 use crate::inventory::{Inventory, SLICE_READERS};
-use crate::receipts::Losses;
+use crate::receipts::BadCopies;
 use crate::registry::Registry;
 use crate::reports::Dialogue;
 use crate::watches::Watches;
@@ -48,7 +48,7 @@ pub struct Shared {
     pub hangups: Mutex<BTreeMap<NodeName, BoxFuture<'static, ()>>>,
     pub inventories: Mutex<BTreeMap<NodeName, Inventory>>,
     pub slice_readers: Semaphore,
-    pub losses: Mutex<Losses>,
+    pub bad_copies: Mutex<BadCopies>,
     pub watches: Mutex<Watches>,
     pub fetches: Mutex<Fetches>,
     pub gatherings: Mutex<Gatherings>,
@@ -63,7 +63,7 @@ impl Shared {
         let view = View::newest(&store);
         Self {
             registry: RwLock::new(Registry::load(view, layout.block_bytes)),
-            losses: Mutex::new(Losses::load(view)),
+            bad_copies: Mutex::new(BadCopies::load(view)),
             gatherings: Mutex::new(Gatherings::load(view)),
             dialogues: Mutex::default(),
             hangups: Mutex::default(),

@@ -12,7 +12,7 @@ use crate::placement;
 use crate::shared::Shared;
 
 impl Shared {
-    /// The verdict, if it is one that needs no turn in the sequencer.
+    /// The verdict, if it is one that need not go through the sequencer.
     pub fn harmless_verdict(&self, datanode: NodeName, copy: CopyId) -> Option<Verdict> {
         match self.view().block(copy.block) {
             Some(block) => block.lists(datanode, copy.nonce).then_some(Verdict::Keep),
@@ -53,7 +53,7 @@ impl Shared {
     /// The datanode whose copy the block can best do without, if it can do without one.
     pub fn surplus(&self, view: View, id: BlockId, relieving: Option<NodeName>) -> Option<(NodeName, CopyId, u32)> {
         let block = view.block(id)?;
-        let intact = self.losses.lock().intact(id, &block.copies);
+        let intact = self.bad_copies.lock().intact(id, &block.copies);
         let leaver = placement::surplus(&self.registry.read(), &intact, block.wanted, relieving)?;
         let &(_, nonce) = block.copies.iter().find(|(name, _)| *name == leaver)?;
         Some((leaver, CopyId { block: id, nonce }, block.bytes))
@@ -69,14 +69,14 @@ impl Shared {
     /// The datanode does not hold this copy.
     pub fn note_missing(&self, draft: &mut Draft, datanode: NodeName, copy: CopyId) {
         if !draft.drop_copy(datanode, copy) && !self.has_ended(copy.block.txn) {
-            self.losses.lock().void_receipt(draft, (copy, datanode));
+            self.bad_copies.lock().void_receipt(draft, (copy, datanode));
         }
     }
 
     pub fn note_corrupt(&self, draft: &mut Draft, datanode: NodeName, copy: CopyId) {
         tracing::warn!(%datanode, block = %copy.block, "a copy is corrupt");
         if self.is_last_hope(draft.view(), datanode, copy) {
-            self.losses.lock().note_rotten(copy, datanode);
+            self.bad_copies.lock().note_rotten(copy, datanode);
         } else {
             let bytes = draft.view().block(copy.block).map_or(0, |block| block.bytes);
             self.note_missing(draft, datanode, copy);
@@ -86,7 +86,7 @@ impl Shared {
 
     /// Dooms a corrupt copy that was kept, if there is now a better one or its block is gone.
     pub fn discard_rotten(&self, draft: &mut Draft, datanode: NodeName, copy: CopyId) {
-        if self.is_last_hope(draft.view(), datanode, copy) || !self.losses.lock().rotten.remove(&(copy, datanode)) {
+        if self.is_last_hope(draft.view(), datanode, copy) || !self.bad_copies.lock().rotten.remove(&(copy, datanode)) {
             return;
         }
         if let Some(block) = draft.view().block(copy.block).filter(|block| block.lists(datanode, copy.nonce)) {
@@ -99,7 +99,7 @@ impl Shared {
         let Some(block) = view.block(copy.block).filter(|block| block.lists(datanode, copy.nonce)) else {
             return false;
         };
-        let intact = self.losses.lock().intact(copy.block, &block.copies);
+        let intact = self.bad_copies.lock().intact(copy.block, &block.copies);
         let registry = self.registry.read();
         !intact.into_iter().any(|other| other != datanode && registry.is(other, |other| other.is_trusted()))
     }

@@ -78,10 +78,10 @@ impl Shared {
             txns.into_iter().filter(|&txn| self.has_ended(txn)).for_each(|txn| self.watches.lock().end(txn));
 
             let (mut lost, mut rotten) = {
-                let losses = self.losses.lock();
+                let bad_copies = self.bad_copies.lock();
                 (
-                    go_round(&mut after_loss, page, |rest| losses.uncommitted.range(rest).copied()),
-                    go_round(&mut after_rotten, page, |rest| losses.rotten.range(rest).copied()),
+                    go_round(&mut after_loss, page, |rest| bad_copies.uncommitted.range(rest).copied()),
+                    go_round(&mut after_rotten, page, |rest| bad_copies.rotten.range(rest).copied()),
                 )
             };
             lost.retain(|(copy, _)| self.has_ended(copy.block.txn));
@@ -90,7 +90,7 @@ impl Shared {
                 // A refusal leaves both where they are, for the next time round.
                 _ = self
                     .sequence(move |shared, draft| {
-                        lost.into_iter().for_each(|loss| shared.losses.lock().forget(draft, loss));
+                        lost.into_iter().for_each(|loss| shared.bad_copies.lock().forget(draft, loss));
                         rotten.into_iter().for_each(|(copy, datanode)| shared.discard_rotten(draft, datanode, copy));
                     })
                     .await;

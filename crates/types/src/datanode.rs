@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checksum::Chunk;
 use crate::ticket::{ReadTicket, Receipt, Signed, WriteTicket};
-use crate::{BlockId, NodeName, wire};
+use crate::{NodeName, wire};
 
 /// The most bytes of a block in one `Put`. A larger block goes in parts, at multiples of this.
 pub const PART_BYTES: u32 = 1 << 20;
@@ -29,8 +29,9 @@ pub enum Request {
     Get(Vec<BlockRange>),
     /// Asks for a receipt of the present incarnation for a block stored earlier. Answered by `Stored`.
     SignAgain(Signed<WriteTicket>),
-    /// Asks after a `Put` that has had no answer. Answered by `Queued` while a part of the block awaits the disk.
-    AskAfter(BlockId),
+    /// Asks after a `Put` that has had no answer, with its ticket, however old that has grown in the queue.
+    /// Answered by `Queued` while a part of the block awaits the disk.
+    AskAfter(Signed<WriteTicket>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -7,7 +7,7 @@
 //! has ended, or if it found a copy missing or corrupt. Reports go on whatever its disk is doing, for they are its
 //! heartbeat. It does not watch for a new coordinator, which needs no report to start work.
 //!
-//! Each report quotes the [`Turn`] of the last orders, and the keeper hears only one report for each turn. So a
+//! Each report quotes the [`Cue`] of the last orders, and the keeper hears only one report for each cue. So a
 //! report that comes late or twice changes nothing, and one that is heard was written after all earlier orders
 //! had been received or lost. News stays in the datanode's queues until a report that carried it is heard.
 //!
@@ -32,8 +32,9 @@ use crate::{BlockId, CopyId, FilesystemId, Incarnation, NodeName, Reign, TxnId};
 /// The most items in any one list of a report or of orders.
 pub const ITEMS_MAX: usize = 4096;
 
+/// What a datanode's next report must quote, to be heard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Turn {
+pub struct Cue {
     pub reign: Reign,
     pub number: u64,
 }
@@ -42,7 +43,7 @@ pub struct Turn {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     /// Of the last orders that this process received.
-    pub turn: Option<Turn>,
+    pub cue: Option<Cue>,
     /// The one that its disk belongs to, if any yet. The keeper of another refuses the report with `Failed`.
     pub filesystem: Option<FilesystemId>,
     pub incarnation: Incarnation,
@@ -93,12 +94,12 @@ pub struct StoredCopy {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Orders {
     /// To quote in the next report. Orders of a lower reign than the datanode has seen are ignored whole.
-    pub turn: Turn,
+    pub cue: Cue,
     /// A datanode that has none yet makes this durable before it stores a copy.
     pub filesystem: FilesystemId,
     /// The clock by which this reign's tickets expire.
     pub now_ms: u64,
-    /// If not, the report was out of turn, as the first to each coordinator is, and nothing below is set. The
+    /// If not, the report was off cue, as the first to each coordinator is, and nothing below is set. The
     /// datanode queues all transactions that its copies wait for as [`News::waiting`] and all copies that it knows are
     /// corrupt, keeps the report's news for the next one, and sends that at once.
     pub heard: bool,
@@ -119,10 +120,10 @@ pub struct Orders {
 }
 
 impl Orders {
-    /// The answer to a report that was out of turn. It orders nothing.
-    pub fn unheard(turn: Turn, filesystem: FilesystemId, now_ms: u64) -> Self {
+    /// The answer to a report that was off cue. It orders nothing.
+    pub fn unheard(cue: Cue, filesystem: FilesystemId, now_ms: u64) -> Self {
         Self {
-            turn,
+            cue,
             filesystem,
             now_ms,
             heard: false,

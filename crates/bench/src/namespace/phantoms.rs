@@ -60,10 +60,10 @@ impl Notary {
 }
 
 async fn report(host: Host, link: CoordinatorLink, location: Location) {
-    let (turn, filesystem, news) = Default::default();
+    let (cue, filesystem, news) = Default::default();
     let (used_bytes, free_bytes) = (1 << 42, 1 << 44);
     let mut report = Report {
-        turn,
+        cue,
         filesystem,
         incarnation: INCARNATION,
         location,
@@ -79,7 +79,7 @@ async fn report(host: Host, link: CoordinatorLink, location: Location) {
             host.sleep(REPORT_TIMEOUT / 10).await;
             continue;
         };
-        (report.turn, report.filesystem) = (Some(orders.turn), Some(orders.filesystem));
+        (report.cue, report.filesystem) = (Some(orders.cue), Some(orders.filesystem));
         if !orders.heard {
             continue;
         }

@@ -2,7 +2,6 @@
 //!
 //! A node has no orderly way to stop: it must survive a crash anyway, so a signal simply ends the process.
 
-use std::io::IsTerminal;
 use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -21,19 +20,14 @@ use pactfs_net::{TlsNetwork, Visitor};
 use pactfs_replica::Arbiter;
 use pactfs_store::Store;
 use pactfs_types::Role;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::runtime::Runtime;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
-use tracing_subscriber::EnvFilter;
 
 use super::figures::Measured;
+use crate::address::{default_port, split_addr, with_port};
 use crate::context::{Context, cores, host_name};
-use crate::{allocator, output, units};
+use crate::{allocator, daemon, output, units};
 
 const REPLICA_THREADS: usize = 2;
-/// Threads for the disk end this soon after their work, so that an idle node has few.
-const DISK_THREAD_IDLE_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Subcommand)]
 #[command(defer = true)]
@@ -146,10 +140,10 @@ impl Serve {
             Self::Scheduler(scheduler) => (Role::Scheduler, &scheduler.flags, cores().clamp(2, 4)),
             Self::Worker(worker) => (Role::Worker, &worker.flags, cores().clamp(2, 4)),
         };
-        start_logging(&flags.log, context.json || flags.log_format == "json")?;
-        stop_on_panic();
-        raise_open_file_limit();
-        let runtime = runtime(role.name(), flags.threads.map_or(threads, usize::from))?;
+        daemon::start_logging(&flags.log, context.json || flags.log_format == "json")?;
+        daemon::stop_on_panic();
+        daemon::raise_open_file_limit();
+        let runtime = daemon::runtime(role.name(), flags.threads.map_or(threads, usize::from))?;
         let _entered = runtime.enter();
         let (node, visitors) = Node::load(role, flags)?;
         let running: Running = match &self {
@@ -173,10 +167,7 @@ impl Serve {
         // `cluster up` waits for this line.
         output::print(&format!("{} has started", node.config.name))?;
 
-        let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-        runtime.block_on(async {
-            tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
-        });
+        runtime.block_on(daemon::told_to_stop())?;
         tracing::info!("stopping, as asked");
         std::process::exit(0)
     }
@@ -247,7 +238,7 @@ impl Node {
             Store::open(data.join("store")).with_context(|| format!("cannot open the store in {}", data.display()))?;
         // The replica has threads of its own, so that votes and heartbeats never queue behind clients. They are
         // never stopped, which a runtime would insist on doing outside any other.
-        let peer_runtime = Box::leak(Box::new(runtime("replica", REPLICA_THREADS)?)).handle();
+        let peer_runtime = Box::leak(Box::new(daemon::runtime("replica", REPLICA_THREADS)?)).handle();
         let network = Arc::new(TlsNetwork::on_tokio(&self.config.credentials, peer_runtime.clone())?);
         let next_port = split_addr(&self.listen_addr).map(|(host, port)| format!("{host}:{}", u32::from(port) + 1));
         let listener = listen(&*network, peer_listen.or(next_port.as_deref()).unwrap_or_default())?;
@@ -304,63 +295,6 @@ const NO_KEYS: &str = "this node's file lacks its keys; copy it again from the f
 
 fn listen(network: &dyn Network, addr: &str) -> Result<Box<dyn Listener>> {
     network.listen(addr).with_context(|| format!("cannot listen on {addr}; stop what holds it, or give --listen"))
-}
-
-fn runtime(name: &str, threads: usize) -> Result<Runtime> {
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    Ok(builder
-        .thread_name(name)
-        .worker_threads(threads)
-        .thread_keep_alive(DISK_THREAD_IDLE_MAX)
-        .enable_all()
-        .build()?)
-}
-
-fn start_logging(filter: &str, json: bool) -> Result<()> {
-    let filter = EnvFilter::try_new(filter).context("--log is not a filter")?;
-    let logs =
-        tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).log_internal_errors(false);
-    if json {
-        logs.json().init()
-    } else {
-        logs.with_ansi(std::io::stderr().is_terminal()).init()
-    }
-    Ok(())
-}
-
-/// A build that unwinds would otherwise lose one task, and go on as a node that looks alive.
-fn stop_on_panic() {
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        std::process::abort();
-    }));
-}
-
-fn raise_open_file_limit() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
-    }
-}
-
-pub fn default_port(role: Role) -> u16 {
-    match role {
-        Role::Namenode => 7000,
-        Role::Arbiter => 7002,
-        Role::Datanode => 7003,
-        Role::Scheduler => 7004,
-        Role::Worker | Role::User | Role::Admin => 7005,
-    }
-}
-
-fn split_addr(addr: &str) -> Option<(&str, u16)> {
-    addr.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)))
-}
-
-/// Adds `port` to an address that has none.
-pub fn with_port(addr: &str, port: u16) -> String {
-    if split_addr(addr).is_some() { addr.to_owned() } else { format!("{addr}:{port}") }
 }
 
 fn parse_accounts(text: &str) -> Result<Range<u32>, &'static str> {

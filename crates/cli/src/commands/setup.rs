@@ -14,7 +14,7 @@ use pactfs_types::config::Layout;
 use pactfs_types::{Identity, NodeName, Role};
 use serde_json::json;
 
-use super::node::{default_port, with_port};
+use crate::address::{default_port, with_port};
 use crate::context::Context;
 use crate::{output, units};
 

@@ -13,7 +13,7 @@ use pactfs_net::{Authority, Call, Channel, Reply, TlsNetwork, serve};
 use pactfs_types::config::{NamenodeAddress, Roster};
 use pactfs_types::coordinator::{self, Coordinator};
 use pactfs_types::datanode::{self, BlockRange, Put, ReadPermit, Refusal, Request, Response};
-use pactfs_types::keeper::{News, Orders, Report, Turn};
+use pactfs_types::keeper::{Cue, News, Orders, Report};
 use pactfs_types::ticket::{Bearer, Key, ReadTicket, Receipt, Signed, Validity, WriteTicket};
 use pactfs_types::{FilesystemId, Identity, NodeName, Reign, Role};
 use tokio::sync::{Mutex, mpsc, oneshot};
@@ -31,7 +31,7 @@ pub fn alice() -> Identity {
 
 /// Orders to do nothing, and to report again at once.
 pub fn orders() -> Orders {
-    Orders { heard: true, ..Orders::unheard(Turn { reign: NOW.reign, number: 0 }, FilesystemId(42), NOW.issued_ms) }
+    Orders { heard: true, ..Orders::unheard(Cue { reign: NOW.reign, number: 0 }, FilesystemId(42), NOW.issued_ms) }
 }
 
 pub fn read_ticket(block: &Block, bearer: &Identity, validity: Validity) -> Signed<ReadTicket> {
@@ -48,7 +48,7 @@ pub struct Node {
     pub datanode: Datanode,
     channel: Channel<datanode::Datanode>,
     reports: Mutex<mpsc::Receiver<(Report, oneshot::Sender<Orders>)>>,
-    turns: AtomicU64,
+    cues: AtomicU64,
     _coordinator: Task,
 }
 
@@ -97,7 +97,7 @@ impl Cluster {
             addr,
             disk,
             reports: Mutex::new(reports),
-            turns: AtomicU64::new(0),
+            cues: AtomicU64::new(0),
             _coordinator: coordinator,
         })
     }
@@ -130,15 +130,15 @@ impl Node {
         let next = tokio::time::timeout(PATIENCE, async { self.reports.lock().await.recv().await });
         let (report, answer) = next.await.expect("the datanode reports").unwrap();
         let mut orders = decide(&report.news);
-        orders.turn.number = self.turns.fetch_add(1, Ordering::Relaxed);
+        orders.cue.number = self.cues.fetch_add(1, Ordering::Relaxed);
         _ = answer.send(orders);
         report
     }
 
     /// Gives `given` until a report shows that they have been taken in.
     pub async fn obey(&self, given: Orders) {
-        let first = self.turns.load(Ordering::Relaxed);
-        while self.answer(|_| given.clone()).await.turn.is_none_or(|turn| turn.number < first) {}
+        let first = self.cues.load(Ordering::Relaxed);
+        while self.answer(|_| given.clone()).await.cue.is_none_or(|cue| cue.number < first) {}
     }
 
     /// Gives idle orders until some news is `wanted`, and answers that with `then`.
@@ -180,6 +180,10 @@ impl Node {
 
     pub async fn sign_again(&self, ticket: Signed<WriteTicket>) -> Result<Receipt, Refusal> {
         Ok(self.receipt(self.call(Request::SignAgain(ticket), Bytes::new()).await?.0))
+    }
+
+    pub async fn ask_after(&self, ticket: Signed<WriteTicket>) -> Refusal {
+        self.call(Request::AskAfter(ticket), Bytes::new()).await.expect_err("nothing is queued")
     }
 
     fn receipt(&self, response: Response) -> Receipt {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use pactfs_datanode::Tunables;
 use pactfs_types::checksum::{CHUNK_BYTES, Chunk};
 use pactfs_types::datanode::{BlockRange, GET_BYTES_MAX, Put, ReadPermit, Refusal, Request, Response};
-use pactfs_types::keeper::{Orders, Turn};
+use pactfs_types::keeper::{Cue, Orders};
 use pactfs_types::ticket::{Bearer, Key, Signed, TICKET_LIFE_MS, Validity, WriteTicket};
 use pactfs_types::{FilesystemId, Identity, Reign, Role};
 
@@ -40,6 +40,7 @@ async fn forged_and_stolen_tickets_are_refused() {
     for ticket in forgeries {
         assert_eq!(node.put_with(&block, ticket.clone()).await, Err(Refusal::BadTicket));
         assert_eq!(node.sign_again(ticket.clone()).await, Err(Refusal::BadTicket));
+        assert_eq!(node.ask_after(ticket.clone()).await, Refusal::BadTicket);
         assert_eq!(node.get_with(&block, ReadPermit::Writer(ticket)).await, Err(Refusal::BadTicket));
     }
     let elsewhere = sign(WriteTicket { datanodes: vec!["dn2".parse().unwrap()], ..good.claim });
@@ -61,6 +62,7 @@ async fn tickets_expire_by_the_time_that_orders_and_other_tickets_teach() {
     let later = Validity { issued_ms: NOW.issued_ms + TICKET_LIFE_MS + 1, ..NOW };
     node.put_with(&block, node.write_ticket(&block, later)).await.unwrap();
     assert_eq!(node.put(&block).await, Err(Refusal::OldTicket));
+    assert_eq!(node.ask_after(node.write_ticket(&block, NOW)).await, Refusal::NoCopy, "a put may outwait its ticket");
     assert_eq!(node.get(&block).await, Err(Refusal::OldTicket));
 
     node.obey(orders()).await;
@@ -78,7 +80,7 @@ async fn a_ticket_of_a_new_reign_is_accepted_and_ends_the_old_one_with_its_order
     assert_eq!(node.get(&block).await, Err(Refusal::OldTicket));
 
     node.answer(|_| Orders { delete: vec![copy], ..orders() }).await;
-    node.obey(Orders { turn: Turn { reign: next.reign, number: 0 }, now_ms: 3, ..orders() }).await;
+    node.obey(Orders { cue: Cue { reign: next.reign, number: 0 }, now_ms: 3, ..orders() }).await;
     assert_eq!(node.get_with(&block, ReadPermit::Reader(read_ticket(&block, &alice(), next))).await, Ok(()));
 }
 

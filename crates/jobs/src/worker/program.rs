@@ -18,6 +18,7 @@ use pactfs_host::Host;
 const USES_BEFORE_COPY: u64 = 32;
 const PIECE_BYTES: usize = 2 << 20;
 const BUSY_PAUSE: Duration = Duration::from_millis(10);
+const BUSY_TRIES_MAX: u32 = 500;
 
 pub(super) struct OwnProgram {
     host: Host,
@@ -59,10 +60,14 @@ fn write_copy(path: &Path) -> io::Result<()> {
 
 /// It cannot run on a disk mounted `noexec`.
 fn try_out(path: &Path) -> io::Result<()> {
+    let mut tries = 0;
     let status = loop {
+        tries += 1;
         match Command::new(path).arg("--version").stdin(Stdio::null()).stdout(Stdio::null()).status() {
             // A warden that is just being started has inherited our descriptor, and is about to close it.
-            Err(error) if error.kind() == io::ErrorKind::ExecutableFileBusy => std::thread::sleep(BUSY_PAUSE),
+            Err(error) if error.kind() == io::ErrorKind::ExecutableFileBusy && tries < BUSY_TRIES_MAX => {
+                std::thread::sleep(BUSY_PAUSE)
+            }
             status => break status?,
         }
     };

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pactfs_types::keeper::{Check, Checked, Location, News, Orders, Report, StoredCopy, Turn, Verdict};
+use pactfs_types::keeper::{Check, Checked, Cue, Location, News, Orders, Report, StoredCopy, Verdict};
 use pactfs_types::{BlockId, CopyId, Incarnation};
 use tokio::sync::watch;
 
@@ -22,7 +22,7 @@ pub struct Datanode {
     pub incarnation: Incarnation,
     /// Its connection, which closes when this is dropped.
     pub running: Option<watch::Sender<()>>,
-    turn: Option<Turn>,
+    cue: Option<Cue>,
     copies: BTreeMap<BlockId, (CopyId, State)>,
     corrupt: BTreeSet<CopyId>,
     nonces: u32,
@@ -35,7 +35,7 @@ impl Datanode {
             location,
             incarnation: Incarnation(1),
             running: Some(watch::Sender::default()),
-            turn: None,
+            cue: None,
             copies: BTreeMap::new(),
             corrupt: BTreeSet::new(),
             nonces: 0,
@@ -45,7 +45,7 @@ impl Datanode {
 
     pub fn restart(&mut self) {
         self.incarnation.0 += 1;
-        (self.running, self.turn, self.news) = (Some(watch::Sender::default()), None, News::default());
+        (self.running, self.cue, self.news) = (Some(watch::Sender::default()), None, News::default());
         self.copies.values_mut().for_each(|(_, state)| *state = State::Kept);
     }
 
@@ -85,7 +85,7 @@ impl Datanode {
         let stored = new.map(|copy| StoredCopy { copy, bytes: BLOCK_BYTES, checksum: CHECKSUM }).collect();
         let used_bytes = self.copies.len() as u64 * u64::from(BLOCK_BYTES);
         Report {
-            turn: self.turn,
+            cue: self.cue,
             filesystem: None,
             incarnation: self.incarnation,
             location: self.location.clone(),
@@ -99,7 +99,7 @@ impl Datanode {
 
     /// Obeys all but the fetches, which need other datanodes.
     pub fn obey(&mut self, report: &Report, orders: &Orders) {
-        self.turn = Some(orders.turn);
+        self.cue = Some(orders.cue);
         if !orders.heard {
             self.news.waiting = self.in_state(State::Waiting).map(|copy| copy.block.txn).collect();
             return;

@@ -85,11 +85,11 @@ fn step(fuzzer: &mut Fuzzer) -> Step {
 async fn the_coordinator_takes_any_report_from_a_datanode() {
     let (target, mut fuzzer) = (Target::new(), Fuzzer::default());
     let rogue = target.peer(Role::Datanode, "rogue");
-    let (mut turn, mut heard) = (None, 0);
+    let (mut cue, mut heard) = (None, 0);
     for _ in rounds(500) {
-        let report = Report { turn, filesystem: None, ..fuzzer.invent() };
+        let report = Report { cue, filesystem: None, ..fuzzer.invent() };
         if let Ok(Response::Orders(orders)) = rogue.ask(Request::Report(report.into())).await {
-            (turn, heard) = (Some(orders.turn), heard + u32::from(orders.heard));
+            (cue, heard) = (Some(orders.cue), heard + u32::from(orders.heard));
         }
         _ = rogue.ask(Request::Keeper(pactfs_types::keeper::Request::Space)).await;
     }
@@ -127,7 +127,9 @@ async fn a_datanode_takes_any_request_that_has_a_good_ticket() {
                 datanode::Request::Get(ranges) => {
                     ranges.iter_mut().for_each(|range| range.permit = ReadPermit::Writer(ticket.clone()));
                 }
-                datanode::Request::SignAgain(wild) if fuzzer.one_in(2) => *wild = ticket.clone(),
+                datanode::Request::SignAgain(wild) | datanode::Request::AskAfter(wild) if fuzzer.one_in(2) => {
+                    *wild = ticket.clone()
+                }
                 datanode::Request::SignAgain(_) | datanode::Request::AskAfter(_) => {}
             }
             _ = datanode.call_with_body(&request, body, LONG).await.expect("it answers");

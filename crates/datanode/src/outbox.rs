@@ -10,7 +10,7 @@ use pactfs_types::{BlockId, CopyId, TxnId};
 
 use crate::store::{BlockStore, Condition};
 
-pub struct Ledger {
+pub struct Outbox {
     store: Arc<BlockStore>,
     /// Copies that need a verdict. Those in neither this nor `waiting` are kept.
     new: BTreeSet<CopyId>,
@@ -35,7 +35,7 @@ pub struct Findings {
     pub corrupt: Vec<CopyId>,
 }
 
-impl Ledger {
+impl Outbox {
     pub fn new(store: Arc<BlockStore>) -> Self {
         Self {
             store,
@@ -76,7 +76,7 @@ impl Ledger {
         }
     }
 
-    /// The report was out of turn, perhaps because the coordinator is new.
+    /// The report was off cue, perhaps because the coordinator is new.
     pub fn unheard(&mut self) {
         self.awaited.extend(self.waiting.iter().map(|copy| copy.block.txn));
         self.corrupt.extend(self.rotten.iter().filter(|copy| self.store.condition(**copy) == Some(Condition::Corrupt)));
