@@ -10,7 +10,9 @@ import zlib
 
 WRITES_PER_TXN = 100
 ELEMENT_BYTES = 16
-JOB_MAPS, JOB_REDUCES, MARK_KEYS = 6, 3, 12
+JOB_MAPS, JOB_REDUCES, MARK_KEYS, PATCH_TASKS = 6, 3, 12, 4
+# Cells straddle pages, chunks and blocks. Half of a new table is one write, and the rest a hole.
+CELLS, CELL_BYTES, FIRST_CELL_OF_HOLE = 256, 63 * ELEMENT_BYTES, 128
 # What the races between mounts write: a file in three parts, and another that takes its place.
 PARTS, USURPER = ["one,", "two,", "three"], "usurper"
 
@@ -29,6 +31,24 @@ def parse_elements(data):
     chunks = [data[at : at + ELEMENT_BYTES] for at in range(0, len(data), ELEMENT_BYTES)]
     tokens = [int(chunk[:11]) for chunk in chunks if chunk[:11].isdigit()]
     return tokens if b"".join(map(element, tokens)) == data else None
+
+
+def cell(number, token):
+    """What a patch puts in a cell of a table. Token 0 is how it began."""
+    is_hole = token == 0 and number >= FIRST_CELL_OF_HOLE
+    return bytes(CELL_BYTES) if is_hole else element(token) * (CELL_BYTES // ELEMENT_BYTES)
+
+
+def parse_cells(data, offset, length):
+    """The token in each cell that a range touches, or None if any of it is missing or not of one version."""
+    tokens, end = [], offset + length
+    for number in range(offset // CELL_BYTES, -(-end // CELL_BYTES)):
+        start, stop = max(offset, number * CELL_BYTES), min(end, (number + 1) * CELL_BYTES)
+        part = data[start - offset : stop - offset]
+        tokens.append(int(part[:11]) if part[:11].isdigit() else 0)
+        if part != cell(number, tokens[-1])[: stop - start]:
+            return None
+    return tokens if len(data) == length else None
 
 
 def noise(token, length):

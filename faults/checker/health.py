@@ -69,6 +69,15 @@ def check_coverage(history):
     mounted = any(event["mounts"] for event in history.events["load"])
     if mounted and not any(race["seen"] for race in history.events["race"]):
         yield "harness", "no race between mounts was run"
-    for purpose in ["quick", "audit", "snapshot", *(["mount", "mounted"] if mounted else [])]:
+    for purpose in [
+        "quick",
+        "audit",
+        "snapshot",
+        "patch",
+        "apart",
+        "commands",
+        "task",
+        *(["mount", "mounted"] if mounted else []),
+    ]:
         if not any(txn.committed and txn.purpose == purpose for txn in history.txns.values()):
             yield "harness", f"no `{purpose}` transaction committed"

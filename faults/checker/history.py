@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 import content
 
-WRITES = {"append", "create", "move", "write", "truncate", "clone", "arrange"}
+WRITES = {"append", "create", "move", "write", "truncate", "clone", "patch", "arrange"}
 # What a fault may do to any request. Any other error that a workload did not expect is a wrong answer.
 FAULT_ERRORS = {"conflict", "expired", "no_space", "unavailable", "unknown", "corrupt", "gone"}
 JUDGED_AS_WAITS = {"io", "unreadable"}
@@ -65,10 +65,14 @@ class History:
                     txn.committed = answer["state"] == "committed"
                 if txn.committed and answer["state"] == "committed":
                     txn.acknowledged = min(txn.acknowledged, answer["at"])
-        # A client that is killed may take its transaction's id with it. Then only its appends and moves can tell.
+        # A client that is killed may take its transaction's id with it. Then only what it changed can tell.
         ops = [op for txn in self.txns.values() for op in txn.ops]
         seen = {token for op in ops for token in op.get("tokens") or []}
         seen |= {int(place.rpartition(".")[2]) for op in ops for place in op.get("found", [])}
+        for txn in self.txns.values():
+            seen |= {
+                token for op in txn.ops for token in op.get("held") or [] if content.writer_of(token) != txn.number
+            }
         for number in map(content.writer_of, seen):
             if (txn := self.txns.get(number)) and txn.committed is None and not txn.txid:
                 txn.committed = True
@@ -81,6 +85,8 @@ def check_answers(history):
             yield "progress" if txn.failure["error"] == "hung" else "serializable", f"{txn} got {txn.failure}"
         if txn.result == "conflict" and not txn.writes:
             yield "serializable", f"{txn} only read, yet lost a conflict"
+        if txn.purpose == "apart" and "conflict" in (txn.result, txn.failure and txn.failure["error"]):
+            yield "apart", f"{txn} lost a conflict, though nobody else writes what it read: {txn.ops}"
 
 
 def check_outcomes(history):

@@ -16,6 +16,9 @@ def check_jobs(history):
                 "jobs",
                 f"job {job['number']} ({job['plan']}, {job['state']}, {job['start']:.0f}-{job['at']:.0f}) {problem}",
             )
+    for job in history.events["patch_job"]:
+        if (job["state"], job["winners"]) != ("published", content.PATCH_TASKS):
+            yield "jobs", f"a job that patches a table did not publish one attempt of each task: {job}"
 
 
 def _problems(job):

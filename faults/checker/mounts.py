@@ -3,18 +3,22 @@
 Single calls on a mount, and mounted transactions, are also in the history with all other transactions.
 """
 
+import errno
 import zlib
 
 import content
 
 # A call may fail after 30 s without an answer, and a lease of 20 s may have been renewed some seconds before it began.
 PATIENCE_S = 15
-BREAKS_A_MOUNT = {"kill: mount", "restart: mount", "pause for 30 s: mount"}
+LEASE_S = 20
+# What the kernel says for a mount whose process has gone: to a new call, to one in flight, and of a mapped page.
+ERRORS_OF_THE_DEAD = {errno.ENOTCONN, errno.ECONNABORTED, errno.EFAULT}
 WHOLE = "".join(content.PARTS)
 
 
 def check_races(history):
     judges = {"grow": _grow, "replace": _replace, "remove": _remove, "usurp": _usurp, "claim": _claim}
+    judges |= {"grow_sent": _grow, "grow_mapped": _grow, "paint": _paint, "count": _count}
     for race in history.events["race"]:
         for seen in race["seen"]:
             if problem := judges[race["name"]](race["seed"], **seen):
@@ -22,22 +26,24 @@ def check_races(history):
 
 
 def check_waits(history):
-    """Work on a mount or a named snapshot fails only after a long wait, or if the mount was killed or long paused."""
-    breaks = [(fault["start"], fault["at"]) for fault in history.events["fault"] if fault["kind"] in BREAKS_A_MOUNT]
+    """Work on a mount or a named snapshot fails only after a long wait, or for what was done to that very mount."""
+    killed_at = {event["mount"]: event["at"] for event in reversed(history.events["mount_killed"])}
+    expiries = [pause for pause in history.events["mount_paused"] if pause["at"] - pause["start"] >= LEASE_S]
 
-    def was_broken(start, end):
-        return any(began < end and start < at for began, at in breaks)
+    def is_excused(code, mounts, start, end):
+        was_dead = code in ERRORS_OF_THE_DEAD and any(killed_at.get(mount, end) < end for mount in mounts)
+        has_expired = any(it["mount"] in mounts and it["start"] < end and start < it["at"] for it in expiries)
+        return end - start >= PATIENCE_S or was_dead or has_expired
 
     for txn in history.txns.values():
         if txn.failure and txn.failure["error"] == "io":
-            if txn.end - txn.start < PATIENCE_S and not (txn.purpose == "mount" and was_broken(txn.start, txn.end)):
+            if not is_excused(txn.failure.get("errno"), [txn.failure.get("mount")], txn.start, txn.end):
                 yield "waits", f"{txn} got {txn.failure}"
         elif txn.failure and txn.failure["error"] == "unreadable":
             yield "snapshots", f"{txn} got {txn.failure}"
     for race in history.events["race"]:
         for error in race["errors"]:
-            # A race keeps the mounts that it began with.
-            if error["at"] - error["start"] < PATIENCE_S and not was_broken(race["start"], error["at"]):
+            if not is_excused(error["errno"], race["mounts"], error["start"], error["at"]):
                 yield "waits", f"{_describe(race)}: {error}"
 
 
@@ -50,6 +56,16 @@ def _grow(seed, least, most, size, crc):
         return "a committed append was not seen"
     if size > most or crc is not None and crc != zlib.crc32(content.grown(seed)[:size]):
         return "bytes were seen that nobody had written"
+
+
+def _paint(_seed, painted, read):
+    if read != painted:
+        return "`msync` succeeded, but the other mount read something else"
+
+
+def _count(_seed, lock, least, most, found):
+    if not least <= found <= most:
+        return "a count under a lock went wrong"
 
 
 def _replace(seed, least, size, crc):

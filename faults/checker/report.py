@@ -16,6 +16,7 @@ PROMISES = {
     "bytes": "readers get only bytes that were written",
     "fresh": "a transaction sees every commit acknowledged before it",
     "stale": "nothing shows of a transaction that ended without committing",
+    "apart": "writers of different ranges do not conflict",
     "jobs": "outputs appear whole and exactly once",
     "mounts": "mounts see what has committed, and lose no write without saying so",
     "waits": "on a mount, a failover is a wait and never an error",
@@ -96,6 +97,11 @@ def _print_totals(history):
     print(f"jobs: {tally(job['state'] for job in history.events['job'])}")
     print(f"through mounts: {tally(f'{t.purpose} {t.result}' for t in txns if t.purpose in ('mount', 'mounted'))}")
     print(f"races between mounts: {tally(race['name'] for race in history.events['race'])}")
+    patches = [txn for txn in txns if any(op["op"] == "patch" for op in txn.ops)]
+    print(f"patches of tables: {tally(f'{txn.purpose} {txn.result}' for txn in patches)}")
+    print(
+        f"through Python: {tally(txn.result for txn in txns if txn.client == 'python' and txn.purpose not in ('run', 'mounted'))}"
+    )
     print(f"named snapshots: {tally(txn.result for txn in txns if txn.purpose == 'snapshot')}")
     print(f"excused stops: {tally(death['excuse'] for death in history.events['death'] if death['excuse'])}")
     for event in history.events["not_run"]:

@@ -11,6 +11,7 @@ import zlib
 from dataclasses import dataclass, field
 
 import content
+from checker.cells import infer_cells
 from load.generation import PARCELS
 
 
@@ -37,6 +38,7 @@ class Inference:
         self._infer_sheets()
         self._infer_names()
         self._infer_parcels()
+        self.problems += infer_cells(self._txns, self.things)
 
     def _gather(self):
         """Groups operations by kind and path. What a clone holds is what its maker read from the source."""

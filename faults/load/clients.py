@@ -6,6 +6,7 @@ import json
 import os
 import signal
 import subprocess
+import sys
 import threading
 from concurrent import futures
 from pathlib import Path
@@ -18,8 +19,10 @@ class Program:
     """Runs `pactfs` against one cluster. `prefix` is a command that runs it in a network namespace, say."""
 
     def __init__(self, path, cluster_file, prefix=()):
-        self.path, self.cluster_file, self.prefix = str(path), str(cluster_file), list(prefix)
-        self._env = {**os.environ, "PACTFS_CLUSTER": self.cluster_file, "PACTFS": self.path}
+        self.path, self.cluster_file, self.prefix = str(path), cluster_file, list(prefix)
+        self._env = {**os.environ, "PACTFS": self.path} | (
+            {"PACTFS_CLUSTER": str(cluster_file)} if cluster_file else {}
+        )
 
     def spawn(self, *args, **options):
         return subprocess.Popen([*self.prefix, self.path, *map(str, args)], env=self._env, **options)
@@ -105,6 +108,7 @@ class Client:
     """A user who keeps one `pactfs batch` running, and starts another when it has gone."""
 
     role = "client"
+    UNREACHABLE = 1  # The exit code of a client that could not reach the cluster, which it may say.
 
     def __init__(self, name, program, recorder):
         self.name, self.program, self._recorder = name, program, recorder
@@ -114,13 +118,12 @@ class Client:
     def batch(self):
         with self._lock:
             if self._batch and (code := self._batch.process.poll()) is not None:
-                # Exit code 1 is a client that could not reach the cluster, which it may say.
-                if code != 1:
+                if code != self.UNREACHABLE:
                     self._recorder.add("death", node=self.name, code=code, log="", excuse=None)
                 self._batch = None
             if not self._batch:
                 with open(self._recorder.logs / f"{self.name}.log", "ab") as log:
-                    self._batch = Batch(self.program, stderr=log)
+                    self._batch = self._launch(log)
             return self._batch
 
     def call(self, op, **fields):
@@ -141,3 +144,20 @@ class Client:
 
     def resume(self):
         self.batch().process.send_signal(signal.SIGCONT)
+
+    def _launch(self, log):
+        return Batch(self.program, stderr=log)
+
+
+class PythonClient(Client):
+    """The same, with the Python package that is installed in the folder `package` in the place of `pactfs batch`."""
+
+    UNREACHABLE = None
+
+    def __init__(self, name, program, recorder, package):
+        super().__init__(name, program, recorder)
+        self._package = package
+
+    def _launch(self, log):
+        python = Program(sys.executable, self.program.cluster_file, self.program.prefix)
+        return Batch(python, [Path(__file__).with_name("library.py"), self._package], log)

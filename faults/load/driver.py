@@ -7,10 +7,12 @@ import threading
 import time
 import traceback
 
-from load.clients import Client
+from load.clients import Client, PythonClient
 from load.generation import Generation
 from load.jobs import Job
-from load.mounts import Mount, race
+from load.mounts import PAGE_AND_LOCK_RACES, RACES, Mount, race
+from load.patching import Patching
+from load.table import OWNERS
 from load.transaction import Alone, AtSnapshot, Labelled, Mounted, OnMount, UnderRun
 from record import now
 
@@ -32,13 +34,17 @@ class GivenUp(Exception):
 
 class Load:
     """`program` runs the clients that no fault touches. `exposed` maps the other clients' names to their programs,
-    and `mounting` does so for everyday mounts. If that is empty, nothing is mounted at all."""
+    and `mounting` does so for everyday mounts. If that is empty, nothing is mounted at all. The client that is named
+    `python` uses the package in the folder `package`."""
 
-    def __init__(self, recorder, program, exposed, mounting, seed):
+    def __init__(self, recorder, program, exposed, mounting, seed, package=None):
         self.recorder, self.program = recorder, program
         self.name = f"check-{seed}-{int(time.time())}"
         self.root = f"/{self.name}"
-        self.clients = [Client(name, runs, recorder) for name, runs in exposed.items()]
+        self.clients = [
+            PythonClient(name, runs, recorder, package) if name == "python" else Client(name, runs, recorder)
+            for name, runs in exposed.items()
+        ]
         self.mounts = [Mount(name, runs, recorder) for name, runs in mounting.items()]
         self.observer, self._prober = Client("observer", program, recorder), Client("prober", program, recorder)
         self._sleepers = [Client(f"sleeper{n + 1}", program, recorder) for n in range(SLEEPERS)]
@@ -49,12 +55,13 @@ class Load:
         self._rush_until = 0
         self._threads = []
         self._lock = threading.Lock()
-        self._current, self._retired = None, []
+        self._first, self._current, self._retired = None, None, []
+        self._patching = Patching(self)
         self._generation_numbers, self._race_numbers = itertools.count(), itertools.count()
 
     def start(self):
-        self.recorder.add("load", mounts=len(self.mounts))
-        self._current = self._new_generation()
+        self.recorder.add("load", mounts=len(self.mounts), clients=[client.name for client in self.clients])
+        self._first = self._current = self._new_generation()
         for client in self.clients:
             for _ in range(THREADS_PER_CLIENT):
                 self._repeat(self._quick, client)
@@ -65,7 +72,15 @@ class Load:
         for mount in self.mounts:
             for _ in range(THREADS_PER_MOUNT):
                 self._repeat(self._on_mount, mount)
-        for work in [self._race, self._mounted, self._mounted] if self.mounts else []:
+        for work in [self._mounted, self._mounted, self._patch_mounted] if self.mounts else []:
+            self._repeat(work)
+        for names in [RACES, PAGE_AND_LOCK_RACES] if self.mounts else []:
+            self._repeat(self._race, names)
+        for owner, client in zip(range(OWNERS), itertools.cycle(self.clients)):
+            self._repeat(self._patch, client)
+            self._repeat(self._patch_slowly, client)
+            self._repeat(self._patch_own, client, owner)
+        for work in [self._patch_by_commands, self._patch_by_job]:
             self._repeat(work)
         for pause_s in SNAPSHOT_PAUSES_S:
             self._repeat(self._at_snapshot, pause_s)
@@ -89,6 +104,14 @@ class Load:
     def rest(self, seconds):
         if self._given_up.wait(seconds):
             raise GivenUp
+
+    def insist(self, op, **fields):
+        while not (reply := self.observer.call(op, **fields))["ok"] and reply["error"] != "not_found":
+            self.rest(0.5)
+        return reply
+
+    def job_state(self, name):
+        return (self.program.report("job", "status", name) or {}).get("state")
 
     def finish(self):
         """Call when all faults are healed. Lets the workloads end, and reads everything for the last time."""
@@ -174,11 +197,11 @@ class Load:
             txn = OnMount(self.recorder, mount, hold_s=draw.uniform(0, 3) if draw.random() < 0.1 else 0)
             self._settle(generation, draw, txn, [generation.single_step(draw)])
 
-    def _race(self, draw):
+    def _race(self, draw, names):
         self._stopping.wait(draw.uniform(0, 0.6))
         folder = f"{self.root}/race-{next(self._race_numbers)}"
         if self.observer.call("mkdir", path=folder)["ok"]:
-            race(self.recorder, draw, self.mounts, folder)
+            race(self.recorder, draw, names, self.mounts, folder)
         self._remove(folder)
 
     def _at_snapshot(self, draw, pause_s):
@@ -209,7 +232,9 @@ class Load:
 
         def be_aborted(txn, _draw):
             txn.flush()
-            self.program.run("txn", "abort", txn.txid)
+            start = now()
+            if self.program.run("txn", "abort", txn.txid)[0] == 0:
+                self.recorder.add("outcome", txid=txn.txid, start=start, state="aborted", error=None)
             self._ask(txn.txid)
 
         self._stopping.wait(draw.uniform(0, 4))
@@ -220,6 +245,44 @@ class Load:
             afterwards = generation.blind_steps(draw) if draw.random() < 0.5 else []
             steps = [*generation.blind_steps(draw), interruption, *afterwards]
             self._settle(generation, draw, Labelled(self.recorder, client, purpose), steps)
+
+    def _patch(self, draw, client):
+        if now() > self._rush_until:
+            time.sleep(draw.uniform(0, THINK_S))
+        with self._young_or_old(draw) as generation:
+            steps = generation.table.shared_steps(draw)
+            if generation is not self._first and draw.random() < 0.4:
+                steps.insert(draw.randrange(len(steps)), draw.choice([generation.append, generation.read_list]))
+            self._settle(generation, draw, Labelled(self.recorder, client, "patch"), steps)
+
+    def _patch_slowly(self, draw, client):
+        """Stops once, so that rivals commit and coordinators change between what it has read and its commit."""
+        with self._young_or_old(draw) as generation:
+            steps = generation.table.shared_steps(draw)
+            steps.insert(draw.randint(1, len(steps)), lambda *_: self._stopping.wait(draw.uniform(0, 2)))
+            self._settle(generation, draw, Labelled(self.recorder, client, "patch"), steps)
+
+    def _patch_own(self, draw, client, owner):
+        with self._young_or_old(draw) as generation:
+            steps = generation.table.own_steps(owner, draw)
+            steps.insert(draw.randint(1, len(steps)), lambda *_: self._stopping.wait(draw.uniform(0, 1)))
+            self._settle(generation, draw, Labelled(self.recorder, client, "apart"), steps)
+
+    def _patch_mounted(self, draw):
+        self._stopping.wait(draw.uniform(0, 1))
+        with self._young_or_old(draw) as generation:
+            txn = Mounted(self.recorder, draw.choice(self.clients), "mounted")
+            self._settle(generation, draw, txn, generation.table.shared_steps(draw))
+
+    def _patch_by_commands(self, draw):
+        self._stopping.wait(draw.uniform(0, 0.5))
+        with self._young_or_old(draw) as generation:
+            self._patching.under_run(draw.choice(self.clients).program, generation.table.path)
+
+    def _patch_by_job(self, draw):
+        self._stopping.wait(draw.uniform(0, 1))
+        with self._young_or_old(draw) as generation:
+            self._patching.as_job(generation.table.path)
 
     def _run_job(self, draw):
         with self._lock:
@@ -269,16 +332,20 @@ class Load:
     # Generations.
 
     @contextlib.contextmanager
-    def _generation(self):
+    def _generation(self, first=False, ages=True):
         with self._lock:
-            generation = self._current
-            generation.begun += 1
+            generation = self._first if first else self._current
+            generation.begun += ages
             generation.users += 1
         try:
             yield generation
         finally:
             with self._lock:
                 generation.users -= 1
+
+    def _young_or_old(self, draw):
+        """A young table still has its hole. The first is patched all through the run, and so compacted and pruned."""
+        return self._generation(first=draw.random() < 0.5, ages=False)
 
     def _new_generation(self):
         while True:

@@ -8,7 +8,10 @@ and read again before it is removed.
     shelves/{a,b}/   parcels: folders that are renamed back and forth
     sheets/N/        `data`, written and truncated at random offsets, and `log`, which orders those writes
     clones/          clones of sheets, which outlive them
+    table            see `load.table`
 """
+
+from load.table import Table
 
 LISTS, NAME_FOLDERS, NAMES, PARCELS, SHEETS = 16, 4, 16, 4, 4
 SHEET_BYTES = 384 << 10
@@ -17,6 +20,7 @@ SHEET_BYTES = 384 << 10
 class Generation:
     def __init__(self, root):
         self.root = root
+        self.table = Table(f"{root}/table")
         self.begun = self.users = 0
         self.audited, self.has_sheets = False, True
         self.sampled_txids = []
@@ -30,9 +34,11 @@ class Generation:
         for n in range(SHEETS):
             txn.arrange("create", path=f"{self.root}/sheets/{n}/data")
             txn.arrange("create", path=f"{self.root}/sheets/{n}/log")
+        self.table.build(txn)
 
     def audit(self, txn):
         """Reads everything."""
+        self.table.audit(txn)
         for n in range(LISTS):
             txn.read_list(f"{self.root}/lists/{n}")
         for n in range(NAME_FOLDERS):

@@ -61,10 +61,12 @@ class Job:
 
     def perform(self):
         start = now()
-        self._insist("mkdir", path=f"{self._root}/in", parents=True)
-        self._insist("mkdir", path=f"{self._root}/effects", parents=True)
+        self._load.insist("mkdir", path=f"{self._root}/in", parents=True)
+        self._load.insist("mkdir", path=f"{self._root}/effects", parents=True)
         for n, words in enumerate(content.job_input(self._number)):
-            self._insist("write", path=f"{self._root}/in/{n}", offset=0, data="".join(w + "\n" for w in words).encode())
+            self._load.insist(
+                "write", path=f"{self._root}/in/{n}", offset=0, data="".join(w + "\n" for w in words).encode()
+            )
         with tempfile.TemporaryDirectory() as folder:
             spec = Path(folder) / "job.toml"
             spec.write_text(self._spec())
@@ -75,7 +77,7 @@ class Job:
                 self._load.program.run("job", "run", spec)  # This must join the finished job, not run it again.
         time.sleep(0.3)
         parts = self._look()
-        output = [self._insist("read", path=f"{self._root}/out/{part}").get("data", b"") for part in parts or []]
+        output = [self._load.insist("read", path=f"{self._root}/out/{part}").get("data", b"") for part in parts or []]
         self._load.recorder.add(
             "job",
             number=self._number,
@@ -87,9 +89,9 @@ class Job:
             stages_with_effects=self._stages_with_effects,
             sightings=self._sightings,
             lines=b"".join(output).decode(errors="replace").splitlines(),
-            effects=self._insist("list", path=f"{self._root}/effects").get("names", []),
+            effects=self._load.insist("list", path=f"{self._root}/effects").get("names", []),
         )
-        self._insist("remove", path=self._root, recursive=True)
+        self._load.insist("remove", path=self._root, recursive=True)
 
     def _spec(self):
         doomed = self._plan == "doomed"
@@ -130,16 +132,11 @@ class Job:
             self._load.rest(0.5)
 
     def _state(self):
-        return (self._load.program.report("job", "status", self._name) or {}).get("state")
+        return self._load.job_state(self._name)
 
     def _look(self):
         """Lists the output, and notes each change in what is seen. None is an output that does not exist."""
-        names = self._insist("list", path=f"{self._root}/out").get("names")
+        names = self._load.insist("list", path=f"{self._root}/out").get("names")
         if self._sightings[-1:] != [names]:
             self._sightings.append(names)
         return names
-
-    def _insist(self, op, **fields):
-        while not (reply := self._load.observer.call(op, **fields))["ok"] and reply["error"] != "not_found":
-            self._load.rest(0.5)
-        return reply

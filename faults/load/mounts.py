@@ -17,6 +17,7 @@ from record import now
 HARNESS = Path(__file__).resolve().parent.parent
 SYSCALLS = HARNESS / "load/syscalls.py"
 RACES = ["grow", "grow", "replace", "remove", "remove", "usurp", "claim"]
+PAGE_AND_LOCK_RACES = ["grow_sent", "grow_sent", "grow_mapped", "paint", "count"]
 
 
 def can_mount():
@@ -26,6 +27,11 @@ def can_mount():
     return False
 
 
+def folder_of(process):
+    """Where a mount's process, or that of its `SYSCALLS`, works. No folder is mounted twice."""
+    return str(process.args[-1])
+
+
 class Mount:
     """A user who keeps `pactfs mount` running, and mounts again on a new folder when it has gone."""
 
@@ -33,7 +39,7 @@ class Mount:
 
     def __init__(self, name, program, recorder):
         self.name, self._program, self._recorder = name, program, recorder
-        self._process = self._killed = self._folder = self._batch = None
+        self._process = self._killed = self._folder = self._batch = self._paused = None
         self._lock = threading.RLock()
 
     def folder(self):
@@ -57,11 +63,14 @@ class Mount:
         # First without the lock, whose holder may be waiting for a paused process to mount.
         if process := self._process:
             self._killed = process
+            self._recorder.add("mount_killed", mount=folder_of(process))
             process.kill()
         with self._lock:
             if self._batch:
                 self._batch.end_input()
             if self._process:
+                if self._process is not self._killed:
+                    self._recorder.add("mount_killed", mount=self._folder)
                 self._process.kill()
                 self._process.wait()
                 subprocess.run(["umount", "--lazy", "--no-canonicalize", self._folder], capture_output=True)
@@ -70,14 +79,15 @@ class Mount:
             self._process = self._batch = None
 
     def pause(self):
-        self._signal(signal.SIGSTOP)
+        if process := self._process:
+            process.send_signal(signal.SIGSTOP)
+            self._paused = process, now()
 
     def resume(self):
-        self._signal(signal.SIGCONT)
-
-    def _signal(self, number):
-        if process := self._process:
-            process.send_signal(number)
+        if self._paused:
+            (process, start), self._paused = self._paused, None
+            process.send_signal(signal.SIGCONT)
+            self._recorder.add("mount_paused", mount=folder_of(process), start=start)
 
     def _mount(self):
         self._folder = tempfile.mkdtemp(prefix="pactfs-faults-mount-")
@@ -98,15 +108,15 @@ class Mount:
         return open(self._recorder.logs / f"{self.name}.log", "ab")
 
 
-def race(recorder, draw, mounts, folder):
+def race(recorder, draw, names, mounts, folder):
     """Runs one of `load.races` in an empty folder, and records it."""
     start = now()
-    name, seed, mounts = draw.choice(RACES), draw.randrange(10**9), draw.sample(mounts, 2)
-    command = [sys.executable, "-m", "load.races", name, str(seed), *(mount.folder() for mount in mounts), folder]
+    name, seed, mounts = draw.choice(names), draw.randrange(10**9), [m.folder() for m in draw.sample(mounts, 2)]
+    command = [sys.executable, "-m", "load.races", name, str(seed), *mounts, folder]
     try:
         done = subprocess.run(command, cwd=HARNESS, capture_output=True, text=True, timeout=HANG_S)
     except subprocess.TimeoutExpired:
         return recorder.add("stuck", what=f"a call on a mount in {folder} had not returned after {HANG_S} s")
     if done.stderr:
         raise RuntimeError(done.stderr)
-    recorder.add("race", name=name, seed=seed, folder=folder, start=start, **json.loads(done.stdout))
+    recorder.add("race", name=name, seed=seed, mounts=mounts, folder=folder, start=start, **json.loads(done.stdout))

@@ -6,9 +6,13 @@ Usage: python3 -m load.races RACE SEED NEAR FAR FOLDER, with two mounts' folders
 
 import contextlib
 import errno
+import fcntl
 import json
+import mmap
 import os
 import random
+import re
+import struct
 import sys
 import threading
 import time
@@ -20,6 +24,8 @@ from record import now
 
 RACE_S = 1
 WATCHERS = 3
+PAINTED_BYTES = 100_000
+SHARES_MAPPINGS = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) >= (6, 6)
 CREATE = os.O_RDWR | os.O_CREAT | os.O_EXCL
 
 
@@ -32,7 +38,7 @@ class Race:
         self._seed, self._draw = seed, random.Random(seed)
         self._deadline = now() + RACE_S
 
-    def grow(self):
+    def grow(self, read=read_on):
         """One mount appends, and commits by `close` or `fsync`. Several threads on the other measure and read."""
         whole = content.grown(self._seed)
         sent = committed = 0
@@ -55,12 +61,59 @@ class Race:
                 size = os.stat("file", dir_fd=self.far).st_size
             else:
                 with opened("file", os.O_RDONLY, self.far) as file:
-                    data = read_on(file)
+                    data = read(file)
                 size, crc = len(data), zlib.crc32(data)
             self._note(least=least, most=sent, size=size, crc=crc)
 
         self._put("file", b"", self.near)
         self._repeat(extend, *[watch] * WATCHERS)
+
+    def grow_sent(self):
+        self.grow(_read_by_sendfile)
+
+    def grow_mapped(self):
+        self.grow(_read_by_mapping)
+
+    def paint(self):
+        """One mount changes a file through a shared mapping, and commits by `msync`. The other reads it at once."""
+        draw, size = self._draw, PAINTED_BYTES
+        expected = bytearray(size)
+
+        def stroke():
+            with opened("file", os.O_RDWR, self.near) as file, mmap.mmap(file, size) as pages:
+                for _ in range(draw.randint(1, 3)):
+                    start = draw.randrange(size)
+                    data = draw.randbytes(draw.randint(1, min(9000, size - start)))
+                    expected[start : start + len(data)] = data
+                    _store(pages, start, data)
+                pages.flush()
+                with opened("file", os.O_RDONLY, self.far) as other:
+                    data = draw.choice([read_on, _read_by_sendfile, _read_by_mapping])(other)
+            self.seen.append(dict(painted=zlib.crc32(expected), read=zlib.crc32(data)))
+
+        self._put("file", bytes(size), self.near)
+        if SHARES_MAPPINGS:
+            self._repeat(stroke)
+
+    def count(self):
+        """Threads add to a counter under a lock: `flock` or `fcntl` on one mount, or a lock file between both."""
+        lock = self._draw.choice([self._flock, self._range_lock, self._lock_file])
+        sides = [self.near, self.far if lock == self._lock_file else self.near] * 2
+        begun, done = [], []
+
+        def add(side):
+            with lock(side) as is_held:
+                if is_held:
+                    with opened("counter", os.O_RDWR, side) as file:
+                        found = int(read_on(file))
+                        self._note(lock=lock.__name__, least=len(done), most=len(begun), found=found)
+                        begun.append(side)
+                        write_all(file, b"%8d" % (found + 1))
+                    done.append(side)
+
+        self._put("file", b"", self.near)
+        self._put("counter", b"%8d" % 0, self.near)
+        self._repeat(*[lambda side=side: add(side) for side in sides])
 
     def replace(self):
         """One mount renames new versions into place. Several threads on the other read, some of them slowly."""
@@ -137,7 +190,7 @@ class Race:
         try:
             yield
         except OSError as error:
-            self.errors.append(dict(message=str(error), start=start, at=now()))
+            self.errors.append(dict(message=str(error), errno=error.errno, start=start, at=now()))
 
     def _repeat(self, *works):
         def loop(work):
@@ -204,6 +257,29 @@ class Race:
             if error.errno != errno.ESTALE:
                 raise
 
+    @contextlib.contextmanager
+    def _flock(self, side):
+        with opened("file", os.O_RDWR, side) as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            yield True
+
+    @contextlib.contextmanager
+    def _range_lock(self, side):
+        """The kind that belongs to the open file, since the other kind does not keep threads apart."""
+        with opened("file", os.O_RDWR, side) as file:
+            fcntl.fcntl(file, fcntl.F_OFD_SETLKW, struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, 0, 1, 0))
+            yield True
+
+    @contextlib.contextmanager
+    def _lock_file(self, side):
+        try:
+            self._put("lock", b"", side)
+        except FileExistsError:
+            yield False
+        else:
+            yield True
+            os.unlink("lock", dir_fd=side)
+
     def _put(self, name, data, side):
         with opened(name, CREATE, side) as file:
             write_all(file, data)
@@ -215,6 +291,37 @@ class Race:
     def _note(self, **sighting):
         if sighting not in self.seen[-10:]:
             self.seen.append(sighting)
+
+
+def _read_by_sendfile(file):
+    with open(os.memfd_create("copy"), "rb") as copy:
+        while os.sendfile(copy.fileno(), file, None, 1 << 20):
+            pass
+        return read_on(copy.fileno())
+
+
+def _read_by_mapping(file):
+    if not (size := os.fstat(file).st_size):
+        return b""
+    with mmap.mmap(file, size, mmap.MAP_PRIVATE, mmap.PROT_READ) as pages:
+        return _load(pages)
+
+
+# The kernel touches mappings for us, so that a page which cannot be had gives `EFAULT`, and not `SIGBUS`.
+
+
+def _load(pages):
+    with open(os.memfd_create("copy"), "rb") as copy:
+        if os.write(copy.fileno(), pages) < len(pages):
+            raise OSError(errno.EFAULT, "a mapped page could not be read")
+        return read_on(copy.fileno())
+
+
+def _store(pages, start, data):
+    with open(os.memfd_create("copy"), "rb") as copy, memoryview(pages)[start : start + len(data)] as part:
+        write_all(copy.fileno(), data)
+        if os.preadv(copy.fileno(), [part], 0) < len(data):
+            raise OSError(errno.EFAULT, "a mapped page could not be written")
 
 
 if __name__ == "__main__":

@@ -20,10 +20,11 @@ _replying = threading.Lock()
 
 def enter(folder):
     """Returns a descriptor of a mount. Through it a dead mount gives errors, and never the empty folder beneath."""
-    root = os.open(folder, os.O_PATH)
-    if os.fstat(root).st_dev == os.stat(os.path.dirname(folder)).st_dev:
-        raise OSError(errno.ENOTCONN, "not mounted")
-    return root
+    with contextlib.suppress(FileNotFoundError):
+        root = os.open(folder, os.O_PATH)
+        if os.fstat(root).st_dev != os.stat(os.path.dirname(folder)).st_dev:
+            return root
+    raise OSError(errno.ENOTCONN, "not mounted")
 
 
 @contextlib.contextmanager
@@ -82,16 +83,21 @@ def perform(op, path="", data="", offset=0, length=1 << 30, hold_s=0, **fields):
     return {}
 
 
-def answer(request):
-    try:
-        reply = {"ok": True, **perform(**request)}
-    except OSError as error:
-        reply = {"ok": False, "error": ERRORS.get(error.errno, "io"), "message": str(error)}
-    with _replying:
-        print(json.dumps({"id": request["id"], **reply}), flush=True)
+def serve(perform, describe):
+    """Answers each request in a thread of its own."""
+
+    def answer(request):
+        try:
+            reply = {"ok": True, **perform(**request)}
+        except OSError as error:
+            reply = {"ok": False, **describe(error), "message": str(error)}
+        with _replying:
+            print(json.dumps({"id": request["id"], **reply}), flush=True)
+
+    for line in sys.stdin:
+        threading.Thread(target=answer, args=[json.loads(line)]).start()
 
 
 if __name__ == "__main__":
     os.fchdir(enter(sys.argv[1] if sys.argv[1:] else os.environ["PACTFS_MOUNT"]))
-    for line in sys.stdin:
-        threading.Thread(target=answer, args=[json.loads(line)]).start()
+    serve(perform, lambda error: {"error": ERRORS.get(error.errno, "io"), "errno": error.errno})

@@ -8,7 +8,7 @@ import zlib
 
 import content
 from load.clients import HANG_S, Batch
-from load.mounts import SYSCALLS
+from load.mounts import SYSCALLS, folder_of
 from record import now
 
 GIVE_UP_S = 29  # A command rides out failures for 30 s.
@@ -22,8 +22,8 @@ class Failed(Exception):
 class Transaction:
     """The operations. Subclasses say how a transaction begins and ends."""
 
-    def __init__(self, recorder, client, purpose):
-        self.number = next(_numbers)
+    def __init__(self, recorder, client, purpose, number=None):
+        self.number = number or next(_numbers)
         self.txid = self.result = None
         self.wrote = False
         self._recorder, self._client, self._purpose = recorder, client, purpose
@@ -125,6 +125,18 @@ class Transaction:
         path = f"{folder}/{next(self._tokens)}"
         self._change("clone", from_=sheet, to=path).update(path=path)
 
+    def read_cells(self, path, offset, length):
+        reply, op = self._request("read", path=path, offset=offset, length=length)
+        op.update(op="cells", held=content.parse_cells(reply["data"], offset, length))
+        if op["held"] is None:
+            op["garbage"] = reply["data"][:4096].hex()
+
+    def patch_cells(self, path, run):
+        token = next(self._tokens)
+        data = b"".join(content.cell(number, token) for number in run)
+        op = self._change("write", path=path, offset=run.start * content.CELL_BYTES, data=data)
+        op.update(op="patch", first=run.start, end=run.stop, token=token)
+
     def flush(self):
         self._request("flush")
 
@@ -142,7 +154,7 @@ class Transaction:
         noted = {"op": op, **{k.rstrip("_"): v for k, v in fields.items() if k != "data"}}
         self._ops.append(noted)
         if not reply["ok"] and reply["error"] not in expected:
-            noted.update(error=reply["error"], message=reply.get("message"))
+            noted.update(error=reply["error"], message=reply.get("message"), errno=reply.get("errno"))
             raise Failed
         return reply, noted
 
@@ -217,6 +229,7 @@ class OnMount(Transaction):
         try:
             return super()._request(op, expected, hold_s=self._hold_s, **fields)
         except Failed:
+            self._ops[-1]["mount"] = folder_of(self._batch.process)
             if op not in ("append", "create", "rename"):
                 raise
         noted = self._ops[-1]

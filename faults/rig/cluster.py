@@ -93,7 +93,7 @@ class Node:
 class Cluster:
     """Make this before any thread starts. `features` says which faults this machine can do."""
 
-    def __init__(self, binary, recorder, isolate):
+    def __init__(self, binary, recorder, isolate, python):
         self.features = set()
         self._scratch = Path(tempfile.mkdtemp(prefix="pactfs-faults-"))
         self._closed = threading.Event()
@@ -101,7 +101,8 @@ class Cluster:
         self._find_features()
         self.network = Bridged(self._scratch) if "network" in self.features else Loopback()
         names = {role: [f"{stem}{n + 1}" for n in range(count)] for role, (stem, count) in ROLES.items()}
-        self.hosts = [*(name for group in names.values() for name in group), *CLIENTS, *MOUNTS]
+        clients = [*CLIENTS, "python"] if python else CLIENTS
+        self.hosts = [*(name for group in names.values() for name in group), *clients, *MOUNTS]
         for host in self.hosts:
             self.network.add(host)
             self._clock_file(host).write_bytes(bytes(8))
@@ -116,7 +117,7 @@ class Cluster:
         counts = ["--datanodes", len(names["datanode"]), "--workers", len(names["worker"])]
         shell(binary, "init", "--dir", keys, "--block-size", "64KiB", *addresses, *counts)
         self.program = Program(binary, keys / "client.toml")
-        self.client_programs = {name: Program(binary, keys / "client.toml", self._prefix(name)) for name in CLIENTS}
+        self.client_programs = {name: Program(binary, keys / "client.toml", self._prefix(name)) for name in clients}
         mounts = MOUNTS if "fuse" in self.features else []
         self.mount_programs = {name: Program(binary, keys / "client.toml", self._prefix(name)) for name in mounts}
 

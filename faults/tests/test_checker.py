@@ -1,5 +1,6 @@
 """The checker, on histories made by hand. Each bad one differs from a good one in a single respect."""
 
+import errno
 import unittest
 import zlib
 
@@ -204,6 +205,46 @@ class Sheets(Case):
             self.check(broken, *self.writers(), cloner, audit)
 
 
+class Tables(Case):
+    @staticmethod
+    def cells(first, *held):
+        return dict(op="cells", path="/t", offset=first * content.CELL_BYTES + 16, held=list(held))
+
+    @staticmethod
+    def patch(cell, token):
+        return dict(op="patch", path="/t", first=cell, end=cell + 1, token=token)
+
+    def test_a_chain_of_patches_passes(self):
+        first = txn(1, self.cells(0, 0, 0), self.patch(1, 100), self.cells(0, 0, 100))
+        self.check("", first, txn(2, self.cells(1, 100), self.patch(1, 200)), later(3, self.cells(0, 0, 200)))
+
+    def test_lost_update(self):
+        self.check("serializable", *(txn(n, self.cells(0, 0), self.patch(0, n * 100)) for n in (1, 2)))
+
+    def test_write_skew(self):
+        self.check("serializable", *(txn(n, self.cells(1, 0, 0), self.patch(n, n * 100)) for n in (1, 2)))
+
+    def test_own_patch_missing(self):
+        self.check("serializable", txn(1, self.cells(0, 0), self.patch(0, 100), self.cells(0, 0)))
+
+    def test_patch_undone(self):
+        self.check("durable serializable", txn(1, self.cells(0, 0), self.patch(0, 100)), later(2, self.cells(0, 0)))
+
+    def test_a_losing_attempt_shows(self):
+        self.check("stale", later(2, self.cells(0, 100)))
+
+    def test_torn_or_short_cell(self):
+        data, length = content.cell(200, 100)[16:] + content.cell(201, 0)[:32], content.CELL_BYTES + 16
+        offset = 200 * content.CELL_BYTES + 16
+        self.assertEqual(content.parse_cells(data, offset, length), [100, 0])
+        self.assertIsNone(content.parse_cells(content.element(200) + data[16:], offset, length))
+        self.assertIsNone(content.parse_cells(data[:-16], offset, length))
+        self.check("bytes", txn(1, {**self.cells(0), "held": None}))
+
+    def test_needless_conflict(self):
+        self.check("apart", txn(1, self.cells(0, 0), self.patch(0, 100), purpose="apart", result="conflict"))
+
+
 class Outcomes(Case):
     def doubtful(self):
         return txn(1, append("/x", 100), result="unknown")
@@ -239,7 +280,15 @@ class Mounts(Case):
 
     def race(self, name, seen=None, errors=()):
         return dict(
-            event="race", name=name, seed=1, folder="/r", start=0, at=1, seen=[seen] if seen else [], errors=errors
+            event="race",
+            name=name,
+            seed=1,
+            mounts=["/m1", "/m2"],
+            folder="/r",
+            start=0,
+            at=1,
+            seen=[seen] if seen else [],
+            errors=errors,
         )
 
     def test_a_size_may_count_its_own_mounts_open_append_but_must_count_commits(self):
@@ -256,10 +305,24 @@ class Mounts(Case):
         self.check("", self.call(1, move("a/0.0", "b/0.100"), failure, result="unknown"), later(2, locate("b/0.100")))
 
     def test_only_a_long_wait_or_the_mounts_own_death_excuses_an_error(self):
-        for broken, end, kind in [("waits", 5, "kill: coordinator"), ("", 30, "partition"), ("", 5, "kill: mount")]:
-            fault = dict(event="fault", kind=kind, start=1, at=2)
-            self.check(broken, fault, self.call(1, dict(op="read", error="io"), end=end, result="abandoned"))
-            self.check(broken, fault, self.race("grow", errors=[dict(start=0, at=end)]))
+        killed = dict(event="mount_killed", mount="/m1", at=1)
+        paused = dict(event="mount_paused", mount="/m1", start=-27, at=3)
+        for broken, fault, code, end in [
+            ("waits", dict(event="fault", kind="kill: coordinator", start=1, at=2), errno.EIO, 5),
+            ("", dict(event="fault", kind="partition", start=1, at=2), errno.EIO, 30),
+            ("", killed, errno.ENOTCONN, 5),
+            ("waits", killed, errno.EIO, 5),
+            ("waits", {**killed, "mount": "/its-predecessor"}, errno.ENOTCONN, 5),
+            ("waits", {**killed, "at": 6}, errno.ENOTCONN, 5),
+            ("", paused, errno.EIO, 5),
+            ("waits", {**paused, "mount": "/another"}, errno.EIO, 5),
+            ("waits", {**paused, "start": -1}, errno.EIO, 5),
+            ("waits", {**paused, "at": 1}, errno.EIO, 5),
+        ]:
+            with self.subTest(fault=fault, code=code):
+                failure = dict(op="read", error="io", errno=code, mount="/m1")
+                self.check(broken, fault, self.call(1, failure, start=2, end=end, result="abandoned"))
+                self.check(broken, fault, self.race("grow", errors=[dict(errno=code, start=2, at=end)]))
 
     def test_an_unreadable_snapshot(self):
         self.check("snapshots", txn(1, dict(op="read", error="unreadable"), purpose="snapshot", result="abandoned"))
@@ -282,6 +345,8 @@ class Mounts(Case):
                     dict(saved=False, taken=False),
                 ],
             ),
+            "paint": (dict(painted=7, read=7), [dict(read=8)]),
+            "count": (dict(lock="_flock", least=3, most=4, found=3), [dict(found=2), dict(found=5)]),
             "usurp": (dict(saved=False, kept=content.USURPER), [dict(saved=True), dict(kept=whole)]),
             "claim": (dict(won=[True, False], listed=[True, True]), [dict(won=[True, True]), dict(listed=[False])]),
         }
