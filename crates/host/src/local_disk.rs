@@ -1,9 +1,12 @@
 //! A data folder on the real machine.
+//!
+//! All that is made in it is closed to other accounts, such as those of tasks: the folder itself may be a disk's mount
+//! point, which anyone can enter.
 
 use std::fs::{self, OpenOptions, TryLockError};
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -24,7 +27,7 @@ impl LocalDisk {
     /// that another owner has used is refused.
     pub fn claim(root: &Path, owner: &str) -> io::Result<Self> {
         let refuse = |why: String| io::Error::other(format!("the data folder {} {why}", root.display()));
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(root)?;
+        create_private_folder(root)?;
         let folder = fs::File::open(root)?;
         folder.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => refuse("is in use by another process; stop it, or give another folder".into()),
@@ -47,13 +50,25 @@ impl LocalDisk {
     }
 }
 
+fn create_private_folder(path: &Path) -> io::Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
 impl Disk for LocalDisk {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         Ok(Arc::new(OpenOptions::new().read(true).write(true).open(self.root.join(name))?))
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(OpenOptions::new().read(true).write(true).create(true).truncate(true).open(self.root.join(name))?))
+        Ok(Arc::new(
+            OpenOptions::new()
+                .read(true)
+                .write(true)
+                .create(true)
+                .truncate(true)
+                .mode(0o600)
+                .open(self.root.join(name))?,
+        ))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -65,7 +80,7 @@ impl Disk for LocalDisk {
     }
 
     fn create_folder(&self, name: &str) -> io::Result<()> {
-        fs::create_dir_all(self.root.join(name))
+        create_private_folder(&self.root.join(name))
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
@@ -145,7 +160,20 @@ fn read_without_zeroing(file: &fs::File, offset: u64, bytes: usize, out: &mut Ve
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::MetadataExt;
+
     use super::*;
+
+    #[test]
+    fn other_accounts_can_read_nothing_in_a_folder_that_they_can_enter() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = LocalDisk::claim(folder.path(), "dn1 of cluster a").unwrap();
+        disk.create_folder("segments").unwrap();
+        disk.create("segments/1").unwrap();
+        for name in ["segments", "segments/1"] {
+            assert_eq!(fs::metadata(folder.path().join(name)).unwrap().mode() & 0o077, 0, "{name}");
+        }
+    }
 
     #[test]
     fn a_folder_in_use_or_of_another_cluster_is_refused() {

@@ -15,7 +15,7 @@ use crate::context::{Context, Threads, joined_socket};
 use crate::{allocator, output};
 
 #[derive(Args)]
-#[command(after_help = "Example:\n  mkdir ~/pactfs; pactfs mount ~/pactfs &\n\n\
+#[command(after_help = "Example:\n  mkdir ~/files; pactfs mount ~/files &\n\n\
 It stays in the foreground. To unmount, interrupt it or run `fusermount3 -u DIR`.")]
 pub struct Mount {
     /// An empty folder
