@@ -182,3 +182,33 @@ on the busy machine under real-time priority that read at 3,700 MB/s, and the ne
 
 Not built: serving read(2) from the page cache, filled from several threads. It is the only way we know past one thread's copying, and
 to small reads at memory's speed. But it would put every read at the mercy of the two gaps that mappings and `sendfile` have.
+
+## Trying to provoke what was left
+
+The documents listed one suspicion, from reading: `filemap_splice_read` takes the last page and only then reads the size, and we may
+drop the one and raise the other in between. We set threads to `sendfile` the end of a file without pause while it grew by 7 bytes at a time,
+beside loops of `stat` and `chmod`, some of them starved by a low priority on a busy core. Linux 6.18.44, built not to preempt itself; load 55 to 105.
+**The suspect never showed, but three faults that we had not suspected did.** The causes are reasoned from the kernel's code and from which loop had to be there.
+
+| beside the copying | copies with zeros, before | cause | after |
+|---|---|---|---|
+| growth by another mount, and `stat` or starved readers | 0 of 20 million, in 13,700 growths | the suspect | 0 of 10 million, in 4,400 |
+| that, and `chmod` | 65,313 of 6.7 million | its answer holds a size, and we had not mended before it; nor before `link`'s | 0 of 7 million |
+| uncommitted writes on the same mount, and `stat` | in 5 runs of 5; in 0 of 3 without the `stat` | a `stat` overtook the write's answer and so raised the size itself, after which the kernel zeroes the rest of the page in place, and by then that held the next write | in 0 of 7 runs |
+| growth by another, `stat`, and a starved `chmod`; with the two above mended | 11 of 5.7 million | the kernel takes `chmod`'s size even if it has heard of a larger since, and zeroes the difference | 0 of 11 million |
+
+Each "after" is from the build that mended that row, or a later one. Of the two new tests, `chmod`'s failed on the old code 3 times in 3, and `stat`'s once in 3.
+Now no answer is the first to tell of growth, so a `stat` commits the writes to a file that has been mapped or sent. And after an answer
+that the kernel cannot disregard, we wait a second before raising the size of such a file. **That wait is slack and no proof.** We looked for a
+design that needs none, and reasoned each away without building it:
+
+| | why not |
+|---|---|
+| write the new bytes into the page that a reader may hold | `FUSE_NOTIFY_STORE` raises the size before it copies, and cannot reach a page that an `open` has dropped |
+| refuse to fill the last page | `sendfile` and a mapping send the same request, and `git` and every program that is run would get `SIGBUS` |
+| tell those apart by `/proc` | `syscall` takes the right to trace; `maps` takes a lock that the faulting thread may hold; and a mapping's page serves `sendfile` too |
+| a new node for a file that has grown | splits its locks, and a write raises the old node's size anyway |
+| wait until the kernel is done | a reader holds no lock. A `chmod` holds the inode's, but the only notification that takes it first takes the folder's, which a waiting lookup holds |
+| the write-back cache, under which the kernel ignores our sizes | it then never learns of another mount's truncate |
+
+The kernel has since taken `sendfile` past the cache for such files (`10bd6b329652`, proposed for 6.18's stable series in November 2026). We have not run that.

@@ -74,12 +74,11 @@ impl Kernel {
 
     async fn entry(&self, (node, stat): (Arc<Node>, Stat)) -> EntryResponse {
         self.page_cache.before_stat(&self.tree, &node, &stat).await;
-        EntryResponse::new(
-            self.stat_time(),
-            Duration::ZERO,
-            self.accounts.attributes(node.number, &stat),
-            Generation(0),
-        )
+        self.entry_of(&node, &stat)
+    }
+
+    fn entry_of(&self, node: &Node, stat: &Stat) -> EntryResponse {
+        EntryResponse::new(self.stat_time(), Duration::ZERO, self.accounts.attributes(node.number, stat), Generation(0))
     }
 
     fn attributes(&self, ino: INodeNo, mut stat: Stat) -> AttrResponse {
@@ -172,7 +171,9 @@ impl AsyncFilesystem for Kernel {
         handle: Option<FileHandle>,
         _: bool,
     ) -> Result<AttrResponse> {
-        match self.tree.set_attributes(&*self.tree.node(ino)?, &asked, handle.is_some(), &self.accounts).await {
+        let node = self.tree.node(ino)?;
+        let set = self.tree.set_attributes(&node, &asked, handle.is_some(), &self.accounts);
+        match if asked.size.is_some() { set.await } else { self.page_cache.change(&self.tree, &node, set).await } {
             Ok(stat) => Ok(self.attributes(ino, stat)),
             Err(Fault(Errno::EACCES)) if asked.size.is_none() => Err(Errno::EPERM),
             Err(fault) => Err(fault.into()),
@@ -232,7 +233,8 @@ impl AsyncFilesystem for Kernel {
         if self.tree.lock(&node).await?.shown().kind != Kind::File {
             return Err(Errno::EPERM);
         }
-        Ok(self.entry(self.tree.link(&node, Name::new(parent, name)?).await?).await)
+        let link = self.tree.link(&node, Name::new(parent, name)?);
+        Ok(self.entry_of(&node, &self.page_cache.change(&self.tree, &node, link).await?))
     }
 
     async fn create(

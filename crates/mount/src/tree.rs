@@ -142,7 +142,7 @@ impl Tree {
         if fault == Fault::STALE { Ok(()) } else { Err(fault) }
     }
 
-    pub async fn link(&self, node: &Node, name: Name) -> Result<(Arc<Node>, Stat)> {
+    pub async fn link(&self, node: &Node, name: Name) -> Result<Stat> {
         self.settle(node, &mut *self.lock(node).await?).await?;
         let link = |path: &FsPath| {
             let mut step = Step::new();
@@ -150,7 +150,7 @@ impl Tree {
             step.push(Op::Link { target, path: path.clone() });
             Ok(step)
         };
-        self.make(&name, link).await
+        Ok(self.make(&name, link).await?.1)
     }
 
     pub async fn list(&self, folder: INodeNo, after: Option<String>) -> Result<Listing> {

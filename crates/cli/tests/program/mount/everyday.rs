@@ -1,9 +1,10 @@
 //! `pactfs mount`, and what two of them see of each other.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::{ErrorKind, Read, Seek, SeekFrom, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -290,4 +291,43 @@ fn a_growing_file_is_copied_with_neither_zeros_nor_a_commit_missing() {
             assert!(read.len() as u64 >= least, "{} bytes of {name}, after a commit of {least}", read.len());
         });
     }
+}
+
+/// Has `file` grow, while `path` is asked about and its end is copied, by way of the page cache.
+fn check_end_is_never_zeros(path: &Path, mut file: File, grow: impl Fn(&File) + Send, ask: impl Fn(&File) + Sync) {
+    file.write_all(&[b'x'; 100]).and_then(|()| file.sync_all()).unwrap();
+    let (open, size) = (File::open(path).unwrap(), &AtomicU64::new(100));
+    let grow = move || {
+        for _ in 0..200 {
+            file.write_all(b"xxxxxxx").unwrap();
+            grow(&file);
+            size.fetch_add(7, Ordering::SeqCst);
+        }
+    };
+    let copy_end = || {
+        let ((mut output, input), mut read) = (std::io::pipe().unwrap(), Vec::new());
+        rustix::fs::sendfile(input, &open, Some(&mut (size.load(Ordering::SeqCst) / 2)), 4096).unwrap();
+        output.read_to_end(&mut read).unwrap();
+        assert!(read.iter().all(|&byte| byte == b'x'), "zeros in {}", path.display());
+    };
+    check_during(|| check_during(grow, || ask(&open)), copy_end);
+}
+
+/// The answer to a chmod holds a size too, which the kernel took before it had dropped its padded page.
+#[test]
+fn changing_the_mode_of_a_growing_file_shows_no_zeros() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let (here, there) = (Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there"));
+    let (file, commit) = (File::create(there.path("f")).unwrap(), |file: &File| file.sync_all().unwrap());
+    let chmod = |open: &File| open.set_permissions(Permissions::from_mode(0o644)).unwrap();
+    check_end_is_never_zeros(&here.path("f"), file, commit, chmod);
+}
+
+/// A stat that overtook a write's answer had the kernel zero what lay beyond its size, by then the next write's bytes.
+#[test]
+fn a_stat_that_races_with_writes_shows_no_zeros() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mounted = Mounted::new(&cluster, "mount");
+    let file = File::create(mounted.path("f")).unwrap();
+    check_end_is_never_zeros(&mounted.path("f"), file, |_| {}, |open| _ = open.metadata().unwrap());
 }
