@@ -61,8 +61,8 @@ to commit. `docs/runbooks.md` says what to do.
 No promise rests on any of this. Only the stall does.
 
 - **Killed.** Our connection to the process closes, and we act at once.
-- **Paused or cut off.** Heartbeats go between all pairs every 50 ms, on connections of their own; 600 ms of silence gives a
-  peer up. Each says whether its sender hears the receiver, so a one-way cut shows at both ends.
+- **Paused or cut off.** Heartbeats go between all pairs every 50 ms, on connections of their own and beside the batches too;
+  600 ms without any message gives a peer up. Each heartbeat says whether its sender hears the receiver, so a one-way cut shows at both ends.
 - **Waking.** A process measures silence in its own time awake: a gap between ticks counts for at most 100 ms.
 - **Slow.** A timeout on votes would evict somebody whenever datanodes saturate a shared disk. A member is instead judged
   against the two fastest, and goes when it has been behind them for 5 s more than it has not. A slow coordinator applies
@@ -93,6 +93,18 @@ files. The longest commit took 606 ms. So no fsync of several seconds occurred; 
 With whole clusters of processes and real clients, at 152d8db and a load average of about 60, once: the longest wait of 16 writers was
 0.05 s with a replica killed and 0.07 s with the coordinator killed; 0.56 and 0.61 s with them paused. A whole cluster of a926ef4's
 code took 3,102 writes in ten fault-free minutes, at loads from 28 to 76 on 32 cores, and proposed no new view.
+
+## A healthy member is evicted
+
+On 128 machines a name-replica once left the view for 0.4 s, and the log did not say why. We suspected a slow fsync, or a busy runtime. The
+night's own figures ruled both out: no write had stalled for over 0.19 s, so the member had gone on voting. And the coordinator had
+proposed four views in 80 ms. That is what the code did when a namenode answered a PROBE but its heartbeats were overdue: it was planned
+in, and the round then failed for want of it. So the heartbeats alone were held up, for about a second. Why, we do not know; two timeouts
+of TCP in a row, on a connection that carries little, come to just 600 ms.
+
+Now any message counts as a sign of life, heartbeats take both connections, and a namenode that cannot be reached is not planned in.
+The 600 ms stay, since they are most of the stall when a process is paused. Both ends log when they lose touch and how, a process logs
+when it was itself held up, and each proposal gives its reason.
 
 ## What testing found
 

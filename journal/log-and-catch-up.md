@@ -67,8 +67,8 @@ another view's batch.
 
 Each namenode keeps its last 8 MiB of decided batches in memory. A node that lacks no more than half of those is admitted,
 and gets the rest with INSTALL; so a node that was only restarted fetches nothing. Further behind, it fetches from the log
-on disk, 2 MiB at a time on a connection of its own; 64 MiB are kept beyond what the store needs. Further still, it fetches
-a checkpoint, and the source holds its log from that position meanwhile.
+on disk, 2 MiB at a time on a connection of its own. Further still, it fetches a checkpoint, and the source holds its log from
+that position meanwhile.
 
 A proposer can be behind too. We considered letting only the best log propose, which keeps batches out of SEAL replies.
 But the best log may be on a full disk. So a reply carries what the proposer lacks, if that is in memory; if not, the
@@ -76,6 +76,24 @@ proposer gives up, catches up like anyone else, and tries again.
 
 The store and the log cannot be replaced in one step. Before a checkpoint goes in, its mark is noted in a small file; a
 restart that finds the store at that position carries on from the mark.
+
+## How much log to keep
+
+At first we kept 64 MiB beyond what the store needs. On 500 machines that was less than five seconds of commits, so a paused
+name-replica needed a checkpoint, which for 100 million files takes half an hour.
+
+| option (reasoned, not measured) | why not |
+|---|---|
+| always keep some GiB | a restart reads the whole log, so every restart would pay for them |
+| keep them while the view lacks a namenode | for one that is lost for good, they are kept for nothing until it is replaced |
+
+Chosen: each namenode keeps its log from where every other last said that it was. It gives up on one when that would take more than
+4 GiB, two million batches, or as much of the disk as is still free; and then lets it all go, since part of it is no use.
+
+The logs of that night showed two more faults. While the one that was behind fetched its checkpoint, it proposed a view 53 times, each
+of which could only fail, and during each of which it would have thrown away what it had fetched. A namenode that has missed a view now
+fetches first. And it chose its source as the peer with most decided, which changes with every heartbeat and favours the coordinator; each change
+cost a new connection. It now keeps to one member, and not the coordinator if it can help it.
 
 ## A full disk
 

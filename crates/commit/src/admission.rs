@@ -32,7 +32,6 @@ impl Admission {
     }
 
     pub fn found_slow(&mut self, name: NodeName, cx: &Context) {
-        tracing::warn!(%name, "a name-replica is much slower than the others");
         self.strike(name, STRIKES_FOR_SLOWNESS, cx);
     }
 

@@ -48,6 +48,7 @@ impl Arbiter {
     }
 
     fn receive(&mut self, from: Process, message: Message) {
+        self.detector.note_message(from, &self.cx);
         match message {
             Message::Heartbeat { sequence, hears_you, report } => {
                 self.detector.hear(from, sequence, hears_you, *report, &self.cx);

@@ -85,6 +85,9 @@ impl Context {
     /// Returns how much time has passed.
     pub fn tick(&mut self, now: Duration, wall_clock: Duration) -> Duration {
         let passed = now.saturating_sub(self.last_tick.replace(now).unwrap_or(now));
+        if passed > self.settings.silence / 2 {
+            tracing::warn!(time = ?passed, "this process sent no heartbeats: it was paused, or short of processors");
+        }
         let passed = passed.min(2 * self.settings.heartbeat.max(self.settings.tick));
         self.now += passed;
         self.wall_clock = wall_clock;

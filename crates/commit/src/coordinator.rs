@@ -4,6 +4,7 @@
 //! were appended meanwhile are prepared in the new view, and its callers notice only a delay.
 
 use std::collections::VecDeque;
+use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -181,8 +182,13 @@ impl Coordinator {
         let mut votes: Vec<_> = self.voters.iter().map(|voter| voter.voted).collect();
         votes.sort_unstable();
         let pace = votes[votes.len() - MEMBERS_MIN];
-        let slow =
-            |voter: &mut Voter| voter.lag.is_too_slow(voter.voted, pace, passed, cx).then_some(voter.process.name);
+        let slow = |Voter { process, voted, lag, .. }: &mut Voter| {
+            lag.is_too_slow(*voted, pace, passed, cx).then(|| {
+                let (name, limit) = (process.name, cx.settings.lag_limit);
+                tracing::warn!(%name, %voted, %pace, ?limit, "a name-replica has lagged behind the others for too long");
+                name
+            })
+        };
         self.voters.iter_mut().filter_map(slow).collect()
     }
 
@@ -202,13 +208,35 @@ impl Coordinator {
         }
     }
 
-    /// Whether this view cannot commit as things stand.
-    pub fn is_broken(&self, promise: Epoch, detector: &Detector, cx: &Context) -> bool {
-        let is_present = |member: &Process| {
-            let heard = detector.reach(member.name);
-            *member == cx.me || heard.is_some_and(|heard| heard.process == *member && heard.report.promise <= promise)
+    /// Why this view cannot commit as things stand, if it cannot.
+    pub fn breakage(&self, promise: Epoch, detector: &Detector, cx: &Context) -> Option<Breakage> {
+        let absence = |member: &Process| {
+            let has_moved_on = || detector.reach(member.name).is_some_and(|heard| heard.report.promise > promise);
+            let how = detector.absence_of(*member).or_else(|| has_moved_on().then_some("has sealed for another"))?;
+            Some(Breakage::Member { name: member.name, how })
         };
-        let has_timed_out = !self.in_flight.is_empty() && cx.since(self.progressed_at) > cx.settings.vote_timeout;
-        promise != self.view.epoch || self.has_heard_no || has_timed_out || !self.view.members.iter().all(is_present)
+        let waited = if self.in_flight.is_empty() { Duration::ZERO } else { cx.since(self.progressed_at) };
+        (self.view.members.iter().filter(|member| **member != cx.me).find_map(absence))
+            .or(self.has_heard_no.then_some(Breakage::VotedNo))
+            .or((waited > cx.settings.vote_timeout).then_some(Breakage::TimedOut(waited)))
+            .or((promise != self.view.epoch).then_some(Breakage::Sealed))
+    }
+}
+
+pub enum Breakage {
+    Member { name: NodeName, how: &'static str },
+    VotedNo,
+    TimedOut(Duration),
+    Sealed,
+}
+
+impl fmt::Display for Breakage {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Member { name, how } => write!(out, "{name} {how}"),
+            Self::VotedNo => write!(out, "a member has voted no"),
+            Self::TimedOut(waited) => write!(out, "nothing has been decided for {waited:?}"),
+            Self::Sealed => write!(out, "an attempt to change the view has failed"),
+        }
     }
 }

@@ -1,12 +1,13 @@
 //! Who can be reached, from heartbeats that go between every pair of processes.
 //!
-//! We *hear* a peer while our connection to it is open and its last heartbeat is fresh. It is *reachable* if it also
-//! hears us, so a one-way cut shows at both ends. Freshness is in time awake ([`Context::now`]).
+//! We *hear* a peer from its first heartbeat, for as long as our connection to it is open and it does not fall silent.
+//! Any message breaks a silence: a member that is voting is alive, whatever holds up its heartbeats. A peer is
+//! *reachable* if it also hears us, so a one-way cut shows at both ends. Silence is in time awake ([`Context::now`]).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use pactfs_types::NodeName;
+use pactfs_types::{NodeName, Position};
 
 use crate::context::Context;
 use crate::message::Report;
@@ -21,8 +22,10 @@ pub struct Detector {
 #[derive(Default)]
 struct Peer {
     is_connected: bool,
-    /// Its last heartbeat, while that is fresh.
+    /// Its last heartbeat, until it falls silent.
     heard: Option<Heard>,
+    /// How much of its log was decided when it last said, however long ago.
+    decided: Option<Position>,
     /// What our last heartbeat said: whether we heard it, and whether we led. A change is told at once.
     told: Option<(bool, bool)>,
 }
@@ -32,6 +35,7 @@ pub struct Heard {
     pub report: Report,
     /// Since when it has been heard without a break.
     pub since: Duration,
+    /// When its last message of any kind came.
     at: Duration,
     sequence: u64,
     hears_us: bool,
@@ -45,7 +49,10 @@ impl Detector {
 
     pub fn set_connected(&mut self, name: NodeName, is_connected: bool) {
         if let Some(peer) = self.peers.get_mut(&name) {
-            *peer = Peer { is_connected, heard: peer.heard.take().filter(|_| is_connected), told: None };
+            (peer.is_connected, peer.told) = (is_connected, None);
+            if peer.heard.take_if(|_| !is_connected).is_some() {
+                tracing::info!(peer = %name, "lost touch: our connection to it has closed");
+            }
         }
     }
 
@@ -53,15 +60,30 @@ impl Detector {
         let Some(peer) = self.peers.get_mut(&process.name) else { return };
         let since = match &peer.heard {
             Some(last) if last.process == process && last.sequence >= sequence => return,
-            Some(last) if last.process == process && last.hears_us => last.since,
+            Some(last) if last.process == process && last.hears_us => {
+                if !hears_us {
+                    tracing::info!(peer = %process.name, "lost touch: it no longer hears us");
+                }
+                last.since
+            }
             _ => cx.now,
         };
+        peer.decided = report.disk.map(|disk| disk.standing.decided.position);
         peer.heard = Some(Heard { process, report, since, at: cx.now, sequence, hears_us });
     }
 
+    pub fn note_message(&mut self, from: Process, cx: &Context) {
+        let heard = self.peers.get_mut(&from.name).and_then(|peer| peer.heard.as_mut());
+        if let Some(heard) = heard.filter(|heard| heard.process == from) {
+            heard.at = cx.now;
+        }
+    }
+
     pub fn expire(&mut self, cx: &Context) {
-        for peer in self.peers.values_mut() {
-            peer.heard.take_if(|heard| cx.since(heard.at) > cx.settings.silence);
+        for (name, peer) in &mut self.peers {
+            if let Some(heard) = peer.heard.take_if(|heard| cx.since(heard.at) > cx.settings.silence) {
+                tracing::info!(peer = %name, silence = ?cx.since(heard.at), "lost touch: it has fallen silent");
+            }
         }
     }
 
@@ -93,6 +115,20 @@ impl Detector {
 
     pub fn reach(&self, name: NodeName) -> Option<&Heard> {
         self.reachable().find(|heard| heard.process.name == name)
+    }
+
+    /// Why `process` cannot be reached, if it cannot.
+    pub fn absence_of(&self, process: Process) -> Option<&'static str> {
+        match self.peers.get(&process.name).filter(|peer| peer.is_connected).map(|peer| &peer.heard) {
+            None => Some("is not connected"),
+            Some(None) => Some("is silent"),
+            Some(Some(heard)) if heard.process != process => Some("has restarted"),
+            Some(Some(heard)) => (!heard.hears_us).then_some("does not hear us"),
+        }
+    }
+
+    pub fn last_decided_by(&self, name: NodeName) -> Option<Position> {
+        self.peers.get(&name)?.decided
     }
 
     pub fn hears_a_leader(&self) -> bool {

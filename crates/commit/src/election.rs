@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::coordinator::Coordinator;
+use crate::coordinator::{Breakage, Coordinator};
 use crate::message::{Answer, Fitness, Report, SealReply};
 use crate::plan::{Plan, Planner};
 use crate::proposer::{Installing, Phase, Probing, Sealing};
@@ -48,7 +48,19 @@ impl Election {
 
 impl Namenode {
     fn is_broken(&self, coordinator: &Coordinator) -> bool {
-        coordinator.is_broken(self.acceptor.promise(), &self.detector, &self.cx)
+        self.breakage(coordinator).is_some()
+    }
+
+    fn breakage(&self, coordinator: &Coordinator) -> Option<Breakage> {
+        coordinator.breakage(self.acceptor.promise(), &self.detector, &self.cx)
+    }
+
+    fn reason_to_propose(&self) -> String {
+        match self.coordinator.as_ref().map(|coordinator| self.breakage(coordinator)) {
+            Some(Some(breakage)) => breakage.to_string(),
+            Some(None) => "the view could be better".into(),
+            None => "nobody leads".into(),
+        }
     }
 
     /// The view that we coordinate, if it can commit or we have yet to fail at mending it.
@@ -91,9 +103,16 @@ impl Namenode {
                 plan.is_some_and(|plan| plan.improves_on(coordinator.view(), &self.detector, &self.cx))
             }
             (Some(_), Fitness::Fit) => self.is_leading() || !self.detector.hears_a_leader(),
-            _ if is_working || self.detector.hears_a_leader() => false,
+            _ if is_working || self.detector.hears_a_leader() || self.has_missed_batches() => false,
             _ => self.cx.since(self.election.stood_by_at) >= self.cx.settings.stagger * self.place_in_line(),
         }
+    }
+
+    /// Whether a view has decided batches without us, which we can fetch. That comes first, and proposing interrupts it.
+    fn has_missed_batches(&self) -> bool {
+        let ours = self.member.stored().standing();
+        self.sources_ahead_of(ours)
+            .any(|(_, theirs)| theirs.log_epoch > ours.log_epoch && theirs.decided.position > ours.last.position)
     }
 
     /// How many namenodes should try before us. Lengths change too fast for all to agree on them, so they do not count.
@@ -141,8 +160,7 @@ impl Namenode {
             }
             _ => {}
         }
-        let is_here = |process: &Process| self.detector.reach(process.name).is_some_and(|it| it.process == *process);
-        if !awaited.iter().all(|process| *process == self.cx.me || is_here(process)) {
+        if awaited.iter().any(|process| *process != self.cx.me && self.detector.absence_of(*process).is_some()) {
             return Err("a process that it needs has gone");
         }
         // While the disks that we cannot do without are busy, starting again would only give them more to write.
@@ -152,6 +170,7 @@ impl Namenode {
         let patience = settings.round_timeout * (1 << self.election.timeouts.min(4));
         if waited > if awaits_disks { settings.vote_timeout } else { patience } {
             self.election.timeouts += 1;
+            tracing::warn!(?awaited, ?waited, "a change of view has timed out");
             laggards.into_iter().for_each(|name| self.admission.found_slow(name, &self.cx));
             return Err("it timed out");
         }
@@ -175,7 +194,9 @@ impl Namenode {
         if !cover::may_go_on(&group, &self.cx.names, self.declared_lost) {
             return Err("those who answer do not cover the last view");
         }
-        let peers: Vec<_> = answers.map(|(process, answer)| (*process, &answer.report)).collect();
+        let mut peers: Vec<_> = answers.map(|(process, answer)| (*process, &answer.report)).collect();
+        // A namenode that answers but cannot be reached would fail the round, after the seal had stopped commits.
+        peers.retain(|(process, report)| report.disk.is_none() || self.detector.absence_of(*process).is_none());
         let current = newest_active(group.iter().map(|(_, history)| *history));
         let plan = self.plan(current, &peers).ok_or("too few namenodes can write and have caught up")?;
         let working = self.coordinator.as_ref().filter(|coordinator| !self.is_broken(coordinator));
@@ -187,7 +208,7 @@ impl Namenode {
         let highest = promises.chain(known).max().unwrap_or_default();
         let counter = highest.counter.saturating_add(1).max(self.cx.wall_clock.as_millis() as u64);
         let epoch = Epoch { counter, proposer: self.cx.me.incarnation };
-        tracing::info!(%epoch, "proposing a view");
+        tracing::info!(%epoch, because = self.reason_to_propose(), "proposing a view");
         let standing = self.member.stored().standing();
         self.enter(Phase::Sealing(Sealing { epoch, plan, standing, replies: BTreeMap::new() }));
         Ok(())

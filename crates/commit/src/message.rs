@@ -86,7 +86,7 @@ pub enum Message {
 }
 
 impl Message {
-    /// Heartbeats take a connection of their own, where they never queue behind batches.
+    /// Heartbeats also take a connection of their own, where they never queue behind batches.
     pub fn is_heartbeat(&self) -> bool {
         matches!(self, Self::Heartbeat { .. })
     }

@@ -7,7 +7,7 @@ use crate::acceptor::{Acceptor, Install};
 use crate::admission::Admission;
 use crate::context::Context;
 use crate::coordinator::Coordinator;
-use crate::detector::Detector;
+use crate::detector::{Detector, Heard};
 use crate::election::Election;
 use crate::member::Member;
 use crate::message::{Answer, DiskReport, Fitness, Report};
@@ -58,7 +58,10 @@ impl Namenode {
                 self.retry_soon();
                 self.review();
             }
-            Event::Received { from, message } => self.receive(from, message),
+            Event::Received { from, message } => {
+                self.detector.note_message(from, &self.cx);
+                self.receive(from, message);
+            }
             Event::Written(count) => self.member.written(count, &self.acceptor, &mut self.cx),
             Event::DiskFull => self.member.disk_full(&mut self.cx),
             Event::DiskFreed => self.member.disk_freed(),
@@ -127,14 +130,24 @@ impl Namenode {
             return None;
         }
         let ours = self.member.stored().standing();
-        let peers =
-            self.detector.reachable().filter_map(|heard| Some((heard.process.name, heard.report.disk?.standing)));
-        let peers = peers.filter(|(_, theirs)| ours.may_catch_up_to(theirs.decided)).filter(|(_, theirs)| {
+        // The same one each time, so that its connection lasts; and not the coordinator, which has most to do.
+        let fittest = |(heard, theirs): &(&Heard, Standing)| (theirs.log_epoch, !heard.report.is_leading);
+        self.sources_ahead_of(ours).max_by_key(fittest).map(|(heard, _)| (heard.process.name, ours))
+    }
+
+    pub(crate) fn sources_ahead_of(&self, ours: Standing) -> impl Iterator<Item = (&Heard, Standing)> {
+        let peers = self.detector.reachable().filter_map(|heard| Some((heard, heard.report.disk?.standing)));
+        peers.filter(move |(_, theirs)| ours.may_catch_up_to(theirs.decided)).filter(move |(_, theirs)| {
             // With a later log epoch and less decided, it may be that we hold another history altogether.
             theirs.decided.position > ours.decided.position
                 || (theirs.log_epoch > ours.log_epoch && theirs.decided != ours.decided)
-        });
-        peers.max_by_key(|(_, theirs)| (theirs.log_epoch, theirs.decided.position)).map(|(name, _)| (name, ours))
+        })
+    }
+
+    /// How far each other namenode's log was decided when it last said. `None` for one that this process never heard.
+    pub fn others_decided(&self) -> impl Iterator<Item = Option<Position>> {
+        let others = self.cx.names.namenodes.iter().filter(|name| **name != self.cx.me.name);
+        others.map(|name| self.detector.last_decided_by(*name))
     }
 
     fn is_catching_up_from(&self, asked_with: &Standing) -> bool {

@@ -153,6 +153,10 @@ impl Session {
         !state.ended && state.marks.allow(seq)
     }
 
+    pub fn transactions(&self) -> usize {
+        self.state.lock().txns.len()
+    }
+
     pub fn transactions_of_user(&self) -> usize {
         self.usage.transactions.load(Ordering::Relaxed)
     }

@@ -38,7 +38,9 @@ impl Coordinator {
             let silent =
                 self.sessions.all().into_iter().filter(|session| session.add_silence(round) > self.config.lease);
             join_all(silent.map(|session| {
-                tracing::info!(session = %session.id, user = session.user.name, "session expired");
+                // An `OpenSession` that was answered late, and so repeated, leaves one that was never used.
+                let (user, transactions) = (&session.user.name, session.transactions());
+                tracing::info!(session = %session.id, user, transactions, "session expired");
                 self.clone().end_session(session.id)
             }))
             .await;

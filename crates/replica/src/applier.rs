@@ -74,14 +74,17 @@ pub async fn apply_decided(shared: Arc<Shared>) {
 
 pub async fn flush_and_trim(shared: Arc<Shared>) {
     let Shared { host, config, store, .. } = &*shared;
+    // Of a namenode that we have yet to hear, we know only that it may want all that we started with.
+    let first = shared.log.first_position();
     loop {
         let is_due = host.timeout(config.flush_interval, shared.wake_flusher.notified()).await.is_err();
         if !is_due && store.unflushed_bytes() < config.flush_bytes.min(config.unflushed_bytes_max) {
             continue;
         }
-        let flushing = shared.blocking(|Shared { store, log, .. }| {
+        let others: Vec<_> = shared.with(|core| core.node.others_decided().map(|it| it.unwrap_or(first)).collect());
+        let flushing = shared.blocking(move |Shared { store, log, .. }| {
             let flushed = if store.flushed() < store.applied() { store.flush().map(drop) } else { Ok(()) };
-            log.trim(|| store.flushed(), flushed.is_err())?;
+            log.trim(|| store.flushed(), &others, flushed.is_err())?;
             flushed
         });
         match flushing.await {

@@ -19,8 +19,10 @@ pub struct Config {
     pub segment_bytes: u64,
     /// The log is filled with zeros this far ahead at a time.
     pub reserve_bytes: u64,
-    /// Kept of the log beyond what the store needs, so that a namenode that was away briefly needs no checkpoint.
+    /// Always kept of the log, beyond what the store needs.
     pub retained_bytes: u64,
+    /// The most that is kept for a namenode that is away, so that it needs no checkpoint. A restart reads it all.
+    pub absence_bytes_max: u64,
     /// How often a full disk is tried again.
     pub full_retry: Duration,
 
@@ -49,6 +51,7 @@ impl Default for Config {
             segment_bytes: 16 << 20,
             reserve_bytes: 1 << 20,
             retained_bytes: 64 << 20,
+            absence_bytes_max: 4 << 30,
             full_retry: Duration::from_millis(500),
             flush_interval: Duration::from_secs(5),
             flush_bytes: 64 << 20,

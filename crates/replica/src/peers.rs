@@ -1,6 +1,7 @@
 //! Connections between namenodes and arbiters.
 //!
-//! Each process dials each peer twice, once for heartbeats and once for all else, and sends only on what it dialled.
+//! Each process dials each peer twice, and sends only on what it dialled. One connection carries nothing but heartbeats.
+//! The other carries everything, heartbeats too, so that a peer is not given up because TCP is backing off on one.
 //! A message that finds its queue full or its peer gone is dropped: the state machines repeat what matters. When a
 //! peer dies our heartbeat connection to it closes, and that is noticed at once.
 
@@ -47,7 +48,7 @@ struct Peer {
     has_called: Notify,
 }
 
-/// The sending ends of the queues to every peer, for heartbeats and for all else.
+/// The sending ends of the queues to every peer, for heartbeats alone and for everything.
 pub struct Links(BTreeMap<(NodeName, bool), mpsc::Sender<Message>>);
 
 pub struct Dialer {
@@ -58,9 +59,11 @@ pub struct Dialer {
 
 impl Links {
     pub fn send(&self, to: NodeName, message: Message) {
-        if let Some(queue) = self.0.get(&(to, message.is_heartbeat())) {
-            _ = queue.try_send(message);
+        let enqueue = |for_heartbeats, message| _ = self.0.get(&(to, for_heartbeats)).map(|it| it.try_send(message));
+        if message.is_heartbeat() {
+            enqueue(true, message.clone());
         }
+        enqueue(false, message);
     }
 }
 

@@ -134,6 +134,21 @@ fn a_namenode_catches_up_from_an_empty_old_or_rotten_disk() {
 }
 
 #[test]
+fn a_namenode_that_was_away_needs_no_checkpoint() {
+    run(async |trial| {
+        let [_, away, _] = trial.cluster.whole().await;
+        trial.check().await;
+        let import_note = trial.cluster.folder_of(&away).join("disk/log/import");
+        _ = fs::remove_file(&import_note);
+        trial.cluster.kill(&away);
+        trial.write(100).await;
+        trial.cluster.start_node(&away);
+        trial.check().await;
+        assert!(!import_note.exists());
+    });
+}
+
+#[test]
 fn a_cold_start_keeps_every_commit_although_the_first_in_line_is_empty() {
     run(async |trial| {
         NAMENODES.iter().chain(&ARBITERS).for_each(|name| trial.cluster.kill(name));

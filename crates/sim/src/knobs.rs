@@ -114,6 +114,7 @@ fn replica_config(roster: &Roster, dice: &Dice) -> pactfs_replica::Config {
         segment_bytes: dice.pick(&[600, 5000, 1 << 20]),
         reserve_bytes: dice.pick(&[100, 8192]),
         retained_bytes: dice.pick(&[0, 10_000, 1 << 20]),
+        absence_bytes_max: dice.pick(&[0, 0, 30_000, 1 << 30]),
         flush_interval: dice.millis(500..=8000),
         flush_bytes: dice.pick(&[20_000, 1 << 30]),
         unflushed_bytes_max: dice.pick(&[40_000, 1 << 30]),

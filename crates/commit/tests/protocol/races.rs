@@ -64,6 +64,36 @@ fn a_member_that_never_heard_of_its_eviction_catches_up() {
 }
 
 #[test]
+fn a_member_that_goes_on_voting_is_not_evicted_for_its_heartbeats() {
+    for (from, to) in [('c', 'a'), ('a', 'c')] {
+        let mut world = cluster();
+        let sealed = world.highest_sealed;
+        world.catch(move |it| it.message.is_heartbeat() && (it.from(), it.to) == (from, to));
+        world.work(3.0);
+        assert_eq!(world.highest_sealed, sealed);
+    }
+}
+
+#[test]
+fn a_namenode_that_missed_a_view_fetches_its_batches_before_it_proposes() {
+    let mut world = World::new("abc", Settings { recent_bytes: 30_000, ..Settings::default() }, 1);
+    world.work(1.0);
+    world.catch(|it| it.to == 'b');
+    world.work(10.0);
+    let sealed = world.highest_sealed;
+    world.kill('a');
+    // Its first piece takes a while to reach its disk, as a long log or a checkpoint would.
+    world.node('b').ticks_per_sync = u64::MAX;
+    world.catch(|_| false);
+    world.run(2.0);
+    assert!(world.node('b').store.len() + 100 < decided(&world));
+    assert_eq!(world.highest_sealed, sealed);
+    world.node('b').ticks_per_sync = 1;
+    world.work(2.0);
+    assert!(world.serves());
+}
+
+#[test]
 fn a_coordinator_that_is_cut_off_can_neither_commit_nor_read() {
     let mut world = cluster();
     world.catch(|it| it.to == 'a' || it.from() == 'a');

@@ -6,7 +6,8 @@ mod rig;
 
 use std::time::Duration;
 
-use futures::poll;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, poll};
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::keeper::{News, Request, Response, Verdict};
 use pactfs_types::{FilesystemId, Identity, Role};
@@ -193,6 +194,37 @@ async fn a_datanode_that_comes_back_empty_is_repaired_without_waiting_for_the_gr
     rig.wipe("a");
     rig.restart("a");
     rig.until("all is repaired", |rig| blocks.iter().all(|&block| rig.is_whole(block, "a b c"))).await;
+}
+
+#[test]
+fn after_a_power_cut_inventories_wait_for_the_disk_two_at_a_time_and_hold_up_nothing_else() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().max_blocking_threads(1).build().unwrap();
+    runtime.block_on(async {
+        let mut rig = Rig::start(FOUR).await;
+        let block = rig.committed_block("a b c").await;
+        rig.lose(block, "a");
+        let datanodes = ["a", "b", "c", "d"];
+        for datanode in datanodes {
+            rig.restart(datanode);
+            assert!(!rig.report(datanode).await.heard);
+        }
+        let (warm_up, cold_disk) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || _ = cold_disk.recv());
+        let mut reports = FuturesUnordered::from_iter(datanodes.map(|datanode| {
+            let report = rig.write_report(datanode);
+            rig.send(datanode, report)
+        }));
+        for _ in 0..2 {
+            let answer = tokio::time::timeout(Duration::from_secs(60), reports.next()).await;
+            let orders = answer.expect("only two may wait for the disk").unwrap().unwrap();
+            assert!(orders.heard && orders.check.is_none());
+        }
+        let other = rig.store_block("c d");
+        assert!(rig.commit(other, "c d"));
+        drop(warm_up);
+        assert!(reports.all(async |orders| orders.unwrap().check.is_some()).await);
+        rig.until("the inventory has found the loss", |rig| rig.fetched.contains(&block)).await;
+    });
 }
 
 #[tokio::test]

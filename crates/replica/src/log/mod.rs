@@ -30,12 +30,15 @@ const FOLDER: &str = "log";
 const IMPORT_FILE: &str = "log/import";
 /// Bounds the time for which a reader holds the lock.
 const READ_BATCHES_MAX: usize = 8192;
+/// Of those kept for a namenode that is away. Each takes 32 bytes of memory, in the index.
+const ABSENCE_BATCHES_MAX: u64 = 2 << 20;
 
 pub struct DiskLog {
     disk: Arc<dyn Disk>,
     segment_bytes: u64,
     reserve_bytes: u64,
     retained_bytes: u64,
+    absence_bytes_max: u64,
     /// Held through fsyncs, by the one writer.
     appender: Mutex<Appender>,
     /// Never held through I/O.
@@ -101,9 +104,10 @@ impl DiskLog {
         index.decided = index.decided.clamp(applied, index.length());
         disk.sync_folder(FOLDER)?;
         disk.sync_folder("")?;
-        let Config { segment_bytes, reserve_bytes, retained_bytes, .. } = *config;
+        let Config { segment_bytes, reserve_bytes, retained_bytes, absence_bytes_max, .. } = *config;
         let appender = Mutex::new(Appender { promise, segment: None, next_number });
-        Ok(Self { disk, segment_bytes, reserve_bytes, retained_bytes, appender, contents: Mutex::new(contents) })
+        let contents = Mutex::new(contents);
+        Ok(Self { disk, segment_bytes, reserve_bytes, retained_bytes, absence_bytes_max, appender, contents })
     }
 
     /// What the state machine starts from.
@@ -180,6 +184,10 @@ impl DiskLog {
         self.contents.lock().index.decided = decided;
     }
 
+    pub fn first_position(&self) -> Position {
+        self.contents.lock().index.first_position()
+    }
+
     pub fn mark_at(&self, position: Position) -> Option<Mark> {
         self.contents.lock().index.mark_at(position)
     }
@@ -229,13 +237,18 @@ impl DiskLog {
         hold
     }
 
-    /// Removes old segments that the store has flushed. When space is short it keeps none for others' sake.
-    /// A crash may bring any of them back, which does no harm.
-    pub fn trim(&self, flushed: impl FnOnce() -> Position, is_store_full: bool) -> io::Result<()> {
+    /// Removes old segments that the store has flushed, and that the other namenodes, which have got as far as `others`,
+    /// no longer need. One that is too far behind must fetch a checkpoint anyway, so nothing is kept for it; nor for
+    /// anyone when space is short. A crash may bring any segment back, which does no harm.
+    pub fn trim(&self, flushed: impl FnOnce() -> Position, others: &[Position], is_store_full: bool) -> io::Result<()> {
+        // An absence never takes more of the disk than it leaves free.
+        let absence_bytes_max = self.absence_bytes_max.min(self.disk.space()?.free_bytes);
         let mut contents = self.contents.lock();
         let is_short = contents.is_full || is_store_full;
-        let held = contents.holds.iter().filter_map(Weak::upgrade).filter(|_| !is_short).map(|hold| *hold);
-        let first_needed = contents.index.first_segment_needed(held.fold(flushed(), Position::min));
+        let held = contents.holds.iter().filter_map(Weak::upgrade).map(|hold| *hold);
+        let awaited = others.iter().copied().filter(|other| contents.can_keep(*other, absence_bytes_max));
+        let wanted = held.chain(awaited).filter(|_| !is_short);
+        let first_needed = contents.index.first_segment_needed(wanted.fold(flushed(), Position::min));
         let mut spare_bytes = 0;
         let mut is_retained = |bytes: u64| {
             spare_bytes += bytes;
@@ -265,6 +278,14 @@ struct Reading {
 }
 
 impl Contents {
+    /// Whether the batches that follow `after` are all here, and within the bounds on an absence.
+    fn can_keep(&self, after: Position, bytes_max: u64) -> bool {
+        let segments = self.segments.range(self.index.first_segment_needed(after)..);
+        after >= self.index.first_position()
+            && self.index.length().0.saturating_sub(after.0) <= ABSENCE_BATCHES_MAX
+            && segments.map(|(_, (_, bytes))| bytes).sum::<u64>() <= bytes_max
+    }
+
     fn reading(&self, after: Mark, through: Position) -> Reading {
         let count = through.0.saturating_sub(after.position.0).min(READ_BATCHES_MAX as u64) as usize;
         let places = self.index.places_after(after.position).take(count).collect();

@@ -28,7 +28,8 @@ impl Folder {
     }
 
     fn open(&self, applied: u64, segment_bytes: u64) -> DiskLog {
-        let config = Config { segment_bytes, reserve_bytes: 16, retained_bytes: 0, ..Config::default() };
+        let (retained_bytes, absence_bytes_max) = (0, 1000);
+        let config = Config { segment_bytes, reserve_bytes: 16, retained_bytes, absence_bytes_max, ..Config::default() };
         DiskLog::open(Arc::new(LocalDisk::claim(self.0.path(), "nn1").unwrap()), Position(applied), &config).unwrap()
     }
 
@@ -88,16 +89,33 @@ fn trimming_keeps_the_log_epoch_what_is_unflushed_and_what_is_held() {
     }
     log.set_decided(Position(4));
     let hold = log.hold(Position(1));
-    log.trim(|| Position(3), false).unwrap();
+    log.trim(|| Position(3), &[], false).unwrap();
     assert!(matches!(log.fetch(mark(0, 0), 100), Lookup::Gone));
     assert!(matches!(log.fetch(mark(1, 7), 100), Lookup::Found(tail) if tail.entries.len() == 3));
     assert!(matches!(log.fetch(mark(2, 6), 100), Lookup::Unknown { .. }));
     drop(hold);
-    log.trim(|| Position(4), false).unwrap();
+    log.trim(|| Position(4), &[], false).unwrap();
     drop(log);
     assert_eq!(folder.recovered(3), (7, "d".into()));
     // A store that has lost what was trimmed leaves a gap, and a log with a gap has no rank.
     assert_eq!(folder.recovered(1), (0, String::new()));
+}
+
+#[test]
+fn the_log_is_kept_for_a_namenode_that_is_away_until_that_takes_too_much() {
+    for is_store_full in [false, true] {
+        let folder = Folder::new();
+        let log = folder.open(0, 1);
+        let mut has_kept = Vec::new();
+        for length in 0..100 {
+            log.write(&[splice(7, mark(length, if length == 0 { 0 } else { 7 }), &["a"], length)]).unwrap();
+            log.set_decided(Position(length + 1));
+            log.trim(|| Position(length + 1), &[Position(length), Position(0)], is_store_full).unwrap();
+            has_kept.push(matches!(log.fetch(mark(0, 0), 100), Lookup::Found(_)));
+        }
+        assert_eq!((has_kept[5], has_kept[99]), (!is_store_full, false));
+        assert_eq!(log.first_position(), Position(99), "nothing more is kept for one that has fallen off");
+    }
 }
 
 #[test]
