@@ -29,7 +29,8 @@ impl Folder {
 
     fn open(&self, applied: u64, segment_bytes: u64) -> DiskLog {
         let (retained_bytes, absence_bytes_max) = (0, 1000);
-        let config = Config { segment_bytes, reserve_bytes: 16, retained_bytes, absence_bytes_max, ..Config::default() };
+        let config =
+            Config { segment_bytes, reserve_bytes: 16, retained_bytes, absence_bytes_max, ..Config::default() };
         DiskLog::open(Arc::new(LocalDisk::claim(self.0.path(), "nn1").unwrap()), Position(applied), &config).unwrap()
     }
 
