@@ -31,4 +31,4 @@ pub use report::{
 };
 pub use scheduler::{Scheduler, SchedulerConfig};
 pub use submission::Submission;
-pub use worker::{Worker, WorkerConfig, become_warden_if_asked};
+pub use worker::{HeartbeatSide, Worker, WorkerConfig, become_warden_if_asked};

@@ -18,8 +18,13 @@ use crate::{AttemptReport, JobStatus, SchedulerStatus};
 
 /// The longest that the scheduler holds a request for want of news, so that silence soon means trouble.
 pub const HOLD_TIME: Duration = Duration::from_millis(300);
-/// A scheduler or a worker that is silent for this long is taken to be paused or cut off.
+/// A scheduler or a worker that is silent for this long may be paused or cut off, and others look for a way round it.
 pub const SILENCE_MAX: Duration = Duration::from_millis(1200);
+/// A worker that is silent for this long is given up.
+pub const GIVE_UP_AFTER: Duration = Duration::from_secs(30);
+
+/// The maps whose runs a worker has.
+pub type Shelves = Vec<(JobId, Vec<u32>)>;
 
 pub struct Scheduling;
 
@@ -46,6 +51,8 @@ pub enum Request {
     /// From a standby. Answered by `Done` after [`HOLD_TIME`].
     Watch,
 
+    /// On a connection that carries nothing else. Answered by `Done` when the next is due.
+    Heartbeat(NodeName),
     /// Answered by `Enrolled`.
     Enrol(Enrol),
     /// `received` counts this enrolment's orders so far. Answered by `Orders`, which follow those.
@@ -91,6 +98,7 @@ impl From<Error> for Refusal {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Enrol {
     pub worker: NodeName,
+    pub application: Application,
     pub host: String,
     /// Where other workers reach it.
     pub addr: Arc<str>,
@@ -98,8 +106,15 @@ pub struct Enrol {
     /// The latest that this worker has served, so that a deposed scheduler cannot win it back.
     pub term_seen: Term,
     pub held: Vec<Update>,
-    /// The maps whose runs it has.
-    pub shelves: Vec<(JobId, Vec<u32>)>,
+    pub shelves: Shelves,
+}
+
+/// Tells a worker that has restarted from one that has only dialed again, and a new [`Enrol`] from a repeat.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Application {
+    /// Drawn at random when it starts.
+    pub process: u64,
+    pub number: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -74,7 +74,7 @@ pub struct Counters {
     pub duplicate_attempts: u64,
     /// Attempts that count towards `max_attempts`.
     pub failed_attempts: u64,
-    /// Attempts undone by a conflict, an expiry or a lost node. One that was given up and committed after all is not.
+    /// Attempts undone by a conflict, an expiry or a lost node.
     pub interrupted_attempts: u64,
     /// Maps that had committed, and were run again because their output was lost with a worker.
     pub recomputed_maps: u64,
@@ -112,7 +112,7 @@ pub enum AttemptOutcome {
     Failed,
     /// By a conflict, an expiry or a lost node.
     Interrupted,
-    /// Another attempt won, or the job ended.
+    /// Another attempt won or was left to, or the job ended.
     Superseded,
 }
 
@@ -132,6 +132,7 @@ pub enum Interruption {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SchedulerStatus {
     pub scheduler: NodeName,
+    /// But for those that have fallen silent.
     pub workers: Vec<WorkerStatus>,
     /// Those that have not ended.
     pub jobs: Vec<JobStatus>,

@@ -13,7 +13,7 @@ use clap::{Args, Subcommand};
 use pactfs_cluster::{NodeConfig, Secrets};
 use pactfs_datanode::Datanode;
 use pactfs_host::{Host, Listener, LocalDisk, Network};
-use pactfs_jobs::{Scheduler, SchedulerConfig, Worker, WorkerConfig};
+use pactfs_jobs::{HeartbeatSide, Scheduler, SchedulerConfig, Worker, WorkerConfig};
 use pactfs_monitor::{Dashboard, Site};
 use pactfs_namenode::{Namenode, PeerSide};
 use pactfs_net::{TlsNetwork, Visitor};
@@ -287,7 +287,10 @@ impl Node {
         config.task_accounts.clone_from(&flags.task_accounts);
         // A worker's folder is claimed for as long as the process lives.
         std::mem::forget(disk);
-        Ok(Arc::new(Worker::start(Host::current(), self.network.clone(), self.listen()?, config)?))
+        let heart = Box::leak(Box::new(daemon::runtime("heartbeat", 1)?)).handle();
+        let network = Arc::new(TlsNetwork::on_tokio(&self.config.credentials, heart.clone())?);
+        let heartbeats = HeartbeatSide { host: Host::on_tokio(heart.clone()), network };
+        Ok(Arc::new(Worker::start(Host::current(), self.network.clone(), self.listen()?, &heartbeats, config)?))
     }
 }
 

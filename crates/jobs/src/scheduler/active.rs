@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use pactfs_client::Client;
 use pactfs_host::{Host, Instant};
+use pactfs_net::Hangup;
 use pactfs_types::{Error, NodeName, Result, User, wire};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -39,6 +40,8 @@ pub(super) struct Active {
     pub name: NodeName,
     pub host: Host,
     pub ledger: Ledger,
+    /// The connection of each worker's last heartbeat.
+    pub lifelines: Mutex<FxHashMap<NodeName, Hangup>>,
     board: Mutex<Board>,
     /// Each has a session, which costs a commit to open, so they are kept.
     submitters: Mutex<FxHashMap<User, Client>>,
@@ -70,6 +73,7 @@ impl Active {
             name,
             host: host.clone(),
             ledger,
+            lifelines: Mutex::default(),
             board: Mutex::new(Board::new(term, now(host))),
             submitters: Mutex::default(),
             jobs_made: AtomicU64::new(0),

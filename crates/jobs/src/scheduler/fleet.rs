@@ -9,8 +9,9 @@ use pactfs_types::NodeName;
 use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
 
+use super::pulse::{Patience, Pulse};
 use crate::job::{AttemptId, Job, JobId};
-use crate::protocol::{Assignment, Enrolment, Input, Order, SILENCE_MAX};
+use crate::protocol::{Application, Assignment, Enrol, Enrolment, Input, Order, Shelves};
 
 /// A worker whose attempt was interrupted gets no more for a while, so that a broken one neither spins nor draws all
 /// the work by being the first to have room. Each rest doubles the next, and each commit halves it.
@@ -21,21 +22,16 @@ const EXITS_DECAY: f32 = 0.8;
 const ORDERS_AT_ONCE_MAX: usize = 64;
 /// A reduce's order names every map's run, and an answer must fit one frame.
 const RUNS_NAMED_AT_ONCE: usize = 100_000;
-/// When more workers than this, and more than an eighth of all, are late at once, the likely cause is a crush: they, we
-/// or the network are overloaded. Running their tasks again would make that worse.
-const CRUSH_WORKERS: usize = 16;
-const LATE_AFTER: Duration = Duration::from_millis(800);
-/// How long a crush is taken to last after its last sign, and how long a worker may be silent during one.
-const CRUSH_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Fleet {
     pub workers: BTreeMap<NodeName, Worker>,
-    crush_ends: Instant,
+    patience: Patience,
 }
 
 pub(super) struct Worker {
     pub enrolment: Enrolment,
+    pub application: Application,
     pub host: String,
     pub addr: Arc<str>,
     pub slots: u32,
@@ -43,7 +39,9 @@ pub(super) struct Worker {
     pub load: u32,
     /// Those, and the ones that are committing.
     pub attempts: FxHashSet<AttemptId>,
-    pub heard: Instant,
+    pub pulse: Pulse,
+    /// While it is suspect: those of its runs that jobs are doing without.
+    pub suspicion: Option<Shelves>,
     /// Notified of each order.
     pub wake: Arc<Notify>,
     /// About how many commands exited in the last quarter of a second.
@@ -65,22 +63,35 @@ impl Fleet {
         self.workers.values().filter(|worker| worker.has_room(now)).collect()
     }
 
-    pub fn look_for_crush(&mut self, now: Instant) {
-        let late = self.workers.values().filter(|worker| now - worker.heard > LATE_AFTER).count();
-        if late > CRUSH_WORKERS.max(self.workers.len() / 8) {
-            self.crush_ends = now + CRUSH_TIME;
+    pub fn trusted(&self) -> impl Iterator<Item = &Worker> {
+        self.workers.values().filter(|worker| worker.suspicion.is_none())
+    }
+
+    pub fn suspects_mut(&mut self) -> impl Iterator<Item = (NodeName, &mut Shelves)> {
+        self.workers.iter_mut().filter_map(|(&name, worker)| Some((name, worker.suspicion.as_mut()?)))
+    }
+
+    pub fn newly_suspect(&self) -> Vec<NodeName> {
+        self.trusted().filter(|worker| worker.pulse.is_suspicious(&self.patience)).map(Worker::name).collect()
+    }
+
+    pub fn gone(&self) -> Vec<Enrolment> {
+        self.workers.values().filter(|worker| worker.pulse.is_gone()).map(|worker| worker.enrolment).collect()
+    }
+
+    /// Ends a worker's silence, and returns its suspicion if there was one.
+    pub fn note_word(&mut self, name: NodeName) -> Option<Shelves> {
+        let worker = self.workers.get_mut(&name)?;
+        worker.pulse.note_word(&mut self.patience);
+        worker.suspicion.take()
+    }
+
+    pub fn tick(&mut self) {
+        self.patience.tick();
+        for worker in self.workers.values_mut() {
+            worker.recent_exits *= EXITS_DECAY;
+            worker.pulse.tick();
         }
-    }
-
-    pub fn is_in_crush(&self, now: Instant) -> bool {
-        now < self.crush_ends
-    }
-
-    /// Returns the workers that have been silent for too long.
-    pub fn tick(&mut self, now: Instant) -> Vec<Enrolment> {
-        self.workers.values_mut().for_each(|worker| worker.recent_exits *= EXITS_DECAY);
-        let silence_max = if self.is_in_crush(now) { CRUSH_TIME } else { SILENCE_MAX };
-        self.workers.values().filter(|worker| now - worker.heard > silence_max).map(|worker| worker.enrolment).collect()
     }
 
     pub fn forget(&mut self, job: JobId) {
@@ -97,15 +108,17 @@ pub(super) fn least_loaded<'a>(workers: impl Iterator<Item = &'a Worker>) -> Opt
 }
 
 impl Worker {
-    pub fn new(enrolment: Enrolment, host: String, addr: Arc<str>, slots: u32, now: Instant) -> Self {
+    pub fn new(enrolment: Enrolment, enrol: &Enrol, now: Instant) -> Self {
         Self {
             enrolment,
-            host,
-            addr,
-            slots: slots.clamp(1, 1 << 16),
+            application: enrol.application,
+            host: enrol.host.clone(),
+            addr: enrol.addr.clone(),
+            slots: enrol.slots.clamp(1, 1 << 16),
             load: 0,
             attempts: FxHashSet::default(),
-            heard: now,
+            pulse: Pulse::default(),
+            suspicion: None,
             wake: Arc::default(),
             recent_exits: 0.0,
             rests_until: now,
@@ -134,6 +147,7 @@ impl Worker {
         self.load < self.slots + ahead
             && self.attempts.len() - (self.load as usize) < committing_max
             && now >= self.rests_until
+            && self.suspicion.is_none()
     }
 
     pub fn note_exit(&mut self) {
@@ -169,6 +183,7 @@ impl Worker {
 
     /// The orders after the first `received`, which are thereby confirmed.
     pub fn orders_after(&mut self, received: u64) -> Vec<Order> {
+        self.pulse.note_poll();
         let confirmed = received.saturating_sub(self.confirmed_orders).min(self.unconfirmed_orders.len() as u64);
         self.unconfirmed_orders.drain(..confirmed as usize);
         self.confirmed_orders += confirmed;

@@ -5,7 +5,7 @@
 //! | `lease` | who is active |
 //! | `ledger` | the transactions that make, publish and retire a job |
 //! | `plan` | cutting the input into tasks |
-//! | `board`, with `progress`, `fleet`, `crew`, `whereabouts` and `stragglers` | all decisions, with no I/O |
+//! | `board`, with `progress`, `fleet`, `pulse`, `crew`, `whereabouts` and `stragglers` | all decisions, with no I/O |
 //! | `active`, `service` | one term: its timers, chores and answers |
 
 mod active;
@@ -16,6 +16,7 @@ mod lease;
 mod ledger;
 mod plan;
 mod progress;
+mod pulse;
 mod service;
 mod stragglers;
 #[cfg(test)]

@@ -4,26 +4,31 @@
 //! may read why it failed and what it printed, or cancel it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use pactfs_net::{Call, Hangup};
-use pactfs_types::{Error, Role, User};
+use pactfs_types::{Error, NodeName, Role, User};
 
 use super::active::Active;
 use super::board::TICK;
 use super::ledger::Named;
-use crate::protocol::{Enrol, Enrolment, HOLD_TIME, Refusal, Request, Response, Scheduling, Update};
+use crate::protocol::{Enrol, Enrolment, GIVE_UP_AFTER, HOLD_TIME, Refusal, Request, Response, Scheduling, Update};
 use crate::{JobState, JobStatus, SchedulerStatus, WorkerStatus};
+
+const HEARTBEAT_GAP: Duration = Duration::from_millis(250);
 
 type Answer = Result<Response, Refusal>;
 
 impl Active {
     pub(super) async fn answer(self: &Arc<Self>, Call { peer, request, body, connection }: Call<Scheduling>) -> Answer {
-        if !self.is_in_touch() {
+        // Workers that are turned away meanwhile are none the less alive.
+        if !self.is_in_touch() && !matches!(request, Request::Heartbeat(_)) {
             return Err(Refusal::Standby);
         }
         let refused = || Error::denied(format!("a {} may not ask that of the scheduler", peer.role.name()));
         let user = || peer.user().ok_or_else(refused);
         match (peer.role, request) {
+            (Role::Worker, Request::Heartbeat(worker)) => self.heartbeat(worker, connection).await,
             (Role::Worker, Request::Enrol(enrol)) => self.enrol(enrol, connection),
             (Role::Worker, Request::Poll { enrolment, received }) => self.poll(enrolment, received).await,
             (Role::Worker, Request::Report { enrolment, updates }) => self.report(enrolment, updates),
@@ -39,7 +44,7 @@ impl Active {
                 Ok(Response::Done)
             }
             (_, Request::Enrol(_) | Request::Poll { .. } | Request::Report { .. } | Request::Watch)
-            | (_, Request::WantSaved { .. } | Request::Saved { .. }) => Err(refused().into()),
+            | (_, Request::Heartbeat(_) | Request::WantSaved { .. } | Request::Saved { .. }) => Err(refused().into()),
             (_, Request::Overview) => Ok(Response::Overview(self.overview())),
             (_, Request::Submit { spec, nonce }) => {
                 let named = self.submit(user()?, &spec, body, nonce).await?;
@@ -66,9 +71,23 @@ impl Active {
         let enrolment = self.step(|board| board.enrol(enrol));
         self.spawn(|active| async move {
             connection.closed().await;
-            active.step(|board| board.note_hangup(enrolment));
+            // A worker hangs up on a slow scheduler and dials again. Only its death closes its heartbeats' line too.
+            let lifeline = active.lifelines.lock().get(&enrolment.worker).cloned();
+            if let Some(lifeline) = lifeline
+                && active.host.timeout(GIVE_UP_AFTER, lifeline.closed()).await.is_err()
+            {
+                return;
+            }
+            active.step(|board| board.give_up(enrolment));
         });
         Ok(Response::Enrolled(enrolment))
+    }
+
+    async fn heartbeat(self: &Arc<Self>, worker: NodeName, connection: Hangup) -> Answer {
+        self.lifelines.lock().insert(worker, connection);
+        self.step(|board| board.hear_heartbeat(worker));
+        self.host.sleep(HEARTBEAT_GAP).await;
+        Ok(Response::Done)
     }
 
     async fn poll(self: &Arc<Self>, enrolment: Enrolment, received: u64) -> Answer {
@@ -99,7 +118,7 @@ impl Active {
     pub(super) fn overview(&self) -> SchedulerStatus {
         self.read(|board| SchedulerStatus {
             scheduler: self.name,
-            workers: (board.fleet.workers.values())
+            workers: (board.fleet.trusted())
                 .map(|w| WorkerStatus { name: w.name(), slots: w.slots, busy_slots: w.load.min(w.slots) })
                 .collect(),
             jobs: board.jobs.values().map(|job| job.status()).filter(|job| !job.state.is_final()).collect(),

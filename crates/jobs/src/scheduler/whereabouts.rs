@@ -64,17 +64,16 @@ impl Whereabouts {
         self.change(map, |run| run.holders.extend((!run.holders.contains(&holder)).then_some(holder)));
     }
 
-    /// Returns whether it held anything.
-    pub fn strike_off(&mut self, holder: NodeName) -> bool {
+    /// Returns the maps whose runs it held, if there were any.
+    pub fn strike_off(&mut self, holder: NodeName) -> Option<Vec<u32>> {
         self.saving.remove(&holder);
-        if self.addrs.remove(&holder).is_none() {
-            return false;
-        }
+        self.addrs.remove(&holder)?;
         let held = self.runs.iter().filter(|(_, run)| run.holders.contains(&holder));
-        for map in held.map(|(&map, _)| map).collect::<Vec<_>>() {
+        let held = Vec::from_iter(held.map(|(&map, _)| map));
+        for &map in &held {
             self.change(map, |run| run.holders.retain(|&other| other != holder));
         }
-        true
+        Some(held)
     }
 
     /// Counts a recomputation that failed or printed something else. Returns whether the run is lost for good.

@@ -6,11 +6,13 @@
 //! | file | owns |
 //! |---|---|
 //! | `attempt`, with `streams`, `timeout` and `setback` | one attempt, from its input to its commit |
+//! | `heartbeat` | showing that it lives, however busy it is |
 //! | `holdings` | what the scheduler must be told |
 //! | `premises`, with `program` | local folders, and the accounts that keep users apart |
 //! | `warden`, `process`, `shell`, `strays` | starting processes, and making sure that they end |
 
 mod attempt;
+mod heartbeat;
 mod holdings;
 mod premises;
 mod process;
@@ -39,9 +41,10 @@ use tokio::sync::{OnceCell, Semaphore};
 use crate::WorkerStatus;
 use crate::job::{Job, JobId, Term};
 use crate::link::SchedulerLink;
-use crate::protocol::{Enrol, Enrolment, Order, Request, Response, SILENCE_MAX};
+use crate::protocol::{Application, Enrol, Enrolment, Order, Request, Response, SILENCE_MAX};
 use crate::shuffle::Depot;
 use attempt::Attempt;
+pub use heartbeat::HeartbeatSide;
 use holdings::Holdings;
 use premises::{JobFolder, Premises};
 use process::Wardens;
@@ -84,6 +87,7 @@ pub struct Worker {
     shop: Arc<Shop>,
     _serving: Task,
     _working: Task,
+    _beating: Vec<Task>,
 }
 
 /// What all of a worker's attempts share.
@@ -119,6 +123,7 @@ impl Worker {
         host: Host,
         network: Arc<dyn Network>,
         listener: Box<dyn Listener>,
+        heartbeats: &HeartbeatSide,
         config: WorkerConfig,
     ) -> io::Result<Self> {
         if config.slots == 0 {
@@ -144,6 +149,7 @@ impl Worker {
             slots,
             _serving: shop.depot.serve(listener),
             shop,
+            _beating: heartbeats.start(&config),
             _working: host.spawn(foreman.work(link(), config)),
         })
     }
@@ -163,11 +169,21 @@ impl Drop for Worker {
 impl Foreman {
     async fn work(mut self, link: SchedulerLink, config: WorkerConfig) {
         let (shop, mut term_seen) = (self.shop.clone(), Term::default());
-        loop {
-            let held = shop.holdings.all();
+        let process = shop.host.random();
+        for number in 0.. {
+            let (application, held) = (Application { process, number }, shop.holdings.all());
             let (worker, host, slots) = (config.name, config.host.clone(), config.slots);
             let (addr, shelves) = (config.addr.as_str().into(), shop.depot.inventory());
-            let request = Request::Enrol(Enrol { worker, host, addr, slots, term_seen, held: held.clone(), shelves });
+            let request = Request::Enrol(Enrol {
+                worker,
+                application,
+                host,
+                addr,
+                slots,
+                term_seen,
+                held: held.clone(),
+                shelves,
+            });
             let Ok(Response::Enrolled(enrolment)) = link.call(&request, Bytes::new(), 4 * SILENCE_MAX).await else {
                 tracing::warn!("no scheduler will enrol this worker; trying on");
                 shop.host.sleep(SILENCE_MAX / 10).await;

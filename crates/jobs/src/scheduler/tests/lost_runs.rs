@@ -10,14 +10,14 @@ use crate::scheduler::progress::JobProgress;
 use crate::scheduler::whereabouts::Whereabouts;
 use crate::shuffle::{Recipe, Routes, Saving, Starved};
 
-const JOB: JobId = JobId(TERM, 0);
+pub const JOB: JobId = JobId(TERM, 0);
 
-fn shelved() -> Win {
+pub fn shelved() -> Win {
     Win { shelved: Some(Recipe { attempt: 0, fingerprint: 0 }), ..Win::default() }
 }
 
 /// `w0` holds map 0's run and `w1` map 1's. Returns the one reduce, which `w0` has been given.
-fn reducing() -> (Script, Attempt) {
+pub fn reducing() -> (Script, Attempt) {
     let mut script = Script::new(&[1, 1]);
     script.admit_stages(JOB, "ann", "map.command = 'cat'\nreduce = { command = 'cat', tasks = 1 }");
     script.plan(JOB, 2, &[]);
@@ -31,13 +31,13 @@ fn reducing() -> (Script, Attempt) {
 
 impl Script {
     #[track_caller]
-    fn only(&mut self, stage: Stage) -> Attempt {
+    pub fn only(&mut self, stage: Stage) -> Attempt {
         let [attempt] = self.poll().try_into().expect("one attempt");
         assert_eq!(attempt.task.stage, stage);
         attempt
     }
 
-    fn want_saved(&mut self, map: u32) -> Saving {
+    pub fn want_saved(&mut self, map: u32) -> Saving {
         self.step(|board| board.want_saved(JOB, &[map]))
     }
 
@@ -55,7 +55,7 @@ impl Script {
 
     fn lose(&mut self, worker: usize) {
         let (enrolment, _) = self.workers.remove(worker);
-        self.step(|board| board.lose_worker(enrolment));
+        self.step(|board| board.give_up(enrolment));
     }
 }
 

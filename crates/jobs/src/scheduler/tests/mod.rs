@@ -2,6 +2,7 @@
 
 mod crews;
 mod lost_runs;
+mod silence;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +15,9 @@ use super::plan::MapTask;
 use super::progress::Chore;
 use crate::Stage;
 use crate::job::{AttemptId, Job, JobId, TaskId, Term, Win};
-use crate::protocol::{Attempt, Ending, Enrol, Enrolment, Order, Progress, Recomputation, Update, Verdict};
+use crate::protocol::{
+    Application, Attempt, Ending, Enrol, Enrolment, Order, Progress, Recomputation, Update, Verdict,
+};
 use crate::shuffle::Shuffle;
 use crate::spec::Spec;
 
@@ -27,6 +30,7 @@ struct Script {
     /// Those that still poll, and how many orders each has had.
     workers: Vec<(Enrolment, u64)>,
     holders: FxHashMap<AttemptId, NodeName>,
+    applications: u64,
     stopped: Vec<AttemptId>,
     recomputations: Vec<Recomputation>,
     forgotten: Vec<JobId>,
@@ -43,6 +47,7 @@ impl Script {
             chores: vec![],
             workers: vec![],
             holders: Default::default(),
+            applications: 0,
             stopped: vec![],
             recomputations: vec![],
             forgotten: vec![],
@@ -68,8 +73,10 @@ impl Script {
         let worker = name.parse().unwrap();
         self.holders.extend(held.iter().map(|update| (update.attempt.id, worker)));
         let (host, addr) = (name.into(), name.into());
-        let enrolment =
-            self.step(|board| board.enrol(Enrol { worker, host, addr, slots, term_seen: TERM, held, shelves }));
+        self.applications += 1;
+        let application = Application { process: 0, number: self.applications };
+        let enrol = Enrol { worker, application, host, addr, slots, term_seen: TERM, held, shelves };
+        let enrolment = self.step(|board| board.enrol(enrol));
         self.workers.push((enrolment, 0));
     }
 
@@ -274,41 +281,6 @@ fn long_tasks_are_not_all_duplicated() {
         script.poll().into_iter().for_each(|attempt| script.report(attempt, Progress::Running { asleep }));
         assert_eq!(script.pass(60_000, true).len(), duplicates);
     }
-}
-
-#[test]
-fn a_silent_workers_tasks_go_to_others_but_its_attempts_may_still_win() {
-    let mut script = Script::new(&[1, 1]);
-    script.submit(0, "ann", 1);
-    let paused = script.poll()[0];
-    script.workers.remove(0);
-    let second = script.pass(2000, true);
-    assert_eq!(tasks(&second), [(0, 1)]);
-
-    script.enrol("w0", 1, vec![Update { attempt: paused, progress: Progress::Committing }]);
-    script.commit(paused);
-    script.poll();
-    assert_eq!(script.stopped, [second[0].id]);
-    assert_eq!(script.board.jobs[&paused.job].counters.interrupted_attempts, 0);
-}
-
-#[test]
-fn when_many_workers_are_late_at_once_they_are_given_longer_but_not_for_ever() {
-    let mut script = Script::new(&[1; 40]);
-    let late = script.workers.split_off(20);
-    script.pass(3000, true);
-    script.step(|board| board.note_hangup(late[0].0));
-    assert_eq!(script.board.fleet.workers.len(), 40);
-    script.pass(8000, true);
-    assert_eq!(script.board.fleet.workers.len(), 20);
-}
-
-#[test]
-fn a_scheduler_that_was_paused_does_not_blame_its_workers() {
-    let mut script = Script::new(&[1]);
-    script.now.instant = script.now.instant + Duration::from_secs(10);
-    script.step(|board| board.tick(true));
-    assert_eq!(script.board.fleet.workers.len(), 1);
 }
 
 #[test]

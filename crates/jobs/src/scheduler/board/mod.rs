@@ -1,0 +1,153 @@
+//! The active scheduler's picture of jobs, workers and attempts, and its decisions. It does no I/O and reads no clock.
+//!
+//! Nothing here needs to be right for answers to be right. A lost or wrong picture runs a task twice, and the
+//! filesystem lets one attempt commit. The two things that it must not do are to believe in a win that did not happen,
+//! and to call a run saved that is not. It learns of both only from their commits.
+//!
+//! | file | owns |
+//! |---|---|
+//! | `presence` | workers that come, fall silent, speak again or go |
+//! | `placing` | which task goes to which worker |
+//! | `updates` | what workers say of their attempts |
+//! | `runs` | runs that are wanted, saved or lost |
+//! | `attempts` | the bookkeeping of live attempts |
+
+mod attempts;
+mod placing;
+mod presence;
+mod runs;
+mod updates;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_host::Instant;
+use pactfs_types::NodeName;
+use rustc_hash::FxHashMap;
+
+use super::fleet::{Fleet, Worker};
+use super::progress::{Chore, JobProgress, Phase, Share};
+use crate::AttemptOutcome;
+use crate::job::{AttemptId, Job, JobId, Term};
+use attempts::{Fate, Live};
+
+pub(super) const TICK: Duration = Duration::from_millis(50);
+
+/// The two clocks: one for decisions, and one for the timeline.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Now {
+    pub instant: Instant,
+    pub wall_ms: u64,
+}
+
+pub(super) struct Board {
+    term: Term,
+    now: Now,
+    began: Instant,
+    /// Counts enrolments and attempts.
+    serial: u64,
+    pub fleet: Fleet,
+    pub jobs: BTreeMap<JobId, JobProgress>,
+    names: FxHashMap<String, JobId>,
+    users: FxHashMap<String, Share>,
+    /// Each is also in its worker's `attempts` and its task's `live` or `doubted`.
+    live: FxHashMap<AttemptId, Live>,
+    /// Attempts whose worker spoke again, each with the time at which its stand-ins are to be called off.
+    reprieved: VecDeque<(Instant, AttemptId)>,
+    chores: Vec<(JobId, Chore)>,
+}
+
+impl Board {
+    pub fn new(term: Term, now: Now) -> Self {
+        Self {
+            term,
+            now,
+            began: now.instant,
+            serial: 0,
+            fleet: Fleet::default(),
+            jobs: BTreeMap::new(),
+            names: FxHashMap::default(),
+            users: FxHashMap::default(),
+            live: FxHashMap::default(),
+            reprieved: VecDeque::new(),
+            chores: Vec::new(),
+        }
+    }
+
+    /// Applies `change` at the time `now`, fills whatever room there then is, and returns the chores that have come up.
+    pub fn step<T>(&mut self, now: Now, change: impl FnOnce(&mut Self) -> T) -> (T, Vec<(JobId, Chore)>) {
+        self.now = now;
+        let result = change(self);
+        while self.assign_one().is_some() {}
+        (result, std::mem::take(&mut self.chores))
+    }
+
+    /// Call this every [`TICK`]. While the filesystem is not `flowing`, slow attempts are waiting for it, and a
+    /// duplicate would only wait beside them.
+    pub fn tick(&mut self, flowing: bool) {
+        self.fleet.tick();
+        self.mind_silent_workers();
+        if flowing {
+            self.duplicate_stragglers();
+        }
+    }
+
+    pub fn admit(&mut self, job: Arc<Job>) {
+        self.names.insert(job.spec.name.clone(), job.id);
+        self.users.entry(job.user.name.clone()).or_default();
+        let inherited = job.id.0 != self.term;
+        self.jobs.insert(job.id, JobProgress::new(job, inherited, self.now.instant));
+    }
+
+    /// Begins a job afresh that has fallen back. Returns false if it has ended meanwhile.
+    pub fn readmit(&mut self, job: Arc<Job>) -> bool {
+        let Some(verdict) = self.halt(job.id).map(|former| former.verdict.clone()) else { return false };
+        let mut afresh = JobProgress::new(job, true, self.now.instant);
+        afresh.verdict = verdict;
+        self.fleet.forget(afresh.job.id);
+        self.jobs.insert(afresh.job.id, afresh);
+        true
+    }
+
+    pub fn named(&self, name: &str) -> Option<&JobProgress> {
+        self.jobs.get(self.names.get(name)?)
+    }
+
+    /// Changes a job, if it is still here.
+    pub fn change_job(&mut self, id: JobId, change: impl FnOnce(&mut JobProgress) -> Option<Chore>) {
+        self.chores.extend(self.jobs.get_mut(&id).and_then(change).map(|chore| (id, chore)));
+    }
+
+    /// Stops a job's attempts for good.
+    pub fn halt(&mut self, job: JobId) -> Option<&JobProgress> {
+        self.jobs.get_mut(&job)?.phase = Phase::Ending;
+        let attempts: Vec<_> =
+            self.live.values().filter(|live| live.attempt.job == job).map(|l| l.attempt.id).collect();
+        for id in attempts {
+            self.stop(id);
+            self.close(id, Fate::new(AttemptOutcome::Superseded, "its job ended"), None);
+        }
+        self.jobs.get(&job)
+    }
+
+    pub fn remove(&mut self, id: JobId) {
+        self.halt(id);
+        let Some(JobProgress { job, .. }) = self.jobs.remove(&id) else { return };
+        self.fleet.forget(id);
+        if self.names.get(&job.spec.name) == Some(&id) {
+            self.names.remove(&job.spec.name);
+        }
+        if self.jobs.values().all(|other| other.job.user.name != job.user.name) {
+            self.users.remove(&job.user.name);
+        }
+    }
+
+    fn job(&mut self, id: JobId) -> &mut JobProgress {
+        self.jobs.get_mut(&id).expect("a job outlasts its attempts")
+    }
+
+    fn worker(&mut self, name: NodeName) -> &mut Worker {
+        self.fleet.workers.get_mut(&name).expect("a worker outlasts its attempts")
+    }
+}

@@ -1,0 +1,275 @@
+//! One job's way through its stages: which tasks are won, which wait, and what is to be done next.
+//!
+//! Workers may report on a job before it has been planned, as happens after a takeover. So the tables of tasks grow on
+//! demand, and what a predecessor left is merged into them.
+//!
+//! A job whose runs are lost goes back to its map stage until they are recomputed. Reduces that have their input carry on.
+//!
+//! | file | owns |
+//! |---|---|
+//! | `queue` | the tasks that need an attempt, and their order |
+//! | `runs` | what a job does about runs that are lost or found |
+//! | `tally` | attempts' numbers, the counters, the timeline and the status |
+
+mod queue;
+mod runs;
+mod tally;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_host::Instant;
+use pactfs_records::RunIndex;
+use pactfs_types::NodeName;
+use tokio::sync::watch;
+
+use super::crew::Crew;
+use super::plan::{MapTask, TASKS_MAX};
+use super::whereabouts::Whereabouts;
+use crate::job::{AttemptId, Job, TaskId, Win};
+use crate::protocol::Input;
+use crate::shuffle::Routes;
+use crate::{AttemptOutcome, AttemptReport, Counters, JobStatus, Stage};
+use queue::Queue;
+
+/// Slow work on a job, which is done outside the board's lock.
+pub(super) enum Chore {
+    Route(Vec<RunIndex>),
+    Publish,
+    /// The run of this map cannot be recomputed.
+    FallBack(u32),
+    Fail(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Phase {
+    Planning,
+    Running(Stage),
+    Routing,
+    /// No attempt is wanted any more: the job ends, or falls back and begins afresh.
+    Ending,
+}
+
+pub(super) struct JobProgress {
+    pub job: Arc<Job>,
+    pub phase: Phase,
+    /// Whether part of it ran under an earlier scheduler, or before it fell back.
+    pub inherited: bool,
+    pub share: Share,
+    pub live_attempts: u32,
+    pub live_duplicates: u32,
+    pub counters: Counters,
+    pub runs: Whereabouts,
+    pub crew: Crew,
+    /// When one of its attempts last ended, or else when it was admitted.
+    pub last_ending: Instant,
+    /// The end of the timeline, which the filesystem does not hold yet.
+    pub unsaved: Vec<(AttemptId, AttemptReport)>,
+    /// The final status, once that is durable.
+    pub verdict: watch::Sender<Option<JobStatus>>,
+    attempts: u64,
+    setbacks: u32,
+    stages: [StageTasks; 3],
+    maps: Vec<MapTask>,
+    routes: Option<Routes>,
+    queue: Queue,
+}
+
+/// A user's or a job's claim on the next slot. The least goes first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Share {
+    pub slots: u32,
+    /// Breaks ties in turn, so that nobody starves when there are more jobs than slots.
+    pub last_served: u64,
+}
+
+#[derive(Default)]
+struct StageTasks {
+    tasks: Vec<Task>,
+    won: u32,
+    /// The total time and the number of the commits that this scheduler has seen.
+    commit_times: (Duration, u32),
+}
+
+#[derive(Default)]
+pub(super) struct Task {
+    won: bool,
+    pub live: Vec<AttemptId>,
+    /// Those on suspect workers, which are not in `live`.
+    pub doubted: Vec<AttemptId>,
+    /// By id, since a report may be repeated.
+    pub failures: Vec<AttemptId>,
+    /// Where it last failed, and why.
+    pub last_failure: Option<(NodeName, String)>,
+    attempts: u32,
+    run: Option<RunIndex>,
+}
+
+impl JobProgress {
+    pub fn new(job: Arc<Job>, inherited: bool, now: Instant) -> Self {
+        Self {
+            job,
+            phase: Phase::Planning,
+            inherited,
+            share: Share::default(),
+            live_attempts: 0,
+            live_duplicates: 0,
+            counters: Counters::default(),
+            runs: Whereabouts::default(),
+            crew: Crew::default(),
+            last_ending: now,
+            unsaved: Vec::new(),
+            verdict: watch::Sender::new(None),
+            attempts: 0,
+            setbacks: 0,
+            stages: Default::default(),
+            maps: Vec::new(),
+            routes: None,
+            queue: Queue::default(),
+        }
+    }
+
+    /// Whether this may be a task of the job. Before planning, nobody knows.
+    pub fn may_have(&self, task: TaskId) -> bool {
+        task.index < if self.phase == Phase::Planning { TASKS_MAX } else { self.task_count(task.stage) }
+    }
+
+    pub fn task(&mut self, task: TaskId) -> &mut Task {
+        let tasks = &mut self.stages[task.stage as usize].tasks;
+        if tasks.len() <= task.index as usize {
+            tasks.resize_with(task.index as usize + 1, Task::default);
+        }
+        &mut tasks[task.index as usize]
+    }
+
+    /// Whether it needs no more attempts.
+    pub fn is_done(&mut self, task: TaskId) -> bool {
+        self.task(task).won && !(task.stage == Stage::Map && self.runs.is_lost(task.index))
+    }
+
+    fn task_count(&self, stage: Stage) -> u32 {
+        match stage {
+            Stage::Setup => self.job.spec.setup.is_some().into(),
+            Stage::Map => self.maps.len() as u32,
+            Stage::Reduce => self.job.spec.reduce.as_ref().map_or(0, |reduce| reduce.tasks),
+        }
+    }
+
+    /// Takes the plan, and what earlier schedulers saw of the job.
+    pub fn install_plan(
+        &mut self,
+        maps: Vec<MapTask>,
+        wins: Vec<(TaskId, Win)>,
+        mut timeline: Vec<(AttemptId, AttemptReport)>,
+    ) -> Option<Chore> {
+        if self.phase != Phase::Planning {
+            return None;
+        }
+        (self.maps, self.phase) = (maps, Phase::Running(Stage::Setup));
+        for stage in Stage::ALL {
+            let count = self.task_count(stage) as usize;
+            let stage = &mut self.stages[stage as usize];
+            stage.tasks.resize_with(count, Task::default);
+            stage.won = stage.tasks.iter().filter(|task| task.won).count() as u32;
+        }
+        for (task, win) in wins {
+            if self.may_have(task) {
+                self.note_number(task, 0);
+                self.note_win(task, &win);
+            }
+        }
+        let mut committed = Vec::new();
+        // Pages are in no order, and an attempt's commit comes after all else that befell it.
+        timeline.sort_by_key(|(_, report)| report.outcome == AttemptOutcome::Committed);
+        for (id, report) in timeline {
+            let task = TaskId { stage: report.stage, index: report.task };
+            if self.may_have(task) {
+                self.note_number(task, report.attempt);
+                self.tally(id, &report);
+                committed.extend((report.outcome == AttemptOutcome::Committed).then_some(task));
+            }
+        }
+        // If a win has been revoked, that was not the task's fault.
+        committed.into_iter().for_each(|task| self.task(task).failures.clear());
+        self.open(Stage::Setup)
+    }
+
+    pub fn install_routes(&mut self, routes: Routes) -> Option<Chore> {
+        self.routes = Some(routes);
+        (self.phase == Phase::Routing).then(|| self.open(Stage::Reduce)).flatten()
+    }
+
+    fn open(&mut self, stage: Stage) -> Option<Chore> {
+        self.phase = Phase::Running(stage);
+        self.fill_queue(stage);
+        self.advance()
+    }
+
+    /// Moves on if the running stage is complete.
+    pub fn advance(&mut self) -> Option<Chore> {
+        let Phase::Running(stage) = self.phase else { return None };
+        let all_won = |stage: Stage| self.stages[stage as usize].won >= self.task_count(stage);
+        let needs_runs = !all_won(Stage::Reduce);
+        let lacks_runs = needs_runs && !self.runs.lost().is_empty();
+        match stage {
+            Stage::Reduce if lacks_runs => {
+                self.setbacks += 1;
+                self.open(Stage::Map)
+            }
+            _ if !all_won(stage) => None,
+            Stage::Setup => self.open(Stage::Map),
+            Stage::Map if lacks_runs => None,
+            Stage::Map if needs_runs && self.routes.is_some() => self.open(Stage::Reduce),
+            Stage::Map if needs_runs => {
+                self.phase = Phase::Routing;
+                let maps = &mut self.stages[Stage::Map as usize].tasks;
+                Some(Chore::Route(maps.iter_mut().map(|map| map.run.take().unwrap_or_default()).collect()))
+            }
+            Stage::Map | Stage::Reduce => {
+                self.phase = Phase::Ending;
+                Some(Chore::Publish)
+            }
+        }
+    }
+
+    pub fn note_win(&mut self, id: TaskId, win: &Win) {
+        let is_news = !std::mem::replace(&mut self.task(id).won, true);
+        match (id.stage, win.shelved) {
+            (Stage::Map, None) => self.runs.note_saved(id.index),
+            // Otherwise it may have been saved since.
+            (Stage::Map, Some(_)) if is_news => self.runs.note_shelved(id.index),
+            _ => {}
+        }
+        if self.is_done(id) {
+            self.stop_waiting(id);
+        }
+        if !is_news {
+            return;
+        }
+        self.task(id).run.clone_from(&win.run);
+        self.stages[id.stage as usize].won += 1;
+        let Counters { input_bytes, shuffle_bytes, output_bytes, .. } = &mut self.counters;
+        *input_bytes = input_bytes.saturating_add(if id.stage == Stage::Map { win.input_bytes } else { 0 });
+        let produced = if win.run.is_some() { shuffle_bytes } else { output_bytes };
+        *produced = produced.saturating_add(win.output_bytes);
+    }
+
+    /// Of a task of the running stage.
+    pub fn input(&mut self, task: TaskId) -> Input {
+        match task.stage {
+            Stage::Setup => Input::Nothing,
+            Stage::Map => {
+                let map = &self.maps[task.index as usize];
+                Input::File { path: map.path.clone(), split: map.split }
+            }
+            Stage::Reduce => {
+                let routes = self.routes.as_ref().expect("routed before reducing");
+                Input::Shuffle(routes.input(task.index, self.runs.directory()))
+            }
+        }
+    }
+
+    pub fn is_local(&self, task: TaskId, host: &str) -> bool {
+        task.stage == Stage::Map && self.maps[task.index as usize].hosts.iter().any(|near| **near == *host)
+    }
+}

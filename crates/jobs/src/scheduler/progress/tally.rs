@@ -1,0 +1,96 @@
+//! What is counted of a job's attempts, and what users are told of it.
+
+use std::time::Duration;
+
+use super::JobProgress;
+use crate::job::{AttemptId, TaskId};
+use crate::{AttemptOutcome, AttemptReport, JobState, JobStatus, Stage, StageStatus};
+
+impl JobProgress {
+    pub fn next_number(&mut self, task: TaskId) -> u32 {
+        self.task(task).attempts
+    }
+
+    /// An attempt with this number exists.
+    pub fn note_number(&mut self, task: TaskId, number: u32) {
+        let task = self.task(task);
+        let more = number.saturating_add(1).saturating_sub(task.attempts);
+        task.attempts += more;
+        self.attempts += u64::from(more);
+    }
+
+    /// The attempt with this number never ran, so the next may have it.
+    pub fn return_number(&mut self, task: TaskId, number: u32) {
+        let task = self.task(task);
+        if task.attempts.checked_sub(1) == Some(number) {
+            task.attempts -= 1;
+            self.attempts -= 1;
+        }
+    }
+
+    /// Adds an attempt that has ended to the timeline.
+    pub fn record(&mut self, id: AttemptId, report: AttemptReport) {
+        if report.outcome == AttemptOutcome::Committed {
+            let (total, count) = &mut self.stages[report.stage as usize].commit_times;
+            (*total, *count) = (total.saturating_add(Duration::from_millis(report.duration_ms)), *count + 1);
+        }
+        self.tally(id, &report);
+        self.unsaved.push((id, report));
+    }
+
+    pub(super) fn tally(&mut self, id: AttemptId, report: &AttemptReport) {
+        if report.outcome == AttemptOutcome::Failed {
+            let task = self.task(TaskId { stage: report.stage, index: report.task });
+            if task.failures.contains(&id) {
+                return;
+            }
+            task.failures.push(id);
+            let stderr = if report.stderr.is_empty() { "" } else { "; its stderr ended:\n" };
+            task.last_failure =
+                Some((report.worker, format!("{}{stderr}{}", report.reason, last_lines(&report.stderr))));
+            self.counters.failed_attempts += 1;
+        }
+        self.counters.cpu_ms = self.counters.cpu_ms.saturating_add(report.cpu_ms);
+        self.counters.local_attempts += u64::from(report.local);
+        self.counters.duplicate_attempts += u64::from(report.duplicate);
+        self.counters.recomputed_maps += u64::from(report.outcome == AttemptOutcome::Recomputed);
+        self.counters.interrupted_attempts += u64::from(report.outcome == AttemptOutcome::Interrupted);
+    }
+
+    pub fn typical_time(&self, stage: Stage) -> Option<Duration> {
+        let (total, count) = self.stages[stage as usize].commit_times;
+        total.checked_div(count)
+    }
+
+    pub fn status(&self) -> JobStatus {
+        if let Some(verdict) = self.verdict.borrow().clone() {
+            return verdict;
+        }
+        let stage_status = |stage: Stage| StageStatus {
+            stage,
+            tasks: self.task_count(stage).into(),
+            tasks_done: self.stages[stage as usize].won.min(self.task_count(stage)).into(),
+        };
+        let stages: Vec<_> = Stage::ALL.into_iter().map(stage_status).filter(|stage| stage.tasks > 0).collect();
+        JobStatus {
+            name: self.job.spec.name.clone(),
+            user: self.job.user.name.clone(),
+            state: if self.attempts == 0 { JobState::Queued } else { JobState::Running },
+            output: self.job.spec.output.clone(),
+            tasks: stages.iter().map(|stage| stage.tasks).sum(),
+            tasks_done: stages.iter().map(|stage| stage.tasks_done).sum(),
+            attempts: self.attempts,
+            attempts_running: self.live_attempts.into(),
+            stages,
+            counters: self.counters,
+            submitted_ms: self.job.submitted_ms,
+            ended_ms: None,
+            error: None,
+        }
+    }
+}
+
+fn last_lines(text: &str) -> &str {
+    let text = text.trim_end();
+    text.rmatch_indices('\n').nth(19).map_or(text, |(newline, _)| &text[newline + 1..])
+}
