@@ -95,6 +95,18 @@ of which could only fail, and during each of which it would have thrown away wha
 fetches first. And it chose its source as the peer with most decided, which changes with every heartbeat and favours the coordinator; each change
 cost a new connection. It now keeps to one member, and not the coordinator if it can help it.
 
+We paused a name-replica while `bench namespace` loaded files flat out (9e35912, one run each, at a load of 45 to 63 on 32 cores):
+
+| away | log kept | the load meanwhile | a member again after |
+|---|---|---|---|
+| 10 s | 60 MiB | goes on | 1.9 s |
+| 25 s | 87 MiB | stopped | 4.7 s |
+| 30 s | 168 MiB | stopped | 15.1 s |
+
+We had meant to fetch several pieces at once, but the threads that fetch took 2% of the profile. The rest is the store applying and flushing, so a namenode
+catches up as fast as its store can take batches, and only by that margin faster than the others commit. With a store as small as the third row's 460 MiB a checkpoint
+would probably have been sooner; we do not choose between them by size. Another member restarted on that log in 0.15 s.
+
 ## A full disk
 
 Writes are pipelined, so the state machine's log is ahead of the disk. It keeps two: what the disk will hold, and what it
