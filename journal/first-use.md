@@ -1,5 +1,7 @@
 # Following our own instructions
 
+There were two trials. This is the first; [the second](#the-second-trial) tried most of what it could not.
+
 We followed the README, the examples, the Python page, the deployment guide and the runbooks from a fresh clone (944d8a0 and the
 commits just after), on Debian 12. The machine was busy throughout, at a load of 50 to 160 on 32 cores.
 
@@ -36,3 +38,27 @@ Python package had been built; the release program had not, and took 11 min 14 s
 - **Installing Rust, and `sudo`.** The machine cannot reach rustup's site, and has no `sudo`. Both paths ran only against stand-in programs,
   so the ordinary user ran programs that root had built, and neither of the README's two commands from start to end.
 - **systemd**, which was not running. Nor was the runbook for a full disk, or a change of version.
+
+## The second trial
+
+At 197fb5f, on a machine at a load of 30 to 90.
+
+| | as | result |
+|---|---|---|
+| `scripts/demo`, from a fresh clone and an empty home | an ordinary user, with Rust 1.95 on the `PATH` | right; 5 min 32 s, with 8 compilers at a time |
+| the README's commands, the four example jobs, both mounts, `pip install` and the Python page, and a scrape of `/metrics` | that user | right |
+| runbooks: a namenode's disk lost, a cold start with one missing and `declare-lost`, retiring and adding a datanode | that user | each ended as it says, but for the second stumble below |
+| the deployment guide under systemd 252, on a minimal Debian 12 in one emulated machine: 11 units, a second disk, task accounts | root, and a user | see below |
+
+Under systemd every unit started. Three example jobs were published, and a task with `mount = true` ran under its own account and could not
+read its worker's key. A namenode, a datanode and the worker came back by themselves after `SIGKILL`. After a reboot the cluster formed,
+`fsck` was clean and the unfinished jobs were taken up. **The guide's small night did not finish there**: the emulator was some 400 times
+slower than the machine, and `bench` gave up after a scheduler had not answered it for 60 s.
+
+| stumble | mended by |
+|---|---|
+| **A datanode in a folder made by hand, as the guide's second disk is, wrote files that every account could read**, tasks' too. Only folders that the node or systemd had made were closed | closing all that a node makes (f5f5bb8) |
+| `admin forget`, straight after the datanode was stopped, said that it was still running | saying to wait, there and in the runbook |
+| The mount's example mounted over `~/pactfs`, where a clone is likely to be | another name |
+
+Still not tried: installing Rust, the runbook for a full disk by hand (the fault check fills disks), and a change of version.

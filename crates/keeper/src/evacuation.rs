@@ -164,7 +164,7 @@ impl Shared {
                 match registry.get(name) {
                     None => return Ok(true),
                     Some(datanode) if datanode.is_live() => {
-                        return Err(format!("{name} is still running; drain it, stop it, and then forget it"));
+                        return Err(format!("{name} is still reporting; drain it, stop it, wait 2 s, and forget it"));
                     }
                     Some(_) => registry.edit_row(draft, name, |row| row.written_off = true),
                 }
