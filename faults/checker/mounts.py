@@ -18,7 +18,7 @@ WHOLE = "".join(content.PARTS)
 
 def check_races(history):
     judges = {"grow": _grow, "replace": _replace, "remove": _remove, "usurp": _usurp, "claim": _claim}
-    judges |= {"grow_sent": _grow, "grow_mapped": _grow, "paint": _paint, "count": _count}
+    judges |= {"grow_sent": _grow, "grow_mapped": _grow, "trickle": _grow, "paint": _paint, "count": _count}
     for race in history.events["race"]:
         for seen in race["seen"]:
             if problem := judges[race["name"]](race["seed"], **seen):

@@ -17,7 +17,7 @@ from record import now
 HARNESS = Path(__file__).resolve().parent.parent
 SYSCALLS = HARNESS / "load/syscalls.py"
 RACES = ["grow", "grow", "replace", "remove", "remove", "usurp", "claim"]
-PAGE_AND_LOCK_RACES = ["grow_sent", "grow_sent", "grow_mapped", "paint", "count"]
+PAGE_AND_LOCK_RACES = ["grow_sent", "grow_sent", "grow_mapped", "trickle", "paint", "count"]
 
 
 def can_mount():

@@ -74,6 +74,28 @@ class Race:
     def grow_mapped(self):
         self.grow(_read_by_mapping)
 
+    def trickle(self):
+        """A file grows a few bytes at a time. Its reader keeps it open, copies it by `sendfile`, and asks about it."""
+        whole, side = content.grown(self._seed), self._draw.choice([self.near, self.far])
+        ask = self._draw.choice([os.fstat, lambda file: os.fchmod(file, 0o644)])
+        sent = 100
+
+        def extend():
+            nonlocal sent
+            sent += 7
+            write_all(output, whole[sent - 7 : sent])
+            if side != self.far:
+                os.fsync(output)
+
+        def watch():
+            data = _read_by_sendfile(file)
+            self._note(least=100, most=sent, size=len(data), crc=zlib.crc32(data))
+
+        self._put("file", whole[:sent], side)
+        with opened("file", os.O_WRONLY | os.O_APPEND, side) as output, opened("file", os.O_RDONLY, self.far) as file:
+            watch()
+            self._repeat(extend, watch, lambda: ask(file))
+
     def paint(self):
         """One mount changes a file through a shared mapping, and commits by `msync`. The other reads it at once."""
         draw, size = self._draw, PAINTED_BYTES
@@ -295,8 +317,9 @@ class Race:
 
 def _read_by_sendfile(file):
     with open(os.memfd_create("copy"), "rb") as copy:
-        while os.sendfile(copy.fileno(), file, None, 1 << 20):
-            pass
+        copied = 0
+        while more := os.sendfile(copy.fileno(), file, copied, 1 << 20):
+            copied += more
         return read_on(copy.fileno())
 
 
