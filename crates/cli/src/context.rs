@@ -88,7 +88,11 @@ impl Context {
 
     /// Prints `value` under `--json`, and otherwise the text.
     pub fn report(&self, value: &impl Serialize, text: impl FnOnce() -> String) -> Result<()> {
-        output::print(&if self.json { serde_json::to_string(value)? } else { text() })
+        output::print(&self.render(value, text)?)
+    }
+
+    pub fn render(&self, value: &impl Serialize, text: impl FnOnce() -> String) -> Result<String> {
+        Ok(if self.json { serde_json::to_string(value)? } else { text() })
     }
 }
 

@@ -74,11 +74,14 @@ fn main() {
 }
 
 fn complain(error: anyhow::Error) -> u8 {
-    output::note(format_args!("pactfs: {error:#}"));
-    match error.downcast_ref() {
-        Some(Error { kind: ErrorKind::Unknown, .. }) => OUTCOME_UNKNOWN,
-        _ => FAILED,
-    }
+    let (status, complaint) = failure(&error);
+    output::note(complaint);
+    status
+}
+
+fn failure(error: &anyhow::Error) -> (u8, String) {
+    let is_unknown = matches!(error.downcast_ref(), Some(Error { kind: ErrorKind::Unknown, .. }));
+    (if is_unknown { OUTCOME_UNKNOWN } else { FAILED }, format!("pactfs: {error:#}"))
 }
 
 #[cfg(test)]

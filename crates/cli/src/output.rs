@@ -8,11 +8,14 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 /// Prints `text` as whole lines. A reader that has left, as `head` does, is no error.
 pub fn print(text: &str) -> Result<()> {
-    let newline = if text.is_empty() || text.ends_with('\n') { "" } else { "\n" };
-    match write!(io::stdout().lock(), "{text}{newline}") {
+    match write!(io::stdout().lock(), "{text}{}", missing_newline(text)) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
         printed => printed.context("cannot write to stdout"),
     }
+}
+
+pub fn missing_newline(text: &str) -> &'static str {
+    if text.is_empty() || text.ends_with('\n') { "" } else { "\n" }
 }
 
 pub fn note(text: impl Display) {

@@ -11,6 +11,7 @@ use pactfs_types::{Error, Result};
 
 use crate::Options;
 use crate::blocks::Budgets;
+use crate::cache::BlockCache;
 use crate::codec::Codec;
 use crate::datanodes::Datanodes;
 
@@ -25,6 +26,7 @@ pub struct Cluster {
     pub link: CoordinatorLink,
     pub datanodes: Arc<Datanodes>,
     pub budgets: Budgets,
+    pub cache: BlockCache,
     pub codec: Codec,
 }
 
@@ -34,7 +36,8 @@ impl Cluster {
         let link = CoordinatorLink::new(&host, &network, roster);
         let datanodes = Datanodes::new(host.clone(), network, link.clone(), options.clone());
         let codec = Codec::new(host.clone(), options.compress);
-        Arc::new(Self { budgets: Budgets::new(&options), codec, host, options, link, datanodes })
+        let cache = BlockCache::new(host.clone(), options.cache_bytes_max);
+        Arc::new(Self { budgets: Budgets::new(&options), cache, codec, host, options, link, datanodes })
     }
 
     /// When to give up on something begun now.

@@ -38,6 +38,7 @@
 mod backend;
 mod backoff;
 mod blocks;
+mod cache;
 mod change;
 mod client;
 mod cluster;
@@ -62,6 +63,6 @@ pub use change::{Change, Staged, Stager};
 pub use client::Client;
 pub use config::{CLUSTER_VARIABLE, ClientConfig, Options, TRANSACTION_VARIABLE};
 pub use files::{FileRange, Files, TO_THE_END};
-pub use join::Sharing;
+pub use join::{Commands, Courier, Sharing};
 pub use reader::Reader;
 pub use transaction::Transaction;

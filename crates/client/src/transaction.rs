@@ -10,7 +10,7 @@ use pactfs_types::{Result, TxnId};
 
 use crate::backend::{Backend, Edit};
 use crate::driver::Driver;
-use crate::{Files, Sharing};
+use crate::{Commands, Files, Sharing};
 
 /// A transaction: one snapshot, and changes that nobody else sees before it commits.
 ///
@@ -78,7 +78,12 @@ impl Transaction {
     /// dropped. Whoever can open the socket has the transaction's rights, so put it in a private folder. Children
     /// find it through [`TRANSACTION_VARIABLE`](crate::TRANSACTION_VARIABLE). It needs a tokio runtime.
     pub fn share(&self, socket: impl AsRef<Path>) -> Result<Sharing> {
-        Sharing::start(self.clone(), socket.as_ref())
+        Sharing::start(self.clone(), socket.as_ref(), None)
+    }
+
+    /// As [`Self::share`], and runs the commands that [couriers](crate::Courier) bring.
+    pub fn share_with_couriers(&self, socket: impl AsRef<Path>, commands: Commands) -> Result<Sharing> {
+        Sharing::start(self.clone(), socket.as_ref(), Some(commands))
     }
 
     /// This transaction as a [`Files`], which can neither commit nor abort it.

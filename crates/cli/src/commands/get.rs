@@ -36,14 +36,14 @@ pub struct Cat {
 }
 
 impl Cat {
-    pub async fn run(self, files: &Files) -> Result<()> {
+    pub async fn run(self, files: &Files, sink: &mut impl Sink) -> Result<()> {
         let mut files = self.at.of(files);
         if self.paths.len() > 1 {
             files = files.consistent().await?;
         }
         for path in &self.paths {
             let reader = files.reader(path, self.offset.unwrap_or(0), self.length.unwrap_or(TO_THE_END));
-            if !print(reader).await? {
+            if !print(reader, sink).await? {
                 break;
             }
         }
@@ -52,16 +52,34 @@ impl Cat {
 }
 
 /// False if the reader of stdout has left, as `head` does.
-async fn print(mut reader: Reader) -> Result<bool> {
-    // Not through `Stdout`, which would search every byte for a newline.
-    let mut stdout = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+async fn print(mut reader: Reader, sink: &mut impl Sink) -> Result<bool> {
     while let Some(bytes) = reader.next().await? {
-        match stdout.write_all(&bytes) {
+        match sink.print(&bytes).await {
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(false),
             written => written.context("cannot write to stdout")?,
         }
     }
     Ok(true)
+}
+
+/// Our stdout, or a courier's.
+pub trait Sink {
+    fn print(&mut self, bytes: &[u8]) -> impl Future<Output = io::Result<()>> + Send;
+}
+
+/// Unlike the standard one, it does not search every byte for a newline.
+pub struct Stdout(File);
+
+impl Stdout {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self(io::stdout().as_fd().try_clone_to_owned()?.into()))
+    }
+}
+
+impl Sink for Stdout {
+    async fn print(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_all(bytes)
+    }
 }
 
 #[derive(Args)]
@@ -81,7 +99,7 @@ impl Get {
     pub async fn run(self, files: &Files) -> Result<()> {
         let files = self.at.of(files).consistent().await?;
         if self.local == Path::new("-") {
-            return print(files.reader(&self.path, 0, TO_THE_END)).await.map(drop);
+            return print(files.reader(&self.path, 0, TO_THE_END), &mut Stdout::new()?).await.map(drop);
         }
         let stat = files.stat(&self.path).await?;
         let got = match stat.kind {

@@ -149,11 +149,11 @@ pub struct Stat {
 }
 
 impl Stat {
-    pub async fn run(self, context: &Context, files: &Files) -> Result<()> {
+    pub async fn describe(self, context: &Context, files: &Files) -> Result<String> {
         let files = self.at.of(files);
         let stat = if self.follow { files.stat(&self.path).await? } else { files.lstat(&self.path).await? };
         let it = Description::new(Some(self.path.to_string()), stat);
-        context.report(&it, || {
+        context.render(&it, || {
             table([
                 row!["path", it.name_and_target()],
                 row!["type", format!("{:?}", it.kind).to_lowercase()],

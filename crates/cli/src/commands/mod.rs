@@ -1,6 +1,7 @@
 //! Every command, in the order of `--help`. Each module holds its commands' flags, help and work.
 
 mod admin;
+mod by_courier;
 mod cluster;
 mod dashboard;
 mod edit;
@@ -96,9 +97,11 @@ impl FileCommand {
     pub fn run(self, context: &Context) -> Result<()> {
         match self {
             Self::Ls(ls) => context.with_files(One, async |files| ls.run(context, files).await),
-            Self::Stat(stat) => context.with_files(One, async |files| stat.run(context, files).await),
+            Self::Stat(stat) => {
+                context.with_files(One, async |files| output::print(&stat.describe(context, files).await?))
+            }
             Self::Du(du) => context.with_files(One, async |files| du.run(context, files).await),
-            Self::Cat(cat) => context.with_files(Many, async |files| cat.run(files).await),
+            Self::Cat(cat) => context.with_files(Many, async |files| cat.run(files, &mut get::Stdout::new()?).await),
             Self::Get(get) => context.with_files(Many, async |files| get.run(files).await),
             Self::Put(put) => context.with_files(Many, async |files| put.run(files).await),
             Self::Write(write) => context.with_files(Many, async |files| write.run(files).await),

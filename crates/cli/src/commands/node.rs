@@ -290,7 +290,14 @@ impl Node {
         let heart = Box::leak(Box::new(daemon::runtime("heartbeat", 1)?)).handle();
         let network = Arc::new(TlsNetwork::on_tokio(&self.config.credentials, heart.clone())?);
         let heartbeats = HeartbeatSide { host: Host::on_tokio(heart.clone()), network };
-        Ok(Arc::new(Worker::start(Host::current(), self.network.clone(), self.listen()?, &heartbeats, config)?))
+        Ok(Arc::new(Worker::start(
+            Host::current(),
+            self.network.clone(),
+            self.listen()?,
+            &heartbeats,
+            config,
+            Arc::new(super::by_courier::run),
+        )?))
     }
 }
 

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use clap::Args;
 use indicatif::ProgressBar;
-use pactfs_client::{Change, Files};
+use pactfs_client::{Change, Courier, Files};
 use pactfs_types::op::{AttributeChange, IfExists, Op, WriteAt};
 use pactfs_types::{Error, FsPath};
 
@@ -47,10 +47,8 @@ enum Item {
 
 impl Put {
     pub async fn run(self, files: &Files) -> Result<()> {
-        self.copies.map(pactfs_types::config::check_copies).transpose()?;
-        let parent = self.path.parent().context("/ is a folder; give the new file's or tree's own name")?;
-        let make_parents = Op::Mkdir { path: parent, parents: true, mode: None };
-        let metadata = (self.local != Path::new("-")).then(|| fs::metadata(&self.local)).transpose();
+        let make_parents = self.check()?;
+        let metadata = (!self.reads_stdin()).then(|| fs::metadata(&self.local)).transpose();
         match metadata.map_err(|error| unreadable(&self.local, error))? {
             Some(metadata) if metadata.is_file() || metadata.is_dir() => {
                 ensure!(self.recursive || metadata.is_file(), "{} is a folder; add -r", self.local.display());
@@ -61,14 +59,38 @@ impl Put {
         }
     }
 
+    /// Stores one file, or stdin. A courier that finds anything else leaves.
+    pub async fn run_for(self, files: &Files, courier: &mut Courier) -> Result<()> {
+        let make_parents = self.check()?;
+        let executable = match self.reads_stdin() {
+            true => courier.open_stdin().await.map(|()| false)?,
+            false => is_executable(courier.open(&self.local).await?),
+        };
+        let first = std::iter::once(make_parents).chain(self.create(&self.path, executable)).collect();
+        self.destination(&self.path).take_from(courier, files, first).await
+    }
+
+    /// Returns what must be done first.
+    fn check(&self) -> Result<Op> {
+        self.copies.map(pactfs_types::config::check_copies).transpose()?;
+        let parent = self.path.parent().context("/ is a folder; give the new file's or tree's own name")?;
+        Ok(Op::Mkdir { path: parent, parents: true, mode: None })
+    }
+
+    fn reads_stdin(&self) -> bool {
+        self.local == Path::new("-")
+    }
+
+    fn destination<'a>(&self, path: &'a FsPath) -> Destination<'a> {
+        Destination { path, at: WriteAt::Offset(0), copies: self.copies }
+    }
+
     async fn put_stream<S>(&self, files: &Files, make_parents: Op, source: &S) -> Result<()>
     where
         for<'a> &'a S: Read,
     {
-        let first = std::iter::once(make_parents).chain(self.create(&self.path, None)).collect();
-        Destination { path: &self.path, at: WriteAt::Offset(0), copies: self.copies }
-            .take_stream(files, first, source)
-            .await
+        let first = std::iter::once(make_parents).chain(self.create(&self.path, false)).collect();
+        self.destination(&self.path).take_stream(files, first, source).await
     }
 
     async fn put_items(&self, files: &Files, make_parents: &Op, items: &[(FsPath, Item)]) -> Result<(), Error> {
@@ -96,16 +118,16 @@ impl Put {
             Item::Link { target } => change.push(Op::Symlink { target: target.clone(), path: path.clone() }),
             Item::File { local, executable, .. } => {
                 let mut file = open(local)?;
-                let mut next_chunk = || read_chunk(&mut file).map_err(|error| unreadable(local, error));
-                change.extend(self.create(path, executable.then_some(0o755)));
-                let destination = Destination { path, at: WriteAt::Offset(0), copies: self.copies };
-                destination.stage(change, next_chunk()?, next_chunk, progress).await?;
+                let mut source = || read_chunk(&mut file).map_err(|error| unreadable(local, error));
+                change.extend(self.create(path, *executable));
+                self.destination(path).stage(change, source()?, &mut source, progress).await?;
             }
         }
         Ok(())
     }
 
-    fn create(&self, path: &FsPath, mode: Option<u16>) -> impl Iterator<Item = Op> {
+    fn create(&self, path: &FsPath, executable: bool) -> impl Iterator<Item = Op> {
+        let mode = executable.then_some(0o755);
         let set_copies = self.copies.map(|copies| Op::SetAttributes {
             path: path.clone(),
             change: AttributeChange { copies: Some(copies), ..AttributeChange::default() },
@@ -131,7 +153,7 @@ fn survey(top: &Path, metadata: fs::Metadata, path: &FsPath) -> Result<Vec<(FsPa
             let target = fs::read_link(&local).map_err(|error| unreadable(&local, error))?;
             Item::Link { target: target.to_str().with_context(|| not_utf8(&local))?.to_owned() }
         } else if metadata.is_file() {
-            Item::File { local, bytes: metadata.len(), executable: metadata.permissions().mode() & 0o100 != 0 }
+            Item::File { local, bytes: metadata.len(), executable: is_executable(metadata.permissions().mode()) }
         } else {
             bail!("{} is not a file, a folder or a link; move it out of the tree", local.display());
         };
@@ -155,10 +177,37 @@ pub struct Write {
 
 impl Write {
     pub async fn run(self, files: &Files) -> Result<()> {
-        let create = Op::Create { path: self.path.clone(), if_exists: IfExists::Keep, mode: None };
-        let destination =
-            Destination { path: &self.path, at: self.offset.map_or(WriteAt::End, WriteAt::Offset), copies: None };
-        destination.take_stream(files, vec![create], &io::stdin()).await
+        self.destination().take_stream(files, vec![self.create()], &io::stdin()).await
+    }
+
+    pub async fn run_for(self, files: &Files, courier: &mut Courier) -> Result<()> {
+        courier.open_stdin().await?;
+        self.destination().take_from(courier, files, vec![self.create()]).await
+    }
+
+    fn create(&self) -> Op {
+        Op::Create { path: self.path.clone(), if_exists: IfExists::Keep, mode: None }
+    }
+
+    fn destination(&self) -> Destination<'_> {
+        Destination { path: &self.path, at: self.offset.map_or(WriteAt::End, WriteAt::Offset), copies: None }
+    }
+}
+
+/// Bytes to store. A chunk that is not full is the last.
+trait Source {
+    async fn next_chunk(&mut self) -> Result<Bytes, Error>;
+}
+
+impl<F: FnMut() -> Result<Bytes, Error>> Source for F {
+    async fn next_chunk(&mut self) -> Result<Bytes, Error> {
+        self()
+    }
+}
+
+impl Source for Courier {
+    async fn next_chunk(&mut self) -> Result<Bytes, Error> {
+        self.read(CHUNK_BYTES).await.map_err(unreadable_input)
     }
 }
 
@@ -175,8 +224,7 @@ impl Destination<'_> {
     where
         for<'a> &'a S: Read,
     {
-        let next_chunk =
-            || read_chunk(&mut &*source).map_err(|error| Error::invalid(format!("cannot read the input: {error}")));
+        let next_chunk = || read_chunk(&mut &*source).map_err(unreadable_input);
         let head = next_chunk()?;
         let (progress, is_spent) = (&output::byte_progress(None), &Cell::new(false));
         let attempt = |files: Files| {
@@ -189,19 +237,27 @@ impl Destination<'_> {
                 }
                 let mut change = files.change().await?;
                 change.extend(first);
-                self.stage(&mut change, head, next_chunk, progress).await?;
+                self.stage(&mut change, head, &mut { next_chunk }, progress).await?;
                 finish(change).await
             }
         };
         Ok(files.atomically(attempt).await?)
     }
 
-    /// Adds to `change` a write of `chunk` and those after it. A chunk that is not full is the last.
+    /// The same, in a courier's transaction.
+    async fn take_from(self, courier: &mut Courier, files: &Files, first: Vec<Op>) -> Result<()> {
+        let mut change = files.change().await?;
+        change.extend(first);
+        self.stage(&mut change, courier.next_chunk().await?, courier, &ProgressBar::hidden()).await?;
+        Ok(change.apply().await?)
+    }
+
+    /// Adds to `change` a write of `chunk` and those after it.
     async fn stage(
         self,
         change: &mut Change,
         mut chunk: Bytes,
-        mut next_chunk: impl FnMut() -> Result<Bytes, Error>,
+        source: &mut impl Source,
         progress: &ProgressBar,
     ) -> Result<(), Error> {
         if chunk.len() < CHUNK_BYTES && self.copies.is_none() {
@@ -212,7 +268,7 @@ impl Destination<'_> {
         while chunk.len() == CHUNK_BYTES {
             stager.write(chunk).await?;
             progress.inc(CHUNK_BYTES as u64);
-            chunk = next_chunk()?;
+            chunk = source.next_chunk().await?;
         }
         progress.inc(chunk.len() as u64);
         change.push(stager.finish_with(chunk).await?.write_op(self.path, self.at));
@@ -235,6 +291,14 @@ fn read_chunk(source: &mut impl Read) -> io::Result<Bytes> {
     }
     chunk.shrink_to_fit();
     Ok(chunk.into())
+}
+
+fn is_executable(mode: u32) -> bool {
+    mode & 0o100 != 0
+}
+
+fn unreadable_input(error: io::Error) -> Error {
+    Error::invalid(format!("cannot read the input: {error}"))
 }
 
 fn open(local: &Path) -> Result<File, Error> {

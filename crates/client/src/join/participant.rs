@@ -12,20 +12,28 @@ use tokio::net::UnixStream;
 use tokio::sync::{OnceCell, Semaphore};
 
 use super::protocol::{Action, Connection, Description, Request, Response, ShortPath, take};
+use super::sharing::Shared;
 use crate::FileRange;
 use crate::backend::Edit;
 use crate::cluster::unexpected;
-use crate::read::{Portion, ROUND_BYTES_MAX};
+use crate::read::{Portion, ROUND_BYTES_MAX, concatenate};
 
 const CONNECTIONS_MAX: usize = 16;
 
 #[derive(Clone)]
 pub struct Participant {
-    owner: Arc<Owner>,
+    owner: Owner,
     at: Option<String>,
 }
 
-struct Owner {
+#[derive(Clone)]
+enum Owner {
+    Elsewhere(Arc<Line>),
+    /// We run a courier's command for it.
+    Here(Arc<Shared>),
+}
+
+struct Line {
     socket: PathBuf,
     /// A call takes a connection out, so one that is dropped halfway closes its connection and confuses no other.
     idle: Mutex<Vec<Connection>>,
@@ -36,8 +44,12 @@ struct Owner {
 impl Participant {
     pub fn new(socket: &Path) -> Self {
         let turns = Semaphore::new(CONNECTIONS_MAX);
-        let owner = Owner { socket: socket.to_owned(), idle: Mutex::default(), turns, description: OnceCell::new() };
-        Self { owner: Arc::new(owner), at: None }
+        let line = Line { socket: socket.to_owned(), idle: Mutex::default(), turns, description: OnceCell::new() };
+        Self { owner: Owner::Elsewhere(Arc::new(line)), at: None }
+    }
+
+    pub(super) fn within(shared: Arc<Shared>) -> Self {
+        Self { owner: Owner::Here(shared), at: None }
     }
 
     pub fn at(&self, snapshot: &str) -> Self {
@@ -51,7 +63,10 @@ impl Participant {
                 _ => Err(unexpected()),
             }
         };
-        self.owner.description.get_or_try_init(asking).await.copied()
+        match &self.owner {
+            Owner::Elsewhere(line) => line.description.get_or_try_init(asking).await.copied(),
+            Owner::Here(shared) => Ok(shared.describe()),
+        }
     }
 
     pub async fn run(&self, steps: Vec<Step>) -> Result<Vec<StepResult>> {
@@ -93,15 +108,23 @@ impl Participant {
 
     async fn call(&self, action: Action, body: &[Bytes]) -> Result<(Response, Bytes)> {
         let request = Request { at: self.at.clone(), action };
-        let (response, body) = self.owner.exchange(&request, body).await.map_err(|error| {
-            let socket = self.owner.socket.display();
-            Error::expired(format!("the transaction that this process was started under has ended ({socket}: {error})"))
-        })?;
-        Ok((response?, body))
+        let ended = "the transaction that this process was started under has ended";
+        match &self.owner {
+            Owner::Elsewhere(line) => {
+                let answer = line.exchange(&request, body).await;
+                let (response, body) =
+                    answer.map_err(|error| Error::expired(format!("{ended} ({}: {error})", line.socket.display())))?;
+                Ok((response?, body))
+            }
+            Owner::Here(shared) => {
+                let answer = shared.act(request, concatenate(body.to_vec())).await;
+                answer.ok_or_else(|| Error::expired(ended))?.map(|(response, parts)| (response, concatenate(parts)))
+            }
+        }
     }
 }
 
-impl Owner {
+impl Line {
     async fn exchange(&self, request: &Request, body: &[Bytes]) -> io::Result<(Result<Response>, Bytes)> {
         let _turn = self.turns.acquire().await.expect("it is never closed");
         let idle = self.idle.lock().pop();

@@ -89,7 +89,11 @@ impl Connection {
             prefix.put_u32_le(u32::try_from(word).map_err(io::Error::other)?);
         }
         let parts = [&prefix[..], &message].into_iter().chain(body.iter().map(|part| &part[..]));
-        let mut parts: Vec<_> = parts.map(IoSlice::new).collect();
+        self.write(&Vec::from_iter(parts)).await
+    }
+
+    pub async fn write(&mut self, parts: &[&[u8]]) -> io::Result<()> {
+        let mut parts: Vec<_> = parts.iter().map(|part| IoSlice::new(part)).collect();
         let mut unsent = &mut parts[..];
         while !unsent.is_empty() {
             let some = &unsent[..unsent.len().min(PARTS_AT_ONCE_MAX)];
@@ -123,7 +127,12 @@ impl Connection {
         Ok((message, body))
     }
 
-    async fn read(&mut self, bytes: usize) -> io::Result<Bytes> {
+    pub async fn read(&mut self, bytes: usize) -> io::Result<Bytes> {
+        self.peek(bytes).await?;
+        Ok(self.buffer.split_to(bytes).freeze())
+    }
+
+    pub async fn peek(&mut self, bytes: usize) -> io::Result<&[u8]> {
         while self.buffer.len() < bytes {
             self.buffer.reserve(READ_BYTES_MIN.max(bytes) - self.buffer.len());
             let mut readable = self.socket.readable().await?;
@@ -141,7 +150,7 @@ impl Connection {
                 readable.clear_ready();
             }
         }
-        Ok(self.buffer.split_to(bytes).freeze())
+        Ok(&self.buffer[..bytes])
     }
 }
 

@@ -15,10 +15,11 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::task::JoinSet;
 
 use super::protocol::{Action, Connection, Description, Request, Response, ShortPath, take};
-use crate::Transaction;
-use crate::backend::Edit;
+use super::{Commands, Courier, Participant};
+use crate::backend::{Backend, Edit};
 use crate::change::HELD_BYTES_MAX;
 use crate::read::{self, ROUND_RANGES_MAX};
+use crate::{Files, Transaction};
 
 /// Further participants wait in the socket's backlog.
 const CONNECTIONS_MAX: usize = 1024;
@@ -35,11 +36,11 @@ pub struct Sharing {
 }
 
 impl Sharing {
-    pub(crate) fn start(txn: Transaction, socket: &Path) -> Result<Self> {
+    pub(crate) fn start(txn: Transaction, socket: &Path, commands: Option<Commands>) -> Result<Self> {
         let listener = ShortPath::of(socket)
             .and_then(|short| UnixListener::bind(&short.path))
             .map_err(|error| Error::invalid(format!("cannot make the socket {}: {error}", socket.display())))?;
-        let shared = Arc::new(Shared { txn, snapshots: Mutex::default(), activity: Mutex::default() });
+        let shared = Arc::new(Shared { txn, commands, snapshots: Mutex::default(), activity: Mutex::default() });
         Ok(Self {
             socket: socket.to_owned(),
             _serving: Host::current().spawn(accept(listener, shared.clone())),
@@ -92,8 +93,9 @@ async fn accept(listener: UnixListener, shared: Arc<Shared>) {
     }
 }
 
-struct Shared {
+pub(super) struct Shared {
     txn: Transaction,
+    commands: Option<Commands>,
     /// A transaction for each named snapshot being read, so that a name cannot change its meaning in mid-file.
     snapshots: Mutex<BTreeMap<String, Transaction>>,
     activity: Mutex<Activity>,
@@ -107,34 +109,57 @@ struct Activity {
     closed: bool,
 }
 
+/// A request being acted on. A courier's command may drop one halfway.
+struct InProgress<'a>(&'a Mutex<Activity>);
+
+impl<'a> InProgress<'a> {
+    fn unless_closed(activity: &'a Mutex<Activity>) -> Option<Self> {
+        match &mut *activity.lock() {
+            Activity { closed: true, .. } => return None,
+            idle @ Activity { in_progress: 0, .. } => (idle.in_progress, idle.busy_since) = (1, Some(Instant::now())),
+            busy => busy.in_progress += 1,
+        }
+        Some(Self(activity))
+    }
+}
+
+impl Drop for InProgress<'_> {
+    fn drop(&mut self) {
+        let mut activity = self.0.lock();
+        (activity.in_progress, activity.last_answer) = (activity.in_progress - 1, Some(Instant::now()));
+    }
+}
+
 impl Shared {
     /// A request is acted on only when all of it has come, so a participant that dies while sending changes nothing.
     async fn serve(self: Arc<Self>, stream: UnixStream) -> io::Result<()> {
         let mut connection = Connection::new(stream)?;
+        if Courier::is_on(&mut connection).await? {
+            if let Some(commands) = &self.commands {
+                let files = Files(Backend::Joined(Participant::within(self.clone())));
+                commands(Courier::greet(connection).await?, files).await;
+            }
+            return Ok(());
+        }
         let body_bytes_max = HELD_BYTES_MAX.max(self.describe().block_bytes as usize);
         loop {
             let (request, body) = connection.receive(wire::USER_VALUES_MAX, body_bytes_max).await?;
-            match &mut *self.activity.lock() {
-                Activity { closed: true, .. } => return Ok(()),
-                idle @ Activity { in_progress: 0, .. } => {
-                    (idle.in_progress, idle.busy_since) = (1, Some(Instant::now()))
-                }
-                busy => busy.in_progress += 1,
-            }
-            // An outage ends the transaction even if it was met in reading a named snapshot.
-            let answer = self.answer(request, body).await.map_err(|error| self.txn.driver().met(error));
-            {
-                let mut activity = self.activity.lock();
-                (activity.in_progress, activity.last_answer) = (activity.in_progress - 1, Some(Instant::now()));
-            }
-            match answer {
-                Ok((response, body)) => connection.send(&Ok::<_, Error>(response), &body).await?,
-                Err(error) => connection.send(&Err::<Response, _>(error), &[]).await?,
+            match self.act(request, body).await {
+                Some(Ok((response, body))) => connection.send(&Ok::<_, Error>(response), &body).await?,
+                Some(Err(error)) => connection.send(&Err::<Response, _>(error), &[]).await?,
+                None => return Ok(()),
             }
         }
     }
 
-    fn describe(&self) -> Description {
+    /// None once the participants have been cut off.
+    pub async fn act(&self, request: Request, body: Bytes) -> Option<Result<(Response, Vec<Bytes>)>> {
+        let _in_progress = InProgress::unless_closed(&self.activity)?;
+        // An outage ends the transaction even if it was met in reading a named snapshot.
+        Some(self.answer(request, body).await.map_err(|error| self.txn.driver().met(error)))
+    }
+
+    pub fn describe(&self) -> Description {
         Description { txn: self.txn.id(), block_bytes: self.txn.driver().session.layout.block_bytes }
     }
 

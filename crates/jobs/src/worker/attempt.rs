@@ -144,7 +144,8 @@ impl Attempt {
     async fn run_task(&self, number: u32) -> Fallible<Ran> {
         let (txn, folder, feed) = tokio::try_join!(self.begin(), self.prepare_folder(), self.start_feed())?;
         let (folder, account) = folder;
-        let sharing = txn.share(&folder.socket).map_err(|error| Setback::from(std::io::Error::other(error.message)))?;
+        let sharing = txn.share_with_couriers(&folder.socket, self.shop.commands.clone());
+        let sharing = sharing.map_err(|error| Setback::from(std::io::Error::other(error.message)))?;
         if account.is_some() {
             chown(&folder.socket, account, account)?;
         }

@@ -31,7 +31,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pactfs_client::{Client, Options};
+use pactfs_client::{Client, Commands, Options};
 use pactfs_host::{FRAME_BYTES_MAX, Host, Listener, Network, Task};
 use pactfs_types::config::Roster;
 use pactfs_types::{Error, NodeName, User, wire};
@@ -71,12 +71,26 @@ pub struct WorkerConfig {
     pub sort_bytes: usize,
     /// The memory for maps' runs that wait for their reduces. Further ones go to the disk.
     pub shelf_bytes: usize,
+    /// The memory for blocks to which tasks' small reads keep returning.
+    pub cache_bytes: usize,
 }
 
 impl WorkerConfig {
     pub fn new(name: NodeName, roster: Roster, folder: PathBuf, slots: u32, host: String, addr: String) -> Self {
         let shelf_bytes = slots.min(16) as usize * (32 << 20);
-        Self { name, roster, folder, slots, host, addr, task_accounts: None, sort_bytes: 64 << 20, shelf_bytes }
+        let cache_bytes = shelf_bytes;
+        Self {
+            name,
+            roster,
+            folder,
+            slots,
+            host,
+            addr,
+            task_accounts: None,
+            sort_bytes: 64 << 20,
+            shelf_bytes,
+            cache_bytes,
+        }
     }
 }
 
@@ -95,6 +109,7 @@ struct Shop {
     host: Host,
     slots: Semaphore,
     sort_bytes: usize,
+    commands: Commands,
     premises: Premises,
     wardens: Wardens,
     holdings: Holdings,
@@ -119,12 +134,14 @@ struct Foreman {
 }
 
 impl Worker {
+    /// `commands` runs those of this program's commands that tasks send by [courier](pactfs_courier).
     pub fn start(
         host: Host,
         network: Arc<dyn Network>,
         listener: Box<dyn Listener>,
         heartbeats: &HeartbeatSide,
         config: WorkerConfig,
+        commands: Commands,
     ) -> io::Result<Self> {
         if config.slots == 0 {
             return Err(io::Error::other("a worker needs at least one slot"));
@@ -134,12 +151,14 @@ impl Worker {
             host: host.clone(),
             slots: Semaphore::new(config.slots as usize),
             sort_bytes: config.sort_bytes,
+            commands,
             premises: Premises::open(&host, &config)?,
             wardens: Wardens::new()?,
             holdings: Holdings::default(),
             depot: Arc::new(Depot::open(&host, &network, link(), config.name, runs, config.shelf_bytes)?),
         });
-        let options = Options { near: Some(config.host.clone()), ..Options::from_env() };
+        let options =
+            Options { near: Some(config.host.clone()), cache_bytes_max: config.cache_bytes, ..Options::from_env() };
         let client = Client::new(host.clone(), network.clone(), &config.roster, options);
         let foreman =
             Foreman { shop: shop.clone(), client, jobs: FxHashMap::default(), submitters: FxHashMap::default() };

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! FOLDER/accounts         the submitters seen so far, one a line; the line's number picks the account
-//! FOLDER/bin/pactfs       this program, first on the tasks' PATH
+//! FOLDER/bin/             first on the tasks' PATH: see `program`
 //! FOLDER/runs/            maps' output that does not fit in memory: see `shuffle`
 //! FOLDER/jobs/N/          one job; only its account may enter
 //!     files/              what it ships
@@ -76,7 +76,7 @@ impl Premises {
             fs::create_dir_all(folder.join(name))?;
             fs::set_permissions(folder.join(name), Permissions::from_mode(0o711))?;
         }
-        let pactfs = OwnProgram::link(host, folder.join("bin/pactfs"))?;
+        let pactfs = OwnProgram::install(host, &folder.join("bin"))?;
 
         let path = std::env::var_os("PATH").unwrap_or_else(|| "/usr/local/bin:/usr/bin:/bin".into());
         let bash = std::env::split_paths(&path).map(|folder| folder.join("bash")).find(|bash| bash.is_file());

@@ -1,4 +1,5 @@
-//! The `pactfs` that tasks find on their `PATH`: at first a link to this program, and on a busy worker a copy of it.
+//! The `pactfs` that tasks find on their `PATH`. It is a [courier](pactfs_courier) where one can run. The whole program
+//! lies in `whole/`: at first a link to ours, and on a busy worker a copy.
 //!
 //! Most of a short command's cost is mapping its program's pages, and unmapping them. A file that a linker or a package
 //! manager wrote lies in the page cache as single pages; one written in large pieces lies there in large pieces, which
@@ -27,8 +28,16 @@ pub(super) struct OwnProgram {
 }
 
 impl OwnProgram {
-    pub fn link(host: &Host, path: PathBuf) -> io::Result<Self> {
+    pub fn install(host: &Host, folder: &Path) -> io::Result<Self> {
+        let (path, on_path) = (folder.join("whole/pactfs"), folder.join("pactfs"));
+        fs::create_dir(folder.join("whole"))?;
+        fs::set_permissions(folder.join("whole"), Permissions::from_mode(0o711))?;
         symlink(std::env::current_exe()?, &path)?;
+        if let Err(error) = write_courier(&on_path, &path).and_then(|()| try_out(&on_path)) {
+            tracing::info!(%error, "tasks will start the whole program for each of their commands");
+            _ = fs::remove_file(&on_path);
+            symlink(&path, &on_path)?;
+        }
         Ok(Self { host: host.clone(), path, uses: AtomicU64::new(0) })
     }
 
@@ -46,6 +55,11 @@ impl OwnProgram {
             }
         }));
     }
+}
+
+fn write_courier(path: &Path, whole_program: &Path) -> io::Result<()> {
+    fs::write(path, pactfs_courier::program(whole_program).ok_or(io::ErrorKind::Unsupported)?)?;
+    fs::set_permissions(path, Permissions::from_mode(0o555))
 }
 
 fn write_copy(path: &Path) -> io::Result<()> {
@@ -71,7 +85,7 @@ fn try_out(path: &Path) -> io::Result<()> {
             status => break status?,
         }
     };
-    status.success().then_some(()).ok_or_else(|| io::Error::other(format!("the copy ended with {status}")))
+    status.success().then_some(()).ok_or_else(|| io::Error::other(format!("it ended with {status}")))
 }
 
 /// Where the last part of this program's file that is ever loaded ends. What follows is for debuggers, and far larger.

@@ -1,6 +1,8 @@
 //! Jobs, run by the real program on clusters of real processes.
 
 mod answers;
+#[cfg(target_arch = "x86_64")]
+mod courier;
 mod crashes;
 mod cut_links;
 mod endings;
