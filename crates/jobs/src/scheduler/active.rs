@@ -136,6 +136,9 @@ impl Active {
             match lease::check(&self.ledger.client, self.ledger.term).await {
                 Ok(true) => {
                     let (mut contact, now) = (self.contact.lock(), self.host.now());
+                    if now - contact.lease_seen >= OUT_OF_TOUCH_MIN {
+                        tracing::warn!(after = ?(now - contact.lease_seen), "in touch with the filesystem again");
+                    }
                     contact.lease_seen = now;
                     if now - asked > STALL_MIN {
                         contact.stall_ended = now;

@@ -21,7 +21,11 @@ use crate::protocol::{Request, SILENCE_MAX, Scheduling};
 
 /// How often the holder looks at its lease.
 pub(super) const CHECK_GAP: Duration = Duration::from_millis(100);
-const CHALLENGE_TIME: Duration = Duration::from_millis(600);
+const CHALLENGE_TIME_MIN: Duration = Duration::from_millis(600);
+const CHALLENGE_TIME_MAX: Duration = Duration::from_secs(10);
+/// To answer a challenge the holder may have to finish one look, make another, and commit. On a slow filesystem each
+/// takes about as long as it took to make the challenge.
+const CHALLENGE_CALLS: u32 = 4;
 
 pub(super) struct Candidate<'a> {
     pub host: &'a Host,
@@ -46,13 +50,35 @@ impl Candidate<'_> {
         let Some((term, holder)) = self.holder().await? else { return self.found().await };
         let (next, mut takeover) = (Term(term.0 + 1), Vec::new());
         if holder != self.config.name && !self.watch_die(holder).await {
-            self.client.mkdir(&job::challenge(term)).await.or_else(|error| ignore(ErrorKind::Exists, error))?;
-            self.host.sleep(CHALLENGE_TIME).await;
+            self.challenge(term, holder).await?;
             takeover.push(Op::Remove { path: job::challenge(term), what: Removal::EmptyFolder });
         }
         takeover.push(Op::Rename { from: job::lease(term), to: job::lease(next), replace: false });
         takeover.push(Op::WriteNote { path: job::lease(next), note: wire::encode(&self.config.name) });
         self.client.run(takeover).await.map(|_| next)
+    }
+
+    /// Returns once the holder has had time to answer, or fails as soon as it is seen to be at work.
+    async fn challenge(&self, term: Term, holder: NodeName) -> Result<()> {
+        let began = self.host.now();
+        self.client.mkdir(&job::challenge(term)).await.or_else(|error| ignore(ErrorKind::Exists, error))?;
+        let time = ((self.host.now() - began) * CHALLENGE_CALLS).clamp(CHALLENGE_TIME_MIN, CHALLENGE_TIME_MAX);
+        tracing::info!(%holder, ?time, "challenging a scheduler that does not answer");
+        let answers = async {
+            let Some(channel) = self.channel_to(holder) else { return std::future::pending().await };
+            while !matches!(channel.call(&Request::Watch, time).await, Ok(Ok(_))) {
+                self.host.sleep(CHECK_GAP).await;
+            }
+        };
+        match self.host.timeout(time, answers).await {
+            Ok(()) => Err(Error::unavailable(format!("{holder} is at work after all"))),
+            Err(_) => Ok(()),
+        }
+    }
+
+    fn channel_to(&self, scheduler: NodeName) -> Option<Channel<Scheduling>> {
+        let address = self.config.roster.schedulers.iter().find(|at| at.name == scheduler)?;
+        Some(Channel::new(self.host, self.network, &address.addr, Role::Scheduler))
     }
 
     async fn holder(&self) -> Result<Option<(Term, NodeName)>> {
@@ -83,8 +109,7 @@ impl Candidate<'_> {
 
     /// Returns when the holder stops answering as the active scheduler: true if we saw its process end.
     async fn watch_die(&self, holder: NodeName) -> bool {
-        let Some(address) = self.config.roster.schedulers.iter().find(|at| at.name == holder) else { return false };
-        let channel = Channel::<Scheduling>::new(self.host, self.network, &address.addr, Role::Scheduler);
+        let Some(channel) = self.channel_to(holder) else { return false };
         loop {
             match channel.call(&Request::Watch, SILENCE_MAX).await {
                 Ok(Ok(_)) => {}

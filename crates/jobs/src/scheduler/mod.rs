@@ -5,13 +5,14 @@
 //! | `lease` | who is active |
 //! | `ledger` | the transactions that make, publish and retire a job |
 //! | `plan` | cutting the input into tasks |
-//! | `board`, with `progress`, `fleet`, `pulse`, `crew`, `whereabouts` and `stragglers` | all decisions, with no I/O |
+//! | `board`, with `progress`, `fleet`, `pulse`, `grace`, `crew`, `whereabouts` and `stragglers` | all decisions, with no I/O |
 //! | `active`, `service` | one term: its timers, chores and answers |
 
 mod active;
 mod board;
 mod crew;
 mod fleet;
+mod grace;
 mod lease;
 mod ledger;
 mod plan;

@@ -27,6 +27,7 @@ use pactfs_types::NodeName;
 use rustc_hash::FxHashMap;
 
 use super::fleet::{Fleet, Worker};
+use super::grace::Grace;
 use super::progress::{Chore, JobProgress, Phase, Share};
 use crate::AttemptOutcome;
 use crate::job::{AttemptId, Job, JobId, Term};
@@ -44,7 +45,7 @@ pub(super) struct Now {
 pub(super) struct Board {
     term: Term,
     now: Now,
-    began: Instant,
+    grace: Grace,
     /// Counts enrolments and attempts.
     serial: u64,
     pub fleet: Fleet,
@@ -63,7 +64,7 @@ impl Board {
         Self {
             term,
             now,
-            began: now.instant,
+            grace: Grace::default(),
             serial: 0,
             fleet: Fleet::default(),
             jobs: BTreeMap::new(),

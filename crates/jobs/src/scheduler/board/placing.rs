@@ -1,7 +1,5 @@
 //! Which task goes to which worker: fair shares, then crews, then nearness to the input; and duplicates for stragglers.
 
-use std::time::Duration;
-
 use pactfs_types::NodeName;
 
 use super::Board;
@@ -14,15 +12,12 @@ use crate::scheduler::fleet::{Worker, least_loaded};
 use crate::scheduler::progress::{JobProgress, Phase};
 use crate::scheduler::stragglers;
 
-/// After a takeover, the time that workers have to say what they are running before it is given to others.
-const ENROLMENT_GRACE: Duration = Duration::from_millis(500);
-
 impl Board {
     /// Gives one task to a worker: of the user with the fewest slots, and of that user's job with the fewest,
     /// unless one has runs to recompute.
     pub(super) fn assign_one(&mut self) -> Option<()> {
         let now = self.now.instant;
-        let in_grace = now - self.began < ENROLMENT_GRACE;
+        let in_grace = self.grace.lasts(now);
         let wants = |job: &JobProgress| job.has_waiting_tasks() && !(job.inherited && in_grace);
         self.jobs.values().find(|job| wants(job))?;
         let mut welcome = Some(self.fleet.with_room(now)).filter(|workers| !workers.is_empty())?;

@@ -31,6 +31,8 @@ impl Board {
                 // A repeat, which does not know of the attempts that have been handed out since.
                 return enrolment;
             }
+        } else {
+            self.grace.note_arrival(self.now.instant);
         }
         self.trust(name);
         self.serial += 1;

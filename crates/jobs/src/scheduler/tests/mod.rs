@@ -304,3 +304,17 @@ fn a_new_scheduler_runs_only_what_is_neither_won_nor_running() {
     script.commit(rest[0]);
     assert!(matches!(script.chores[..], [Chore::Publish]));
 }
+
+#[test]
+fn a_new_scheduler_waits_for_workers_that_enrol_slowly() {
+    let (mut script, job) = (Script::new(&[]), JobId(Term(1), 0));
+    script.admit(job, "ann");
+    script.plan(job, 7, &[]);
+    for (index, gap_ms) in (0..).zip([1000, 300, 300, 600, 900, 1500]) {
+        assert!(script.pass(gap_ms, true).is_empty());
+        let (id, task) = (AttemptId(Term(1), u64::from(index)), TaskId { stage: Stage::Map, index });
+        let attempt = Attempt { id, job, shuffle: Shuffle::Workers, task, number: 0, duplicate: false, local: false };
+        script.enrol(&format!("w{index}"), 2, vec![Update { attempt, progress: Progress::Running { asleep: false } }]);
+    }
+    assert_eq!(tasks(&script.pass(10_000, true)), [(6, 0)]);
+}
