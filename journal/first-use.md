@@ -52,8 +52,8 @@ At 197fb5f, on a machine at a load of 30 to 90.
 
 Under systemd every unit started. Three example jobs were published, and a task with `mount = true` ran under its own account and could not
 read its worker's key. A namenode, a datanode and the worker came back by themselves after `SIGKILL`. After a reboot the cluster formed,
-`fsck` was clean and the unfinished jobs were taken up. **The guide's small night did not finish there**: the emulator was some 400 times
-slower than the machine, and `bench` gave up after a scheduler had not answered it for 60 s.
+`fsck` was clean and the unfinished jobs were taken up. **The guide's small night did not finish there**: `bench` gave up after no scheduler had
+answered it for 60 s. We put that down to the emulator, where the k-mer example took 84 s instead of 0.2.
 
 | stumble | mended by |
 |---|---|
