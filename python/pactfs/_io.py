@@ -218,6 +218,16 @@ def _raw_of(file: Any) -> Raw:
 
 
 class _AllOrNothing:
+    def close(self: Any) -> None:
+        """Python's own closes the raw file even if the last flush fails, which would publish it without its end."""
+        try:
+            if not self.closed:
+                self.flush()
+        except BaseException:
+            discard(self)
+            raise
+        super().close()  # type: ignore[misc]
+
     def __exit__(self: Any, kind: type[BaseException] | None, *_: object) -> None:
         discard(self) if kind else publish(self)
 

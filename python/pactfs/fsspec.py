@@ -6,6 +6,7 @@ import datetime
 import os
 import posixpath
 import re
+from collections.abc import Callable, Iterable
 from typing import IO, Any
 
 import fsspec.transaction
@@ -36,6 +37,20 @@ class _RealTransaction(fsspec.transaction.Transaction):
         self.files.clear()
         super().complete(commit)
         txn.commit() if commit else txn.abort()
+
+
+class _Rehearsal:
+    """Stands in for a filesystem in fsspec's `copy`, which alone knows where each path goes, and copies nothing."""
+
+    def __init__(self, fs: PactFileSystem) -> None:
+        self._fs = fs
+        self.targets: dict[str, str] = {}
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._fs, name)
+
+    def cp_file(self, path1: str, path2: str, **_: Any) -> None:
+        self.targets[self._fs._strip_protocol(path1)] = self._fs._strip_protocol(path2)
 
 
 class PactFileSystem(AbstractFileSystem):
@@ -121,7 +136,9 @@ class PactFileSystem(AbstractFileSystem):
         if recursive and maxdepth is None and _is_one(path):
             self._files.remove(self._strip_protocol(path), recursive=True)
         else:
-            super().rm(path, recursive, maxdepth)
+            # fsspec's own would also empty the folders that links point at.
+            for each in reversed(_stopping_at(self._is_link, self.expand_path(path, recursive, maxdepth))):
+                self.rm_file(each)
 
     def cp_file(self, path1: str, path2: str, **_: Any) -> None:
         if self.isdir(path1):
@@ -129,14 +146,37 @@ class PactFileSystem(AbstractFileSystem):
         self.makedirs(self._parent(path2), exist_ok=True)
         self._files.copy(self._strip_protocol(path1), self._strip_protocol(path2))
 
-    def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> None:
-        """One name moves to another atomically, whatever it holds. Globs, lists and moves into a folder do not."""
+    def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
+        """One name moves to another atomically, whatever it holds. Globs, lists and merged folders move name by name.
+
+        fsspec's own copies and then removes all that `path1` matches by then, whether or not that was copied.
+        """
         plain = all(_is_one(path) and not os.fspath(path).endswith("/") for path in (path1, path2))
         if plain and maxdepth is None and not self.isdir(path2):
-            self.makedirs(self._parent(path2), exist_ok=True)
-            self._files.rename(self._strip_protocol(path1), self._strip_protocol(path2))
-        else:
-            super().mv(path1, path2, recursive, maxdepth, **options)
+            return self._rename(self._strip_protocol(path1), self._strip_protocol(path2))
+        rehearsal = _Rehearsal(self)
+        path1, path2 = (path if isinstance(path, list) else os.fspath(path) for path in (path1, path2))
+        recursive = recursive or (_is_one(path1) and maxdepth is None)
+        AbstractFileSystem.copy(rehearsal, path1, path2, recursive, maxdepth, on_error="raise")
+        self._move_all({source: target for source, target in rehearsal.targets.items() if source != target})
+
+    def _move_all(self, targets: dict[str, str]) -> None:
+        def merges(source: str) -> bool:
+            return self.isdir(source) and self.isdir(targets[source]) and not self._is_link(source)
+
+        reached = {source: merges(source) for source in _stopping_at(lambda source: not merges(source), targets)}
+        moved = [source for source, is_merged in reached.items() if not is_merged]
+        if len({*targets, *(targets[source] for source in moved)}) < len(targets) + len(moved):
+            raise errors._of("invalid", "one of these moves would replace the source or the target of another")
+        for source in moved:
+            self._rename(source, targets[source])
+        for source in reversed(reached):
+            if reached[source]:
+                self.rm_file(source)
+
+    def _rename(self, source: str, target: str) -> None:
+        self.makedirs(self._parent(target), exist_ok=True)
+        self._files.rename(source, target)
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **options: Any) -> bytes:
         start = start or 0
@@ -170,6 +210,9 @@ class PactFileSystem(AbstractFileSystem):
         file: IO[bytes] = self._files.open(self._strip_protocol(path), mode, buffering=buffering, parents=True)
         return file
 
+    def _is_link(self, path: str) -> bool:
+        return bool(self.info(path)["islink"])
+
     def _type_of(self, path: str) -> str | None:
         try:
             return str(self.info(path)["type"])
@@ -194,6 +237,17 @@ class PactFileSystem(AbstractFileSystem):
             "islink": link is not None,
             "destination": link,
         }
+
+
+def _stopping_at(is_last: Callable[[str], bool], paths: Iterable[str]) -> list[str]:
+    """`paths` with each folder before its content, but for all that lies beneath one that `is_last`."""
+    kept: list[str] = []
+    beneath = None
+    for path in sorted(paths, key=lambda path: path.split("/")):
+        if beneath is None or not path.startswith(beneath):
+            kept.append(path)
+            beneath = f"{path}/" if is_last(path) else None
+    return kept
 
 
 def _is_one(path: Any) -> bool:

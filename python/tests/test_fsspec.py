@@ -1,5 +1,6 @@
 """fsspec's own suite for filesystems, and then the libraries that people reach it through."""
 
+import contextlib
 import gc
 import pickle
 
@@ -178,6 +179,58 @@ def test_a_failed_transaction_undoes_every_kind_of_change(home):
         assert fs.find(home) == [f"{home}/c", f"{home}/moved/b"]
         1 / 0
     assert fs.find(home) == [f"{home}/a", f"{home}/tree/b"]
+
+
+@pytest.fixture
+def tree(client, home):
+    """Makes a few files, each holding its first name, and gives a function that says where they are now."""
+    for name in ["d/a", "d/sub/b", "d/sub/a", "kept/c"]:
+        client.put(f"{home}/{name}", name.encode())
+    client.mkdir(f"{home}/links")
+    client.symlink(f"{home}/kept", f"{home}/links/kept")
+
+    def find(folder):
+        for name, stat in client.scandir(folder).items():
+            if stat.kind == "dir":
+                yield from find(f"{folder}/{name}")
+            elif stat.kind == "file":
+                yield client.read(f"{folder}/{name}").decode(), f"{folder}/{name}"[len(home) + 1 :]
+
+    return lambda: dict(find(home))
+
+
+def within(home, path):
+    return [within(home, each) for each in path] if isinstance(path, list) else f"{home}/{path}"
+
+
+@pytest.mark.parametrize(
+    "source, target, options, moves",
+    [
+        ("d/a", "d", {}, {}),
+        ("d/a", "new/", {}, {"d/a": "new/a"}),
+        ("d/sub", "kept", {}, {"d/sub/a": "kept/sub/a", "d/sub/b": "kept/sub/b"}),
+        ("d/sub/", "kept", {}, {"d/sub/a": "kept/a", "d/sub/b": "kept/b"}),
+        ("d/*", "kept", {}, {"d/a": "kept/a"}),
+        ("d", "new", dict(recursive=True, maxdepth=1), {"d/a": "new"}),
+        (["d/sub"], ["new"], dict(recursive=True), {"d/sub/a": "new/a", "d/sub/b": "new/b"}),
+        ("links", "d", dict(recursive=True), {}),
+        ("d", "d/sub", dict(recursive=True), None),
+        ("d/*", "d/sub", dict(recursive=True), None),
+        (["d/a", "d/sub/a"], "kept", {}, None),
+    ],
+)
+def test_a_move_loses_no_file(home, tree, source, target, options, moves):
+    before = tree()
+    with pytest.raises(errors.Invalid) if moves is None else contextlib.nullcontext():
+        fsspec.filesystem("pactfs").mv(within(home, source), within(home, target), **options)
+    assert tree() == before | (moves or {})
+
+
+@pytest.mark.parametrize("path", ["links", "links/*", "links/**", ["links"]])
+def test_a_removal_follows_no_link(client, home, tree, path):
+    before = tree()
+    fsspec.filesystem("pactfs").rm(within(home, path), recursive=True)
+    assert (tree(), client.exists(f"{home}/links/kept")) == (before, False)
 
 
 def test_ranges_snapshots_and_pickling(client, home):

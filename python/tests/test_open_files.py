@@ -42,6 +42,21 @@ def test_a_file_appears_when_it_closes_and_never_after_an_exception(client, home
     assert client.read(f"{home}/f") == b"old" * ("a" in options["mode"]) + b"x" * 3_000_000
 
 
+@pytest.mark.parametrize("mode", ["w", "r+", "wb", "r+b"])
+def test_a_close_that_is_interrupted_in_its_last_write_publishes_nothing(client, home, mode):
+    def interrupt(_):
+        raise KeyboardInterrupt
+
+    client.put(f"{home}/f", b"old")
+    data = b"new" if "b" in mode else "new"
+    with pytest.raises(KeyboardInterrupt), client.open(f"{home}/f", mode) as file:
+        file.write(data)
+        file.flush()
+        file.write(data)
+        getattr(file, "buffer", file).raw.write = interrupt
+    assert client.read(f"{home}/f") == b"old"
+
+
 def test_a_reader_keeps_the_file_as_it_was_opened(client, home):
     client.put(f"{home}/f", b"old\nlines\n")
     with client.open(f"{home}/f") as file:
