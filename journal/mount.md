@@ -140,8 +140,8 @@ folder that it has in another parent, the kernel moves its entry, but only *trie
 Having it drop the old entry first would wait for that same rename. So a folder now has a node for each parent that it is found in.
 
 The same check once saw `EIO` from a `close` that met a failover. A refusal that is repeated to a new coordinator has lost its reason,
-and reads as a conflict; the mount now looks whether the file has gone, and says `ESTALE` if so. That is reasoned from the log, and has
-no test of its own.
+and reads as a conflict; the mount now looks whether the file has gone, and says `ESTALE` if so. That was reasoned from the log. Its test
+needs no failover, only a connection that breaks before the refusal arrives, and gives `EIO` without the mending.
 
 ## Reaching half the library's speed
 
@@ -212,3 +212,8 @@ design that needs none, and reasoned each away without building it:
 | the write-back cache, under which the kernel ignores our sizes | it then never learns of another mount's truncate |
 
 The kernel has since taken `sendfile` past the cache for such files (`10bd6b329652`, proposed for 6.18's stable series in November 2026). We have not run that.
+
+**The hang on `SIGKILL` was real.** With the datanodes paused it takes a `sendfile`, a write beyond the page that it waits for, and the kill. The thread that drops the page
+waits for the read, past any signal, and its open device keeps the kernel from failing that read. The helper that unmounts waits for a pipe to close, which
+takes the last thread's death. So a second helper hears of the *receiving* thread's death by `PR_SET_PDEATHSIG`, and aborts the connection if others linger.
+We ran that as root, by `umount -f`; the ordinary user's way, through `/sys/fs/fuse/connections`, is untried.

@@ -18,25 +18,24 @@ use fuser::asynchronous::{
     StatfsResponse,
 };
 use fuser::{
-    AccessFlags, Errno, FileHandle, FileType, FopenFlags, Forget, Generation, INodeNo, InitFlags, KernelConfig,
-    LockOwner, Mode, OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr,
+    AccessFlags, Errno, FileHandle, FopenFlags, Forget, Generation, INodeNo, InitFlags, KernelConfig, LockOwner, Mode,
+    OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr,
 };
 use nix::libc::{O_ACCMODE, O_EXCL, O_RDONLY, O_TRUNC, O_WRONLY};
 use pactfs_types::coordinator::{Request, Response};
-use pactfs_types::op::{AttributeChange, Entry, IfExists, Kind, Op, Removal, Stat};
+use pactfs_types::op::{AttributeChange, IfExists, Kind, Op, Removal, Stat};
 use pactfs_types::{FsPath, NAME_BYTES_MAX, keeper};
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 
 use crate::Scope;
-use crate::attributes::{Accounts, TRANSFER_BYTES, file_type, now_ns};
+use crate::attributes::{Accounts, TRANSFER_BYTES, now_ns};
 use crate::fault::Fault;
 use crate::file::{Access, Opening, STAT_TIME};
+use crate::listings::Listings;
 use crate::nodes::{Name, Node, usual_number};
 use crate::page_cache::PageCache;
 use crate::reservations::Reservations;
 use crate::transfers::Transfers;
-use crate::tree::{HIDDEN_PREFIX, Tree};
+use crate::tree::Tree;
 
 const BACKGROUND_REQUESTS_MAX: u16 = 64;
 const STATFS_UNIT_BYTES: u64 = 4096;
@@ -49,14 +48,7 @@ pub struct Kernel {
     accounts: Accounts,
     reservations: Arc<Reservations>,
     pub transfers: Arc<Transfers>,
-    folders: Mutex<FxHashMap<FileHandle, OpenFolder>>,
-}
-
-/// The names read so far. It is taken out of its table for each request, of which the kernel sends one at a time.
-#[derive(Default)]
-struct OpenFolder {
-    entries: Vec<Entry>,
-    is_complete: bool,
+    listings: Listings,
 }
 
 impl Kernel {
@@ -68,7 +60,7 @@ impl Kernel {
             page_cache,
             accounts,
             reservations: Arc::default(),
-            folders: Mutex::default(),
+            listings: Listings::default(),
         }
     }
 
@@ -336,30 +328,12 @@ impl AsyncFilesystem for Kernel {
         offset: u64,
         mut reply: DirEntListBuilder,
     ) -> Result<DirEntList> {
-        let mut folder = self.folders.lock().remove(&handle).filter(|_| offset > 0).unwrap_or_default();
-        let dots = [(".", ino), ("..", self.tree.nodes.lock().folder_of(ino))];
-        for place in offset as usize.. {
-            while !folder.is_complete && place >= dots.len() + folder.entries.len() {
-                let page = self.tree.list(ino, folder.entries.last().map(|last| last.name.clone())).await?;
-                folder.entries.extend(page.entries);
-                folder.is_complete = !page.more;
-            }
-            let (name, number, kind) = match place.checked_sub(dots.len()).map(|index| folder.entries.get(index)) {
-                None => (dots[place].0, dots[place].1, FileType::Directory),
-                Some(Some(entry)) if self.tree.is_transaction() && entry.name.starts_with(HIDDEN_PREFIX) => continue,
-                Some(Some(entry)) => (entry.name.as_str(), usual_number(entry.inode), file_type(entry.kind)),
-                Some(None) => break,
-            };
-            if reply.add(place as u64 + 1, name, number, kind).is_err() {
-                break;
-            }
-        }
-        self.folders.lock().insert(handle, folder);
+        self.listings.read(&self.tree, ino, handle, offset, &mut reply).await?;
         Ok(reply.build())
     }
 
     async fn releasedir(&self, _: INodeNo, handle: FileHandle, _: OpenFlags) -> Result<()> {
-        self.folders.lock().remove(&handle);
+        self.listings.close(handle);
         Ok(())
     }
 

@@ -6,9 +6,9 @@
 //!
 //! | module | owns |
 //! |---|---|
-//! | `session`, `isolation` | mounting, and leaving nothing mounted |
+//! | `session`, `isolation`, `janitor` | mounting, and leaving nothing mounted |
 //! | `dispatch` | which thread answers a request |
-//! | `kernel`, `transfers` | FUSE's requests, handles, and what the kernel may cache |
+//! | `kernel`, `transfers`, `listings` | FUSE's requests, handles, and what the kernel may cache |
 //! | `page_cache` | what the kernel holds of a file that grows |
 //! | `tree`, `nodes` | names, and the numbers by which the kernel knows them |
 //! | `file`, `draft`, `read_ahead` | open files: what they read, and what they have yet to commit |
@@ -21,7 +21,9 @@ mod draft;
 mod fault;
 mod file;
 mod isolation;
+mod janitor;
 mod kernel;
+mod listings;
 mod nodes;
 mod page_cache;
 mod read_ahead;

@@ -5,9 +5,8 @@
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
-use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -18,6 +17,7 @@ use tokio::sync::watch;
 
 use crate::Scope;
 use crate::dispatch::Dispatch;
+use crate::janitor::Janitor;
 use crate::kernel::Kernel;
 use crate::page_cache::PageCache;
 use crate::tree::Tree;
@@ -40,7 +40,7 @@ impl Mount {
         let folder = check_folder(folder).and_then(|()| Ok(folder.canonicalize()?))?;
         check_device()?;
         let (tree, page_cache) = (Arc::new(Tree::new(scope).await?), Arc::new(PageCache::default()));
-        let janitor = Janitor::start(&folder).context("cannot start sh")?;
+        let janitor = Janitor::to_unmount(&folder).context("cannot start sh")?;
 
         let device = Arc::new(OnceLock::new());
         let kernel = Dispatch::new(Kernel::new(tree.clone(), page_cache.clone()), device.clone());
@@ -50,11 +50,14 @@ impl Mount {
             let advice = "mounting takes a folder of your own, and root or fusermount3 (the package is fuse3)";
             anyhow!("cannot mount {}: {}; {advice}", folder.display(), error.to_string().trim())
         })?;
-        _ = widen_read_ahead(&folder);
+        let connection = connection_number(&folder).ok();
+        _ = connection.map(widen_read_ahead);
         _ = device.set(session.as_fd().try_clone_to_owned()?);
         page_cache.connect(session.notifier());
         let (unmounter, (serves, serving)) = (session.unmount_callable(), watch::channel(()));
+        let may_hang = connection.filter(|_| !tree.is_transaction()).map(|connection| (folder.clone(), connection));
         std::thread::spawn(move || {
+            let _janitor = may_hang.map(|(folder, connection)| Janitor::to_abort(&folder, connection));
             if let Err(error) = session.run() {
                 tracing::warn!("the mount has failed: {error}");
             }
@@ -114,30 +117,13 @@ fn introduce_top_folder(folder: &Path) -> io::Result<()> {
     Command::new("sh").args(["-c", r#"test -d "$1""#, "sh"]).arg(folder).stdin(Stdio::null()).status().map(drop)
 }
 
-/// Only root may. Everyone else's reads arrive 128 KiB at a time, which is slower.
-fn widen_read_ahead(folder: &Path) -> io::Result<()> {
+/// By which the kernel's settings know a mount. It is its minor device number.
+fn connection_number(folder: &Path) -> io::Result<u32> {
     // With this flag the kernel does not ask us.
-    let stat = statx(CWD, folder, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
-    let setting = format!("/sys/class/bdi/{}:{}/read_ahead_kb", stat.stx_dev_major, stat.stx_dev_minor);
-    fs::write(setting, KERNEL_READ_AHEAD_KIB.to_string())
+    Ok(statx(CWD, folder, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?.stx_dev_minor)
 }
 
-/// A shell that unmounts the folder if we die. It waits for its stdin to close, which the kernel then sees to.
-struct Janitor(Child);
-
-impl Janitor {
-    fn start(folder: &Path) -> io::Result<Self> {
-        // A mount that answers is not ours. In a group of its own, the shell is spared a signal to ours.
-        let script = r#"read -r _; stat -f "$1" || fusermount3 -uz "$1" || umount -l "$1""#;
-        let mut shell = Command::new("sh");
-        shell.args(["-c", script, "pactfs-janitor"]).arg(folder).current_dir("/").process_group(0);
-        shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().map(Self)
-    }
-}
-
-impl Drop for Janitor {
-    fn drop(&mut self) {
-        _ = self.0.kill();
-        _ = self.0.wait();
-    }
+/// Only root may. Everyone else's reads arrive 128 KiB at a time, which is slower.
+fn widen_read_ahead(connection: u32) -> io::Result<()> {
+    fs::write(format!("/sys/class/bdi/0:{connection}/read_ahead_kb"), KERNEL_READ_AHEAD_KIB.to_string())
 }

@@ -2,12 +2,15 @@
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use pactfs_cluster::Settings;
+use pactfs_types::Role;
 use rustix::process::Signal;
 
-use super::{Mounted, cluster, cluster_with, has_mounts};
+use super::{Mounted, cluster, cluster_with, has_mounts, skip};
 use crate::support::{Cluster, eventually, random_bytes, small};
 
 fn coordinator(cluster: &Cluster) -> String {
@@ -101,6 +104,30 @@ fn a_killed_mount_is_unmounted_and_keeps_what_was_synced() {
     assert_eq!(cluster.sh("ls -A mount; cat mount/f"), "f\nsynced");
 }
 
+/// Its thread that drops a page waited for a read of that page, and so kept open the connection whose end would fail it.
+#[test]
+fn a_mount_that_is_killed_while_it_mends_a_page_dies() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mut mounted = Mounted::new(&cluster, "mount");
+    let lists_connections = fs::read_dir("/sys/fs/fuse/connections").is_ok_and(|mut found| found.next().is_some());
+    if !lists_connections && !rustix::process::geteuid().is_root() {
+        return skip("only root can abort a connection here");
+    }
+    cluster.put("/f", b"old");
+    let (reading, writing) = (File::open(mounted.path("f")), File::options().write(true).open(mounted.path("f")));
+    for datanode in cluster.ps().into_iter().filter(|node| node.role == Role::Datanode) {
+        cluster.pause(&datanode.name).unwrap();
+    }
+    // Nothing shows when each has got stuck. If one is late, the test proves less but still passes.
+    std::thread::spawn(|| rustix::fs::sendfile(tempfile::tempfile().unwrap(), reading.unwrap(), None, 3));
+    std::thread::sleep(Duration::from_millis(200));
+    std::thread::spawn(|| writing.unwrap().write_all_at(b"new", 1 << 20));
+    std::thread::sleep(Duration::from_millis(200));
+    mounted.signal(Signal::KILL);
+    eventually("it has died", || mounted.process.try_wait().unwrap().is_some());
+    eventually("nothing is mounted", || !has_mounts(cluster.scratch()));
+}
+
 #[test]
 fn a_killed_run_leaves_no_mount_and_no_change() {
     let Some(cluster) = cluster(&[]) else { return };
@@ -125,7 +152,7 @@ fn a_killed_worker_leaves_no_mount_and_its_tasks_write_once() {
     eventually("the tasks have begun", || cluster.try_sh("ls began.{0,1,2,3}").code == Some(0));
     assert!(has_mounts(cluster.scratch()));
 
-    let worker = cluster.ps().into_iter().find(|node| node.role == pactfs_types::Role::Worker).unwrap().name;
+    let worker = cluster.ps().into_iter().find(|node| node.role == Role::Worker).unwrap().name;
     cluster.kill(&worker).unwrap();
     eventually("nothing is mounted", || !has_mounts(cluster.scratch()));
     cluster.sh("touch killed");
