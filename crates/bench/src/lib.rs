@@ -6,6 +6,7 @@ mod mount;
 mod namespace;
 mod night;
 mod overload;
+mod parallel;
 mod place;
 mod programs;
 mod report;
@@ -20,6 +21,8 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use pactfs_cluster::Settings;
 use pactfs_types::config::Layout;
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
 
 pub use crate::programs::Program;
 pub use crate::report::Report;
@@ -104,6 +107,13 @@ impl Bench {
         runtime.shutdown_background();
         Ok(report?.with("seed", seed))
     }
+}
+
+/// Bytes that no codec can shrink.
+fn noise(seed: u64, bytes: usize) -> Vec<u8> {
+    let mut noise = vec![0; bytes];
+    SmallRng::seed_from_u64(seed).fill_bytes(&mut noise);
+    noise
 }
 
 fn scaled(count: usize, scale: f64) -> usize {

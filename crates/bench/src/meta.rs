@@ -9,7 +9,8 @@ use pactfs_client::Client;
 use pactfs_types::FsPath;
 use pactfs_types::op::{Detail, Kind};
 
-use crate::testbed::{Testbed, in_parallel};
+use crate::parallel::in_parallel;
+use crate::testbed::Testbed;
 use crate::{Report, scaled};
 
 const CALLERS: usize = 512;

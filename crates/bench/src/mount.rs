@@ -11,14 +11,13 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use pactfs_client::TRANSACTION_VARIABLE;
-use rand::rngs::SmallRng;
-use rand::{RngCore, SeedableRng};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
+use crate::parallel::{computing, in_parallel};
 use crate::stream::Stream;
-use crate::testbed::{Testbed, computing, in_parallel};
-use crate::{Report, scaled};
+use crate::testbed::Testbed;
+use crate::{Report, noise, scaled};
 
 const TOTAL_MIB: usize = 256;
 /// Of each read(2) and write(2). It is what the mount's files give as their block size.
@@ -28,10 +27,9 @@ const ROUNDS: usize = 5;
 pub async fn run(testbed: &Testbed, files: usize, seed: u64, scale: f64) -> Result<Report> {
     let admin = testbed.admin()?;
     admin.mkdir_all(&testbed.root).await?;
-    let (file_bytes, mut random) = (scaled(TOTAL_MIB, scale).div_ceil(files) << 20, SmallRng::seed_from_u64(seed));
+    let file_bytes = scaled(TOTAL_MIB, scale).div_ceil(files) << 20;
     let streams = Vec::from_iter((0..files).map(|n| {
-        let mut content = vec![0; file_bytes];
-        random.fill_bytes(&mut content);
+        let content = noise(seed.wrapping_add(n as u64), file_bytes);
         Arc::new(Stream { client: admin.clone(), path: testbed.path(&n.to_string()), content: content.into() })
     }));
     let mount = Mount::start(testbed)?;

@@ -11,12 +11,11 @@ use clap::{Args, ValueEnum};
 use pactfs_client::Client;
 use pactfs_types::op::Detail;
 use pactfs_types::{ErrorKind, FsPath, Role};
-use rand::rngs::SmallRng;
-use rand::{RngCore, SeedableRng};
 
+use crate::parallel::{cores, in_parallel};
 use crate::report::Latencies;
-use crate::testbed::{Testbed, cores, in_parallel, peak_memory_mib};
-use crate::{Report, scaled};
+use crate::testbed::{Testbed, peak_memory_mib};
+use crate::{Report, noise, scaled};
 
 const STEPS: [usize; 5] = [1, 4, 16, 64, 4];
 const CALLERS_PER_CLIENT: usize = 32;
@@ -43,9 +42,7 @@ pub(crate) async fn run(testbed: &Testbed, options: Options, seed: u64, scale: f
         Work::Meta => scaled(1024, scale),
         Work::Blocks => scaled(64, scale),
     };
-    let mut noise = vec![0; 2 * BLOCK_BYTES];
-    SmallRng::seed_from_u64(seed).fill_bytes(&mut noise);
-    let (admin, noise, mut steps) = (testbed.admin()?, Bytes::from(noise), Vec::new());
+    let (admin, noise, mut steps) = (testbed.admin()?, Bytes::from(noise(seed, 2 * BLOCK_BYTES)), Vec::new());
     for (number, factor) in STEPS.into_iter().enumerate() {
         let step = Step {
             work: options.work,

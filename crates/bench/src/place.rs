@@ -12,7 +12,7 @@ use pactfs_types::FsPath;
 use pactfs_types::op::Detail;
 
 use crate::digest::Summary;
-use crate::testbed::{computing, in_parallel};
+use crate::parallel::{computing, in_parallel};
 
 #[derive(Clone)]
 pub enum Place {

@@ -1,17 +1,14 @@
 //! One large sort: records of 100 bytes with random keys of 10, through a full shuffle.
 
-use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
-use pactfs_jobs::{JobState, Submission};
-use rand::rngs::SmallRng;
-use rand::{RngCore, SeedableRng};
 
 use crate::digest::{Digest, sorted_as_a_whole};
+use crate::parallel::{computing, cores, in_parallel};
 use crate::place::Place;
-use crate::testbed::{Testbed, computing, cores, in_parallel};
-use crate::{Report, scaled};
+use crate::testbed::{Testbed, run_job, submission};
+use crate::{Report, noise, scaled};
 
 const RECORDS: usize = 20_000_000;
 const RECORD_BYTES: usize = 100;
@@ -25,7 +22,7 @@ pub async fn run(testbed: &Testbed, seed: u64, scale: f64) -> Result<Report> {
     let files = (0..FILES).map(|file| {
         let place = place.clone();
         async move {
-            let (text, digest) = computing(move || make_file(records, seed + file as u64)).await?;
+            let (text, digest) = computing(move || make_file(records, seed.wrapping_add(file as u64))).await?;
             place.write(&format!("input/{file}"), text).await.map(|()| digest)
         }
     });
@@ -37,10 +34,9 @@ pub async fn run(testbed: &Testbed, seed: u64, scale: f64) -> Result<Report> {
          [map]\ncommand = 'cat'\n[reduce]\ncommand = 'cat'\ntasks = {REDUCES}\npartition = 'range'\n"
     );
     let (submitter, start) = (testbed.jobs(None)?, Instant::now());
-    let status = submitter.run(&Submission::parse(&spec, Path::new("."))?, |_| ()).await?;
+    run_job(&submitter, &submission(&spec)?).await?;
     let seconds = start.elapsed().as_secs_f64();
 
-    ensure!(status.state == JobState::Published, "the sort is {}: {:?}", status.state, status.error);
     let parts = place.summarise("sorted").await?;
     ensure!(sorted_as_a_whole(&parts), "the output is out of order");
     ensure!(parts.iter().map(|part| part.digest).sum::<Digest>() == expected, "the output has other records");
@@ -49,8 +45,7 @@ pub async fn run(testbed: &Testbed, seed: u64, scale: f64) -> Result<Report> {
 }
 
 fn make_file(records: usize, seed: u64) -> (Vec<u8>, Digest) {
-    let mut text = vec![0; records * RECORD_BYTES];
-    SmallRng::seed_from_u64(seed).fill_bytes(&mut text);
+    let mut text = noise(seed, records * RECORD_BYTES);
     let finish = |record: &mut [u8]| {
         record.iter_mut().for_each(|byte| *byte = b'0' + *byte % 64);
         (record[KEY_BYTES], record[RECORD_BYTES - 1]) = (b'\t', b'\n');

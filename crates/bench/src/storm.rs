@@ -10,13 +10,12 @@ use clap::Args;
 use pactfs_client::Client;
 use pactfs_types::FsPath;
 use pactfs_types::op::{Detail, IfExists, Op, WriteAt};
-use rand::rngs::SmallRng;
-use rand::{RngCore, SeedableRng};
 use tokio::sync::Notify;
 
+use crate::parallel::{computing, cores, in_parallel};
 use crate::report::Latencies;
-use crate::testbed::{Testbed, computing, cores, in_parallel};
-use crate::{Report, scaled};
+use crate::testbed::Testbed;
+use crate::{Report, noise, scaled};
 
 const TASKS: usize = 6000;
 const JOBS: usize = 40;
@@ -48,12 +47,10 @@ struct Storm {
 
 pub async fn run(testbed: &Testbed, options: Options, seed: u64, scale: f64) -> Result<Report> {
     let (tasks, admin) = (scaled(TASKS, scale), testbed.admin()?);
-    let mut noise = vec![0; FILE_BYTES + FILES.len() * tasks];
-    SmallRng::seed_from_u64(seed).fill_bytes(&mut noise);
     let storm = Arc::new(Storm {
         root: testbed.root.clone(),
         clients: (0..scaled(CLIENTS, scale).min(CLIENTS)).map(|_| testbed.admin()).collect::<Result<_>>()?,
-        noise: noise.into(),
+        noise: noise(seed, FILE_BYTES + FILES.len() * tasks).into(),
         commit_waits: Latencies::default(),
         acknowledged: Default::default(),
         left_until_halfway: AtomicUsize::new(tasks.div_ceil(2)),
@@ -86,6 +83,9 @@ pub async fn run(testbed: &Testbed, options: Options, seed: u64, scale: f64) -> 
     let (time, ()) = tokio::try_join!(work, fault)?;
 
     in_parallel(cores(), (0..JOBS).map(|job| storm.clone().check(job, tasks))).await?;
+    for folder in ["attempts", "jobs"].map(|folder| testbed.path(folder)) {
+        ensure!(admin.list(&folder, Detail::Names).await?.is_empty(), "{folder} still has names that were moved");
+    }
     testbed.clean_up(&admin).await?;
     let mut moments = std::mem::take(&mut *storm.acknowledged.lock());
     moments.push(start);

@@ -11,8 +11,9 @@ use pactfs_types::op::{IfExists, Op, WriteAt};
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 
-use crate::testbed::{Testbed, computing, in_parallel};
-use crate::{Report, scaled};
+use crate::parallel::{computing, in_parallel};
+use crate::testbed::Testbed;
+use crate::{Report, noise, scaled};
 
 const CLIENTS: usize = 8;
 const MIB_PER_CLIENT: usize = 256;
@@ -31,8 +32,7 @@ pub async fn run(testbed: &Testbed, seed: u64, scale: f64) -> Result<Report> {
     admin.mkdir_all(&testbed.root).await?;
     let mut streams = Vec::new();
     for n in 0..CLIENTS {
-        let mut content = vec![0; file_bytes];
-        SmallRng::seed_from_u64(seed + n as u64).fill_bytes(&mut content);
+        let content = noise(seed.wrapping_add(n as u64), file_bytes);
         let path = testbed.path(&format!("{n}"));
         streams.push(Arc::new(Stream { client: testbed.admin()?, path, content: content.into() }));
     }

@@ -5,11 +5,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::{StreamExt, TryStreamExt};
 use pactfs_client::{Client, ClientConfig, Options};
 use pactfs_cluster::{LocalCluster, Settings};
 use pactfs_host::{Host, Network};
-use pactfs_jobs::JobClient;
+use pactfs_jobs::{JobClient, JobState, JobStatus, Submission};
 use pactfs_net::TlsNetwork;
 use pactfs_types::op::AttributeChange;
 use pactfs_types::{FsPath, Identity, Role};
@@ -119,6 +118,17 @@ fn options() -> Options {
     Options { timeout: TIMEOUT, ..Options::from_env() }
 }
 
+pub(crate) fn submission(spec: &str) -> Result<Submission> {
+    Ok(Submission::parse(spec, Path::new("."))?)
+}
+
+/// A job that publishes nothing is an error.
+pub(crate) async fn run_job(jobs: &JobClient, job: &Submission) -> Result<JobStatus> {
+    let status = jobs.run(job, |_| ()).await?;
+    ensure!(status.state == JobState::Published, "{} is {}: {:?}", status.name, status.state, status.error);
+    Ok(status)
+}
+
 /// Drops `work` on Ctrl-C or SIGTERM, which stops its cluster.
 pub(crate) async fn until_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
@@ -129,31 +139,9 @@ pub(crate) async fn until_interrupted<T>(work: impl Future<Output = Result<T>>) 
     }
 }
 
-pub(crate) fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
-}
-
 /// The most that a process of this machine has had resident.
 pub(crate) fn peak_memory_mib(pid: u32) -> Result<u64> {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
     let peak_kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next());
     Ok(peak_kib.context("the kernel gives no peak memory")?.parse::<u64>()? >> 10)
-}
-
-/// Runs each piece of work as a task of its own, `at_once` at a time, and returns the results in order.
-pub(crate) async fn in_parallel<T, F>(at_once: usize, work: impl IntoIterator<Item = F>) -> Result<Vec<T>>
-where
-    T: Send + 'static,
-    F: Future<Output = Result<T>> + Send + 'static,
-{
-    let tasks = futures::stream::iter(work.into_iter().enumerate())
-        .map(|(index, work)| async move { anyhow::Ok((index, tokio::spawn(work).await??)) });
-    let mut results: Vec<(usize, T)> = tasks.buffer_unordered(at_once).try_collect().await?;
-    results.sort_unstable_by_key(|&(index, _)| index);
-    Ok(results.into_iter().map(|(_, result)| result).collect())
-}
-
-/// Runs a long computation where it delays no task.
-pub(crate) async fn computing<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
-    Ok(tokio::task::spawn_blocking(work).await?)
 }

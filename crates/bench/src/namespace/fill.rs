@@ -12,7 +12,8 @@ use pactfs_types::op::{IfExists, Op, Piece, WriteAt};
 use pactfs_types::{BlockId, FsPath, TxnId};
 
 use super::phantoms::Notary;
-use crate::testbed::{Testbed, in_parallel};
+use crate::parallel::in_parallel;
+use crate::testbed::Testbed;
 
 const LOADERS: usize = 16;
 const FILES_PER_COMMIT: usize = 100;

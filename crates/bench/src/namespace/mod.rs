@@ -21,7 +21,8 @@ use parking_lot::Mutex;
 use self::fill::Tree;
 use self::phantoms::PHANTOMS;
 use crate::Report;
-use crate::testbed::{Testbed, computing, in_parallel, peak_memory_mib};
+use crate::parallel::{computing, in_parallel};
+use crate::testbed::{Testbed, peak_memory_mib};
 
 const CALLERS: usize = 512;
 const CLIENTS: usize = 32;

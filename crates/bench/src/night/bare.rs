@@ -21,8 +21,8 @@ use super::check;
 use super::errands::Crew;
 use super::plan::{Job, Kind, Plan, SPLIT_BYTES, Tools};
 use crate::Report;
+use crate::parallel::{computing, cores};
 use crate::place::Place;
-use crate::testbed::{computing, cores};
 
 const PIPE_BYTES: usize = 1 << 20;
 

@@ -3,7 +3,6 @@
 //! All of them keep to a timetable, and a wait is counted from when the work was due. So a stall shows in every
 //! request that it delayed, not only in the one that met it.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -11,20 +10,21 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use pactfs_client::Client;
-use pactfs_jobs::{JobClient, JobState, Submission};
+use pactfs_jobs::JobClient;
 use pactfs_types::FsPath;
-use pactfs_types::op::Detail;
+use pactfs_types::op::{Detail, Kind, Stat};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
-use rand::{Rng, RngCore, SeedableRng};
+use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::plan::Plan;
-use crate::Report;
+use crate::parallel::{cores, in_parallel};
 use crate::report::Latencies;
-use crate::testbed::{Testbed, cores, in_parallel};
+use crate::testbed::{Testbed, run_job, submission};
+use crate::{Report, noise};
 
 const ANALYSTS: usize = 600;
 const ANALYST_GAP: Duration = Duration::from_millis(1);
@@ -51,8 +51,8 @@ pub struct Bystanders {
     small_job_waits: Latencies,
 }
 
-/// Names and sizes.
-type Listing = Vec<(String, u64)>;
+/// Names, and each file's size and time. Only its time shows whether a patched file has had all its patches.
+type Listing = Vec<(String, Option<(u64, i64)>)>;
 
 pub struct Running {
     bystanders: Arc<Bystanders>,
@@ -60,9 +60,7 @@ pub struct Running {
 }
 
 fn content_of(file: usize) -> Bytes {
-    let mut content = vec![0; FILE_BYTES];
-    SmallRng::seed_from_u64(file as u64).fill_bytes(&mut content);
-    content.into()
+    noise(file as u64, FILE_BYTES).into()
 }
 
 fn path_of(root: &FsPath, file: usize) -> Result<FsPath> {
@@ -176,9 +174,8 @@ impl Bystanders {
             "name = '{unique}-small-{number}'\ninput = ['{root}/small']\noutput = '{output}'\n\
              [map]\ncommand = 'pactfs bench-task words'\n[reduce]\ncommand = 'pactfs bench-task sum'\ntasks = 1\n"
         );
-        let status = self.submitter.run(&Submission::parse(&spec, Path::new("."))?, |_| ()).await?;
+        run_job(&self.submitter, &submission(&spec)?).await?;
         self.small_job_waits.record(due.elapsed());
-        ensure!(status.state == JobState::Published, "a small job is {}: {:?}", status.state, status.error);
         let counts = self.watcher.read(&output.join("part-00000")?).await?;
         ensure!(counts == "be\t4000\nnot\t2000\nor\t2000\nto\t4000\n", "a small job's output is wrong");
         Ok(())
@@ -199,7 +196,8 @@ impl Bystanders {
 
     async fn listing_of(&self, job: &str) -> Result<Listing> {
         let entries = self.watcher.list(&self.root.join(&format!("results/{job}"))?, Detail::Stats).await?;
-        Ok(entries.into_iter().map(|entry| (entry.name, entry.stat.map_or(0, |stat| stat.size))).collect())
+        let of_file = |stat: Stat| (stat.kind == Kind::File).then_some((stat.size, stat.mtime_ns));
+        Ok(entries.into_iter().map(|entry| (entry.name, entry.stat.and_then(of_file))).collect())
     }
 }
 

@@ -1,5 +1,7 @@
 //! Comparing every output, byte for byte or line for line, with what it must be.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, bail, ensure};
 
 use super::data::Expected;
@@ -39,7 +41,8 @@ async fn errands_of(job: &Job, place: &Place) -> Result<Vec<Errand>> {
             ranges.map(|cells| Errand::ReadCells(format!("{output}/depth.bin"), cells)).collect()
         }
         Kind::Scatter => {
-            ensure!(names.len() == job.maps, "it has {} folders for {} tasks", names.len(), job.maps);
+            let folders = BTreeSet::from_iter((0..job.maps).map(|task| format!("task-{task}")));
+            ensure!(names.iter().eq(&folders), "its {} names are not those of its {} tasks", names.len(), job.maps);
             paths.map(Errand::ReadLanes).collect()
         }
     })

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::plan::{CELLS_PER_SPLIT, Job, Kind, SPLIT_BYTES};
 use crate::digest::Digest;
+use crate::noise;
 use crate::programs::{KMER_BASES, KMER_STEP, LANES};
 
 const WORDS: usize = 50_000;
@@ -105,9 +106,7 @@ impl Source {
     }
 
     fn reference_cell(&self, cell: usize) -> Vec<u8> {
-        let mut bytes = vec![0; CELL_BYTES];
-        SmallRng::seed_from_u64(!self.job.seed ^ cell as u64).fill_bytes(&mut bytes);
-        bytes
+        noise(!self.job.seed ^ cell as u64, CELL_BYTES)
     }
 
     /// The file stops just short of its last split's end. Records cross the ends of the others.

@@ -5,20 +5,19 @@
 
 use std::io::Write;
 use std::ops::Range;
-use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use pactfs_client::Files;
-use pactfs_jobs::{JobState, Submission};
 use pactfs_types::FsPath;
 use serde::{Deserialize, Serialize};
 
 use super::data::{CELL_BYTES, Source, Tally, digest_of_cell};
 use super::plan::Job;
 use crate::digest::{Digest, Summary, lines};
+use crate::parallel::{computing, cores, in_parallel};
 use crate::place::Place;
 use crate::programs::LANES;
-use crate::testbed::{Testbed, computing, cores, in_parallel};
+use crate::testbed::{Testbed, run_job, submission};
 
 /// Enough to even out errands of very different sizes.
 const TASKS_PER_SLOT: usize = 3;
@@ -117,8 +116,7 @@ async fn run_as_job(testbed: &Testbed, errands: &[Errand], place: &Place) -> Res
         "name = '{name}'\ninput = ['{root}/{name}/lists']\noutput = '{root}/{name}/findings'\n\
          [map]\ncommand = 'pactfs bench-task errands {root}'\n"
     );
-    let status = jobs.run(&Submission::parse(&spec, Path::new("."))?, |_| ()).await?;
-    ensure!(status.state == JobState::Published, "{name} is {}: {:?}", status.state, status.error);
+    run_job(&jobs, &submission(&spec)?).await?;
 
     let reads = place.list(&format!("{name}/findings")).await?.into_iter().map(|part| {
         let (place, file) = (place.clone(), format!("{name}/findings/{part}"));

@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::plan::Plan;
-use crate::testbed::{Testbed, computing};
+use crate::parallel::computing;
+use crate::testbed::Testbed;
 
 const POLL_PAUSE: Duration = Duration::from_millis(20);
 

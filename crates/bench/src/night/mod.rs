@@ -16,7 +16,7 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use futures::future::{OptionFuture, try_join_all};
 use pactfs_client::Client;
-use pactfs_jobs::{AttemptReport, Interruption, JobState, JobStatus, Submission};
+use pactfs_jobs::{AttemptReport, Interruption, JobStatus};
 use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::keeper;
 
@@ -28,8 +28,9 @@ use self::faults::Progress;
 use self::plan::{Kind, Plan, USERS};
 use self::tree::{Chore, Tree};
 use crate::Report;
+use crate::parallel::{computing, cores, in_parallel};
 use crate::place::Place;
-use crate::testbed::{Testbed, computing, cores, in_parallel};
+use crate::testbed::{Testbed, run_job, submission};
 
 #[derive(Args, Debug)]
 pub(crate) struct Options {
@@ -84,8 +85,7 @@ pub(crate) async fn run(
     testbed.make_public(&admin, "results").await?;
     let bystanders = Bystanders::gather(&testbed, &plan).await?;
     let users = (0..USERS).map(|user| testbed.jobs(Some(&format!("user{user}")))).collect::<Result<Vec<_>>>()?;
-    let specs = plan.jobs.iter().map(|job| Ok(Submission::parse(&job.spec(&testbed.root), Path::new("."))?));
-    let specs = specs.collect::<Result<Vec<_>>>()?;
+    let specs = plan.jobs.iter().map(|job| submission(&job.spec(&testbed.root))).collect::<Result<Vec<_>>>()?;
     let tree = OptionFuture::from(options.tree.map(|chore| Tree::grow(&testbed, chore, scale))).await.transpose()?;
     testbed.settle(&admin).await?;
 
@@ -94,10 +94,9 @@ pub(crate) async fn run(
     let start = Instant::now();
     let (bystanders, chore) = (bystanders.start(), tree.map(Tree::start));
     let jobs = try_join_all(plan.jobs.iter().zip(&specs).map(async |(job, spec)| {
-        let status = users[job.user].run(spec, |_| ()).await?;
-        ensure!(status.state == JobState::Published, "{} is {}: {:?}", job.name, status.state, status.error);
+        let status = run_job(&users[job.user], spec).await?;
         progress.note(&status);
-        Ok(status)
+        anyhow::Ok(status)
     }));
     let timed = async { Ok((jobs.await?, start.elapsed())) };
     let faults = async {

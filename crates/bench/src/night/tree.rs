@@ -15,7 +15,8 @@ use pactfs_types::op::{Detail, IfExists, Op, WriteAt};
 use tokio::task::JoinHandle;
 
 use super::space;
-use crate::testbed::{Testbed, in_parallel};
+use crate::parallel::in_parallel;
+use crate::testbed::Testbed;
 use crate::{Report, scaled};
 
 const BATCHES: usize = 1000;
