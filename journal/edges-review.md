@@ -13,7 +13,7 @@ Each was found by reading, then made to happen, and has a test that failed befor
 | `rm(recursive=True)` of a glob or a list emptied the folder that a symbolic link pointed at | we list such a link as a folder, and fsspec walked into it | it stops at a link |
 | a file was published without its end | Python closes the raw file even if the last flush fails. An interrupt there, or any error in a `+` mode, left the rest to commit | that failure discards the file |
 
-The first two have one lesson: fsspec's own suite passed throughout, and has no tests of `mv` or `rm`.
+The parts of fsspec's own suite that we run passed throughout. None of them moves a file.
 
 ## Checks that were too kind
 
