@@ -27,6 +27,8 @@ pub struct Config {
     /// Otherwise it waits until it has this many changes, and fewer than `batches_in_flight_max` are.
     pub batch_changes: usize,
     pub batches_in_flight_max: usize,
+    /// How many transactions of one request may be between their snapshot and their first verdict. Others wait to begin.
+    pub pipeline_places: usize,
     /// How often old versions are dropped and removed trees taken apart.
     pub upkeep_pause: Duration,
     /// How many rows one round of upkeep may put in a batch, and so how long it can delay a commit.
@@ -49,6 +51,7 @@ impl Config {
             batches_in_flight_eager: 2,
             batch_changes: 32,
             batches_in_flight_max: 16,
+            pipeline_places: 2048,
             upkeep_pause: Duration::from_millis(100),
             upkeep_rows: 1024,
         }

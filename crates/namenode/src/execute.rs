@@ -18,6 +18,7 @@ use tokio::sync::OwnedMutexGuard;
 use crate::coordinator::{Coordinator, expired, forgotten};
 use crate::ledger;
 use crate::pins::Pin;
+use crate::pipeline::Place;
 use crate::sessions::{Granted, OpenTxn, Session};
 use crate::steps::{answer_bytes, check_count, is_brief, run_all};
 use crate::turns::{HeldBack, Losses, Turn};
@@ -95,11 +96,14 @@ impl Coordinator {
             // Better refused now than after its steps have run, when a repeat could not be told from a new request.
             self.check_writable()?;
         }
+        let is_whole = request.commit && matches!(request.start, Start::Fresh) && is_brief(&request.steps);
+        let place = if is_whole { Some(self.pipeline.place().await) } else { None };
         let (open, unseen) = match self.find_or_begin(&session, request.txn, &request.start) {
             Ok(found) => found,
             Err(error) => return self.refuse(request.txn, error).await,
         };
-        let mut executed = self.continue_with(open, request, unseen).await?;
+        // A repeat may have to wait for the first copy, and so gives up its place.
+        let mut executed = self.continue_with(open, request, unseen, place.filter(|_| unseen)).await?;
         if let Executed::Open { results, .. }
         | Executed::NeedCopies { results, .. }
         | Executed::Committed { results: Some(results) } = &mut executed
@@ -140,6 +144,7 @@ impl Coordinator {
         open: Arc<OpenTxn>,
         request: Execute,
         unseen: bool,
+        place: Option<Place>,
     ) -> Result<Executed, Refusal> {
         let mut progress = open.progress.clone().lock_owned().await;
         if request.number != progress.next {
@@ -176,7 +181,7 @@ impl Coordinator {
         progress.transaction = Some(transaction);
         // Even one that only read: were its commit acknowledged unrecorded, a successor would call it aborted.
         if request.commit {
-            return self.commit(open, progress, results, unseen.then_some(steps)).await;
+            return self.commit(open, progress, results, unseen.then_some(steps), place).await;
         }
 
         // Later requests read the same snapshot, which stays whole in our store for as long as we are not deposed.
@@ -195,6 +200,7 @@ impl Coordinator {
         mut progress: OwnedMutexGuard<Progress>,
         mut results: Vec<StepResult>,
         again: Option<Arc<[Step]>>,
+        mut place: Option<Place>,
     ) -> Result<Executed, Refusal> {
         let (asked, mut losses, mut waited) = (self.host.now(), 0, None);
         let verdict = loop {
@@ -220,6 +226,7 @@ impl Coordinator {
             } else {
                 self.pipeline.submit(decide).await?
             };
+            drop(place.take());
             match (verdict, &again) {
                 (Verdict::HeldBack(held_back), _) => waited.insert(held_back).turn_is_over().await,
                 (Verdict::Lost, Some(steps)) => {

@@ -22,12 +22,12 @@ use pactfs_namespace::{Draft, Sequencer, View};
 use pactfs_replica::{Deposed, Leadership};
 use pactfs_store::Store;
 use pactfs_types::Position;
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::Config;
 use crate::pins::{Pin, Pins};
 
-/// Past this many queued changes, requests that would add more are told to come back.
+/// Past this many changes queued or awaiting a place, requests that would add more are told to come back.
 const BACKLOG_MAX: usize = 100_000;
 
 /// Hands a change's result to whoever submitted it. Dropping it instead tells them that we were deposed.
@@ -42,12 +42,17 @@ struct Change {
 pub(crate) struct Pipeline {
     changes: mpsc::UnboundedSender<Change>,
     backlog: Arc<AtomicUsize>,
+    places: Arc<Semaphore>,
 }
+
+/// See [`Pipeline::place`].
+pub(crate) type Place = OwnedSemaphorePermit;
 
 impl Pipeline {
     pub fn start(host: &Host, store: &Store, leadership: Leadership, pins: Pins, config: Arc<Config>) -> (Self, Task) {
         let (changes, queue) = mpsc::unbounded_channel();
         let backlog = Arc::new(AtomicUsize::new(0));
+        let places = Arc::new(Semaphore::new(config.pipeline_places));
         let named_pins =
             View::newest(store).named_pins().map(|named| (named.name, share(&pins, named.position))).collect();
         let mut batcher = Batcher {
@@ -62,7 +67,7 @@ impl Pipeline {
             pins,
             named_pins,
         };
-        (Self { changes, backlog }, host.spawn(async move { _ = batcher.run(queue).await }))
+        (Self { changes, backlog, places }, host.spawn(async move { _ = batcher.run(queue).await }))
     }
 
     /// Queues `change` now. It runs even if the returned future is dropped.
@@ -82,6 +87,19 @@ impl Pipeline {
         F: FnOnce(&mut Draft) -> T + Send + 'static,
     {
         self.queue(change, true)
+    }
+
+    /// A transaction of one request waits here, first come first served, before it takes its snapshot. Were it to wait
+    /// in the queue instead, it would be stale by its turn: dearer to validate the longer the queue, and likelier to
+    /// lose. The holder of a place must wait for nothing but the pipeline.
+    pub async fn place(&self) -> Place {
+        if let Ok(place) = self.places.clone().try_acquire_owned() {
+            return place;
+        }
+        self.backlog.fetch_add(1, Ordering::Relaxed);
+        let place = self.places.clone().acquire_owned().await.expect("never closed");
+        self.backlog.fetch_sub(1, Ordering::Relaxed);
+        place
     }
 
     pub fn is_overloaded(&self) -> bool {
