@@ -50,9 +50,9 @@ pub(crate) type Place = OwnedSemaphorePermit;
 
 impl Pipeline {
     pub fn start(host: &Host, store: &Store, leadership: Leadership, pins: Pins, config: Arc<Config>) -> (Self, Task) {
+        let places = Arc::new(Semaphore::new(config.pipeline_places));
         let (changes, queue) = mpsc::unbounded_channel();
         let backlog = Arc::new(AtomicUsize::new(0));
-        let places = Arc::new(Semaphore::new(config.pipeline_places));
         let named_pins =
             View::newest(store).named_pins().map(|named| (named.name, share(&pins, named.position))).collect();
         let mut batcher = Batcher {
@@ -152,6 +152,10 @@ impl Batcher {
                 biased;
                 Some(decided) = self.in_flight.next() => self.settle(decided?),
                 change = queue.recv(), if has_room => self.apply(change.ok_or(Deposed)?).await?,
+            }
+            // All of them, since every read of the sequencer's looks through each batch that is not settled.
+            while let Some(Some(decided)) = self.in_flight.next().now_or_never() {
+                self.settle(decided?);
             }
             // Taking only what is queued already keeps a steady stream of changes from holding the batch open.
             for _ in 0..queue.len() {

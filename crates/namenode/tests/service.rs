@@ -154,6 +154,16 @@ async fn transactions_that_keep_losing_on_a_hot_row_each_get_a_turn() {
     assert!((0..seen.len()).all(distinct), "two read the same note, so one's write was lost");
 }
 
+/// With one place, each takes its snapshot only after the one before it is decided.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn commits_that_outnumber_the_places_wait_to_begin_and_hold_nothing_meanwhile() {
+    let namenodes = Namenodes::start(|config| (config.pipeline_places, config.user_transactions_max) = (1, 4));
+    let ada = &namenodes.session(Role::User, "ada").await;
+    for answer in join_all((0..50).map(|seq| ada.begin(seq, vec![mkdir(&format!("/{seq}"))], true))).await {
+        assert!(matches!(answer, Ok(Executed::Committed { .. })), "{answer:?}");
+    }
+}
+
 /// A busy coordinator gets a commit again while it is deciding it, or just after.
 #[tokio::test]
 async fn every_copy_of_a_commit_that_lost_is_told_of_the_conflict() {

@@ -111,7 +111,7 @@ impl Draft {
         })?;
         let holes = patch.hides(old_size);
         let mut replaced: Vec<StoredExtent> = Vec::new();
-        for stored in holes.iter().flat_map(|hole| self.view().stored_extents(file, hole.clone())) {
+        for stored in holes.iter().flat_map(|hole| self.newest_extents(file, hole.clone())) {
             if replaced.last().is_none_or(|last| last.row != stored.row) {
                 replaced.push(stored);
             }

@@ -14,6 +14,9 @@ use crate::key::{Key, Table};
 use crate::sequencer::Draft;
 use crate::view::{View, decode};
 
+/// Of one scan. A longer one is a read or a truncate of a whole file, whose extents nobody is likely to want again.
+const CACHED_OF_SCAN_MAX: usize = 8;
+
 /// A range of a file, and the range of a block that holds its bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {
@@ -71,7 +74,7 @@ impl ExtentRow {
 }
 
 /// An extent's row, and the batch that wrote it.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct StoredExtent {
     pub row: ExtentRow,
     pub written: Position,
@@ -88,13 +91,41 @@ impl<'a> View<'a> {
         if range.is_empty() {
             keys.end = keys.start.clone();
         }
-        self.rows(keys)
-            .map(|(_, row)| StoredExtent { row: decode(&row.value), written: row.written })
-            .take_while(move |stored| stored.row.extent.offset < range.end)
+        // Most ranges lie within one extent, so no row is fetched beyond the one that reaches the range's end.
+        let (mut rows, mut reached) = (self.rows_expecting(1, keys), range.start);
+        iter::from_fn(move || {
+            let (_, row) = if reached < range.end { rows.next()? } else { return None };
+            let stored = StoredExtent { row: decode(&row.value), written: row.written };
+            reached = stored.row.extent.end();
+            (stored.row.extent.offset < range.end).then_some(stored)
+        })
     }
 }
 
 impl Draft {
+    /// What [`View::stored_extents`] gives on this draft's view, but from the cache for as far as that reaches.
+    pub(crate) fn newest_extents(&self, file: InodeId, mut range: Range<u64>) -> impl Iterator<Item = StoredExtent> {
+        let mut scan = None;
+        iter::from_fn(move || {
+            let mut cache = self.extent_cache.borrow_mut();
+            let stored = if range.is_empty() {
+                return None;
+            } else if let Some(cached) = cache.holding(file, range.start).filter(|_| scan.is_none()) {
+                debug_assert_eq!(Some(cached), self.view().stored_extents(file, range.clone()).next());
+                cached
+            } else {
+                let scan = scan.get_or_insert_with(|| self.view().stored_extents(file, range.clone()).enumerate());
+                let (nth, found) = scan.next()?;
+                if nth < CACHED_OF_SCAN_MAX {
+                    cache.found(file, found);
+                }
+                found
+            };
+            range.start = stored.row.extent.end();
+            Some(stored)
+        })
+    }
+
     /// Drops a superseded version that no pin can see, and with an extent's version its hold on a block.
     /// Forgetting a version again does nothing, whether the first order is still in flight or long decided.
     pub fn forget(&mut self, version: &Superseded) {
@@ -114,6 +145,7 @@ impl Draft {
     pub(crate) fn add_extent(&mut self, file: InodeId, row: ExtentRow, references: &mut References) {
         references.count_live(file, &row, 1);
         self.set(ExtentRow::key(file, row.extent.end()), &row);
+        self.extent_cache.borrow_mut().added(file, StoredExtent { row, written: self.position() });
     }
 
     pub(crate) fn remove_extent(&mut self, file: InodeId, stored: StoredExtent, references: &mut References) {
@@ -123,6 +155,7 @@ impl Draft {
             references.count_superseded(stored.row.extent.block, 1);
         }
         self.remove(ExtentRow::key(file, stored.row.extent.end()));
+        self.extent_cache.borrow_mut().removed(file, stored.row.extent.end());
     }
 
     /// Removes what lies in `holes`, which are in order and apart, from extents that they meet. Returns how many

@@ -12,6 +12,7 @@ mod blocks;
 mod chores;
 mod commit;
 mod compaction;
+mod extent_cache;
 mod extents;
 mod key;
 mod rows;

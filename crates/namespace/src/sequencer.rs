@@ -4,6 +4,7 @@
 //! if the earlier one is lost, so is this one. A sequencer serves one reign, and must not be used once the store has
 //! applied a batch of another.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 
@@ -15,6 +16,7 @@ use pactfs_types::{FilesystemId, InodeId, Position, wire};
 use rustc_hash::FxBuildHasher;
 use serde::Serialize;
 
+use crate::extent_cache::ExtentCache;
 use crate::key::{Key, Table};
 use crate::rows::{Counters, Inode};
 use crate::view::{Layer, Undo, View};
@@ -41,6 +43,7 @@ impl Sequencer {
             bytes: 0,
             undo: None,
             recent: RecentWrites::new(applied),
+            extent_cache: RefCell::default(),
             counters,
             now_ns: 0,
             changed_named_pins: BTreeSet::new(),
@@ -106,6 +109,7 @@ pub struct Draft {
     /// While a change may yet be taken back: what each of its writes replaced in the open batch.
     undo: Option<Undo>,
     recent: RecentWrites,
+    pub(crate) extent_cache: RefCell<ExtentCache>,
     pub(crate) counters: Counters,
     pub(crate) now_ns: i64,
     pub(crate) changed_named_pins: BTreeSet<String>,
@@ -114,7 +118,7 @@ pub struct Draft {
 impl Draft {
     /// The newest rows, batches in flight and this one included.
     pub fn view(&self) -> View<'_> {
-        View::newest(&self.store).under(&self.layers)
+        View::newest(&self.store).under(&self.layers).guided_by(&self.recent)
     }
 
     /// The position that this batch will have.
@@ -184,6 +188,7 @@ impl Draft {
         if !fits {
             self.layers.last_mut().expect("a batch is always open").restore(undo);
             (self.bytes, self.counters) = (bytes, counters);
+            self.extent_cache.take();
         }
         fits
     }
@@ -206,7 +211,7 @@ impl Draft {
 
 /// The last position at which any key of each hash was written. It spares validation most of its lookups; where it
 /// cannot tell, the row's own version decides, so a collision or an old snapshot costs time and never a conflict.
-struct RecentWrites {
+pub(crate) struct RecentWrites {
     /// Of this and earlier positions nothing is known.
     start: Position,
     slots: Vec<u64>,
@@ -227,7 +232,7 @@ impl RecentWrites {
         self.slots[Self::slot(key)] = position.0;
     }
 
-    fn latest_possible(&self, key: &Key) -> Position {
+    pub fn latest_possible(&self, key: &Key) -> Position {
         Position(self.slots[Self::slot(key)]).max(self.start)
     }
 }

@@ -13,6 +13,7 @@ use pactfs_types::{Position, wire};
 use serde::de::DeserializeOwned;
 
 use crate::key::Key;
+use crate::sequencer::RecentWrites;
 
 /// Changes that the store does not hold. `None` removes a row.
 pub(crate) struct Layer {
@@ -49,6 +50,8 @@ pub struct View<'a> {
     at: Position,
     /// Oldest first.
     layers: &'a [Layer],
+    /// Tells which layers cannot hold a key.
+    recent: Option<&'a RecentWrites>,
 }
 
 impl<'a> View<'a> {
@@ -59,15 +62,20 @@ impl<'a> View<'a> {
 
     /// A snapshot, which the caller keeps pinned. Rows without history show their newest value.
     pub fn at(store: &'a Store, at: Position) -> Self {
-        Self { store, at, layers: &[] }
+        Self { store, at, layers: &[], recent: None }
     }
 
     pub(crate) fn under(self, layers: &'a [Layer]) -> Self {
         Self { layers, ..self }
     }
 
+    pub(crate) fn guided_by(self, recent: &'a RecentWrites) -> Self {
+        Self { recent: Some(recent), ..self }
+    }
+
     pub fn row(self, key: &Key) -> Option<Row> {
-        for layer in self.layers.iter().rev() {
+        let latest = self.recent.map_or(Position::NEWEST, |recent| recent.latest_possible(key));
+        for layer in self.layers.iter().rev().skip_while(|layer| layer.position > latest) {
             if let Some(value) = layer.rows.get(key) {
                 return value.clone().map(|value| Row { written: layer.position, value });
             }
@@ -81,10 +89,15 @@ impl<'a> View<'a> {
 
     /// The rows in a range, in order. They are fetched as the iterator is advanced.
     pub fn rows(self, range: Range<Key>) -> Rows<'a> {
+        self.rows_expecting(FIRST_PAGE_ROWS, range)
+    }
+
+    /// The same, for a caller that will most likely want only so many.
+    pub(crate) fn rows_expecting(self, limit: usize, range: Range<Key>) -> Rows<'a> {
         let layers = self.layers.iter().filter(|_| !range.is_empty());
         Rows {
             layers: layers.map(|layer| (layer.position, layer.rows.range(range.clone()).peekable())).collect(),
-            stored: Stored { view: self, range, page: Vec::new().into_iter(), limit: FIRST_PAGE_ROWS }.peekable(),
+            stored: Stored { view: self, range, page: Vec::new().into_iter(), limit }.peekable(),
         }
     }
 

@@ -153,7 +153,7 @@ impl FileReads {
     /// no later bytes, and as many as it had: a truncate removes bytes without leaving a version.
     fn hold(&self, file: InodeId, draft: &Draft, snapshot: Position) -> bool {
         let old_bytes_in = |range: &Range<u64>| {
-            draft.view().stored_extents(file, range.clone()).try_fold(0, |sum, stored| {
+            draft.newest_extents(file, range.clone()).try_fold(0, |sum, stored| {
                 let part = stored.row.extent.cut_to(range.clone()).filter(|_| stored.row.version <= snapshot)?;
                 Some(sum + u64::from(part.bytes))
             })

@@ -169,3 +169,17 @@ fn a_commit_that_would_overfill_a_batch_is_taken_back() {
     fs.decide_all();
     assert!(fs.stat("/kept").is_ok() && fs.stat("/f").is_err());
 }
+
+#[test]
+fn later_commits_do_not_build_on_the_extents_of_one_that_was_taken_back() {
+    let mut script = Script::new();
+    script.play("now put /f abc \n now write /f 0 A \n reader read /f 1 2; create /g");
+    let mut large = script.fs.begin("admin");
+    let pieces = (0..50_000).map(|block_index| Piece { block_index, offset: 0, bytes: 1 }).collect();
+    large.run(&[Op::Write { path: path("/f"), at: WriteAt::Offset(1), pieces }]).unwrap();
+    let copies: Copies = (0..8).map(|node| (format!("{node:020}").parse().unwrap(), u32::MAX)).collect();
+    let blocks =
+        Vec::from_iter((0..50_000).map(|index| NewBlock { index, bytes: 1, checksum: 0, copies: copies.clone() }));
+    assert_eq!(script.fs.draft().commit(&large, &blocks).unwrap_err().kind, NoSpace);
+    script.play("now write /f 0 x \n reader commit \n now write /f 1 y \n now cat /f => xyc");
+}

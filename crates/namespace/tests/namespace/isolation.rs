@@ -312,3 +312,25 @@ fn a_conflict_names_the_path() {
     let error = fs.commit(&b).unwrap_err();
     assert!(error.kind == ErrorKind::Conflict && error.message.contains("/contested"), "{error}");
 }
+
+/// The first write brings the file into the sequencer's cache of extents, where each later change must reach it.
+#[test]
+fn reads_of_a_file_that_keeps_being_patched_conflict_only_with_what_changed_them() {
+    check(
+        "
+        now put /f abcdefgh
+        now write /f 0 A
+        kept read /f 1 2; write /f 1 B
+        overwritten read /f 3 1; create /overwritten
+        regrown read /f 6 2; create /regrown
+        a write /f 3 D
+        a commit
+        b truncate /f 6; truncate /f 8
+        b commit
+        overwritten commit => conflict
+        regrown commit => conflict
+        kept commit
+        now cat /f => ABcDef..
+    ",
+    );
+}
