@@ -10,11 +10,25 @@ use pactfs_records::{Partition, Partitioning, RunIndex};
 use pactfs_types::NodeName;
 use serde::{Deserialize, Serialize};
 
+/// So few that the next samples of each stay in the cache, and so many that a thread is worth starting for them.
+const RUNS_PER_SHEAF: usize = 128;
+const THREADS_MAX: usize = 4;
+
 /// What the scheduler works out once all maps have won.
 #[cfg_attr(test, derive(Debug, PartialEq))]
 pub struct Routes {
     /// By reduce.
-    shares: Vec<(Partition, Vec<Segment>)>,
+    partitions: Vec<Partition>,
+    /// In the order of their maps.
+    sheaves: Vec<Sheaf>,
+}
+
+/// The segments of some consecutive runs: first those of reduce 0, and so on.
+#[cfg_attr(test, derive(Debug, PartialEq))]
+struct Sheaf {
+    segments: Vec<Segment>,
+    /// Where each reduce's begin, and where the last one's end.
+    bounds: Vec<usize>,
 }
 
 /// A worker, and the maps whose runs it has on its shelf.
@@ -42,22 +56,46 @@ pub(super) struct Segment {
 }
 
 impl Routes {
-    /// `runs` are in the order of their maps. All searching is done here, outside the board's lock, and one run at a
-    /// time, while its index is in the cache.
-    pub fn new(partitioning: Partitioning, runs: Vec<RunIndex>) -> Self {
-        let mut shares = Vec::from_iter(partitioning.partitions(&runs).into_iter().map(|it| (it, Vec::new())));
-        for (map, run) in (0..).zip(runs) {
-            for (partition, segments) in &mut shares {
-                segments.extend(Some(Segment { map, bytes: run.locate(partition) }).filter(|it| it.length() > 0));
-            }
-        }
-        shares.iter_mut().for_each(|(_, segments)| segments.shrink_to_fit());
-        Self { shares }
+    /// `runs` are in the order of their maps. All searching is done here, outside the board's lock. It blocks.
+    pub fn new(partitioning: Partitioning, mut runs: Vec<RunIndex>) -> Self {
+        let partitions = partitioning.partitions(&runs);
+        let bind = |first_map: usize, runs: &mut [RunIndex]| {
+            let sheaves = (first_map..).step_by(RUNS_PER_SHEAF).zip(runs.chunks_mut(RUNS_PER_SHEAF));
+            Vec::from_iter(sheaves.map(|(first_map, runs)| Sheaf::bind(first_map as u32, runs, &partitions)))
+        };
+        let runs_each = runs.len().div_ceil(THREADS_MAX).max(RUNS_PER_SHEAF);
+        let sheaves = std::thread::scope(|scope| {
+            let shares = (0..).step_by(runs_each).zip(runs.chunks_mut(runs_each));
+            let threads = Vec::from_iter(shares.map(|(first_map, runs)| scope.spawn(move || bind(first_map, runs))));
+            threads.into_iter().flat_map(|thread| thread.join().expect("a panic stops the node")).collect()
+        });
+        Self { partitions, sheaves }
     }
 
     pub fn input(&self, reduce: u32, holders: Arc<[Holder]>) -> ReduceInput {
-        let (partition, segments) = self.shares[reduce as usize].clone();
-        ReduceInput { partition, segments, holders }
+        let segments = Vec::from_iter(self.sheaves.iter().map(|sheaf| sheaf.of(reduce as usize))).concat();
+        ReduceInput { partition: self.partitions[reduce as usize].clone(), segments, holders }
+    }
+}
+
+impl Sheaf {
+    /// Frees the indexes too, which is a good part of the work.
+    fn bind(first_map: u32, runs: &mut [RunIndex], partitions: &[Partition]) -> Self {
+        let runs = Vec::from_iter(runs.iter_mut().map(std::mem::take));
+        let mut walks = Vec::from_iter(runs.iter().map(|run| run.locate_all(partitions)));
+        let (mut segments, mut bounds) = (Vec::with_capacity(runs.len() * partitions.len()), vec![0]);
+        for _ in partitions {
+            let next =
+                (first_map..).zip(&mut walks).filter_map(|(map, walk)| Some(Segment { map, bytes: walk.next()? }));
+            segments.extend(next.filter(|segment| segment.length() > 0));
+            bounds.push(segments.len());
+        }
+        segments.shrink_to_fit();
+        Self { segments, bounds }
+    }
+
+    fn of(&self, reduce: usize) -> &[Segment] {
+        &self.segments[self.bounds[reduce]..self.bounds[reduce + 1]]
     }
 }
 
@@ -99,5 +137,21 @@ mod tests {
         let [one, other] = ["0001\n", "0002\n"].map(index);
         assert_ne!(one, other);
         assert_eq!(Routes::new(PARTITIONING, vec![one]), Routes::new(PARTITIONING, vec![other]));
+    }
+
+    #[test]
+    fn a_reduce_gets_its_bytes_of_every_run_in_order_however_the_work_was_divided() {
+        for maps in [0, 1, RUNS_PER_SHEAF + 1, (THREADS_MAX + 1) * RUNS_PER_SHEAF + 3] {
+            let run = |map: usize| if map % 7 == 3 { RunIndex::default() } else { index(&format!("{map}\n")) };
+            let runs = Vec::from_iter((0..maps).map(run));
+            let routes = Routes::new(PARTITIONING, runs.clone());
+            for (reduce, partition) in (0..).zip(PARTITIONING.partitions(&runs)) {
+                let all = (0..).zip(&runs).map(|(map, run)| Segment { map, bytes: run.locate(&partition) });
+                assert_eq!(
+                    routes.input(reduce, Arc::default()).segments,
+                    Vec::from_iter(all.filter(|it| it.length() > 0))
+                );
+            }
+        }
     }
 }

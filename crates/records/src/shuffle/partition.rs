@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::key::key_of;
+use super::key::{Digit, key_of};
 
 /// Reduces together read about one part in this many twice.
 const SAMPLES_PER_PARTITION: u64 = 8;
@@ -82,16 +82,17 @@ fn split_points<'a>(runs: impl IntoIterator<Item = &'a RunIndex>, parts: u32) ->
     // Each run starts elsewhere, or runs that are alike would all offer the same few keys.
     let thinned =
         runs.iter().enumerate().flat_map(|(nth, run)| run.weighted_samples().skip(nth % stride).step_by(stride));
-    let mut weighted: Vec<(&[u8], u64)> = thinned.collect();
+    // The keys lie all over the heap, and their digits spare most comparisons a visit.
+    let mut weighted = Vec::from_iter(thinned.map(|(key, bytes)| (Digit::new(key, key.len()), key, bytes)));
     weighted.sort_unstable();
-    let total: u128 = weighted.iter().map(|&(_, bytes)| u128::from(bytes)).sum();
+    let total: u128 = weighted.iter().map(|&(.., bytes)| u128::from(bytes)).sum();
     let (mut next, mut passed) = (0, 0);
     let quantile = |part: u32| {
         while next + 1 < weighted.len() && passed * u128::from(parts) < total * u128::from(part) {
-            passed += u128::from(weighted[next].1);
+            passed += u128::from(weighted[next].2);
             next += 1;
         }
-        weighted.get(next).map_or_else(Vec::new, |(key, _)| key.to_vec())
+        weighted.get(next).map_or_else(Vec::new, |(_, key, _)| key.to_vec())
     };
     (1..parts).map(quantile).collect()
 }
@@ -116,6 +117,21 @@ impl RunIndex {
 
     /// The bytes of the run to give to [`merge`](super::merge()) for `partition`. Often empty.
     pub fn locate(&self, partition: &Partition) -> Range<u64> {
+        self.locate_by(partition, |key| self.samples.partition_point(|sample| *sample.key < *key))
+    }
+
+    /// The same for each of `partitions`, which are in order, in one pass over the samples.
+    pub fn locate_all(&self, partitions: &[Partition]) -> impl Iterator<Item = Range<u64>> {
+        let mut passed = 0;
+        partitions.iter().map(move |partition| {
+            self.locate_by(partition, |key| {
+                passed += self.samples[passed..].iter().take_while(|sample| *sample.key < *key).count();
+                passed
+            })
+        })
+    }
+
+    fn locate_by(&self, partition: &Partition, mut samples_below: impl FnMut(&[u8]) -> usize) -> Range<u64> {
         match partition {
             Partition::Hash { number } => {
                 let end_of =
@@ -125,7 +141,6 @@ impl RunIndex {
             Partition::Range { from, until } if until.as_ref() == Some(from) => 0..0,
             Partition::Range { from, until } => {
                 // Cutting a sample short does not change how it compares with a split point, which is no longer.
-                let samples_below = |key: &Vec<u8>| self.samples.partition_point(|sample| sample.key < *key);
                 let start = self.samples[..samples_below(from)].last().map_or(0, |sample| sample.line_offset);
                 let after = until.as_ref().and_then(|until| self.samples.get(samples_below(until)));
                 start..after.map_or(self.run_bytes(), |sample| sample.line_offset)

@@ -39,7 +39,11 @@ fn shuffle(maps: &[Vec<u8>], partitioning: Partitioning, memory_bytes: usize, pi
         assert_eq!(merge(located, partition, &budget(memory_bytes), &mut input).unwrap(), input.len() as u64);
         input
     };
-    partitioning.partitions(runs.iter().map(|(_, index)| index)).iter().map(reduce).collect()
+    let partitions = partitioning.partitions(runs.iter().map(|(_, index)| index));
+    for (_, index) in &runs {
+        assert!(index.locate_all(&partitions).eq(partitions.iter().map(|partition| index.locate(partition))));
+    }
+    partitions.iter().map(reduce).collect()
 }
 
 /// Each reduce gets what a stable sort of everything would give it, and no key goes to two.

@@ -129,8 +129,10 @@ fn indexes_of_runs() {
     for _ in rounds(5000) {
         let runs: Vec<RunIndex> = fuzzer.invent();
         let partitions = fuzzer.pick(&[Partitioning::Hash { parts: 7 }, Partitioning::Range { parts: 7 }]);
-        for partition in partitions.partitions(&runs) {
-            runs.iter().for_each(|run| _ = run.locate(&partition));
+        let partitions = partitions.partitions(&runs);
+        for run in &runs {
+            partitions.iter().for_each(|partition| _ = run.locate(partition));
+            run.locate_all(&partitions).for_each(drop);
         }
     }
 }
