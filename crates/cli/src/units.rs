@@ -24,8 +24,11 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
 /// Such as `30s`, `500ms` or `2m`; a bare number is seconds.
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
     const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
+    // `humantime` panics on a sum of just 2^64 seconds, which takes more to write. Workers parse their tasks' flags.
+    const DIGITS_MAX: usize = 12;
     let parsed = match text.parse() {
         Ok(seconds) => Duration::try_from_secs_f64(seconds).ok(),
+        Err(_) if text.bytes().filter(u8::is_ascii_digit).count() > DIGITS_MAX => None,
         Err(_) => humantime::parse_duration(text).ok(),
     };
     parsed.map(|time| time.min(YEAR)).ok_or_else(|| "write a time such as 500ms, 30s or 2m".to_owned())
@@ -57,6 +60,12 @@ pub fn date(ms_since_1970: u64) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_time_too_long_to_hold_is_refused() {
+        assert_eq!(parse_duration("1m 500ms"), Ok(Duration::from_millis(60_500)));
+        assert!(parse_duration("18446744073709551615s 1000ms").is_err());
+    }
 
     #[test]
     fn sizes_are_exact_or_refused() {

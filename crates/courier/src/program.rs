@@ -53,6 +53,8 @@ fn call_owner(arguments: Words, environment: Words, buffer: &mut Buffer) -> Opti
     let command = arguments.iter().nth(1)?;
     wire::COMMANDS.iter().find(|known| command.after(known).is_some_and(|rest| rest.bytes().next().is_none()))?;
     let socket = environment.iter().find_map(|variable| variable.after(b"PACTFS_TXN="))?;
+    // An empty path is an abstract address, at which anyone could listen and ask for our files.
+    socket.bytes().next()?;
     let joined = linux::fill(buffer, arguments.iter().flat_map(|word| word.bytes().chain([0])))?;
     // With one of the standard three closed, the socket would take its place.
     let owner = Fd::connect(socket).filter(|owner| owner.0 > STDERR.0)?;

@@ -1,8 +1,8 @@
 //! What a courier and the owner of its transaction say to each other.
 //!
 //! Each message is two little-endian `u32`s, its kind and the length of its body, and then that body. The courier
-//! begins with [`ARGUMENTS`], and from then on follows orders. An owner that hangs up before giving one has done
-//! nothing, and the whole program takes over.
+//! begins with [`ARGUMENTS`], and from then on follows orders. If the owner hangs up before giving one, the whole
+//! program takes over: either the owner has done nothing, or the transaction is closed to participants.
 
 /// The commands that are worth a try.
 pub const COMMANDS: [&[u8]; 13] = [

@@ -1,6 +1,8 @@
 //! A task cannot tell the courier from the whole program.
 
 use std::fs;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener};
 
 use super::rig::Rig;
 
@@ -35,6 +37,8 @@ fn commands_print_exit_and_change_the_same_by_courier() {
         try 'pactfs mv /w/none /w/x; pactfs rm /w/c; pactfs mkdir ""; pactfs mv one'
         try "pactfs mkdir $(seq -f /w/c/%0200g 400 | xargs) && pactfs ls /w/c | wc -l"
         try 'pactfs rm --help; pactfs m; pactfs mvv'
+        try 'pactfs stat --timeout "18446744073709551615s 1000ms" /; pactfs cat --offset 18446744073709551615 /w/g'
+        try 'pactfs write --offset 18446744073709551615 /w/g < large; pactfs truncate -s 18446744073709551615 /w/g'
         try 'PACTFS_TXN=/none pactfs mkdir /w/n; PACTFS_TXN= pactfs mkdir /w/n'
         try 'pactfs ls /w && pactfs rm -r /w'
     "#;
@@ -51,6 +55,16 @@ fn short_commands_do_not_start_the_whole_program() {
     let script = "set -e; mv $WHOLE $WHOLE-away; echo a > a
         pactfs put a /w/a; echo b | pactfs write --append /w/a; pactfs mv /w/a /w/b; pactfs cat /w/b; ! pactfs ls /w";
     assert_eq!(run(&Rig::new(1, 1), "short", script), "a\nb\npactfs: cannot start the worker's copy of this program\n");
+}
+
+#[test]
+fn a_courier_with_no_transaction_dials_no_stranger() {
+    let Ok(stranger) = UnixListener::bind_addr(&SocketAddr::from_abstract_name("").unwrap()) else {
+        return eprintln!("skipped: this test is running elsewhere on the machine");
+    };
+    let was_dialed = std::thread::spawn(move || stranger.accept().map(drop));
+    run(&Rig::new(1, 1), "none", "PACTFS_TXN= pactfs mkdir /n; true");
+    assert!(!was_dialed.is_finished());
 }
 
 #[test]
