@@ -15,8 +15,8 @@ use rustc_hash::FxHashMap;
 
 use crate::extents::StoredExtent;
 
-/// About 128 MiB.
-const EXTENTS_MAX: usize = 1 << 20;
+/// About 256 MiB. The patch jobs of a night on 500 machines leave over half as many.
+const EXTENTS_MAX: usize = 1 << 21;
 /// A file takes as much memory as this many of its extents.
 const FILE_WEIGHT: usize = 8;
 
