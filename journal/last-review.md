@@ -1,0 +1,62 @@
+# Reviewing the last changes
+
+Everything after `197fb5f` was read by someone who wrote none of it, as it landed, looking for lost data, wrong answers and hangs. The same
+reader first followed a write and a task through the code, against [ARCHITECTURE.md](../ARCHITECTURE.md). The mount, the benchmarks and
+Python had [a review of their own](edges-review.md).
+
+## The two paths
+
+Five words each named two things on those paths. The rarer use was renamed, in `f74026e`:
+
+| word | stays | became |
+|---|---|---|
+| turn | a reservation of rows | a report's *cue* |
+| ledger | a durable record | a datanode's *outbox*, which is not durable |
+| losses | lost conflicts | the keeper's *bad copies* |
+| lane | a queue on the way to a disk | a datanode's *intake* of fetches |
+| view | the members that vote | the client's *outside* of any transaction |
+
+`View` still also means rows as one reader sees them, and some private types share a name across crates; ARCHITECTURE.md says so of the two
+that a reader meets. A search for repeated runs of six lines found two that were the same to the letter, both declarations. A search for
+public items that only tests use found three. We found no hand-written code that a library should replace.
+
+## What was found
+
+| bug | cause | mended by |
+|---|---|---|
+| **One job could stop every worker**, with `pactfs stat --timeout '18446744073709551615s 1000ms' /` | The library that parses times panics on that sum. It had only ever ended the command; with the courier, flags are parsed in the worker | refusing such times (`defaca2`). The panic was reproduced in the command, not in a worker |
+| A task that emptied `PACTFS_TXN` could be made to hand its files to another account | An empty path is an abstract socket, at which anyone may listen, and a courier does as it is ordered | not dialing it (`defaca2`). By reading |
+| A datanode's files could be read by every account, in a folder made by hand | See [first-use](first-use.md#the-second-trial) | `f5f5bb8` |
+
+The lesson of the first is that moving code into a server turns each of its panics into an outage. The courier's commands are tested
+against the whole program's, with some hostile flags, but they are not fuzzed.
+
+What we tried to break, and could not:
+
+| change | why it holds |
+|---|---|
+| The sequencer's cache of extents | Two functions write all extents' rows, and both tell it. A commit that is taken back empties it, and it ends with the reign. Debug builds and the simulator compare each hit with a scan |
+| Skipping batches in flight that cannot hold a key | Every write notes its position, and a collision only makes the bound later |
+| Places before the pipeline | A holder waits only for the pipeline, and gives its place up at its first verdict |
+| The client's cache of blocks | It is asked only for blocks that the coordinator has just located for that reader, and a block never changes |
+| A courier that falls back on the whole program | It does so only before stdin is touched or anything is printed, and an input without its end is never stored |
+| Suspected workers | They change who runs what, and when. Wins and saved runs are still learnt only from commits |
+| The log kept for an absent namenode | It only ever keeps more than the store needs, and nothing when space is short |
+| A wide sort's ranges in one pass | Split points ascend, and a test compares each range with the old search |
+
+## What remains, by reading
+
+- A small read that is widened to its whole cell fails if some other part of that cell is damaged in every copy. That uses up one of the
+  read's three tries, so it could be called corrupt though its own bytes are sound.
+- A namenode that restarts while another is away reads up to 4 GiB of log first, and writes wait for it.
+- In a race between two mounts, an error that only a dead mount should give is excused if either was killed.
+
+## Changed fault tests
+
+| change | verdict |
+|---|---|
+| `a75bfa9`, `99c00c1`: `scripts/crowd` fails on any interrupted attempt, any task handed out again, any worker given up and any scheduler deposed | Stricter than before `7c2c3d2`, so [that weakening](speed-review.md#changed-fault-tests) is undone. It also shows that a real loss would be seen. A stand-in for a suspect's attempt counts as a task handed out again; a suspicion that starts nothing passes |
+| `6d7a21c`: a mount's error is excused only for what was done to that very mount | Stricter than `3627254`, and than the rule before it, which excused any error while any mount was broken. It newly excuses one thing, as it must: a later call on a mount that the harness has killed, if it fails as a dead mount's calls do |
+| `6d7a21c`, `15d1ca1`: patches of shared files, locks, mappings, `sendfile` and Python join the fault check's load | Added, with their own rules; nothing was taken away. A seed now tells another story |
+| `2714ead`: three scripted tests of silent workers moved to `silence.rs` | Two are as strict, and stand-ins must now start within 1.3 s instead of 2. The other tested the rule for a crush, which is gone, and two tests of the new rule replace it |
+| `8561955`: the night and the storm check more of their outputs | Stricter |
