@@ -67,6 +67,11 @@ def edition(seed, number):
     return noise(seed + number, 5000 + number)
 
 
+def chore(number):
+    """What a task stores with everyday commands."""
+    return noise(number, int(2 ** random.Random(number).uniform(0, 18.5)))
+
+
 def job_input(job):
     """The words of each of a job's input files."""
     draw = random.Random(job)

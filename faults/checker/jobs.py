@@ -2,6 +2,7 @@
 
 import collections
 import re
+import zlib
 
 import content
 
@@ -19,6 +20,8 @@ def check_jobs(history):
     for job in history.events["patch_job"]:
         if (job["state"], job["winners"]) != ("published", content.PATCH_TASKS):
             yield "jobs", f"a job that patches a table did not publish one attempt of each task: {job}"
+        elif (job["chores"]["seen"], job["kept"]) != expected_of_chores(job["chores"]["number"]):
+            yield "jobs", f"a task's commands said or left the wrong thing: {job}"
 
 
 def _problems(job):
@@ -50,6 +53,13 @@ def _problems(job):
     expected = collections.Counter(expected_lines(job["number"], marks))
     if got != expected:
         yield f"has a wrong output: it lacks {list(expected - got)[:8]} and has {list(got - expected)[:8]}"
+
+
+def expected_of_chores(number):
+    """What the task should see, and the checksum of each file that it should leave."""
+    data = content.chore(number)
+    crc, names = zlib.crc32(data), ["copied", "moved"]
+    return dict(crcs=[crc, crc], size=len(data), names=names, code_if_missing=1), dict.fromkeys(names, crc)
 
 
 def expected_lines(job, marks):

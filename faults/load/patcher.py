@@ -1,6 +1,7 @@
 """A program that patches a table within the transaction that it has joined, and prints its own line of the record.
 
-It is a job's task, or the command of `pactfs run`, and so does not know whether it commits.
+It is a job's task, or the command of `pactfs run`, and so does not know whether it commits. A job's first task does
+`load.chores` beforehand, and prints a line about those.
 Usage: patcher TABLE FIRST_NUMBER. Each attempt draws its number from the next thousand, or its task's thousand after that.
 """
 
@@ -10,6 +11,7 @@ import random
 import subprocess
 import sys
 
+from load.chores import do_chores
 from load.clients import Batch, Program
 from load.table import Table
 from load.transaction import Transaction
@@ -61,6 +63,9 @@ def main():
     draw = random.Random()
     task = int(os.environ.get("PACTFS_TASK", 0))
     number = int(sys.argv[2]) + task * NUMBERS_PER_TASK + draw.randrange(NUMBERS_PER_TASK)
+    if task == 0 and "PACTFS_OUT" in os.environ:
+        seen = do_chores(f"{os.environ['PACTFS_OUT']}/chores", number)
+        print(json.dumps({"number": number, "seen": seen}), flush=True)
     steps = Table(sys.argv[1]).shared_steps(draw)
     result = Joined(Printer(), Caller(draw), "joined", number).perform(lambda txn: [step(txn, draw) for step in steps])
     sys.exit(result != "ready")

@@ -5,6 +5,7 @@ import sys
 import tempfile
 import threading
 import zipapp
+import zlib
 from pathlib import Path
 
 from content import PATCH_TASKS
@@ -60,11 +61,16 @@ class Patching:
         while (state := load.job_state(name)) not in ENDED:
             if load.program.run("job", "run", spec)[0] != 0:
                 load.rest(0.5)
-        parts = load.insist("list", path=f"{root}/out").get("names", [])
+        parts = [name for name in load.insist("list", path=f"{root}/out").get("names", []) if name != "chores"]
         lines = b"".join(load.insist("read", path=f"{root}/out/{part}")["data"] for part in parts).splitlines()
+        chores = json.loads(lines.pop(0)) if lines else None
         for line in lines:
             self._record(line, "task", start, "committed")
-        load.recorder.add("patch_job", name=name, start=start, state=state, winners=len(lines))
+        names = load.insist("list", path=f"{root}/out/chores").get("names", [])
+        kept = {name: zlib.crc32(load.insist("read", path=f"{root}/out/chores/{name}")["data"]) for name in names}
+        load.recorder.add(
+            "patch_job", name=name, start=start, state=state, winners=len(lines), chores=chores, kept=kept
+        )
         load.insist("remove", path=root, recursive=True)
 
     def _reserve(self, tasks):

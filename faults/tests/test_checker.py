@@ -6,7 +6,7 @@ import zlib
 
 import content
 from checker.history import History
-from checker.jobs import expected_lines
+from checker.jobs import expected_lines, expected_of_chores
 from checker.report import violations
 
 
@@ -378,6 +378,13 @@ class Jobs(Case):
     def test_a_good_job_passes(self):
         self.check("", self.job())
         self.check("", self.job(stages_with_effects="", effects=[]))
+
+    def test_jobs_that_patch(self):
+        seen, kept = expected_of_chores(7)
+        good = dict(event="patch_job", at=1, state="published", winners=4, chores=dict(number=7, seen=seen), kept=kept)
+        self.check("", good)
+        for flaw in [dict(winners=5), dict(kept={**kept, "half": 1}), dict(chores=dict(number=8, seen=seen))]:
+            self.check("jobs", {**good, **flaw})
 
     def test_bad_jobs(self):
         for changes in [
