@@ -32,6 +32,12 @@ pub trait File: Send + Sync + 'static {
     fn punch_hole(&self, offset: u64, bytes: u64) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
 
+    /// Has the disk take what was written to a range, and waits for that. It promises nothing, but leaves less for the
+    /// next `sync`, which may then fail to repeat an error given here.
+    fn write_back(&self, _offset: u64, _bytes: u64) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Reads `bytes` onto the end of `out`, which a failure leaves as it was.
     fn read_onto(&self, offset: u64, bytes: usize, out: &mut Vec<u8>) -> io::Result<()> {
         let start = out.len();

@@ -127,6 +127,15 @@ impl File for fs::File {
         self.sync_data()
     }
 
+    fn write_back(&self, offset: u64, bytes: u64) -> io::Result<()> {
+        let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        // SAFETY: the call touches no memory of ours.
+        let result = unsafe { libc::sync_file_range(self.as_raw_fd(), offset as i64, bytes as i64, flags) };
+        let failure = (result != 0).then(io::Error::last_os_error);
+        // Some sandboxes lack the call, and there `sync` does it all.
+        failure.filter(|error| error.kind() != io::ErrorKind::Unsupported).map_or(Ok(()), Err)
+    }
+
     fn read_onto(&self, offset: u64, bytes: usize, out: &mut Vec<u8>) -> io::Result<()> {
         read_without_zeroing(self, offset, bytes, out, 0)
     }

@@ -16,6 +16,8 @@ use crate::writer::is_full;
 
 /// Applying this much takes about as long as handing it to another thread and back, and too little to delay a heartbeat.
 const INLINE_BYTES_MAX: usize = 8 << 10;
+/// The brake acts between steps of this size, so that its pauses are many and short.
+const STEP_BYTES: usize = 256 << 10;
 
 fn apply(store: &Store, position: Position, batch: &[u8]) {
     store.apply(position, &wire::decode(batch).expect("a decided batch was encoded by a coordinator"));
@@ -39,7 +41,7 @@ pub fn replay(log: &DiskLog, store: &Store, config: &Config) -> io::Result<Store
 pub async fn apply_decided(shared: Arc<Shared>) {
     let Shared { config, store, .. } = &*shared;
     loop {
-        let decided = shared.with(|core| std::mem::take(&mut core.decided));
+        let decided = shared.with(|core| core.take_decided(STEP_BYTES));
         let Some(&(last, _)) = decided.last() else {
             shared.wake_applier.notified().await;
             continue;
@@ -48,6 +50,7 @@ pub async fn apply_decided(shared: Arc<Shared>) {
             shared.wake_flusher.notify_one();
             shared.until(|_| (store.unflushed_bytes() <= config.unflushed_bytes_max).then_some(())).await;
         }
+        let unflushed_before = store.unflushed_bytes();
         let bytes: usize = decided.iter().map(|(_, batch)| batch.len()).sum();
         let apply_all = move |shared: &Shared| {
             shared.log.set_decided(last);
@@ -66,8 +69,14 @@ pub async fn apply_decided(shared: Arc<Shared>) {
             shared.blocking(apply_all).await
         }
         shared.progress.notify_waiters();
-        if store.unflushed_bytes() >= config.flush_bytes {
+        let unflushed = store.unflushed_bytes();
+        if unflushed >= config.flush_bytes {
             shared.wake_flusher.notify_one();
+            let added = unflushed.saturating_sub(unflushed_before);
+            let pause = shared.with(|core| core.brake.pause(added, unflushed, config.unflushed_bytes_max));
+            if !pause.is_zero() {
+                shared.host.sleep(pause).await;
+            }
         }
     }
 }
@@ -78,7 +87,8 @@ pub async fn flush_and_trim(shared: Arc<Shared>) {
     let first = shared.log.first_position();
     loop {
         let is_due = host.timeout(config.flush_interval, shared.wake_flusher.notified()).await.is_err();
-        if !is_due && store.unflushed_bytes() < config.flush_bytes.min(config.unflushed_bytes_max) {
+        let (began, bytes) = (host.now(), store.unflushed_bytes());
+        if !is_due && bytes < config.flush_bytes.min(config.unflushed_bytes_max) {
             continue;
         }
         let others: Vec<_> = shared.with(|core| core.node.others_decided().map(|it| it.unwrap_or(first)).collect());
@@ -88,7 +98,13 @@ pub async fn flush_and_trim(shared: Arc<Shared>) {
             flushed
         });
         match flushing.await {
-            Ok(()) => shared.progress.notify_waiters(),
+            Ok(()) => {
+                // A small flush is mostly its fsyncs, and says little of a large one.
+                if bytes >= config.flush_bytes {
+                    shared.with(|core| core.brake.note_flush(bytes, host.now() - began));
+                }
+                shared.progress.notify_waiters();
+            }
             Err(error) if is_full(&error) => {
                 tracing::warn!("the disk is full, so the store cannot be flushed");
                 host.sleep(config.full_retry).await;

@@ -8,6 +8,7 @@
 
 mod applier;
 mod arbiter;
+mod brake;
 mod call;
 mod catch_up;
 mod compare;

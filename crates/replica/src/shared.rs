@@ -11,6 +11,7 @@ use pactfs_types::{NodeName, Position};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
+use crate::brake::Brake;
 use crate::leadership::Tenure;
 use crate::log::DiskLog;
 use crate::peers::{Links, Node, Peers};
@@ -41,9 +42,10 @@ pub type Verdict = SetOnce<Result<(), Deposed>>;
 pub struct Core {
     pub node: Namenode,
     pub writes: Vec<Write>,
-    pub decided: Vec<(Position, Bytes)>,
+    pub decided: VecDeque<(Position, Bytes)>,
     /// Of `decided`, and of what the applier has taken from it and not finished.
     pub unapplied_bytes: usize,
+    pub brake: Brake,
     applied: Position,
     tenure: Option<Arc<Tenure>>,
     is_tenure_claimed: bool,
@@ -66,8 +68,9 @@ impl Shared {
         let core = Mutex::new(Core {
             node,
             writes: Vec::new(),
-            decided: Vec::new(),
+            decided: VecDeque::new(),
             unapplied_bytes: 0,
+            brake: Brake::default(),
             applied: store.applied(),
             tenure: None,
             is_tenure_claimed: false,
@@ -106,7 +109,7 @@ impl Shared {
                 }
                 Effect::Apply { position, batch } => {
                     core.unapplied_bytes += batch.len();
-                    core.decided.push((position, batch));
+                    core.decided.push_back((position, batch));
                     self.wake_applier.notify_one();
                 }
                 Effect::Lead { reign, position } => {
@@ -150,6 +153,16 @@ impl Shared {
 }
 
 impl Core {
+    /// Takes batches from `decided`, up to the one that reaches `bytes`.
+    pub fn take_decided(&mut self, bytes: usize) -> Vec<(Position, Bytes)> {
+        let mut taken_bytes = 0;
+        let last = self.decided.iter().position(|(_, batch)| {
+            taken_bytes += batch.len();
+            taken_bytes >= bytes
+        });
+        self.decided.drain(..last.map_or(self.decided.len(), |last| last + 1)).collect()
+    }
+
     pub fn applied(&self) -> Position {
         self.applied
     }

@@ -17,6 +17,7 @@ use pactfs_types::{BlockId, CopyId};
 use parking_lot::Mutex;
 
 use super::index::{Condition, other_content};
+use super::pace::Pace;
 use super::part::{Part, Whole, wrong_checksum};
 use super::record::{PAGE_BYTES, Place, Record, Size, pages_of};
 use super::segments::Segments;
@@ -26,8 +27,6 @@ use super::{BlockStore, warn_if_unfreed};
 /// the page cache while the other waits for the disk.
 pub const LANES: usize = 3;
 const SMALL_BYTES_MAX: u32 = 256 << 10;
-/// The first of a group waits for the last, so a long queue is cut into several.
-const GROUP_BYTES_MAX: u64 = 8 << 20;
 /// Each holds the table of its block in memory: 16 KiB at most.
 const UPLOADS_MAX: usize = 4096;
 
@@ -46,6 +45,7 @@ struct Queue {
     parts: VecDeque<(Part, oneshot::Sender<Outcome>)>,
     bytes: u64,
     running: bool,
+    pace: Pace,
     /// The blocks of the group that is being written, and when it was begun.
     in_hand: Vec<BlockId>,
     moved_at: Instant,
@@ -104,7 +104,7 @@ impl Lane {
     pub fn run(&self, store: &BlockStore, lane: usize) {
         while let Some(group) = self.next_group(store.host.now()) {
             let mut writer = Writer { store, lane, uploads: &mut self.uploads.lock() };
-            let mut waiting = Vec::new();
+            let (mut waiting, bytes) = (Vec::new(), group.iter().map(|(part, _)| cost(part)).sum());
             for (part, answer) in group {
                 match writer.take(&part) {
                     Ok(Taken::Whole) => waiting.push((part.whole.block, answer)),
@@ -112,8 +112,12 @@ impl Lane {
                     Err(refusal) => _ = answer.send(Err(refusal)),
                 }
             }
+            let (began, will_sync) = (store.host.now(), writer.uploads.values().any(|upload| upload.unflushed));
             writer.commit(waiting);
             writer.flush_parts();
+            if will_sync {
+                self.queue.lock().pace.note(bytes, store.host.now() - began);
+            }
         }
     }
 
@@ -138,7 +142,7 @@ impl Lane {
         }
         queue.moved_at = now;
         let (mut group, mut bytes) = (Vec::new(), 0);
-        while bytes < GROUP_BYTES_MAX
+        while bytes < queue.pace.group_bytes()
             && let Some((part, answer)) = queue.parts.pop_front()
         {
             bytes += cost(&part);

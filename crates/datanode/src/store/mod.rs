@@ -7,6 +7,7 @@
 
 mod index;
 mod lane;
+mod pace;
 mod part;
 mod record;
 mod segments;

@@ -15,6 +15,7 @@ use std::io;
 use std::sync::Arc;
 
 use pactfs_host::File;
+use parking_lot::Mutex;
 use redb::{BackendError, StorageBackend};
 
 use super::{damage, is_damage};
@@ -26,17 +27,22 @@ const SECTOR_BYTES: usize = 512;
 const HEADER_BYTES_MAX: usize = SECTOR_BYTES - SUM_BYTES;
 /// Nothing uses the checksum of page 0, so its place can mark the file as condemned. That takes no new disk space.
 const CONDEMNED_OFFSET: u64 = 0;
+/// A sync gives the disk this many at a time, since the log's fsync waits behind all that the disk has been given.
+const PAGES_PER_PIECE: usize = 512;
 
-#[derive(Clone)]
-pub(super) struct CheckedFile(Arc<dyn File>);
+pub(super) struct CheckedFile {
+    file: Arc<dyn File>,
+    /// The numbers of the pages written since the last sync.
+    unsynced: Mutex<Vec<u64>>,
+}
 
 impl CheckedFile {
     pub fn over_empty(file: Arc<dyn File>) -> Self {
-        Self(file)
+        Self { file, unsynced: Mutex::default() }
     }
 
     pub fn open(file: Arc<dyn File>) -> io::Result<Self> {
-        let file = Self(file);
+        let file = Self::over_empty(file);
         let mut mark = [0; SUM_BYTES];
         file.read_at(CONDEMNED_OFFSET, &mut mark)?;
         if mark != [0; SUM_BYTES] {
@@ -49,7 +55,7 @@ impl CheckedFile {
 
     /// If a crash loses the mark, the next process finds the damage again when it reads that page.
     pub fn condemn(&self) {
-        if let Err(error) = self.0.write_at(CONDEMNED_OFFSET, &[0xff; SUM_BYTES]).and_then(|()| self.0.sync()) {
+        if let Err(error) = self.file.write_at(CONDEMNED_OFFSET, &[0xff; SUM_BYTES]).and_then(|()| self.file.sync()) {
             tracing::error!(%error, "cannot mark the database as damaged; empty this namenode's folder by hand");
         }
     }
@@ -75,13 +81,13 @@ impl CheckedFile {
         sector[..header.len()].copy_from_slice(header);
         let (header, stored) = sector.split_at_mut(HEADER_BYTES_MAX);
         stored.copy_from_slice(&sum(0, header));
-        self.0.write_at(page_offset(0), &sector)
+        self.file.write_at(page_offset(0), &sector)
     }
 
     fn read_at(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
         // A file cut short and a sector that cannot be read are both lost data.
         const EIO: i32 = 5;
-        self.0.read_at(offset, out).map_err(|error| {
+        self.file.read_at(offset, out).map_err(|error| {
             if error.kind() == io::ErrorKind::UnexpectedEof || error.raw_os_error() == Some(EIO) {
                 damage(error)
             } else {
@@ -93,12 +99,12 @@ impl CheckedFile {
 
 impl StorageBackend for CheckedFile {
     fn len(&self) -> Result<u64, BackendError> {
-        let size = self.0.size()?;
+        let size = self.file.size()?;
         Ok(size.saturating_sub(size.div_ceil((PAGES_PER_RUN + 1) * PAGE) * PAGE))
     }
 
     fn set_len(&self, len: u64) -> Result<(), BackendError> {
-        Ok(self.0.set_size(len + len.div_ceil(PAGES_PER_RUN * PAGE) * PAGE)?)
+        Ok(self.file.set_size(len + len.div_ceil(PAGES_PER_RUN * PAGE) * PAGE)?)
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
@@ -115,14 +121,24 @@ impl StorageBackend for CheckedFile {
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
         let Some(first) = first_page(offset, data.len()) else { return Ok(self.write_header(data)?) };
         for (number, page) in (first..).zip(data.chunks(PAGE as usize)) {
-            self.0.write_at(sum_offset(number), &sum(number, page))?;
-            self.0.write_at(page_offset(number), page)?;
+            self.file.write_at(sum_offset(number), &sum(number, page))?;
+            self.file.write_at(page_offset(number), page)?;
+            self.unsynced.lock().push(number);
         }
         Ok(())
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
-        Ok(self.0.sync()?)
+        let mut pages = std::mem::take(&mut *self.unsynced.lock());
+        pages.sort_unstable();
+        pages.dedup();
+        // The pieces adjoin, so they take in the pages of checksums too. The sync itself writes the last.
+        let mut start = 0;
+        for end in pages.into_iter().step_by(PAGES_PER_PIECE).skip(1).map(page_offset) {
+            self.file.write_back(start, end - start)?;
+            start = end;
+        }
+        Ok(self.file.sync()?)
     }
 }
 
