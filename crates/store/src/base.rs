@@ -12,17 +12,22 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use rustc_hash::FxBuildHasher;
 
+use crate::changes::Changes;
 use crate::engine::{self, Edit, Snapshot};
 use crate::layer::Layer;
-use crate::layout;
 use crate::span::Span;
 use crate::version::{Key, Version};
+use crate::{layout, parallel};
 
 const CACHE_BYTES: u64 = 128 << 20;
 const CACHE_SHARDS: usize = 64;
 const CACHED_ROW_OVERHEAD_BYTES: usize = 160;
 /// A scan that has stepped over this many versions of one row seeks past the rest.
 const STEPS_BEFORE_SEEK: usize = 16;
+/// A flush's threads take this many rows at a time.
+const ROWS_PER_JOB: usize = 4096;
+/// After this many new rows in a row, a flush asks where the next old one is, and looks for none before it.
+const NEW_ROWS_BEFORE_SEEK: usize = 8;
 
 pub(crate) struct Base {
     snapshot: Arc<dyn Snapshot>,
@@ -117,9 +122,21 @@ impl Base {
 
     /// The edits that bring the engine from this base to the end of the frozen layer just above it.
     pub fn edits_for(&self, layer: &Layer) -> Vec<Edit> {
-        let mut edits = vec![layout::header_edit(layer.position())];
-        layer.for_each(|key, changes| {
-            let ended = changes.is_written().then(|| self.read(&layout::current_key(key))).flatten();
+        let parts = layer.with_all(|rows| {
+            parallel::map(parallel::threads_for(rows.len()), rows.chunks(ROWS_PER_JOB), |rows| {
+                self.edits_for_rows(rows)
+            })
+        });
+        let mut edits: Vec<_> = parts.into_iter().flatten().chain([layout::header_edit(layer.position())]).collect();
+        // This sort merges runs that are in order already.
+        edits.sort_by(|a, b| a.key.cmp(&b.key));
+        edits
+    }
+
+    /// Both the rows and their edits are in order.
+    fn edits_for_rows(&self, rows: &[(Key, &Changes)]) -> Vec<Edit> {
+        let mut edits = Vec::with_capacity(rows.len());
+        for ((key, changes), ended) in rows.iter().zip(self.ended_by(rows)) {
             if let Some(ended) = ended {
                 if !changes.versions().last().is_some_and(Version::is_current) {
                     layout::remove(key, &ended, &mut edits);
@@ -134,9 +151,27 @@ impl Base {
             for version in changes.versions() {
                 layout::insert(key, version, &mut edits);
             }
-        });
+        }
         edits.sort_by(|a, b| a.key.cmp(&b.key));
         edits
+    }
+
+    /// For each row, the current version that its changes end.
+    fn ended_by(&self, rows: &[(Key, &Changes)]) -> impl Iterator<Item = Option<Version>> {
+        let (mut new_rows, mut gap_end) = (0, 0);
+        rows.iter().enumerate().map(move |(index, (key, changes))| {
+            if index < gap_end || !changes.is_written() {
+                return None;
+            }
+            let ended = self.read(&layout::current_key(key));
+            new_rows = if ended.is_none() { new_rows + 1 } else { 0 };
+            if new_rows == NEW_ROWS_BEFORE_SEEK {
+                let next = self.current_rows(&Span::new::<Key>(key..)).next();
+                gap_end = next.map_or(rows.len(), |(next, _)| rows.partition_point(|(key, _)| *key < next));
+                new_rows = 0;
+            }
+            ended
+        })
     }
 
     fn read(&self, stored: &[u8]) -> Option<Version> {
@@ -144,7 +179,7 @@ impl Base {
     }
 
     fn versions(&self, span: Span) -> impl Iterator<Item = (Bytes, Version)> + use<'_> {
-        (!span.is_empty()).then(|| self.snapshot.scan(&span)).into_iter().flatten().map(|entry| {
+        (!span.is_empty()).then(|| self.snapshot.scan(span)).into_iter().flatten().map(|entry| {
             let (stored, value) = self.or_stop(entry);
             (stored, self.or_stop(layout::decode_version(&value)))
         })

@@ -129,8 +129,7 @@ impl Checkpoint {
             Place::Current(key) => (Some(Bound::Excluded(key)), None),
             Place::Superseded(until, key) => (None, Some((*until, &key[..]))),
         };
-        let scan =
-            |start| self.view.scan(Span::new::<Bytes>((start, Bound::Unbounded), false), Position::NEWEST, usize::MAX);
+        let scan = |start| self.view.scan(Span::new::<Bytes>((start, Bound::Unbounded)), Position::NEWEST, usize::MAX);
         let superseded = self.view.superseded(superseded_after, Position::NEWEST);
         let superseded = superseded
             .map(|old| (old.key, Version { from: old.from, end: End::Until(old.until), value: old.value[..].into() }));

@@ -36,8 +36,7 @@ impl Holders {
     /// The caller expects to want about `wanted` keys.
     pub fn scan(&self, span: Span, wanted: usize) -> impl Iterator<Item = Key> {
         let groups = group_of(&span.start)..=span.end.as_deref().map_or(u8::MAX.into(), group_of);
-        span.orient(groups)
-            .flat_map(move |group| self.groups[group].scan(span.clone(), wanted.clamp(4, KEYS_PER_LOCK_MAX)))
+        groups.flat_map(move |group| self.groups[group].scan(span.clone(), wanted.clamp(4, KEYS_PER_LOCK_MAX)))
     }
 }
 
@@ -48,8 +47,7 @@ impl Group {
             if exhausted || span.is_empty() {
                 return None;
             }
-            let keys: Vec<Key> =
-                span.orient(self.sorted().range::<[u8], _>(span.bounds())).take(keys_per_lock).cloned().collect();
+            let keys: Vec<Key> = self.sorted().range::<[u8], _>(span.bounds()).take(keys_per_lock).cloned().collect();
             exhausted = keys.len() < keys_per_lock;
             span.pass(keys.last()?);
             Some(keys)

@@ -96,8 +96,8 @@ impl Layer {
         self.shard(key).read().get(key).map(look)
     }
 
-    /// Visits every changed row of a frozen layer, in the order of their keys.
-    pub fn for_each(&self, mut visit: impl FnMut(&[u8], &Changes)) {
+    /// Shows every changed row of a frozen layer, in the order of their keys.
+    pub fn with_all<T>(&self, look: impl FnOnce(&[(Key, &Changes)]) -> T) -> T {
         let shards: Vec<_> = self.shards.iter().map(|shard| shard.0.read()).collect();
         // Sorting copies of the keys, side by side, spares a cache miss for each comparison.
         let mut rows: Vec<_> = shards
@@ -106,7 +106,7 @@ impl Layer {
             .map(|(key, changes)| (Key::from_slice(key), changes))
             .collect();
         rows.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-        rows.into_iter().for_each(|(key, changes)| visit(&key, changes));
+        look(&rows)
     }
 
     /// The keys in `span` that have a version here. The caller expects to want about `wanted` of them.

@@ -23,7 +23,7 @@ const CURRENT: u8 = 1;
 const HISTORY: u8 = 2;
 const INDEX: u8 = 3;
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const POSITION_BYTES: usize = 8;
 /// Ends an escaped key. A zero byte within the key is followed by `0xff` instead.
 const TERMINATOR: [u8; 2] = [0, 0];
@@ -79,7 +79,7 @@ pub(crate) fn current_key(key: &[u8]) -> Key {
 
 pub(crate) fn current_span(span: &Span) -> Span {
     let end = span.end.as_ref().map_or(vec![CURRENT + 1], |end| current_key(end).into_vec());
-    Span { start: current_key(&span.start).into_vec(), end: Some(end), backwards: span.backwards }
+    Span { start: current_key(&span.start).into_vec(), end: Some(end), backwards: false }
 }
 
 pub(crate) fn row_of_current(stored: &[u8]) -> Key {
@@ -107,7 +107,7 @@ pub(crate) fn history_key(key: &[u8], from: Position) -> Vec<u8> {
 
 pub(crate) fn history_span(span: &Span) -> Span {
     let end = span.end.as_ref().map_or(vec![HISTORY + 1], |end| history_prefix(end));
-    Span { start: history_prefix(&span.start), end: Some(end), backwards: span.backwards }
+    Span { start: history_prefix(&span.start), end: Some(end), backwards: false }
 }
 
 /// A row's superseded versions that were written at or before `at`, newest first.

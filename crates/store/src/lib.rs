@@ -29,6 +29,7 @@ pub mod engine;
 mod holders;
 mod layer;
 mod layout;
+mod parallel;
 mod span;
 mod store;
 mod version;

@@ -11,7 +11,7 @@ pub struct Span {
 }
 
 impl Span {
-    pub(crate) fn new<K: AsRef<[u8]>>(range: impl RangeBounds<K>, backwards: bool) -> Self {
+    pub(crate) fn new<K: AsRef<[u8]>>(range: impl RangeBounds<K>) -> Self {
         let start = match range.start_bound() {
             Bound::Included(key) => key.as_ref().to_vec(),
             Bound::Excluded(key) => successor(key.as_ref()),
@@ -22,7 +22,7 @@ impl Span {
             Bound::Excluded(key) => Some(key.as_ref().to_vec()),
             Bound::Unbounded => None,
         };
-        Self { start, end, backwards }
+        Self { start, end, backwards: false }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -33,13 +33,9 @@ impl Span {
         (Bound::Included(&self.start), self.end.as_deref().map_or(Bound::Unbounded, Bound::Excluded))
     }
 
-    /// Keeps only the keys that the walk meets after `key`.
+    /// Keeps only the keys after `key`.
     pub(crate) fn pass(&mut self, key: &[u8]) {
-        if self.backwards {
-            self.end = Some(key.to_vec());
-        } else {
-            self.start = successor(key);
-        }
+        self.start = successor(key);
     }
 
     /// Turns an ascending iterator over the span in the span's direction.

@@ -70,20 +70,7 @@ impl Store {
 
     /// The first `limit` rows in `range` that the snapshot `at` sees. Fewer means that there are no more.
     pub fn scan<K: AsRef<[u8]>>(&self, range: impl RangeBounds<K>, at: Position, limit: usize) -> Vec<(Bytes, Row)> {
-        self.scan_span(Span::new(range, false), at, limit)
-    }
-
-    /// The last `limit` rows in `range`, greatest key first.
-    pub fn scan_back<K: AsRef<[u8]>>(
-        &self,
-        range: impl RangeBounds<K>,
-        at: Position,
-        limit: usize,
-    ) -> Vec<(Bytes, Row)> {
-        self.scan_span(Span::new(range, true), at, limit)
-    }
-
-    fn scan_span(&self, span: Span, at: Position, limit: usize) -> Vec<(Bytes, Row)> {
+        let span = Span::new(range);
         self.0.view.load().scan(span, at, limit).take(limit).map(|(key, version)| (key, version.into_row())).collect()
     }
 

@@ -40,11 +40,10 @@ impl View {
         }
         let mut keys: Vec<Peekable<_>> = keys.into_iter().map(Iterator::peekable).collect();
         let mut current_rows = self.base.current_rows(&span).peekable();
-        let backwards = span.backwards;
         std::iter::from_fn(move || {
             loop {
                 let heads = keys.iter_mut().filter_map(Peekable::peek).chain(current_rows.peek().map(|(key, _)| key));
-                let key = Key::from_slice(if backwards { heads.max() } else { heads.min() }?);
+                let key = Key::from_slice(heads.min()?);
                 for source in &mut keys {
                     source.next_if_eq(&key);
                 }

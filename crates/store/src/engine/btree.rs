@@ -3,21 +3,20 @@
 //! A successor is built under another name and renamed into place, so the file `rows` is always a whole database.
 
 use std::io;
-use std::ops::Bound;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use pactfs_host::Disk;
-use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::{Database, ReadableDatabase};
 
 use super::checked_file::CheckedFile;
 use super::patient_file::PatientFile;
+use super::trees::{self, Trees};
 use super::{Edit, Engine, Entries, Opened, Snapshot, Span, damage, is_damage};
 
 const FILE: &str = "rows";
 const SUCCESSOR_PREFIX: &str = "rows.next-";
-const TABLE: TableDefinition<&[u8], &[u8]> = TableDefinition::new("rows");
 /// Meant for branch pages and hot leaves. The kernel caches the rest, and gives that memory back when it is needed.
 const CACHE_BYTES: usize = 512 << 20;
 
@@ -30,8 +29,8 @@ pub struct BtreeEngine {
 }
 
 struct BtreeSnapshot {
-    table: ReadOnlyTable<&'static [u8], &'static [u8]>,
-    /// Dropping the database would close it under the table.
+    trees: Trees,
+    /// Dropping the database would close it under the trees.
     database: Arc<Database>,
     file: PatientFile,
 }
@@ -62,7 +61,7 @@ impl BtreeEngine {
         disk.sync_folder("")?;
         let latest = BtreeSnapshot::take(open_database(&file)?, file)?;
         // The store reads its header next, and could not start afresh on finding that damaged.
-        latest.table.first().map_err(from_redb)?;
+        latest.get(crate::layout::HEADER_KEY)?;
         Ok(Self { disk, latest, successor_name: None, successors_made: Arc::default() })
     }
 
@@ -117,8 +116,8 @@ impl Drop for BtreeEngine {
 
 impl BtreeSnapshot {
     fn take(database: Arc<Database>, file: PatientFile) -> io::Result<Arc<Self>> {
-        let table = database.begin_read().map_err(from_redb)?.open_table(TABLE).map_err(from_redb)?;
-        Ok(Arc::new(Self { table, database, file }))
+        let trees = Trees::open(&database.begin_read().map_err(from_redb)?).map_err(from_redb)?;
+        Ok(Arc::new(Self { trees, database, file }))
     }
 
     fn or_stop<T>(&self, result: io::Result<T>) -> T {
@@ -128,17 +127,11 @@ impl BtreeSnapshot {
 
 impl Snapshot for BtreeSnapshot {
     fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
-        Ok(self.table.get(key).map_err(from_redb)?.map(|value| Bytes::copy_from_slice(value.value())))
+        self.trees.get(key).map_err(from_redb)
     }
 
-    fn scan(&self, span: &Span) -> Entries<'_> {
-        match self.table.range(span.bounds()) {
-            Ok(range) => span.orient(range.map(|entry| {
-                let (key, value) = entry.map_err(from_redb)?;
-                Ok((Bytes::copy_from_slice(key.value()), Bytes::copy_from_slice(value.value())))
-            })),
-            Err(error) => Box::new(std::iter::once(Err(from_redb(error)))),
-        }
+    fn scan(&self, span: Span) -> Entries<'_> {
+        Box::new(self.trees.scan(span).map(|entry| entry.map_err(from_redb)))
     }
 
     fn condemn(&self) {
@@ -155,22 +148,7 @@ fn commit(database: &Database, edits: &[Edit]) -> Result<(), redb::Error> {
     // Saves the allocator's state, or a restart after a crash would walk the whole file. It also syncs the pages
     // before the header that points to them, which our checksums depend on.
     transaction.set_quick_repair(true);
-    let mut table = transaction.open_table(TABLE)?;
-    let last = table.last()?.map(|(key, _)| key.value().to_vec());
-    let (within, beyond) = edits.split_at(edits.partition_point(|edit| Some(&edit.key) <= last.as_ref()));
-    for Edit { key, value } in within {
-        match value {
-            Some(value) => table.insert(&key[..], &value[..])?,
-            None => table.remove(&key[..])?,
-        };
-    }
-    // Nearly all of an import goes this way, which descends the tree only once.
-    let mut end = table.upper_bound_mut(Bound::<&[u8]>::Unbounded)?;
-    for (key, value) in beyond.iter().filter_map(|edit| Some((&edit.key, edit.value.as_ref()?))) {
-        end.insert_before(&key[..], &value[..])?;
-    }
-    end.close()?;
-    drop(table);
+    trees::write(&transaction, edits)?;
     Ok(transaction.commit()?)
 }
 

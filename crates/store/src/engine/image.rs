@@ -93,7 +93,7 @@ impl Snapshot for Map {
         Ok(Map::get(self, key).cloned())
     }
 
-    fn scan(&self, span: &Span) -> Entries<'_> {
+    fn scan(&self, span: Span) -> Entries<'_> {
         span.orient(self.range::<[u8], _>(span.bounds()).map(|(key, value)| Ok((key.clone(), value.clone()))))
     }
 

@@ -6,6 +6,7 @@ mod btree;
 mod checked_file;
 mod image;
 mod patient_file;
+mod trees;
 
 use std::io;
 use std::sync::Arc;
@@ -30,7 +31,7 @@ pub trait Engine: Send + 'static {
 pub trait Snapshot: Send + Sync + 'static {
     fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>>;
     /// The span is not empty.
-    fn scan(&self, span: &Span) -> Entries<'_>;
+    fn scan(&self, span: Span) -> Entries<'_>;
     /// Sees to it, as far as the disk allows, that the next open discards this map.
     fn condemn(&self);
 }

@@ -9,6 +9,8 @@ use pactfs_types::batch::{Batch, Mutation};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::disk::FaultyDisk;
 use crate::model::Model;
@@ -132,8 +134,7 @@ impl Run {
                 let at = if is_mixed { Position::NEWEST } else { self.position(at) };
                 let rows: Vec<_> =
                     Model::after(&self.batches).rows(at).into_iter().filter(|(key, _)| range.contains(key)).collect();
-                assert_eq!(self.store.scan(range.clone(), at, limit), Vec::from_iter(rows.iter().take(limit).cloned()));
-                assert_eq!(self.store.scan_back(range, at, limit), Vec::from_iter(rows.into_iter().rev().take(limit)));
+                assert_eq!(self.store.scan(range, at, limit), Vec::from_iter(rows.into_iter().take(limit)));
             }
             Step::Superseded { after, until, limit } => {
                 let (after, until) =
@@ -176,6 +177,29 @@ fn check(open: Open, steps: Vec<Step>, is_mixed: bool) {
         run.check_everything(is_mixed);
     }
     assert_eq!(run.store.checkpoint().digest(), digest_without_flushing(&run.batches));
+}
+
+/// Large flushes use threads, and take short cuts through runs of new keys.
+#[test]
+fn large_flushes_of_runs_and_of_scattered_rows_behave_like_the_model() {
+    let (mut run, mut rng) = (Run::new(BTREE), SmallRng::seed_from_u64(0));
+    for _ in 0..6 {
+        let mut mutations = Vec::new();
+        while mutations.len() < 12_000 {
+            let (kind, first) = (rng.random_range(0..4u8), rng.random_range(0..20_000u32));
+            let (rows, stride) = (1 << rng.random_range(0..8), rng.random_range(1..4));
+            let removes = rng.random_range(0.0..1.0f64).powi(4);
+            for row in (first..).step_by(stride).take(rows) {
+                let key = Bytes::from([&[kind][..], &row.to_be_bytes()].concat());
+                let value = (!rng.random_bool(removes)).then(|| Bytes::from(vec![rng.random(); 20]));
+                mutations.push(if kind == 0 { Mutation::Set { key, value } } else { Mutation::Put { key, value } });
+            }
+        }
+        run.step(Step::Apply(mutations), false);
+        run.step(Step::Flush, false);
+    }
+    run.step(Step::Crash, false);
+    run.check_everything(false);
 }
 
 proptest! {

@@ -36,8 +36,7 @@ fn rows_with_thousands_of_versions_are_read_at_any_of_them() {
     for at in (1..=3000).step_by(37) {
         let expected = ["a", "b", "c"].map(|key| (bytes(key), bytes(&at.to_string())));
         let values = |rows: Vec<(Bytes, pactfs_store::Row)>| rows.into_iter().map(|(key, row)| (key, row.value));
-        assert!(values(store.scan("a".., Position(at), 9)).eq(expected.clone()));
-        assert!(values(store.scan_back("a".., Position(at), 9)).eq(expected.into_iter().rev()));
+        assert!(values(store.scan("a".., Position(at), 9)).eq(expected));
     }
     assert_eq!(store.superseded(None, Position::NEWEST, usize::MAX).len(), 3 * 2999);
     drop(store);
