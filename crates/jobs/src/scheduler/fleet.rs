@@ -39,6 +39,8 @@ pub(super) struct Worker {
     pub load: u32,
     /// Those, and the ones that are committing.
     pub attempts: FxHashSet<AttemptId>,
+    /// Those whose end was in its last message. It tells of them again if our answer is lost.
+    pub last_ended: FxHashSet<AttemptId>,
     pub pulse: Pulse,
     /// While it is suspect: those of its runs that jobs are doing without.
     pub suspicion: Option<Shelves>,
@@ -117,6 +119,7 @@ impl Worker {
             slots: enrol.slots.clamp(1, 1 << 16),
             load: 0,
             attempts: FxHashSet::default(),
+            last_ended: FxHashSet::default(),
             pulse: Pulse::default(),
             suspicion: None,
             wake: Arc::default(),

@@ -110,7 +110,7 @@ impl Active {
     fn report(self: &Arc<Self>, enrolment: Enrolment, updates: Vec<Update>) -> Answer {
         self.step(|board| {
             board.hear_from(enrolment).ok_or(Refusal::NotEnrolled)?;
-            updates.into_iter().for_each(|update| board.update(enrolment.worker, update));
+            board.note_updates(enrolment.worker, updates);
             Ok(Response::Done)
         })
     }

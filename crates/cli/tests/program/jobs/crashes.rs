@@ -193,6 +193,26 @@ fn a_long_outage_of_the_namenodes_runs_no_task_again() {
     assert_eq!(rig.status("patient").attempts, 2);
 }
 
+/// A worker hangs up on a scheduler that is silent for long, which was once taken for its death.
+#[test]
+fn a_pause_of_a_worker_or_of_the_schedulers_interrupts_nothing() {
+    let rig = rig_with_input(1);
+    let stages = format!("duplicates = false\nmap.command = '''{WAYPOINT}; waypoint running; cat'''");
+    rig.arm("running");
+    rig.sh(&format!("pactfs job submit {}", rig.spec("patient", "/in/0", &stages)));
+    rig.reach("running");
+    for (role, seconds) in [(Role::Worker, 2), (Role::Scheduler, 6)] {
+        rig.nodes(role).iter().for_each(|node| rig.pause(node).unwrap());
+        std::thread::sleep(Duration::from_secs(seconds));
+        rig.nodes(role).iter().for_each(|node| rig.resume(node).unwrap());
+        eventually("the worker was back", || rig.sh("pactfs status").contains("1 of 2 slots busy"));
+    }
+    rig.release("running");
+    rig.sh("pactfs job wait patient");
+    let status = rig.status("patient");
+    assert_eq!((status.attempts, status.counters.interrupted_attempts), (1, 0));
+}
+
 #[test]
 fn a_pause_of_its_worker_does_not_time_a_task_out() {
     let rig = rig_with_input(1);

@@ -39,21 +39,21 @@ impl Board {
         let enrolment = Enrolment { worker: name, term: self.term, number: self.serial };
         let mut worker = Worker::new(enrolment, &enrol, self.now.instant);
         if let Some(former) = self.fleet.workers.remove(&name) {
-            (worker.load, worker.attempts) = (former.load, former.attempts);
+            (worker.load, worker.attempts, worker.last_ended) = (former.load, former.attempts, former.last_ended);
         }
         let mut undelivered = worker.attempts.clone();
         self.fleet.workers.insert(name, worker);
         let concerned = [self.strike_off(name), self.credit(name, enrol.shelves)].concat();
         concerned.into_iter().for_each(|job| self.mind_runs(job));
-        for update in enrol.held {
+        for update in &enrol.held {
             undelivered.remove(&update.attempt.id);
             // The order may have been lost with the former enrolment.
             let was_told = self.live.get_mut(&update.attempt.id).is_some_and(|it| std::mem::take(&mut it.told_to_stop));
             if was_told {
                 self.stop(update.attempt.id);
             }
-            self.update(name, update);
         }
+        self.note_updates(name, enrol.held);
         for id in undelivered {
             let Attempt { job, task, .. } = self.live[&id].attempt;
             self.withdraw(id);

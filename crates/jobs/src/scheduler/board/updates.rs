@@ -10,9 +10,16 @@ use crate::scheduler::progress::{JobProgress, Phase};
 use crate::{AttemptOutcome, Interruption};
 
 impl Board {
-    pub fn update(&mut self, worker: NodeName, Update { attempt, progress }: Update) {
-        let Attempt { id, job, task, .. } = attempt;
+    /// Takes one message of a worker's.
+    pub fn note_updates(&mut self, worker: NodeName, updates: Vec<Update>) {
         self.trust(worker);
+        let ended = updates.iter().filter(|update| update.progress.is_final()).map(|update| update.attempt.id);
+        let known = std::mem::replace(&mut self.worker(worker).last_ended, ended.collect());
+        updates.into_iter().filter(|it| !known.contains(&it.attempt.id)).for_each(|it| self.update(worker, it));
+    }
+
+    fn update(&mut self, worker: NodeName, Update { attempt, progress }: Update) {
+        let Attempt { id, job, task, .. } = attempt;
         if !self.live.contains_key(&id) {
             self.remind(worker, job);
             let wants = |job: &JobProgress| job.phase != Phase::Ending && job.job.shuffle == attempt.shuffle;

@@ -144,7 +144,7 @@ impl Script {
 
     fn report(&mut self, attempt: Attempt, progress: Progress) {
         let worker = self.holders[&attempt.id];
-        self.step(|board| board.update(worker, Update { attempt, progress }));
+        self.step(|board| board.note_updates(worker, vec![Update { attempt, progress }]));
     }
 
     fn end(&mut self, attempt: Attempt, verdict: Verdict) {
@@ -235,6 +235,8 @@ fn only_a_tasks_own_failures_fail_the_job_and_each_counts_once() {
     }
     let first = script.poll()[0];
     script.end(first, Verdict::Failed("exited with status 1".into()));
+    let worker = script.holders[&first.id];
+    script.step(|board| board.note_updates(worker, vec![]));
     script.end(first, Verdict::Failed("exited with status 1".into()));
     assert!(script.chores.is_empty());
 

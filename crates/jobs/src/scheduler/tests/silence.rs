@@ -220,3 +220,14 @@ fn a_repeated_enrolment_changes_nothing_but_a_restart_loses_what_the_worker_held
     assert_ne!(script.apply(Application { process: 1, number: 0 }), enrolment);
     assert_eq!(script.interrupted(), 1);
 }
+
+#[test]
+fn an_ending_that_is_told_again_since_our_answer_was_lost_counts_once() {
+    let (mut script, attempt, _) = falling_silent();
+    let verdict = Verdict::Conflicted(String::new());
+    let ending = Ending { verdict, duration: Duration::ZERO, cpu_ms: 0, stderr: String::new() };
+    let progress = Progress::Ended(Arc::new(ending));
+    script.report(attempt, progress.clone());
+    (0..2).for_each(|_| script.enrol("w0", 1, vec![Update { attempt, progress: progress.clone() }]));
+    assert_eq!(script.interrupted(), 1);
+}
