@@ -11,7 +11,7 @@ use crate::blocks::held_key;
 use crate::chores::Chore;
 use crate::extents::{Extent, ExtentRow};
 use crate::key::{Key, Table};
-use crate::rows::{Counters, Entry, Inode, NAMED_PINS};
+use crate::rows::{Counters, Entry, Inode, NAMED_PINS, is_size_key};
 use crate::view::{View, decode};
 
 /// A file, and the end of one of its extents.
@@ -87,10 +87,10 @@ fn recount_inodes(view: View<'_>, totals: &mut Counters) -> Result<(), String> {
         }
     }
     if view.filesystem().is_some() {
-        let inodes = rows_in(view, Table::Inode).map(|key| key.parts().take());
+        let inodes = rows_in(view, Table::Inode).filter(|key| !is_size_key(key)).map(|key| key.parts().take());
         agree("inodes", links.keys().copied().collect::<Vec<InodeId>>(), inodes.collect())?;
     }
-    for table in [Table::Entry, Table::Size, Table::Extent, Table::Note, Table::Activity] {
+    for table in [Table::Entry, Table::Inode, Table::Extent, Table::Note, Table::Activity] {
         for inode in rows_in(view, table).map(|key| key.parts().take()).filter(|&inode| inode != NAMED_PINS) {
             agree(&format!("{table:?} row's inode {inode} exists"), true, view.row(&Inode::key(inode)).is_some())?;
         }

@@ -14,10 +14,8 @@ use smallvec::{SmallVec, smallvec};
 pub enum Table {
     /// (folder, name): what the name stands for.
     Entry = 1,
-    /// (inode): its kind and permissions.
+    /// (inode): its kind and permissions. (file, 0): its size, unless that is zero.
     Inode = 2,
-    /// (file): its size, unless that is zero.
-    Size = 3,
     /// (file, end offset): where a range of its bytes is stored.
     Extent = 4,
     /// (inode): its note, if it has one.
@@ -137,6 +135,10 @@ pub struct Parts<'a>(&'a [u8]);
 impl<'a> Parts<'a> {
     pub fn take<T: KeyPart>(&mut self) -> T {
         T::take(self)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     /// Passes over a part that the caller knows already.

@@ -54,8 +54,13 @@ impl Inode {
     }
 }
 
+/// Next to the inode's, so that one read from the disk brings both rows.
 pub(crate) fn size_key(file: InodeId) -> Key {
-    Key::new(Table::Size).with(file)
+    Inode::key(file).with(0u8)
+}
+
+pub(crate) fn is_size_key(key: &Key) -> bool {
+    key.is_in(Table::Inode) && !key.parts().skip::<InodeId>().is_empty()
 }
 
 pub(crate) fn note_key(inode: InodeId) -> Key {

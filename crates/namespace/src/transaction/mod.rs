@@ -29,8 +29,8 @@ use self::reads::{READS_MAX, Reads};
 pub(crate) use self::writes::Touch;
 use self::writes::Writes;
 use crate::commit::too_large;
-use crate::key::{Key, Table};
-use crate::rows::Inode;
+use crate::key::Key;
+use crate::rows::{Inode, is_size_key};
 use crate::sequencer::Draft;
 use crate::snapshot::Snapshot;
 use crate::view::{View, decode};
@@ -201,7 +201,7 @@ impl Transaction {
     /// Whether committing this may change what a reader of `contested` saw.
     pub fn changes(&self, contested: &Contested) -> bool {
         match contested {
-            Contested::Row(key) if key.is_in(Table::Size) => self.writes.contents.contains_key(&key.parts().take()),
+            Contested::Row(key) if is_size_key(key) => self.writes.contents.contains_key(&key.parts().take()),
             Contested::Row(key) => self.writes.rows.rows.contains_key(key),
             Contested::Inode(inode) => self.writes.touches.get(inode).is_some_and(|touch| touch.changed),
         }

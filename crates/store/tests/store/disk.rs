@@ -1,6 +1,6 @@
 //! A disk in memory that can fill up, rot, and show what a loss of power would leave.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -10,6 +10,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 const SECTOR_BYTES: usize = 512;
+const PAGE_BYTES: u64 = 4096;
 
 #[derive(Clone, Default)]
 pub struct FaultyDisk(Arc<Mutex<State>>);
@@ -22,12 +23,15 @@ struct State {
     writes_until_full: Option<usize>,
     /// While this is `Some`, it gathers what a loss of power just before each sync could leave.
     wrecks: Option<Vec<FaultyDisk>>,
+    most_pages_at_once: usize,
 }
 
 #[derive(Clone, Default)]
 struct Content {
     latest: Vec<u8>,
     synced: Vec<u8>,
+    /// Written, and not yet given to the disk.
+    dirty_pages: BTreeSet<u64>,
 }
 
 struct Handle(FaultyDisk, usize);
@@ -39,6 +43,11 @@ impl FaultyDisk {
 
     pub fn fill_after(&self, writes: Option<usize>) {
         self.0.lock().writes_until_full = writes;
+    }
+
+    /// The most that one call has given the disk to write.
+    pub fn longest_queue_bytes(&self) -> u64 {
+        self.0.lock().most_pages_at_once as u64 * PAGE_BYTES
     }
 
     pub fn wreck(&self) -> Self {
@@ -66,7 +75,7 @@ impl State {
         let names = if rng.random() { &self.names } else { &self.synced_names };
         let mut wreck = State::default();
         for (name, &index) in names {
-            let Content { latest, synced } = &self.files[index];
+            let Content { latest, synced, .. } = &self.files[index];
             let mut left = synced.clone();
             if rng.random() {
                 left.resize(latest.len(), 0);
@@ -76,7 +85,7 @@ impl State {
                 old[..bytes].copy_from_slice(&new[..bytes]);
             }
             wreck.names.insert(name.clone(), wreck.files.len());
-            wreck.files.push(Content { latest: left.clone(), synced: left });
+            wreck.files.push(Content { latest: left.clone(), synced: left, ..Content::default() });
         }
         wreck.synced_names = wreck.names.clone();
         FaultyDisk(Arc::new(Mutex::new(wreck)))
@@ -160,6 +169,7 @@ impl File for Handle {
         let (content, end) = (&mut state.files[self.1].latest, offset as usize + data.len());
         content.resize(end.max(content.len()), 0);
         content[offset as usize..end].copy_from_slice(data);
+        state.files[self.1].dirty_pages.extend(offset / PAGE_BYTES..(end as u64).div_ceil(PAGE_BYTES));
         Ok(())
     }
 
@@ -174,7 +184,17 @@ impl File for Handle {
         Err(io::ErrorKind::Unsupported.into())
     }
 
+    fn write_back(&self, offset: u64, bytes: u64) -> io::Result<()> {
+        let state = &mut *self.0.0.lock();
+        let pages = offset / PAGE_BYTES..(offset + bytes).div_ceil(PAGE_BYTES);
+        let dirty = &mut state.files[self.1].dirty_pages;
+        state.most_pages_at_once = state.most_pages_at_once.max(dirty.range(pages.clone()).count());
+        dirty.retain(|page| !pages.contains(page));
+        Ok(())
+    }
+
     fn sync(&self) -> io::Result<()> {
+        self.write_back(0, u64::MAX)?;
         let mut state = self.0.0.lock();
         state.before_sync();
         let content = &mut state.files[self.1];

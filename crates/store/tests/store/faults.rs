@@ -108,6 +108,15 @@ fn a_disk_that_fills_at_any_write_of_a_flush_loses_nothing() {
 }
 
 #[test]
+fn a_large_flush_reaches_the_disk_a_little_at_a_time() {
+    let (disk, store, _) = flushed_store(BTREE);
+    let new = fill(&store, &"x".repeat(2000));
+    store.flush().unwrap();
+    assert!(disk.longest_queue_bytes() < 3 << 20);
+    assert_eq!(digest_after_restart(BTREE, &disk.wreck()), new);
+}
+
+#[test]
 fn a_store_opens_and_answers_on_a_full_disk() {
     for open in [BTREE, IMAGE] {
         let (disk, _store, old) = flushed_store(open);
