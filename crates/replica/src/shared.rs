@@ -178,6 +178,11 @@ impl Core {
         self.tenure.as_ref().is_some_and(|ours| Arc::ptr_eq(ours, tenure))
     }
 
+    /// Whether we have been elected, and everyone waits for us to apply what came before.
+    pub fn is_taking_over(&self) -> bool {
+        self.tenure.as_ref().is_some_and(|tenure| self.applied < tenure.began_at)
+    }
+
     pub fn claim_tenure(&mut self) -> Option<Arc<Tenure>> {
         let ready = self.tenure.clone().filter(|tenure| !self.is_tenure_claimed && self.applied >= tenure.began_at)?;
         self.is_tenure_claimed = true;
