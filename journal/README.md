@@ -29,6 +29,8 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [the-night](the-night.md) | The baseline; then what was slow, in order, and what did not help? |
 | [waiting-for-a-core](waiting-for-a-core.md) | Why is a seventh of the processors idle during the night, and can priorities fill it? |
 | [starting-a-task](starting-a-task.md) | What does a task pay to start, and to call `pactfs`? |
+| [courier](courier.md) | Can a task call `pactfs` without starting it? |
+| [block-cache](block-cache.md) | Is it worth keeping the blocks to which small reads return? |
 | [jobs-exactly-once](jobs-exactly-once.md) | How does a job happen once, whoever dies? |
 | [scheduling](scheduling.md) | How are slots kept busy with short tasks, and stragglers found? |
 | [shuffle](shuffle.md) | Maps' output in the filesystem, or on the workers? |

@@ -69,6 +69,8 @@ On whole troubled nights the copy did less than we had reckoned. Three seeds, al
 Tasks use 3 to 5% less, and **the night's seconds show no gain**. We kept the copy for the CPU, and not the optimisation. The bare
 night has no such copy, which flatters us a little beside it.
 
+In the end the short commands [stopped loading it at all](courier.md).
+
 ## Not starting bash
 
 `bash -c :` cost 2.9 ms there. A command that is only a program and plain words is now started directly, as make does, and anything

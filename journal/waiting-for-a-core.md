@@ -39,6 +39,6 @@ the other side reads. It is now watched for room only when it is full (9edc53a).
 
 ## What is left
 
-Reasoned, not built. Keeping blocks on the worker would save one of a patch's three trips on four workers, and nothing on 500, where
-a worker seldom reads one block twice. Handing a task its file's block map would save another, but a patched file soon has 8,000
-extents, and fetching those would cost more than the task's 32 questions. Lending a waiting task's slot would break what `--slots` promises.
+[Keeping blocks on the worker](block-cache.md) has since saved one of a patch's three trips, and gained little. Lending a waiting task's slot would break what
+`--slots` promises. Not waking a task for a write's answer would save two of its six wake-ups, but every other participant would then have to wait for writes
+that are still in a socket; we judged 4 core-seconds not worth that risk (reasoned, not built).
