@@ -33,6 +33,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [block-cache](block-cache.md) | Is it worth keeping the blocks to which small reads return? |
 | [jobs-exactly-once](jobs-exactly-once.md) | How does a job happen once, whoever dies? |
 | [scheduling](scheduling.md) | How are slots kept busy with short tasks, and stragglers found? |
+| [silent-workers](silent-workers.md) | Is that worker dead, or only late? |
 | [shuffle](shuffle.md) | Maps' output in the filesystem, or on the workers? |
 | [cut-links](cut-links.md) | How does the shuffle survive lost links between workers, and need few of them? |
 | [jobs-review](jobs-review.md) | What did a second reader find, and are the changed fault tests as strict? |

@@ -75,6 +75,16 @@ In one night at 128, for a second only 41 slots of 256 were busy, and the schedu
 and samples grow as maps times reduces. It now takes about 1,024 for each range, starting elsewhere in each run. That night went from 11.4 s to 10.5 s, one run each, and the gap
 was gone. Locating each range in each run still grows the same way, and is the likely cause of a gap of 3 s at 500.
 
+We then timed that step by itself, with a throwaway test: 8,000 runs of 1,536 samples, and 1,800 ranges. Each pair cost two binary searches, and a write to another of 1,800 lists. Since 3942377 one pass over a run's samples finds all of its ranges,
+128 runs are walked side by side so that the answers are written in order, and four threads share the runs. The samples are sorted by a digit kept beside each. Alternately, on a machine at load 50, with new keys each time and the same routes from both:
+
+| seconds | before | 3942377 |
+|---|---|---|
+| choosing the ranges | 1.54, 1.78, 2.49 | 0.57, 0.54, 0.57 |
+| all of it | 7.05, 8.61, 9.65 | **1.37, 1.62, 1.65** |
+
+It still grows as maps times reduces, in time and in memory. Leaving the search to the holders would end that, but a reduce could then not know its input's size before fetching it, and a saved run has no holder (reasoned, not built).
+
 ## Stats on a store larger than memory
 
 We guessed that a few threads, each waiting for the disk, were the limit, and that the kernel's 8 MiB of read-ahead made it worse. Each variant started from an empty cache, one run each:
@@ -133,8 +143,8 @@ every namenode refuses, and while they are silent it asks again, for 14 s.
 
 Then `status` was always answered, but three runs of three still lost attempts: 1,136, 18 and 2. In the worst, after the coordinator was killed, every worker enrolled again within two seconds,
 and 111 were given up for 1.2 s of silence. Running their tasks again only adds to such a *crush*. So when more than an eighth of the workers, and more than 16, are late at once, the scheduler
-allows 10 s. Of three runs since, two passed, and **one failed**, having given up one worker. We have not mended that. The price showed at 500 machines, where a rack that froze during
-an outage was given up after 16 s.
+allows 10 s. Of three runs since, two passed, and **one failed**, having given up one worker. The price showed at 500 machines, where a rack that froze during
+an outage was given up after 16 s. That rule is gone; [silent-workers.md](silent-workers.md) says what took its place.
 
 Tasks now also run at a niceness of 5, below their worker's. On 32 machines of one core, two nights each took 11.2 and 10.7 s at 0, 11.6 and 9.8 s at 5,
 and 11.2 and 10.0 s at 19, which is no difference; but the needless duplicates were 9 and 5, then 2 and 0, then none. 19 would leave tasks nothing on a busy machine.
