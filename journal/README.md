@@ -13,6 +13,8 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [sessions-and-pins](sessions-and-pins.md) | What shows a transaction open, and keeps its snapshot, with no write to begin it? |
 | [client-resume](client-resume.md) | How does an open transaction outlive its coordinator? |
 | [metadata-rates](metadata-rates.md) | What limits creates, renames and stats a second? |
+| [patch-commits](patch-commits.md) | How does one sequencer keep up with thousands of tasks that patch shared files? |
+| [overload](overload.md) | Why did throughput sag at 16 times the load? |
 
 | blocks | the question |
 |---|---|

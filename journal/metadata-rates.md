@@ -63,6 +63,22 @@ The host was busy in the third pair. The targets are multiples of HDFS's rates i
   after step 1, with small batches applied in place, eight threads and a few counters for measuring. A night has few calls at a time, so there is no fight to remove. Of the time of their
   serving threads, a quarter is in the kernel, a fifth runs steps, a seventh is TLS handshakes, and 7% is the sequencer.
 
+### A second look
+
+Three more ideas, each on top of the one before, alternately with 2714ead on a quiet machine. All also have the changes of [patch-commits.md](patch-commits.md). Thousands a second:
+
+| | creates | renames | stats | processor seconds |
+|---|---|---|---|---|
+| 2714ead | 85, 86, 92 | 90, 91, 95 | 284, 288, 360 | 191, 186, 185 |
+| a task of its own releases the answers, in place of the sequencer | 87, 78, 94 | 90, 89, 94 | 316, 287, 373 | 190, 191, 180 |
+| and the sequencer has a thread to itself | 93, 86, 97 | 96, 83, 101 | 361, 257, 331 | 189, 200, 184 |
+| and thin link-time optimization, with 4 units of code generation | 91, 95, 92 | 99, 96, 95 | 294, 294, 353 | 181, 197, 186 |
+
+The thread may be worth 5% of creates, but the ranges overlap, so **none was kept**. Releasing was a tenth of the sequencer's time, and taking it away gained nothing: at 512 callers that thread is not the limit.
+
+A profile of the coordinator through half a night was as flat as before. Of its serving threads' time, 31% was in the kernel, 26% ran steps and 8% was the sequencer; its replica's threads, with 30% of all its time,
+spent 59% of theirs in the kernel. We saw nothing in it worth 1% of the night.
+
 ## Found on the way: 50 ms in every process
 
 A tenth of the replicas' time in that small night was AWS-LC seeding its generator by timing the processor, once in each process. So every command

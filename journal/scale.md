@@ -65,9 +65,9 @@ Afterwards we made that queue on one machine, with a throwaway driver and no tas
 others, on slower processors, so this is very likely its limit too. Most of the thread's time went to scanning extents: 32 scans to validate, and the same 32 again to see what is
 overwritten, each through the store's layers and up to 16 batches in flight. The thread that flushes the store was fully busy as well, and would be next.
 
-Commit 747902e, on the branch `sequencer-scans`, settles all decided batches at once and fetches no extent beyond a range's end. Alternately, on a machine at load 15 to 20, it made 1,198 and 1,203
-commits a second against 878 and 861. But `bench meta` then gave fewer renames (72, 63 and 62 thousand against 83, 82 and 76), and it came after the fault check's last run had begun, so **it is not on main**.
-Using validation's scans again for the overwriting would save about half of what is left (reasoned).
+Commit 747902e settled all decided batches at once and fetched no extent beyond a range's end. Alternately, on a machine at load 15 to 20, it made 1,198 and 1,203
+commits a second against 878 and 861. But `bench meta` then gave fewer renames (72, 63 and 62 thousand against 83, 82 and 76), and it came after the fault check's last run had begun, so we held it back.
+[patch-commits.md](patch-commits.md) says how the scans were done away with. Both changes went in with that.
 
 ## A wide sort's ranges
 
