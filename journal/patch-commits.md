@@ -8,9 +8,9 @@ then writing 32 ranges of one of eight files of 1 GiB. The sequencer's one threa
 
 ## Options
 
-Only the first and the last were built.
+Only the first and the last were built; the rest is reasoned, not measured.
 
-- **Cheaper scans** (747902e, never on main as such): let go of all decided batches at once, and fetch no row beyond a range's end. It gave 38% more.
+- **Cheaper scans** (747902e, of a branch that is gone): let go of all decided batches at once, and fetch no row beyond a range's end. It gave 38% more.
   Both changes are part of what we kept.
 - **Use validation's scans again.** It halves them at best, and does nothing for a write that read nothing.
 - **Scan in parallel before queueing**, and have the sequencer check only what changed since. It must then index every recent write of an extent by range, for as far
@@ -36,6 +36,7 @@ Alternately on a quiet machine of 32 cores. The driver is a throwaway, and check
 
 That is 2.6 times, against the 3 to 5 that we hoped for. The first run fell to 2,330 in its next two seconds, and the work ran out after about ten, so the rate over minutes is not known.
 The loss of renames that held 747902e back did not show. The sequencer and the flush are now both nearly full. Validation is 16% of the sequencer's time, and the rest is spread over writing a hundred rows for each commit.
+Cutting those rows' keys and values from one shared buffer might save a seventh of it. That was built but never timed, and so not kept.
 
 ## What went wrong
 
