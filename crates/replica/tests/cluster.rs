@@ -19,11 +19,16 @@ struct Trial {
     acknowledged: usize,
 }
 
+/// With no log kept for a namenode that is away, so that it must come back by a checkpoint.
 fn run(scenario: impl AsyncFnOnce(&mut Trial)) {
+    run_with(Config { absence_bytes_max: 0, ..Config::default() }, scenario);
+}
+
+fn run_with(config: Config, scenario: impl AsyncFnOnce(&mut Trial)) {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
     let trial = async {
         // So small that a few dozen batches trim the log and need a checkpoint of several pages.
-        let mut config = Config { segment_bytes: 4096, reserve_bytes: 512, retained_bytes: 0, ..Config::default() };
+        let mut config = Config { segment_bytes: 4096, reserve_bytes: 512, retained_bytes: 0, ..config };
         (config.flush_bytes, config.fetch_bytes, config.settings.recent_bytes) = (4096, 2048, 8192);
         let mut trial = Trial { cluster: Cluster::start(config), acknowledged: 0 };
         trial.write(40).await;
@@ -135,7 +140,7 @@ fn a_namenode_catches_up_from_an_empty_old_or_rotten_disk() {
 
 #[test]
 fn a_namenode_that_was_away_needs_no_checkpoint() {
-    run(async |trial| {
+    run_with(Config::default(), async |trial| {
         let [_, away, _] = trial.cluster.whole().await;
         trial.check().await;
         let import_note = trial.cluster.folder_of(&away).join("disk/log/import");
