@@ -2,7 +2,7 @@
 
 [docs/promises.md](../docs/promises.md) says what `faults/` checks and how. It was written without reading the system's
 code, from the design, the interface, `--help`, the documents and the nodes' logs. Its limits were set before their first
-runs and have not changed. The last two runs, on the final code, are [with the promises](../docs/promises.md#what-was-checked).
+runs and have not changed; the one rule that has is [below](#when-a-mount-may-fail). The last two runs, on the final code, are [with the promises](../docs/promises.md#what-was-checked).
 
 ## What ran
 
@@ -30,6 +30,12 @@ runs and have not changed. The last two runs, on the final code, are [with the p
 | **one machine**, seed 3001 | **`799c8c8`** | **60.4** | **879** | 504,720 | 6,694 | held |
 | 15 machines, seed 3101 | `799c8c8` | 9.7 | | 41,181 | 398 | [spoilt](#a-spoilt-run) |
 | **15 machines**, seed 3102 | **`799c8c8`** | **30.0** | 127 | 303,417 | 3,133 | held |
+| *From here on with tables, Python, locks, mappings and `sendfile`* | | | | | | |
+| seeds 4001-4003, two with chosen faults | `197fb5f` | 12.2 | 189 | 91,354 | 946 | held, and [missed a bug](#what-we-got-wrong-and-what-is-missing) |
+| seed 4004 | `99628b7` | 8.2 | 104 | 74,495 | 739 | held |
+| seeds 4005, 4006 | `39889a8` | 10.5 | 149 | 99,544 | 970 | held |
+| seed 4007; and 4008, with chosen faults and enough log to need checkpoints | `c363d1f` | 12.9 | 163 | 101,312 | 1,004 | held |
+| seed 4009 | `4fa02ba` | 6.0 | 72 | 60,478 | 574 | held |
 
 The 13 machines were virtual: a core for each of 3 namenodes, 2 arbiters with schedulers, 5 datanodes and 2 workers, and 3
 cores for the clients. Their power cuts dropped all that had not been synced. Their faults came one after another.
@@ -134,7 +140,30 @@ read the report, not only the verdict.
 
 Two more were planted from outside, by preloading a library. With `fsync` doing nothing, a power cut on one machine lost
 acknowledged commits, so those power cuts are real. With datanodes unable to unlink or punch holes, `reclaim` failed.
-No planted bug set off `stale` or `repair`: only the hand-made histories in `faults/tests` show that those can fail.
+
+None of those set off `stale` or `repair`, so four of the simulator's mutants were borrowed. Each had 1.5 minutes at `6d7a21c`.
+
+| planted bug | reported as |
+|---|---|
+| An abort is answered without being recorded | `stale` 23 times, `outcome` |
+| Repair makes no third copy | `repair` |
+| A commit does not check the ranges that it read | `serializable` 232 times |
+| A replay after a failover leaves out the reads | `serializable` 25 times |
+
+The first needed one more fact in the record: that `txn abort` had exited 0. No planted bug sets off `apart`, or the races
+with locks and shared mappings: only the hand-made histories in `faults/tests` show that those can fail.
+
+## When a mount may fail
+
+The first rule excused any error in work that overlapped the killing or long pause of any mount. That was wrong: a race keeps
+the mounts that it began with, so its later calls on a dead one must fail. `3627254` mended that by excusing every error since the
+race began, which was wider than need be. Since `6d7a21c` the record names each mount's process, and an early error is excused only
+
+- if we had killed that very mount, and the error is one that the kernel gives for a dead mount; or
+- if the work overlapped a pause of that very mount for its whole lease.
+
+A second reader found this as strict as the first rule, but for calls on a dead mount. One looseness is left from the first: a race does
+not know which side an error came from, so a live mount's `ENOTCONN` passes if the other was killed.
 
 ## Changed fault tests
 
@@ -148,6 +177,10 @@ Each was read by someone who did not write it. [speed-review.md](speed-review.md
 | `660d414`: the simulator judges the outcomes of readers | Stricter. |
 | `55f6234`: scheduler tests lose a run because its holder cannot save it | As strict. The assertions are the same, and the old cause has new tests. |
 | `3cb97e7`: zeros in a growing file are looked for on every kernel; `fio` maps files only from Linux 6.6 | Stricter for the first. The second is looser before 6.6, where the mount now refuses shared mappings. |
+| `a75bfa9`, `2714ead`, `99c00c1`: `scripts/crowd` fails on any interrupted attempt, task handed out again, worker given up or scheduler deposed | Stricter than before `7c2c3d2`. It still fails on the counter of interruptions, from which nothing is taken back any more, and it proves that its logs would show a loss. Workload and timing are the same. What the scheduler calls lost has changed, though: a worker that is only suspected, or an order that never reached its worker, now interrupts nothing, and passes unless a task is started twice. |
+| `2714ead`: the scheduler's tests of silence | As strict, for a new design. The silent worker's task must move in 1.3 s, not 2, and the paused scheduler is paused for longer. The test that late workers are given up within 11 s went with that rule; new ones demand a stand-in within 2 s, and giving up at 30 s. |
+| `9e35912`: more log is kept for a namenode that is away | The assertions are unchanged, and the simulator keeps no more than before in half of its seeds. But the replica's cluster tests inherited the new default, so a killed or paused node no longer needed a checkpoint in them. That was put back as it had been, but for the one new test. |
+| `f74026e`, `d86d01b`, `d07bceb` and others | Renames and added tests only. |
 
 ## What we got wrong, and what is missing
 
@@ -163,5 +196,10 @@ Each was read by someone who did not write it. [speed-review.md](speed-review.md
   target's size is not tested here.
 - **Four workers are too few for the livelock of 484.** Before `55f6234`, cut links only slowed six jobs to 32 s, which passes.
   After it they took 7 to 11 s.
+- **Reading a growing file by `sendfile` was not enough.** Seeds 4001-4003 ran 120 such races on a mount that could copy zeros, and saw
+  none. Its mender found that it takes a file kept open, with a `chmod` or `stat` beside it. A race of that shape saw zeros in
+  6 tries of 25 at `197fb5f`, and in none of 40 at `99628b7`.
+- **A run of a few minutes never needs a checkpoint**, since all of its log is kept, and an empty disk catches up from that.
+  Seed 4008 was given a bulk of long names first, and fetched 13.
 - The mount's `ESTALE` on opening a file that keeps being replaced was known, and this check never met it.
 - On one machine only the wall clock jumps, and a power cut never tears a write.
