@@ -10,6 +10,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [log-and-catch-up](log-and-catch-up.md) | How does a checked protocol survive real disks and long logs? |
 | [concurrency-control](concurrency-control.md) | How are transactions serializable with no locks? |
 | [database](database.md) | A B-tree or a merge tree? |
+| [disk-waits](disk-waits.md) | What does a commit's fsync wait behind, and how does the store keep up? |
 | [sessions-and-pins](sessions-and-pins.md) | What shows a transaction open, and keeps its snapshot, with no write to begin it? |
 | [client-resume](client-resume.md) | How does an open transaction outlive its coordinator? |
 | [metadata-rates](metadata-rates.md) | What limits creates, renames and stats a second? |

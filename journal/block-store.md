@@ -81,6 +81,8 @@ Same machine, same noise, three alternating runs unless it says otherwise.
 - **Deleting is not free.** The night's mix ran at 1463, 2321 and 2688 MB/s without its deletions, and at 1348, 1680 and
   2076 with them, while the machine was growing quieter. We did not separate the fsync, the hole and the discard.
 
+Groups were later [measured in time rather than bytes](disk-waits.md), for the neighbour's sake on a slow disk.
+
 ## Decisions that were reasoned, not measured
 
 - **One fsync for bytes and slot together.** A crash may then keep a slot and lose its bytes. So a slot gets a one-byte

@@ -81,6 +81,7 @@ kind gave 1.1M to 1.7M; the first scan of a kind now pays for the keys that came
 meant to speed up the flush, and the gain, 27,100 to 28,400 files a second, is within the noise.
 
 **The flush is the limit on sustained writes**: one thread, 150,000 to 300,000 rows a second, with no single hot spot left.
+It has [since been shared among threads](disk-waits.md#a-faster-flush).
 
 ## Testing
 

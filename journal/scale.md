@@ -106,7 +106,7 @@ inode and the size. So we tried warming the cache faster, by reading around each
 | 256 KiB | nn1 | 19,200, 44,400, 55,800 | 12.3 |
 
 That looks like a gain, but it is one run each on two different machines, and on a store many times the memory it would evict more than it brings. **None of these was kept.**
-Next would be to measure 16 KiB properly, and to keep a file's size in its inode's leaf.
+Next would be to measure 16 KiB properly, and to keep a file's size in its inode's leaf, which [has since been done](disk-waits.md#a-size-next-to-its-inode).
 
 One run found a worse fault by accident. All 500 datanodes had been away for longer than the grace, and when they returned **a write waited 9.3 s**. Each wanted its inventory flat out, and
 slices were read from the cold disk under one lock, on the threads that serve commits. A power cut would do the same. Slices are now read on other threads, two at a time, and a datanode that cannot have
