@@ -17,8 +17,8 @@ Five words each named two things on those paths. The rarer use was renamed, in `
 | view | the members that vote | the client's *outside* of any transaction |
 
 `View` still also means rows as one reader sees them, and some private types share a name across crates; ARCHITECTURE.md says so of the two
-that a reader meets. A search for repeated runs of six lines found two that were the same to the letter, both declarations. A search for
-public items that only tests use found three. We found no hand-written code that a library should replace.
+that a reader meets. A search for repeated runs of six lines found two short ones that were the same to the letter. A search for
+public items that only tests use found three, of which the store's backward scan has gone. We found no hand-written code that a library should replace.
 
 ## What was found
 
@@ -29,7 +29,8 @@ public items that only tests use found three. We found no hand-written code that
 | A datanode's files could be read by every account, in a folder made by hand | See [first-use](first-use.md#the-second-trial) | `f5f5bb8` |
 
 The lesson of the first is that moving code into a server turns each of its panics into an outage. The courier's commands are tested
-against the whole program's, with some hostile flags, but they are not fuzzed.
+against the whole program's, with some hostile flags. Once, at `cbb6f1e`, a task also ran 5,700 random command lines on a worker built with overflow
+checks. 770 got past the flags, and none stopped it. That is not in the suite.
 
 What we tried to break, and could not:
 
@@ -42,6 +43,9 @@ What we tried to break, and could not:
 | A courier that falls back on the whole program | It does so only before stdin is touched or anything is printed, and an input without its end is never stored |
 | Suspected workers | They change who runs what, and when. Wins and saved runs are still learnt only from commits |
 | The log kept for an absent namenode | It only ever keeps more than the store needs, and nothing when space is short |
+| The store's flush on four threads | Each thread has trees of its own in one redb transaction, and writes still reach the file under one lock. The simulator never runs this, so we ran its test on 60 more seeds at three times the size |
+| Writing a flush back in pieces | The same fsync ends it, and an error from any piece stops the node |
+| Sizes beside their inodes | Ids are self-delimiting, and only the audit scans that table |
 | A wide sort's ranges in one pass | Split points ascend, and a test compares each range with the old search |
 
 ## What remains, by reading
@@ -59,4 +63,6 @@ What we tried to break, and could not:
 | `6d7a21c`: a mount's error is excused only for what was done to that very mount | Stricter than `3627254`, and than the rule before it, which excused any error while any mount was broken. It newly excuses one thing, as it must: a later call on a mount that the harness has killed, if it fails as a dead mount's calls do |
 | `6d7a21c`, `15d1ca1`: patches of shared files, locks, mappings, `sendfile` and Python join the fault check's load | Added, with their own rules; nothing was taken away. A seed now tells another story |
 | `2714ead`: three scripted tests of silent workers moved to `silence.rs` | Two are as strict, and stand-ins must now start within 1.3 s instead of 2. The other tested the rule for a crush, which is gone, and two tests of the new rule replace it |
+| `9e35912`, `cbb6f1e`: log is kept for an absent namenode | The first quietly spared the replica's tests their checkpoints, by mending the cause. Its author noticed, and the second has them fetch checkpoints again |
+| `6419303`: the fault check's tasks use the courier's commands | Added, with its own rule |
 | `8561955`: the night and the storm check more of their outputs | Stricter |

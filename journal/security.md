@@ -65,9 +65,9 @@ Those marked * were mended on reading alone, so their tests have never been seen
 
 All by reading, unless a figure is given.
 
-- **An interactive transaction can starve.** The coordinator gives a turn only to one that it can run again by itself:
-  one whose first request commits. One that reads, thinks for 0.1 s and then writes lost 21 times of 21 to four
-  writers. A turn for it would mean making others wait for a client, which the design rules out.
+- **An interactive transaction could starve.** One that read, thought for 0.1 s and then wrote lost 21 times of 21 to four
+  writers. Such work has since been given [turns](concurrency-control.md), of two seconds at most. Slower work can still starve.
+- **A worker parses its tasks' commands**, since [the courier](courier.md). A panic there would stop it.
 - **No quotas, and no fair share of the coordinator's time.** A user can fill the disks, open any number of connections
   (each may hold a few hundred MiB), send paths through 40 long links, or have thousands of receipts checked in the
   sequencer again and again. One user can take all the snapshots that users share, or plan 1,000 jobs of 2 million
