@@ -11,22 +11,26 @@ Handing a task its file's block map would save the first trip. We had called tha
 30,000 extents, to save 32 questions. Only the changes since a worker last asked would be small enough, and nothing indexes those.
 
 Keeping blocks saves the second trip, and cannot be wrong: a block never changes, and each read still asks which blocks it may see. The danger is fetching a MiB for every 8 KiB
-wanted. So a [MiB is fetched](../crates/client/src/cache.rs) only at its fourth small read, by when those have cost about as much. The worst pattern, four reads of each MiB and no more, fetches nine times
-the bytes that it did. A worker keeps 32 MiB for each slot, any other client 64 MiB, and both give it all back after a few idle seconds.
+wanted. So a MiB was fetched only at its fourth small read, by when those have cost about as much. The worst pattern, four reads of each MiB and no more, fetches nine times
+the bytes that it did. A worker kept 32 MiB for each slot, any other client 64 MiB, and both gave it all back after a few idle seconds.
 
 ## What it gave
 
 Less than we expected. In a night, 87% of the patch tasks' reads were served from memory. But with the courier in both, alternately:
 
-| | without | with: **kept** |
+| | without | with |
 |---|---|---|
 | troubled nights on an idle machine, s | 9.44, 10.06, 10.08 | 10.70, 9.54, 9.85 |
 | a patch task in those, ms | 136, 150, 150 | 151, 132, 137 |
 | nights of patch jobs alone, at load 80, s | 5.3, 5.6, 5.5 | 4.1, 6.0, 5.0 |
 | all processes' CPU in those, core-seconds | 57.6, 59.1, 56.7 | 53.5, 58.3, 53.6 |
 
-So it saves about 3 core-seconds a night, and **the night's seconds show no clear gain**. We kept it for the CPU and for the datanodes' sake, knowing that the case is weak. On hundreds of
-workers one seldom reads a block four times, and it should do nothing.
+So it saved about 3 core-seconds a night, and **the night's seconds showed no clear gain**. We kept it at first, reasoning that on many machines a worker seldom reads a block four times,
+so that it would do nothing there.
+
+That overlooked the sizes in between. On 32 machines a worker reads each MiB just a few times, which is the worst pattern, and a patch task there took 341 ms where it had taken 200. Those were
+other machines, with a lossier network, so the cache is only the suspect. But a gain that we could hardly measure was not worth that doubt, or 256 MiB. **It was removed.** It came in 9f4b324, and 2ef25bf
+is the last commit that has it.
 
 We had guessed that the datanode was half of a read's wait. Timed on the busy machine, with the cache, a read waits 3.1 ms for the coordinator on average and 0.5 ms for its bytes. What is left is
 [waiting for a core](waiting-for-a-core.md).

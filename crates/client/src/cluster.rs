@@ -11,7 +11,6 @@ use pactfs_types::{Error, Result};
 
 use crate::Options;
 use crate::blocks::Budgets;
-use crate::cache::BlockCache;
 use crate::codec::Codec;
 use crate::datanodes::Datanodes;
 
@@ -26,7 +25,6 @@ pub struct Cluster {
     pub link: CoordinatorLink,
     pub datanodes: Arc<Datanodes>,
     pub budgets: Budgets,
-    pub cache: BlockCache,
     pub codec: Codec,
 }
 
@@ -36,8 +34,7 @@ impl Cluster {
         let link = CoordinatorLink::new(&host, &network, roster);
         let datanodes = Datanodes::new(host.clone(), network, link.clone(), options.clone());
         let codec = Codec::new(host.clone(), options.compress);
-        let cache = BlockCache::new(host.clone(), options.cache_bytes_max);
-        Arc::new(Self { budgets: Budgets::new(&options), cache, codec, host, options, link, datanodes })
+        Arc::new(Self { budgets: Budgets::new(&options), codec, host, options, link, datanodes })
     }
 
     /// When to give up on something begun now.

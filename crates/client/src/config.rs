@@ -78,8 +78,6 @@ pub struct Options {
     pub buffer_bytes_max: u32,
     /// The most bytes of whole blocks on their way to datanodes; but three blocks may go at once whatever their size.
     pub upload_bytes_max: u32,
-    /// The most bytes of blocks kept for the small reads that keep returning to them.
-    pub cache_bytes_max: usize,
     /// Whether to compress what this client writes. It reads either kind.
     pub compress: bool,
 }
@@ -105,7 +103,6 @@ impl Default for Options {
             last_copies_grace: Duration::from_millis(25),
             buffer_bytes_max: 64 << 20,
             upload_bytes_max: 48 << 20,
-            cache_bytes_max: 64 << 20,
             compress: true,
         }
     }

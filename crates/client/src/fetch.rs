@@ -1,12 +1,11 @@
 //! Getting ranges of blocks from datanodes, verified.
 //!
 //! Ranges are widened to whole chunks and merged into spans, and the spans given to one datanode share a request.
-//! No span leaves its [cell](crate::cache), so a large block is read from all of its copies at once.
 //! A span whose copy is bad, missing or stalled moves to its next copy. No byte is returned before its chunk's sum,
 //! which the writer made, has been checked. A chunk that passes and yet does not decompress is the same in every
 //! copy, so no other is tried.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,12 +15,13 @@ use pactfs_compression::StoredChunks;
 use pactfs_types::datanode::{BlockRange, GET_BYTES_MAX, ReadPermit, Refusal, Request, Response};
 use pactfs_types::{BlockId, NodeName, Result, checksum};
 
-use crate::cache::{Advice, CELL_BYTES};
 use crate::cluster::Cluster;
 use crate::codec::Codec;
 use crate::datanodes::{CallFailure, Lane, Peer};
 use crate::race::{Progress, Race};
 
+/// No span crosses a multiple of this, so a large block is read from all of its copies at once.
+const SPAN_BYTES_MAX: u32 = 1 << 20;
 const GET_RANGES_MAX: usize = 1024;
 /// About what one more request costs. Below this it is better to add to a request than to spread the load.
 const REQUEST_WORTH_BYTES: usize = 256 << 10;
@@ -33,16 +33,9 @@ pub struct Source {
 }
 
 /// Not empty, and within a block that has a source.
-#[derive(Clone)]
 pub struct Want {
     pub block: BlockId,
     pub range: Range<u32>,
-}
-
-impl Want {
-    fn shares_cell_with(&self, other: &Self) -> bool {
-        self.block == other.block && self.range.start / CELL_BYTES == other.range.start / CELL_BYTES
-    }
 }
 
 #[derive(Clone, Debug)]
@@ -68,43 +61,9 @@ pub async fn fetch(
     sources: &BTreeMap<BlockId, Source>,
     wants: &[Want],
 ) -> Result<Vec<Result<Vec<Bytes>, Miss>>> {
-    let (mut spans, mut needed) = (Vec::new(), Vec::new());
-    let mut cells_to_keep = BTreeSet::new();
-    let advise = |spans: &[Want]| match spans {
-        [span] => cluster.cache.advise(span, sources[&span.block].bytes),
-        _ => Advice::Fetch,
-    };
-    let cover = cover(sources, wants);
-    for in_one_cell in cover.chunk_by(Want::shares_cell_with) {
-        match advise(in_one_cell) {
-            Advice::Kept(data) => spans.push((in_one_cell[0].clone(), Ok(data))),
-            Advice::Fetch => needed.extend_from_slice(in_one_cell),
-            Advice::FetchCell(cell) => {
-                cells_to_keep.insert(needed.len());
-                needed.push(cell);
-            }
-        }
-    }
-    if !needed.is_empty() {
-        for (index, (span, data)) in from_datanodes(cluster, sources, needed).await?.into_iter().enumerate() {
-            if let (Ok(data), true) = (&data, cells_to_keep.contains(&index)) {
-                cluster.cache.keep(&span, data);
-            }
-            spans.push((span, data));
-        }
-    }
-    spans.sort_by_key(|(span, _)| (span.block, span.range.start));
-    Ok(wants.iter().map(|want| cut_out(&spans, want)).collect())
-}
-
-async fn from_datanodes(
-    cluster: &Cluster,
-    sources: &BTreeMap<BlockId, Source>,
-    spans: Vec<Want>,
-) -> Result<Vec<Fetched>> {
     let names: Vec<NodeName> = sources.values().flat_map(|source| source.datanodes.iter().copied()).collect();
     cluster.datanodes.learn(&names, cluster.deadline()).await?;
-    let spans = spans.into_iter().map(|want| {
+    let spans = cover(sources, wants).into_iter().map(|want| {
         let mut untried: Vec<_> =
             sources[&want.block].datanodes.iter().filter_map(|&name| cluster.datanodes.peer(name)).collect();
         let turn = cluster.host.random() as usize % untried.len().max(1);
@@ -113,7 +72,8 @@ async fn from_datanodes(
     });
     let mut fetch = Fetch { sources, spans: spans.collect(), gets: Vec::new(), calls: Race::new() };
     fetch.run().await;
-    Ok(decompress(&cluster.codec, fetch.spans).await)
+    let spans = decompress(&cluster.codec, fetch.spans).await;
+    Ok(wants.iter().map(|want| cut_out(&spans, want)).collect())
 }
 
 /// A span, and its bytes as they were written.
@@ -143,14 +103,16 @@ fn cover(sources: &BTreeMap<BlockId, Source>, wants: &[Want]) -> Vec<Want> {
     for &Want { block, ref range } in wants {
         let Range { mut start, end } = checksum::whole_chunks(range.clone(), sources[&block].bytes);
         while start < end {
-            let cut = end.min((start / CELL_BYTES + 1) * CELL_BYTES);
+            let cut = end.min((start / SPAN_BYTES_MAX + 1) * SPAN_BYTES_MAX);
             pieces.push(Want { block, range: start..cut });
             start = cut;
         }
     }
     pieces.sort_unstable_by_key(|piece| (piece.block, piece.range.start));
     pieces.dedup_by(|next, span| {
-        let joins = next.shares_cell_with(span) && next.range.start <= span.range.end;
+        let same_cell =
+            next.block == span.block && next.range.start / SPAN_BYTES_MAX == span.range.start / SPAN_BYTES_MAX;
+        let joins = same_cell && next.range.start <= span.range.end;
         if joins {
             span.range.end = span.range.end.max(next.range.end);
         }

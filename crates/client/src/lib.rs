@@ -38,7 +38,6 @@
 mod backend;
 mod backoff;
 mod blocks;
-mod cache;
 mod change;
 mod client;
 mod cluster;

@@ -86,28 +86,3 @@ async fn a_stream_gives_exactly_the_range_asked_for() {
         assert!(read == data[start..end], "{length} bytes from {offset}");
     }
 }
-
-#[tokio::test]
-async fn small_reads_that_keep_returning_to_a_block_stop_asking_datanodes() {
-    for (cache_bytes_max, gets) in [(4 << 20, 8), (0, 200)] {
-        let (stage, data) = (Stage::new("aaa", Options { cache_bytes_max, ..patient() }), text(2 * BLOCK_BYTES));
-        stage.client.put(&path("/a"), data.clone()).await.unwrap();
-        for offset in (0..200).map(|nth| nth * 37 % 128 * 1024) {
-            let read = stage.client.read_range(&path("/a"), offset as u64, 1000).await.unwrap();
-            assert_eq!(read, data[offset..][..1000]);
-        }
-        assert_eq!(stage.world().disks.iter().map(|disk| disk.gets).sum::<usize>(), gets);
-    }
-}
-
-#[tokio::test]
-async fn rot_elsewhere_in_a_block_never_fails_a_small_read() {
-    let (stage, data) = (Stage::new("aaa", patient()), noise(BLOCK_BYTES));
-    stage.client.put(&path("/a"), data.clone()).await.unwrap();
-    for stored in stage.world().disks.iter_mut().flat_map(|disk| disk.blocks.values_mut()) {
-        stored.table[1].sum ^= 1;
-    }
-    for _ in 0..20 {
-        assert_eq!(stage.client.read_range(&path("/a"), 0, 10).await.unwrap(), data[..10]);
-    }
-}

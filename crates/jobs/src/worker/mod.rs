@@ -71,26 +71,12 @@ pub struct WorkerConfig {
     pub sort_bytes: usize,
     /// The memory for maps' runs that wait for their reduces. Further ones go to the disk.
     pub shelf_bytes: usize,
-    /// The memory for blocks to which tasks' small reads keep returning.
-    pub cache_bytes: usize,
 }
 
 impl WorkerConfig {
     pub fn new(name: NodeName, roster: Roster, folder: PathBuf, slots: u32, host: String, addr: String) -> Self {
         let shelf_bytes = slots.min(16) as usize * (32 << 20);
-        let cache_bytes = shelf_bytes;
-        Self {
-            name,
-            roster,
-            folder,
-            slots,
-            host,
-            addr,
-            task_accounts: None,
-            sort_bytes: 64 << 20,
-            shelf_bytes,
-            cache_bytes,
-        }
+        Self { name, roster, folder, slots, host, addr, task_accounts: None, sort_bytes: 64 << 20, shelf_bytes }
     }
 }
 
@@ -157,8 +143,7 @@ impl Worker {
             holdings: Holdings::default(),
             depot: Arc::new(Depot::open(&host, &network, link(), config.name, runs, config.shelf_bytes)?),
         });
-        let options =
-            Options { near: Some(config.host.clone()), cache_bytes_max: config.cache_bytes, ..Options::from_env() };
+        let options = Options { near: Some(config.host.clone()), ..Options::from_env() };
         let client = Client::new(host.clone(), network.clone(), &config.roster, options);
         let foreman =
             Foreman { shop: shop.clone(), client, jobs: FxHashMap::default(), submitters: FxHashMap::default() };
