@@ -332,9 +332,9 @@ class Load:
     # Generations.
 
     @contextlib.contextmanager
-    def _generation(self, first=False, ages=True):
+    def _generation(self, ages=True):
         with self._lock:
-            generation = self._first if first else self._current
+            generation = self._current
             generation.begun += ages
             generation.users += 1
         try:
@@ -345,7 +345,7 @@ class Load:
 
     def _young_or_old(self, draw):
         """A young table still has its hole. The first is patched all through the run, and so compacted and pruned."""
-        return self._generation(first=draw.random() < 0.5, ages=False)
+        return contextlib.nullcontext(self._first) if draw.random() < 0.5 else self._generation(ages=False)
 
     def _new_generation(self):
         while True:
