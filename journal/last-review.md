@@ -1,7 +1,7 @@
 # Reviewing the last changes
 
-Everything after `197fb5f` was read by someone who wrote none of it, as it landed, looking for lost data, wrong answers and hangs. The same
-reader first followed a write and a task through the code, against [ARCHITECTURE.md](../ARCHITECTURE.md). The mount, the benchmarks and
+The program's changes from `197fb5f` to `f6d2868` were read by someone who wrote none of them, as they landed, looking for lost data, wrong answers and hangs. The same
+reader first followed a write and a task through the code, against [ARCHITECTURE.md](../ARCHITECTURE.md). That reader's own mends, named below, had no second reader. The mount, the benchmarks and
 Python had [a review of their own](edges-review.md).
 
 ## The two paths
@@ -39,7 +39,7 @@ What we tried to break, and could not:
 | The sequencer's cache of extents | Two functions write all extents' rows, and both tell it. A commit that is taken back empties it, and it ends with the reign. Debug builds and the simulator compare each hit with a scan |
 | Skipping batches in flight that cannot hold a key | Every write notes its position, and a collision only makes the bound later |
 | Places before the pipeline | A holder waits only for the pipeline, and gives its place up at its first verdict |
-| The client's cache of blocks | It is asked only for blocks that the coordinator has just located for that reader, and a block never changes |
+| The client's cache of blocks, [since removed](block-cache.md) | It is asked only for blocks that the coordinator has just located for that reader, and a block never changes |
 | A courier that falls back on the whole program | It does so only before stdin is touched or anything is printed, and an input without its end is never stored |
 | Suspected workers | They change who runs what, and when. Wins and saved runs are still learnt only from commits |
 | The log kept for an absent namenode | It only ever keeps more than the store needs, and nothing when space is short |
@@ -50,8 +50,6 @@ What we tried to break, and could not:
 
 ## What remains, by reading
 
-- A small read that is widened to its whole cell fails if some other part of that cell is damaged in every copy. That uses up one of the
-  read's three tries, so it could be called corrupt though its own bytes are sound.
 - A namenode that restarts while another is away reads up to 4 GiB of log first, and writes wait for it.
 - In a race between two mounts, an error that only a dead mount should give is excused if either was killed.
 
@@ -65,4 +63,5 @@ What we tried to break, and could not:
 | `2714ead`: three scripted tests of silent workers moved to `silence.rs` | Two are as strict, and stand-ins must now start within 1.3 s instead of 2. The other tested the rule for a crush, which is gone, and two tests of the new rule replace it |
 | `9e35912`, `cbb6f1e`: log is kept for an absent namenode | The first quietly spared the replica's tests their checkpoints, by mending the cause. Its author noticed, and the second has them fetch checkpoints again |
 | `6419303`: the fault check's tasks use the courier's commands | Added, with its own rule |
+| `d67859a`: the fault check audits its first folder once its writers have finished, while its table is still patched | Stricter than since `6d7a21c`, where the patchers could put that audit off until the end. The last audit still reads the table |
 | `8561955`: the night and the storm check more of their outputs | Stricter |
