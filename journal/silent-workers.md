@@ -55,7 +55,10 @@ A new scheduler used to give workers 0.5 s to say what they run; it now waits wh
 | 2714ead, with suspicion | 3 of 3 | none; none | none | 12.8, 8.1, 9.0 |
 | 99c00c1, with the longer challenge | 6 of 6 | none; none | none, in ten challenges | 8.9, 11.7, 10.2, 12.1, 16.2, 9.8 |
 
-The last two were built just before those commits were rebased. What a real fault costs, in seconds for a job on 4 workers of 8 slots, alternately, on a machine at load 50:
+The last two were built just before those commits were rebased. On one busy machine of 32 cores it then passed once at 4c0cce3 and three times of three at f6d2868, with nobody suspected
+([docs/scale.md](../docs/scale.md#a-crowd-on-one-machine)).
+
+What a real fault costs, in seconds for a job on 4 workers of 8 slots, alternately, on a machine at load 50:
 
 | after 0.3 s | before | 99c00c1 |
 |---|---|---|
@@ -72,3 +75,4 @@ their worker before, and 18, 16 and 17 after, and suspected nobody. At load 70 t
 - Reduces that are still fetching from a suspect are stopped and begun again, since their orders name it. They have not started their commands, but they count as interrupted.
 - In the crowd the scheduler could not read its lease for up to 11 s, and turned workers away meanwhile. That loses nothing, but a slower filesystem would outlast the challenge's 10 s.
 - A worker whose heartbeats go on while the rest of it is stuck is suspected only after 11 s.
+- Namenodes and datanodes have their own rules. In one of the last three crowds a coordinator that sent nothing for 1.5 s was replaced, and in two a few datanodes were down for a moment. The check allows both.
