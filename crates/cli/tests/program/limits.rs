@@ -112,7 +112,8 @@ fn a_namenode_is_added_and_the_coordinator_is_removed() {
     assert_eq!(cluster.json("fsck")["replicas_agree"], true);
 }
 
-#[tokio::test]
+/// The session is renewed on another thread, since among tests that fork, putting the parts together can outlast a lease.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn ranges_too_fragmented_for_one_answer_are_read_in_several() {
     let cluster = Cluster::new();
     let client = Client::connect(&cluster.client_config().unwrap(), Default::default()).unwrap();
