@@ -61,4 +61,16 @@ answered it for 60 s. We put that down to the emulator, where the k-mer example 
 | `admin forget`, straight after the datanode was stopped, said that it was still running | saying to wait, there and in the runbook |
 | The mount's example mounted over `~/pactfs`, where a clone is likely to be | another name |
 
+### The tests, on a bare system
+
+`scripts/test` ran on the program of `f6d2868`, from a fresh clone, as an ordinary user with `sudo`, in a minimal Debian 12 that had only git and a copy of Rust 1.95.
+The set-up installed the compiler, Python, the mount's tools and the browser by itself. The machine was at a load of 50 to 550.
+
+**It failed at first**, in the test of fragmented ranges, and again when we watched that test. Alone it takes a second. Among 31 others it took 40 s for 1.5 s of
+CPU, waiting for locks on memory, we think behind their forks. It had one thread, so its session was not renewed, and rightly expired. Since `2a9959b` it renews on
+a second thread, as the program does.
+
+Then all passed: 534 Rust tests, of which two said that they take root and were skipped, the checker's 55, both short fault checks, and Python's 237. Without root the
+fault check mounts nothing, and cuts neither networks nor power.
+
 Still not tried: installing Rust, the runbook for a full disk by hand (the fault check fills disks), and a change of version.

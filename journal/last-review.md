@@ -64,4 +64,5 @@ What we tried to break, and could not:
 | `9e35912`, `cbb6f1e`: log is kept for an absent namenode | The first quietly spared the replica's tests their checkpoints, by mending the cause. Its author noticed, and the second has them fetch checkpoints again |
 | `6419303`: the fault check's tasks use the courier's commands | Added, with its own rule |
 | `d67859a`: the fault check audits its first folder once its writers have finished, while its table is still patched | Stricter than since `6d7a21c`, where the patchers could put that audit off until the end. The last audit still reads the table |
+| `89991e8`: half of the simulator's seeds have one place in the pipeline | No check is changed, but in those seeds transactions of one request cannot race each other. So we planted ten mutants again at `f6d2868`. Nine failed within 14 seeds, and `commit_after_session_end` at seed 1,502. The other 44 were not run |
 | `8561955`: the night and the storm check more of their outputs | Stricter |
