@@ -71,6 +71,6 @@ CPU, waiting for locks on memory, we think behind their forks. It had one thread
 a second thread, as the program does.
 
 Then all passed: 534 Rust tests, of which two said that they take root and were skipped, the checker's 55, both short fault checks, and Python's 237. Without root the
-fault check mounts nothing, and cuts neither networks nor power.
+fault check mounts nothing, and cuts neither networks nor power. Once built, the whole passed again on two busy cores, in 9 min 9 s.
 
 Still not tried: installing Rust, the runbook for a full disk by hand (the fault check fills disks), and a change of version.
