@@ -30,7 +30,7 @@ so that it would do nothing there.
 
 That overlooked the sizes in between. On 32 machines a worker reads each MiB just a few times, which is the worst pattern, and a patch task there took 341 ms where it had taken 200. Those were
 other machines, with a lossier network, so the cache is only the suspect. But a gain that we could hardly measure was not worth that doubt, or 256 MiB. **It was removed.** It came in 9f4b324, and 2ef25bf
-is the last commit that has it.
+is the last commit that has it. Without it a patch task on 32 machines still took about 300 ms, so [the suspicion is unsupported](scale.md#back-on-many-machines).
 
 We had guessed that the datanode was half of a read's wait. Timed on the busy machine, with the cache, a read waits 3.1 ms for the coordinator on average and 0.5 ms for its bytes. What is left is
 [waiting for a core](waiting-for-a-core.md).

@@ -55,8 +55,25 @@ We had expected the store's flush to be that limit, and had a build ready that s
 on average. In the troubled night only 74 batches left a second, against 330 at 128. That points at the sequencer. Our one profile was taken too late in the night to say, so it is **not shown**.
 
 The troubled night found something that smaller ones cannot. Five seconds of commits at that rate are more than the 64 MiB of log that is kept, so the paused name-replica needed a checkpoint,
-and was not back when the coordinator was killed 7 s later. It then fetched another from the start. Keeping a GiB of log looks the cheapest cure; it is untried.
-We also saw 282 sessions expire in the quiet night, with no attempt lost, and do not know why.
+and was not back when the coordinator was killed 7 s later. It then fetched another from the start. [log-and-catch-up.md](log-and-catch-up.md#how-much-log-to-keep) has the cure.
+
+We also saw 282 sessions expire in the quiet night, with no attempt lost. Their ids were consecutive, and came after the 4,000 that 500 workers need for 8 users. Opening a session is a commit, so it waited
+in the same queue; after 3 s the client asked again, and the first session was left unused until its lease ran out. That is from the ids and the code, not from a trace. Such a session holds nothing, so we left it, and the log
+now says how many transactions a session had when it expired.
+
+## Back on many machines
+
+Starting machines had become slow: 330 s for 134, and 576 s for 262, all of it paid for. So 500 could not be had again, and we ran 256, and then 500 machines' work on those.
+
+The first attempt, at 884cf19, was largely wasted by our own script. Three machines never got the program, and before each night it waited 75 s for them. That left two nights at 128 and one
+each at 8 and 32. In the one at 32 a patch task took 341 ms where it had once taken 200, and we blamed the [cache of blocks](block-cache.md). Without the cache it took 323 and 293, on other machines. So that guess is unsupported.
+
+We had expected the cheaper patch commits to raise the ceiling, and they did not show: 1,670 tasks a second at 128 and 1,440 at 256, against 2,270 before. Everything was slower on these machines, the night on 8 by 40%.
+The right experiment was the old program and the new, alternately, on the same machines, and **we did not run it**. A profile of the coordinator at 256, this time taken during the night, is flat: the largest function, allocation, has 3% of the machine, and
+the tunnel with the kernel's threads that serve it has 14%. It cannot show a full sequencer, which moves from thread to thread.
+
+The cures for the faults did show. Nothing healthy was evicted or suspected in twelve nights, though that is few against a fault that came once in six. The paused name-replica needed no checkpoint. But under the work of 500 it did not catch up
+in the 10 s before the coordinator was killed: a store takes batches little faster than a saturated coordinator makes them. Slowing commits for its sake would close that window (reasoned, not built).
 
 ## The sequencer, on one machine
 
@@ -110,7 +127,7 @@ Next would be to measure 16 KiB properly, and to keep a file's size in its inode
 
 One run found a worse fault by accident. All 500 datanodes had been away for longer than the grace, and when they returned **a write waited 9.3 s**. Each wanted its inventory flat out, and
 slices were read from the cold disk under one lock, on the threads that serve commits. A power cut would do the same. Slices are now read on other threads, two at a time, and a datanode that cannot have
-one within a tick is answered without. The cause is from reading the code, the cure **has not been measured**, and no test holds it.
+one within a tick is answered without. The cause is from reading the code, and the cure **has not been measured**. A test holds the disk still, and checks that only two datanodes wait for it while a commit goes by.
 
 ## Idle memory
 
