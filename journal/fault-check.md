@@ -36,11 +36,14 @@ runs and have not changed; the one rule that has is [below](#when-a-mount-may-fa
 | seeds 4005, 4006 | `39889a8` | 10.5 | 149 | 99,544 | 970 | held |
 | seed 4007; and 4008, with chosen faults and enough log to need checkpoints | `c363d1f` | 12.9 | 163 | 101,312 | 1,004 | held |
 | seed 4009 | `4fa02ba` | 6.0 | 72 | 60,478 | 574 | held |
+| seed 4100 | `8ca6622` | 4.2 | 44 | 46,718 | 453 | [stopped](#what-we-got-wrong-and-what-is-missing), since the program changed |
+| **one machine**, seed 4101 | **`f6d2868`** | **59.8** | **754** | 470,345 | 4,853 | held |
+| **15 machines**, seed 4102 | **`f6d2868`** | **30.5** | 125 | 383,574 | 2,796 | held |
 
 The 13 machines were virtual: a core for each of 3 namenodes, 2 arbiters with schedulers, 5 datanodes and 2 workers, and 3
 cores for the clients. Their power cuts dropped all that had not been synced. Their faults came one after another.
 Overlapping faults, aimed ones and corrupt bytes ran only on one machine.
-The 15 had two more workers, and 6 cores for the clients.
+The 15 had two more workers, and 6 or 8 cores for the clients.
 
 ### A spoilt run
 
@@ -179,7 +182,8 @@ Each was read by someone who did not write it. [speed-review.md](speed-review.md
 | `3cb97e7`: zeros in a growing file are looked for on every kernel; `fio` maps files only from Linux 6.6 | Stricter for the first. The second is looser before 6.6, where the mount now refuses shared mappings. |
 | `a75bfa9`, `2714ead`, `99c00c1`: `scripts/crowd` fails on any interrupted attempt, task handed out again, worker given up or scheduler deposed | Stricter than before `7c2c3d2`. It still fails on the counter of interruptions, from which nothing is taken back any more, and it proves that its logs would show a loss. Workload and timing are the same. What the scheduler calls lost has changed, though: a worker that is only suspected, or an order that never reached its worker, now interrupts nothing, and passes unless a task is started twice. |
 | `2714ead`: the scheduler's tests of silence | As strict, for a new design. The silent worker's task must move in 1.3 s, not 2, and the paused scheduler is paused for longer. The test that late workers are given up within 11 s went with that rule; new ones demand a stand-in within 2 s, and giving up at 30 s. |
-| `9e35912`: more log is kept for a namenode that is away | The assertions are unchanged, and the simulator keeps no more than before in half of its seeds. But the replica's cluster tests inherited the new default, so a killed or paused node no longer needed a checkpoint in them. That was put back as it had been, but for the one new test. |
+| `9e35912`: more log is kept for a namenode that is away | The assertions are unchanged, and the simulator keeps no more than before in half of its seeds. But the replica's cluster tests inherited the new default, so a killed or paused node no longer needed a checkpoint in them. `cbb6f1e` put that back as it had been, but for the one new test. |
+| `f6d2868` removes two tests of the client's block cache | They went with the cache. |
 | `f74026e`, `d86d01b`, `d07bceb` and others | Renames and added tests only. |
 
 ## What we got wrong, and what is missing
@@ -192,7 +196,7 @@ Each was read by someone who did not write it. [speed-review.md](speed-review.md
 - A broken system took over ten minutes to wind down, trying each unreadable folder in turn. It now stops at the first.
 - Every client that faults can reach also writes, so it may leave a deposed coordinator before that could answer a read
   wrongly. A bug in the confirming of reads has not been planted, and might be missed.
-- The load is modest: 65 to 155 transactions a second, with bursts at each fault, and some 1,200 files. Recovery at the
+- The load is modest: 65 to 210 transactions a second, with bursts at each fault, and some 1,200 files. Recovery at the
   target's size is not tested here.
 - **Four workers are too few for the livelock of 484.** Before `55f6234`, cut links only slowed six jobs to 32 s, which passes.
   After it they took 7 to 11 s.
@@ -200,6 +204,9 @@ Each was read by someone who did not write it. [speed-review.md](speed-review.md
   none. Its mender found that it takes a file kept open, with a `chmod` or `stat` beside it. A race of that shape saw zeros in
   6 tries of 25 at `197fb5f`, and in none of 40 at `99628b7`.
 - **A run of a few minutes never needs a checkpoint**, since all of its log is kept, and an empty disk catches up from that.
-  Seed 4008 was given a bulk of long names first, and fetched 13.
+  Seed 4008 was given a bulk of long names first, and fetched 13. The last hour fetched 72, and the 15 machines 3.
+- **A record that is cut short cannot be judged.** That of seed 4100 seemed to show lost writes, in sheets whose logs nobody had yet read
+  in full. We replayed the three oldest with the unread writes in the order of their commits, and each matched. They showed a flaw of ours, though:
+  patching the first folder's table all through the run had put off that folder's audit until the end. `d67859a` mends it.
 - The mount's `ESTALE` on opening a file that keeps being replaced was known, and this check never met it.
 - On one machine only the wall clock jumps, and a power cut never tears a write.

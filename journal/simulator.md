@@ -62,6 +62,8 @@ Shortly before, seed 5 had stopped repeating itself. Tokio's `watch` channel wak
 new turns, which had one, and the test then passed once, by luck. The one that seed 5 met was fsck's, with a repeated request
 waiting twice. Both are gone, and [`host`](../crates/host/src/lib.rs) states the rule.
 
+At f6d2868 none of 100,000 more failed (`scripts/simulate 9000000 --seeds 100000`): 396 simulated hours and 1.45 million commits.
+
 ## Planted mistakes
 
 `crates/sim/mutants` has 54 patches: the model's 25 that are mistakes in code rather than overstated claims, and 29 of our own.
@@ -82,6 +84,9 @@ random search missed `promise_in_memory` too. A real bug of that depth could be 
 `last_copy_written_off` may be harmless by now, since a doomed copy is not reported and a dropped one is adopted again (reasoned).
 `read_skip_self` is not quite the model's: our coordinator steps down when it seals, so the patch removes that too.
 `commit_after_session_end` was caught at an earlier commit (c67773d, seed 542), so it is within reach but rare.
+
+**At f6d2868 it catches 44**, with up to 20,000 seeds each. `commit_after_session_end` is caught again (seed 1502). `vote_when_sealed`
+and `lost_without_arbiters`, which had taken thousands of seeds, are now missed; we did not find out why. The other eight are as above.
 
 Our wrong guess was that enough random faults would do. They missed `ignore_pending` and `active_early` in 2,000 seeds, so three
 runs in ten now only reshuffle who can form a view. They even missed `read_unconfirmed`: every client also wrote, was kept waiting
