@@ -86,7 +86,7 @@ random search missed `promise_in_memory` too. A real bug of that depth could be 
 `commit_after_session_end` was caught at an earlier commit (c67773d, seed 542), so it is within reach but rare.
 
 **At f6d2868 it catches 44**, with up to 20,000 seeds each. `commit_after_session_end` is caught again (seed 1502). `vote_when_sealed`
-and `lost_without_arbiters`, which had taken thousands of seeds, are now missed; we did not find out why. The other eight are as above.
+and `lost_without_arbiters`, which had taken thousands of seeds, are now missed; we did not find out why. The `commit` crate's own tests catch both. The other eight are as above.
 
 Our wrong guess was that enough random faults would do. They missed `ignore_pending` and `active_early` in 2,000 seeds, so three
 runs in ten now only reshuffle who can form a view. They even missed `read_unconfirmed`: every client also wrote, was kept waiting

@@ -91,9 +91,22 @@ With the cluster on tmpfs it took 11.3 s, so the disk was no longer the limit. W
 
 Together these took the troubled night from 12.3 s to 10.6 s, in five alternate runs each; [docs/performance.md](../docs/performance.md) has them.
 
+## 5. Tasks' calls, again
+
+A timeline of three troubled nights at 197fb5f showed patch and scatter tasks taking about half of all attempts' time, and the processors 12 to 33% idle throughout, most when patch tasks held most slots.
+
+| | what came of it |
+|---|---|
+| scatter tasks' nine calls | [a courier that starts almost nothing](courier.md): 11.3 s to 10.1 |
+| patch tasks' trips to datanodes | [a cache of blocks](block-cache.md): no clear gain, and removed |
+| commits that waited for a slow disk | [groups measured in time](disk-waits.md): a guard mended, and the night no faster |
+| the sequencer's cost for a patch | [2.6 times as many commits](patch-commits.md), which one machine's night never asks for |
+
+Together, in five alternate runs each, the median went from 11.0 s to 10.0.
+
 ## What is left
 
-No function is above 5%. Three times Spark's own code would leave 120 core-seconds for the jobs that it can run, and tasks' processes
-alone, with their shells and their starting, take about 80 in a whole quiet night. So we do not expect to reach that figure with tasks that
-are processes of a tenth of a second. We would try next: a small static program for tasks' calls, which the one program would have to carry
-inside it; answering a task's write without waking it; and reusing attempts' folders and sockets, which cost 3 core-seconds to make.
+No function is above 5%. Three times Spark's own code would leave 130 core-seconds for the jobs that it can run, and tasks' processes
+alone, with their shells and their starting, take about 70 in a whole quiet night. So we do not expect to reach that figure with tasks that
+are processes of a tenth of a second. We would try next: sending a worker only the changes to a patched file's block map, so that a read need not ask the coordinator;
+answering a task's write without waking it; and reusing attempts' folders and sockets, which cost 3 core-seconds to make.
