@@ -61,8 +61,11 @@ What we tried to break, and could not:
 | `6d7a21c`: a mount's error is excused only for what was done to that very mount | Stricter than `3627254`, and than the rule before it, which excused any error while any mount was broken. It newly excuses one thing, as it must: a later call on a mount that the harness has killed, if it fails as a dead mount's calls do |
 | `6d7a21c`, `15d1ca1`: patches of shared files, locks, mappings, `sendfile` and Python join the fault check's load | Added, with their own rules; nothing was taken away. A seed now tells another story |
 | `2714ead`: three scripted tests of silent workers moved to `silence.rs` | Two are as strict, and stand-ins must now start within 1.3 s instead of 2. The other tested the rule for a crush, which is gone, and two tests of the new rule replace it |
-| `9e35912`, `cbb6f1e`: log is kept for an absent namenode | The first quietly spared the replica's tests their checkpoints, by mending the cause. Its author noticed, and the second has them fetch checkpoints again |
+| `9e35912`, `cbb6f1e`: log is kept for an absent namenode | The first quietly spared the replica's tests their checkpoints, by mending the cause. Another reader noticed, and the second has them fetch checkpoints again |
 | `6419303`: the fault check's tasks use the courier's commands | Added, with its own rule |
 | `d67859a`: the fault check audits its first folder once its writers have finished, while its table is still patched | Stricter than since `6d7a21c`, where the patchers could put that audit off until the end. The last audit still reads the table |
 | `89991e8`: half of the simulator's seeds have one place in the pipeline | No check is changed, but in those seeds transactions of one request cannot race each other. So we planted ten mutants again at `f6d2868`. Nine failed within 14 seeds, and `commit_after_session_end` at seed 1,502. The other 44 were not run |
+| `2714ead` again, by a further reader: the crush's test also showed that *many* silent workers are given up in the end | **That had been lost**, and a test now holds it again. Its limit is 31 s and not 11, which is the new rule; such workers must be suspected within 3 s |
+| `2a9959b`: a test of fragmented ranges renews its session on a second thread | More lenient in timing, with the same workload and assertions. It injects no fault |
+| The store's power-cut disk counts pages that are written back | As strict: that makes nothing durable, and seeds and crash points are the same |
 | `8561955`: the night and the storm check more of their outputs | Stricter |

@@ -164,7 +164,7 @@ impl Shared {
     }
 
     fn record(&self, draft: &mut Draft, name: NodeName, news: &News, harmless: &[Option<Verdict>]) -> Vec<Verdict> {
-        // BadCopies come first, so that no copy is given up for one of them; and deletions last, so that a doomed copy is
+        // Bad copies come first, so that no copy is given up for one of them; and deletions last, so that a doomed copy is
         // still known as such to the rest of the report.
         news.missing.iter().for_each(|&copy| self.note_missing(draft, name, copy));
         news.corrupt.iter().for_each(|&copy| self.note_corrupt(draft, name, copy));

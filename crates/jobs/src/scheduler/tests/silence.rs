@@ -124,6 +124,18 @@ fn only_a_very_long_silence_gives_a_worker_up_and_that_is_counted_for_good() {
 }
 
 #[test]
+fn many_workers_that_fall_silent_at_once_are_kept_for_a_while_but_not_for_ever() {
+    let mut script = Script::new(&[1; 40]);
+    script.workers.truncate(20);
+    script.pass(3000, true);
+    assert_eq!((script.board.fleet.workers.len(), script.trusted()), (40, 20));
+    script.pass(26_000, true);
+    assert_eq!(script.board.fleet.workers.len(), 40);
+    script.pass(2000, true);
+    assert_eq!(script.board.fleet.workers.len(), 20);
+}
+
+#[test]
 fn a_suspects_runs_are_recomputed_for_a_reduce_that_lacks_them_until_it_speaks() {
     let (mut script, reduce) = reducing();
     let silent = script.workers.remove(1);
