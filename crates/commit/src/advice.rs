@@ -1,5 +1,8 @@
 //! What a namenode tells an operator: who serves, what is missing, and what to do. `docs/runbooks.md` says more.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use pactfs_types::NodeName;
 
 use crate::message::{DiskReport, Fitness};
@@ -34,6 +37,11 @@ impl Namenode {
             },
             advice: self.advice(writable),
         }
+    }
+
+    /// For how long each member has owed this coordinator a vote, as sampled at each tick of the reign.
+    pub fn votes_awaited(&self) -> BTreeMap<NodeName, Duration> {
+        self.coordinator.as_ref().map(|coordinator| coordinator.votes_awaited()).unwrap_or_default()
     }
 
     fn disk_of(&self, name: NodeName) -> Option<DiskReport> {

@@ -3,7 +3,7 @@
 //! It lasts for a reign. When this same process changes the view and all that it prepared rolls forward, batches that
 //! were appended meanwhile are prepared in the new view, and its callers notice only a delay.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::time::Duration;
 
@@ -34,6 +34,7 @@ pub struct Coordinator {
     waiting: VecDeque<Bytes>,
     has_heard_no: bool,
     reads: Reads,
+    votes_awaited: BTreeMap<NodeName, Duration>,
 }
 
 struct Voter {
@@ -48,9 +49,9 @@ struct Voter {
 impl Coordinator {
     /// `view` has just become active, with a log that ends at `last`. It continues the reign of `before`, if any.
     pub fn new(view: View, group: Vec<NodeName>, last: Mark, before: Option<Self>, cx: &mut Context) -> Self {
-        let (reign, waiting, reads) = match before {
-            Some(before) => (before.reign, before.waiting, before.reads),
-            None => (Reign(view.epoch.counter), VecDeque::new(), Reads::default()),
+        let (reign, waiting, reads, votes_awaited) = match before {
+            Some(before) => (before.reign, before.waiting, before.reads, before.votes_awaited),
+            None => (Reign(view.epoch.counter), VecDeque::new(), Reads::default(), BTreeMap::new()),
         };
         let voter =
             |&process| Voter { process, voted: last.position, resend_at: cx.now, resends: 0, lag: Lag::default() };
@@ -67,6 +68,7 @@ impl Coordinator {
             waiting,
             has_heard_no: false,
             reads,
+            votes_awaited,
         };
         coordinator.announce(cx);
         coordinator.prepare_waiting(coordinator.view.epoch, cx);
@@ -84,6 +86,10 @@ impl Coordinator {
 
     pub fn in_doubt_batches(&self) -> u64 {
         self.in_flight.len() as u64
+    }
+
+    pub fn votes_awaited(&self) -> BTreeMap<NodeName, Duration> {
+        self.votes_awaited.clone()
     }
 
     /// Whether the reign can go on from this log: it ends with our last batch, and nobody else has led since.
@@ -179,6 +185,9 @@ impl Coordinator {
             return Vec::new();
         }
         self.resend(cx);
+        for voter in self.voters.iter().filter(|voter| voter.voted < self.prepared.position) {
+            *self.votes_awaited.entry(voter.process.name).or_default() += passed;
+        }
         let mut votes: Vec<_> = self.voters.iter().map(|voter| voter.voted).collect();
         votes.sort_unstable();
         let pace = votes[votes.len() - MEMBERS_MIN];

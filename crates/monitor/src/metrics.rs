@@ -4,7 +4,7 @@ use std::fmt::{Display, Write};
 use std::fs;
 
 use pactfs_net::Credentials;
-use pactfs_types::figures::{Commits, LATENCY_BOUNDS_US};
+use pactfs_types::figures::{Batching, Commits, LATENCY_BOUNDS_US, Replicating};
 
 use crate::http::Response;
 
@@ -31,6 +31,32 @@ impl Metrics {
         let totals = [("_sum", commits.latency_sum_us as f64 / 1e6), ("_count", commits.committed() as f64)];
         let samples = buckets.chain(totals.map(|(suffix, value)| (suffix.to_owned(), value)));
         self.family("pactfs_commit_seconds", "histogram", "From validation until every member has it.", samples);
+    }
+
+    pub fn batching(&mut self, batching: &Batching) {
+        self.gauge("pactfs_queued_changes", "Changes that wait for the sequencer.", batching.queued_changes);
+        self.counter("pactfs_batches_total", "Batches sent in this reign.", batching.batches);
+        self.counter("pactfs_batch_changes_total", "The changes in them.", batching.changes);
+        self.counter("pactfs_batch_bytes_total", "About their size.", batching.bytes);
+        self.seconds("pactfs_in_flight", "Their times from leaving until applied.", [("", batching.in_flight_us)]);
+        self.seconds("pactfs_sequencing", "The sequencer was busy.", [("", batching.sequencing_us)]);
+        self.seconds("pactfs_window_full", "A batch waited for those in flight.", [("", batching.window_full_us)]);
+        self.seconds("pactfs_alone", "A change that ran alone held up the others.", [("", batching.alone_us)]);
+    }
+
+    pub fn replicating(&mut self, replicating: &Replicating) {
+        self.seconds("pactfs_logging", "Writing and syncing the log.", [("", replicating.logging_us)]);
+        self.seconds("pactfs_applying", "Applying batches to the store.", [("", replicating.applying_us)]);
+        self.seconds("pactfs_braked", "Not applying, since the flush was behind.", [("", replicating.braked_us)]);
+        self.seconds("pactfs_flushing", "Flushing the store.", [("", replicating.flushing_us)]);
+        let awaited = replicating.votes_awaited_us.iter().map(|(member, &us)| (format!("{{member=\"{member}\"}}"), us));
+        self.seconds("pactfs_vote_awaited", "A member owed this coordinator a vote.", awaited);
+    }
+
+    /// A counter of time. Each sample is its labels, and microseconds.
+    fn seconds(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = (impl Display, u64)>) {
+        let samples = samples.into_iter().map(|(labels, us)| (labels, us as f64 / 1e6));
+        self.family(&format!("{name}_seconds_total"), "counter", help, samples);
     }
 
     pub(crate) fn of_this_process(credentials: &Credentials) -> Self {

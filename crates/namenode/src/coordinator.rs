@@ -212,6 +212,7 @@ impl Coordinator {
         status.datanodes_live = census.live;
         status.datanodes_dead = census.dead;
         status.under_replicated_blocks = census.under_replicated_blocks;
+        *status.batching = self.pipeline.figures();
         status.commits = Some(Box::new(self.commits.lock().clone()));
     }
 

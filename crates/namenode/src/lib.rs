@@ -167,6 +167,8 @@ impl Node {
             reign: Reign::default(),
             position: self.store.applied(),
             in_doubt_batches: replica.in_doubt_batches,
+            replicating: Box::new(self.replica.figures()),
+            batching: Box::default(),
             open_transactions: 0,
             datanodes_live: 0,
             datanodes_dead: 0,

@@ -16,12 +16,15 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures::FutureExt;
 use futures::channel::oneshot;
+use futures::future::Either;
 use futures::stream::{FuturesOrdered, StreamExt};
-use pactfs_host::{BoxFuture, Host, Task};
+use pactfs_host::{BoxFuture, Host, Instant, Task};
 use pactfs_namespace::{Draft, Sequencer, View};
 use pactfs_replica::{Deposed, Leadership};
 use pactfs_store::Store;
 use pactfs_types::Position;
+use pactfs_types::figures::Batching;
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::Config;
@@ -43,6 +46,7 @@ pub(crate) struct Pipeline {
     changes: mpsc::UnboundedSender<Change>,
     backlog: Arc<AtomicUsize>,
     places: Arc<Semaphore>,
+    figures: Arc<Mutex<Batching>>,
 }
 
 /// See [`Pipeline::place`].
@@ -51,6 +55,7 @@ pub(crate) type Place = OwnedSemaphorePermit;
 impl Pipeline {
     pub fn start(host: &Host, store: &Store, leadership: Leadership, pins: Pins, config: Arc<Config>) -> (Self, Task) {
         let places = Arc::new(Semaphore::new(config.pipeline_places));
+        let figures = Arc::<Mutex<Batching>>::default();
         let (changes, queue) = mpsc::unbounded_channel();
         let backlog = Arc::new(AtomicUsize::new(0));
         let named_pins =
@@ -66,8 +71,10 @@ impl Pipeline {
             appended: store.applied(),
             pins,
             named_pins,
+            figures: figures.clone(),
+            counted_until: host.now(),
         };
-        (Self { changes, backlog, places }, host.spawn(async move { _ = batcher.run(queue).await }))
+        (Self { changes, backlog, places, figures }, host.spawn(async move { _ = batcher.run(queue).await }))
     }
 
     /// Queues `change` now. It runs even if the returned future is dropped.
@@ -106,6 +113,10 @@ impl Pipeline {
         self.backlog.load(Ordering::Relaxed) > BACKLOG_MAX
     }
 
+    pub fn figures(&self) -> Batching {
+        Batching { queued_changes: self.backlog.load(Ordering::Relaxed) as u64, ..*self.figures.lock() }
+    }
+
     fn queue<T, F>(&self, change: F, alone: bool) -> impl Future<Output = Result<T, Deposed>> + Send + use<T, F>
     where
         T: Send + 'static,
@@ -135,10 +146,13 @@ struct Batcher {
     pins: Pins,
     /// As of the last sealed batch.
     named_pins: BTreeMap<String, Pin>,
+    figures: Arc<Mutex<Batching>>,
+    counted_until: Instant,
 }
 
 struct Decided {
     position: Position,
+    left_at: Instant,
     releases: Vec<Release>,
     /// Named snapshots that this batch deletes or replaces. Readers could find them until now.
     _outlived: Vec<Pin>,
@@ -148,10 +162,17 @@ impl Batcher {
     async fn run(&mut self, mut queue: mpsc::UnboundedReceiver<Change>) -> Result<(), Deposed> {
         loop {
             let has_room = self.sequencer.open_bytes() < self.config.batch_bytes;
-            tokio::select! {
+            let is_ready = !has_room || self.releases.len() >= self.config.batch_changes;
+            let news = tokio::select! {
                 biased;
-                Some(decided) = self.in_flight.next() => self.settle(decided?),
-                change = queue.recv(), if has_room => self.apply(change.ok_or(Deposed)?).await?,
+                Some(decided) = self.in_flight.next() => Either::Left(decided?),
+                change = queue.recv(), if has_room => Either::Right(change.ok_or(Deposed)?),
+            };
+            let waited_us = self.lap_us();
+            self.figures.lock().window_full_us += if is_ready { waited_us } else { 0 };
+            match news {
+                Either::Left(decided) => self.settle(decided),
+                Either::Right(change) => self.apply(change).await?,
             }
             // All of them, since every read of the sequencer's looks through each batch that is not settled.
             while let Some(Some(decided)) = self.in_flight.next().now_or_never() {
@@ -168,7 +189,19 @@ impl Batcher {
             if self.in_flight.len() < self.config.batches_in_flight_eager || self.should_leave_early() {
                 self.seal();
             }
+            self.count_lap(|figures| &mut figures.sequencing_us);
         }
+    }
+
+    /// Counts the time since the last lap towards one of the figures.
+    fn count_lap(&mut self, figure: fn(&mut Batching) -> &mut u64) {
+        let lap_us = self.lap_us();
+        *figure(&mut self.figures.lock()) += lap_us;
+    }
+
+    fn lap_us(&mut self) -> u64 {
+        let now = self.host.now();
+        (now - mem::replace(&mut self.counted_until, now)).as_micros() as u64
     }
 
     fn should_leave_early(&self) -> bool {
@@ -182,9 +215,11 @@ impl Batcher {
     async fn apply(&mut self, change: Change) -> Result<(), Deposed> {
         if change.alone {
             self.seal();
+            self.count_lap(|figures| &mut figures.sequencing_us);
             while let Some(decided) = self.in_flight.next().await {
                 self.settle(decided?);
             }
+            self.count_lap(|figures| &mut figures.alone_us);
         }
         // From then on the store may take a successor's batches, which the sequencer must not read.
         if self.leadership.is_deposed() {
@@ -201,6 +236,7 @@ impl Batcher {
             return;
         }
         let (releases, leadership) = (mem::take(&mut self.releases), self.leadership.clone());
+        let bytes = self.sequencer.open_bytes() as u64;
         let changed = self.draft().take_changed_named_pins();
         let outlived = changed.into_iter().filter_map(|name| self.repin(name)).collect();
         let Some((position, batch)) = self.sequencer.seal() else {
@@ -213,13 +249,18 @@ impl Batcher {
         };
         self.appended = leadership.append(batch);
         assert!(self.appended == position || leadership.is_deposed(), "batch {position} went to {}", self.appended);
+        let (mut figures, left_at) = (self.figures.lock(), self.host.now());
+        figures.batches += 1;
+        figures.changes += releases.len() as u64;
+        figures.bytes += bytes;
         self.in_flight.push_back(Box::pin(async move {
-            leadership.decided(position).await.map(|()| Decided { position, releases, _outlived: outlived })
+            leadership.decided(position).await.map(|()| Decided { position, left_at, releases, _outlived: outlived })
         }));
     }
 
     fn settle(&mut self, decided: Decided) {
         self.sequencer.decided(decided.position);
+        self.figures.lock().in_flight_us += (self.host.now() - decided.left_at).as_micros() as u64;
         decided.releases.into_iter().for_each(|release| release());
     }
 

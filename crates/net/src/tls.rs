@@ -25,7 +25,7 @@ use crate::framing;
 use crate::visitor::{Approach, Stream, Visitor};
 
 /// The version of everything on the wire. Peers of different versions fail in the handshake.
-const WIRE_VERSION: &[u8] = b"pactfs/2";
+const WIRE_VERSION: &[u8] = b"pactfs/3";
 const HTTP: &[u8] = b"http/1.1";
 /// HTTP on behalf of someone else.
 const TUNNEL: &[u8] = b"pactfs-tunnel/1";

@@ -39,7 +39,7 @@ pub fn replay(log: &DiskLog, store: &Store, config: &Config) -> io::Result<Store
 }
 
 pub async fn apply_decided(shared: Arc<Shared>) {
-    let Shared { config, store, .. } = &*shared;
+    let Shared { config, store, spent, .. } = &*shared;
     loop {
         let decided = shared.with(|core| core.take_decided(STEP_BYTES));
         let Some(&(last, _)) = decided.last() else {
@@ -48,7 +48,8 @@ pub async fn apply_decided(shared: Arc<Shared>) {
         };
         if store.unflushed_bytes() > config.unflushed_bytes_max {
             shared.wake_flusher.notify_one();
-            shared.until(|_| (store.unflushed_bytes() <= config.unflushed_bytes_max).then_some(())).await;
+            let room = shared.until(|_| (store.unflushed_bytes() <= config.unflushed_bytes_max).then_some(()));
+            shared.timed(&spent.braked_us, room).await;
         }
         let unflushed_before = store.unflushed_bytes();
         let bytes: usize = decided.iter().map(|(_, batch)| batch.len()).sum();
@@ -63,11 +64,9 @@ pub async fn apply_decided(shared: Arc<Shared>) {
                 });
             }
         };
-        if bytes <= INLINE_BYTES_MAX {
-            apply_all(&shared)
-        } else {
-            shared.blocking(apply_all).await
-        }
+        let applying =
+            async { if bytes <= INLINE_BYTES_MAX { apply_all(&shared) } else { shared.blocking(apply_all).await } };
+        shared.timed(&spent.applying_us, applying).await;
         shared.progress.notify_waiters();
         let unflushed = store.unflushed_bytes();
         if unflushed >= config.flush_bytes {
@@ -75,14 +74,14 @@ pub async fn apply_decided(shared: Arc<Shared>) {
             let added = unflushed.saturating_sub(unflushed_before);
             let pause = shared.with(|core| core.brake.pause(added, unflushed, config.unflushed_bytes_max));
             if !pause.is_zero() && !shared.with(|core| core.is_taking_over()) {
-                shared.host.sleep(pause).await;
+                shared.timed(&spent.braked_us, shared.host.sleep(pause)).await;
             }
         }
     }
 }
 
 pub async fn flush_and_trim(shared: Arc<Shared>) {
-    let Shared { host, config, store, .. } = &*shared;
+    let Shared { host, config, store, spent, .. } = &*shared;
     // Of a namenode that we have yet to hear, we know only that it may want all that we started with.
     let first = shared.log.first_position();
     loop {
@@ -97,7 +96,7 @@ pub async fn flush_and_trim(shared: Arc<Shared>) {
             log.trim(|| store.flushed(), &others, flushed.is_err())?;
             flushed
         });
-        match flushing.await {
+        match shared.timed(&spent.flushing_us, flushing).await {
             Ok(()) => {
                 // A small flush is mostly its fsyncs, and says little of a large one.
                 if bytes >= config.flush_bytes {

@@ -22,10 +22,12 @@ mod writer;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use pactfs_commit::{Namenode, Names};
 use pactfs_host::{Disk, Host, Listener, Network, Task};
 use pactfs_store::Store;
+use pactfs_types::figures::Replicating;
 use pactfs_types::{NodeName, Role};
 
 pub use arbiter::Arbiter;
@@ -76,6 +78,17 @@ impl Replica {
 
     pub fn status(&self) -> ReplicaStatus {
         self.shared.with(|core| core.node.status())
+    }
+
+    pub fn figures(&self) -> Replicating {
+        let (spent, awaited) = (&self.shared.spent, self.shared.with(|core| core.node.votes_awaited()));
+        Replicating {
+            logging_us: spent.logging_us.load(Ordering::Relaxed),
+            applying_us: spent.applying_us.load(Ordering::Relaxed),
+            braked_us: spent.braked_us.load(Ordering::Relaxed),
+            flushing_us: spent.flushing_us.load(Ordering::Relaxed),
+            votes_awaited_us: awaited.into_iter().map(|(member, time)| (member, time.as_micros() as u64)).collect(),
+        }
     }
 
     /// Lets views form without this namenode, or with `None` withdraws that. It is enough to tell one namenode that can

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use pactfs_commit::{Effect, Event, Namenode, Write};
@@ -34,6 +35,16 @@ pub struct Shared {
     /// Held while the store is replaced or frozen, so that a checkpoint is always paired with its own log's mark.
     pub store_turn: tokio::sync::Mutex<()>,
     pub compare_turn: tokio::sync::Mutex<()>,
+    pub spent: Spent,
+}
+
+/// See [`pactfs_types::figures::Replicating`].
+#[derive(Default)]
+pub struct Spent {
+    pub logging_us: AtomicU64,
+    pub applying_us: AtomicU64,
+    pub braked_us: AtomicU64,
+    pub flushing_us: AtomicU64,
 }
 
 /// Whether one round of questions confirmed the reads that waited for it.
@@ -77,7 +88,7 @@ impl Shared {
             rounds: VecDeque::new(),
             held_back: None,
         });
-        let (wake_writer, wake_applier, wake_flusher, progress, store_turn, compare_turn) = Default::default();
+        let (wake_writer, wake_applier, wake_flusher, progress, store_turn, compare_turn, spent) = Default::default();
         Self {
             host,
             config,
@@ -92,6 +103,7 @@ impl Shared {
             progress,
             store_turn,
             compare_turn,
+            spent,
         }
     }
 
@@ -138,6 +150,14 @@ impl Shared {
     {
         let shared = self.clone();
         self.host.blocking(move || work(&shared))
+    }
+
+    /// Adds the time that `work` takes to one of [`Shared::spent`].
+    pub async fn timed<T>(&self, total_us: &AtomicU64, work: impl Future<Output = T>) -> T {
+        let began = self.host.now();
+        let result = work.await;
+        total_us.fetch_add((self.host.now() - began).as_micros() as u64, Ordering::Relaxed);
+        result
     }
 
     /// Waits until `check`, which is tried again after each step of [`Shared::progress`], has an answer.

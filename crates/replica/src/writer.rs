@@ -29,7 +29,8 @@ pub async fn write_log(shared: Arc<Shared>) {
             continue;
         }
         let written = Event::Written(writes.len());
-        let result = shared.blocking(move |shared| shared.log.write(&writes)).await;
+        let writing = shared.blocking(move |shared| shared.log.write(&writes));
+        let result = shared.timed(&shared.spent.logging_us, writing).await;
         if report(&shared, result, written) {
             tracing::warn!("the disk is full, so this namenode cannot vote");
             try_room_at = Some(host.now() + shared.config.full_retry);

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::Layout;
 use crate::datanode::DatanodeInfo;
-use crate::figures::Commits;
+use crate::figures::{Batching, Commits, Replicating};
 use crate::op::{Step, StepResult};
 use crate::ticket::{Claim, Receipt, Signed, WriteTicket};
 use crate::{Error, NodeName, Position, Reign, SessionId, TxnId, User, keeper, wire};
@@ -221,6 +221,8 @@ pub struct Status {
     pub reign: Reign,
     pub position: Position,
     pub in_doubt_batches: u64,
+    pub replicating: Box<Replicating>,
+    pub batching: Box<Batching>,
     pub open_transactions: u64,
     pub datanodes_live: u32,
     pub datanodes_dead: u32,

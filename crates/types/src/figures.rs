@@ -1,8 +1,11 @@
-//! What a coordinator counts for those who watch it. Nothing is ever decided by these.
+//! What a namenode counts for those who watch it. Nothing is ever decided by these.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+
+use crate::NodeName;
 
 /// The upper bounds of the buckets of latency. One more bucket takes the rest.
 pub const LATENCY_BOUNDS_US: [u64; 23] = [
@@ -51,6 +54,37 @@ impl Commits {
         }
         None
     }
+}
+
+/// What the coordinator's pipeline has carried since a reign began, and how it has spent its time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batching {
+    /// The changes that wait for the sequencer now.
+    pub queued_changes: u64,
+    pub changes: u64,
+    pub batches: u64,
+    /// As the sequencer reckons them, which is a little more than is sent.
+    pub bytes: u64,
+    pub sequencing_us: u64,
+    /// While a batch was ready to leave, but as many as may be were in flight.
+    pub window_full_us: u64,
+    /// While a change that must run alone held up the others.
+    pub alone_us: u64,
+    /// The sum over all batches, each from leaving until it was decided and applied.
+    pub in_flight_us: u64,
+}
+
+/// How a name-replica has spent its time since it started. All of these go on side by side.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replicating {
+    /// Writing and syncing the log.
+    pub logging_us: u64,
+    pub applying_us: u64,
+    /// Not applying, because the store's flush was behind.
+    pub braked_us: u64,
+    pub flushing_us: u64,
+    /// For how long each member has owed a vote in this reign. Only the coordinator knows.
+    pub votes_awaited_us: BTreeMap<NodeName, u64>,
 }
 
 #[cfg(test)]

@@ -21,8 +21,10 @@ impl Measured for Namenode {
         metrics.gauge("pactfs_writable", "Whether this is a coordinator that can commit.", status.writable);
         metrics.gauge("pactfs_position", "The last batch that this replica applied.", status.position.0);
         metrics.gauge("pactfs_in_doubt_batches", "Batches prepared and not yet decided.", status.in_doubt_batches);
+        metrics.replicating(&status.replicating);
         let (Some(commits), Some(space)) = (&status.commits, self.space()) else { return };
         metrics.commits(commits);
+        metrics.batching(&status.batching);
         metrics.gauge("pactfs_open_transactions", "Open transactions.", status.open_transactions);
         metrics.gauge("pactfs_datanodes_live", "Datanodes that report.", status.datanodes_live);
         metrics.gauge("pactfs_datanodes_dead", "Datanodes that do not.", status.datanodes_dead);

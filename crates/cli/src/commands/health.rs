@@ -73,6 +73,8 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
         "writable": status.writable,
         "open_transactions": status.open_transactions,
         "in_doubt_batches": status.in_doubt_batches,
+        "batching": status.batching,
+        "replicating": status.replicating,
         "datanodes": {"live": status.datanodes_live, "dead": status.datanodes_dead},
         "under_replicated_blocks": status.under_replicated_blocks,
         "workers": {"live": workers.len(), "slots": slots, "busy_slots": busy_slots},
