@@ -15,6 +15,7 @@ use crate::detector::Detector;
 use crate::log::weight;
 use crate::pace::Lag;
 use crate::reads::Reads;
+use crate::yielding::Yielding;
 use crate::{Epoch, MEMBERS_MIN, Mark, Message, Process, Standing, View};
 
 pub struct Coordinator {
@@ -30,8 +31,9 @@ pub struct Coordinator {
     in_flight: VecDeque<Bytes>,
     in_flight_bytes: usize,
     prepared: Mark,
-    /// Appended, and waiting for room in flight or for the next view.
-    waiting: VecDeque<Bytes>,
+    /// Appended, and when. They wait for room in flight, for a joiner, or for the next view.
+    waiting: VecDeque<(Bytes, Duration)>,
+    yielding: Yielding,
     has_heard_no: bool,
     reads: Reads,
     votes_awaited: BTreeMap<NodeName, Duration>,
@@ -66,6 +68,7 @@ impl Coordinator {
             in_flight_bytes: 0,
             prepared: last,
             waiting,
+            yielding: Yielding::default(),
             has_heard_no: false,
             reads,
             votes_awaited,
@@ -98,16 +101,21 @@ impl Coordinator {
     }
 
     pub fn append(&mut self, batch: Bytes, promise: Epoch, cx: &mut Context) {
-        self.waiting.push_back(batch);
+        self.waiting.push_back((batch, cx.now));
         self.prepare_waiting(promise, cx);
     }
 
     fn prepare_waiting(&mut self, promise: Epoch, cx: &mut Context) {
         let epoch = self.view.epoch;
-        while let Some(batch) = self.waiting.front().filter(|_| promise == epoch && !self.has_heard_no).cloned() {
+        while let Some((batch, appended_at)) =
+            self.waiting.front().filter(|_| promise == epoch && !self.has_heard_no).cloned()
+        {
             if self.in_flight.is_empty() {
                 self.progressed_at = cx.now;
             } else if self.in_flight_bytes + weight(&batch) > cx.settings.in_flight_bytes {
+                return;
+            }
+            if !self.yielding.lets_through(weight(&batch), appended_at, cx) {
                 return;
             }
             let position = self.prepared.position.next();
@@ -120,7 +128,7 @@ impl Coordinator {
             }
             self.prepared = Mark { position, born: epoch };
             self.in_flight_bytes += weight(&batch);
-            self.in_flight.extend(self.waiting.pop_front());
+            self.in_flight.extend(self.waiting.pop_front().map(|(batch, _)| batch));
         }
     }
 
@@ -176,6 +184,12 @@ impl Coordinator {
         if epoch == self.view.epoch {
             self.reads.hear(from, round, &self.view, promise, cx);
         }
+    }
+
+    /// `joiners` are the namenodes that lack nothing but batches to be members, and how much each has learned.
+    pub fn yield_to(&mut self, joiners: Vec<(Process, u64)>, passed: Duration, promise: Epoch, cx: &mut Context) {
+        self.yielding.tick(joiners, passed, cx);
+        self.prepare_waiting(promise, cx);
     }
 
     /// Returns the members that have become too slow.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use crate::coordinator::{Breakage, Coordinator};
 use crate::message::{Answer, Fitness, Report, SealReply};
-use crate::plan::{Plan, Planner};
+use crate::plan::Planner;
 use crate::proposer::{Installing, Phase, Probing, Sealing};
 use crate::view::newest_active;
 use crate::{Effect, Epoch, Namenode, Process, View, cover};
@@ -99,7 +99,7 @@ impl Namenode {
             (_, Fitness::Full | Fitness::Importing) => false,
             (Some(coordinator), Fitness::Fit) if is_working => {
                 let peers: Vec<_> = self.detector.reachable().map(|heard| (heard.process, &heard.report)).collect();
-                let plan = self.plan(Some(coordinator.view()), &peers);
+                let plan = self.planner(Some(coordinator.view())).plan(&peers);
                 plan.is_some_and(|plan| plan.improves_on(coordinator.view(), &self.detector, &self.cx))
             }
             (Some(_), Fitness::Fit) => self.is_leading() || !self.detector.hears_a_leader(),
@@ -126,9 +126,9 @@ impl Namenode {
         theirs.filter(|theirs| Some(*theirs) < ours).count() as u32
     }
 
-    fn plan(&self, current: Option<&View>, peers: &[(Process, &Report)]) -> Option<Plan> {
+    pub(crate) fn planner<'a>(&'a self, current: Option<&'a View>) -> Planner<'a> {
         let Self { admission, detector, cx, .. } = self;
-        Planner { current, log: self.member.stored(), admission, detector, cx }.plan(peers)
+        Planner { current, log: self.member.stored(), admission, detector, cx }
     }
 
     fn enter(&mut self, phase: Phase) {
@@ -198,7 +198,7 @@ impl Namenode {
         // A namenode that answers but cannot be reached would fail the round, after the seal had stopped commits.
         peers.retain(|(process, report)| report.disk.is_none() || self.detector.absence_of(*process).is_none());
         let current = newest_active(group.iter().map(|(_, history)| *history));
-        let plan = self.plan(current, &peers).ok_or("too few namenodes can write and have caught up")?;
+        let plan = self.planner(current).plan(&peers).ok_or("too few namenodes can write and have caught up")?;
         let working = self.coordinator.as_ref().filter(|coordinator| !self.is_broken(coordinator));
         if working.is_some_and(|coordinator| !plan.improves_on(coordinator.view(), &self.detector, &self.cx)) {
             return Err("the view is as good as it can be");

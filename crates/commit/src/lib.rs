@@ -41,6 +41,7 @@ mod proposer;
 mod reads;
 mod settings;
 mod view;
+mod yielding;
 
 pub use advice::Status;
 pub use arbiter::Arbiter;

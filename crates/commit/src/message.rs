@@ -114,6 +114,8 @@ pub struct Report {
     /// `None` from an arbiter.
     pub disk: Option<DiskReport>,
     pub declared_lost: Option<NodeName>,
+    /// The weight of all the batches that this process has fetched to catch up.
+    pub learned_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

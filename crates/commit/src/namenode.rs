@@ -9,6 +9,7 @@ use crate::context::Context;
 use crate::coordinator::Coordinator;
 use crate::detector::{Detector, Heard};
 use crate::election::Election;
+use crate::log::weight;
 use crate::member::Member;
 use crate::message::{Answer, DiskReport, Fitness, Report};
 use crate::{
@@ -24,6 +25,7 @@ pub struct Namenode {
     pub(crate) detector: Detector,
     pub(crate) admission: Admission,
     pub(crate) declared_lost: Option<NodeName>,
+    learned_bytes: u64,
 }
 
 impl Namenode {
@@ -37,6 +39,7 @@ impl Namenode {
             detector: Detector::new(&cx),
             admission: Admission::default(),
             declared_lost: None,
+            learned_bytes: 0,
             cx,
         }
     }
@@ -46,7 +49,9 @@ impl Namenode {
             Event::Tick { now, wall_clock } => {
                 let passed = self.cx.tick(now, wall_clock);
                 self.detector.expire(&self.cx);
-                if let Some(coordinator) = &mut self.coordinator {
+                let joiners = self.coordinator.as_ref().map(|it| self.planner(Some(it.view())).joiners());
+                if let Some((coordinator, joiners)) = self.coordinator.as_mut().zip(joiners) {
+                    coordinator.yield_to(joiners, passed, self.acceptor.promise(), &mut self.cx);
                     for slow in coordinator.tick(passed, self.acceptor.promise(), &mut self.cx) {
                         self.admission.found_slow(slow, &self.cx);
                     }
@@ -157,6 +162,7 @@ impl Namenode {
     /// Takes decided batches that were fetched, unless things have moved on since.
     pub fn learn(&mut self, asked_with: &Standing, decided: &Tail) {
         if self.is_catching_up_from(asked_with) {
+            self.learned_bytes += decided.entries.iter().map(|entry| weight(&entry.batch) as u64).sum::<u64>();
             self.member.learn(decided, &mut self.cx);
         }
     }
@@ -194,6 +200,7 @@ impl Namenode {
             serving: self.serving().cloned(),
             disk: Some(DiskReport { fitness: self.fitness(), ..self.member.report() }),
             declared_lost: self.declared_lost,
+            learned_bytes: self.learned_bytes,
         }
     }
 

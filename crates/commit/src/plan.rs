@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::admission::Admission;
 use crate::context::Context;
-use crate::detector::Detector;
+use crate::detector::{Detector, Heard};
 use crate::log::Log;
 use crate::message::{DiskReport, Fitness, Report};
 use crate::{MEMBERS_MIN, Process, View};
@@ -37,6 +37,14 @@ impl Planner<'_> {
         members.extend(barred.iter().map(|(process, _)| *process).take(MEMBERS_MIN.saturating_sub(members.len())));
         members.sort_unstable();
         (members.len() >= MEMBERS_MIN).then(|| Plan { members, arbiter: self.arbiter(peers) })
+    }
+
+    /// Those that lack nothing but batches to be members, and how much each has learned.
+    pub fn joiners(&self) -> Vec<(Process, u64)> {
+        let is_joining = |Heard { process, report, .. }: &&Heard| {
+            report.disk.is_some_and(|disk| self.is_welcome(*process, &disk) && !self.has_caught_up(*process, &disk))
+        };
+        self.detector.reachable().filter(is_joining).map(|heard| (heard.process, heard.report.learned_bytes)).collect()
     }
 
     fn has_caught_up(&self, process: Process, disk: &DiskReport) -> bool {

@@ -47,6 +47,10 @@ pub struct Settings {
     /// How long a namenode must stay reachable after its second recent eviction. Each further one doubles it.
     pub readmission: Duration,
     pub readmission_max: Duration,
+    /// How often the coordinator works out how far to slow down for a namenode that is catching up.
+    pub yield_round: Duration,
+    /// The longest that it holds a batch back for that.
+    pub yield_max: Duration,
     /// Prepared batches that are not yet decided. One batch may always be.
     pub in_flight_bytes: usize,
     /// Decided batches kept in memory. A namenode that lacks no more than half of them can be admitted.
@@ -67,6 +71,8 @@ impl Default for Settings {
             lag_limit: Duration::from_secs(5),
             readmission: Duration::from_millis(100),
             readmission_max: Duration::from_secs(30),
+            yield_round: Duration::from_secs(1),
+            yield_max: Duration::from_millis(500),
             in_flight_bytes: 16 << 20,
             recent_bytes: 8 << 20,
         }

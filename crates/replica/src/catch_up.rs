@@ -6,13 +6,18 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pactfs_commit::{Mark, Standing};
-use pactfs_store::Import;
+use pactfs_store::{Import, Page, PageCursor};
+use tokio::sync::mpsc;
 
 use crate::call::{Caller, Request, Response};
 use crate::shared::Shared;
 use crate::writer::is_full;
+
+/// Enough to keep the source busy through one of the import's writes. Its store grows for as long as the fetch lasts.
+const PAGES_AHEAD: usize = 16;
 
 pub async fn keep_up(shared: Arc<Shared>) {
     let (host, settings) = (&shared.host, &shared.config.settings);
@@ -41,6 +46,8 @@ pub async fn keep_up(shared: Arc<Shared>) {
 }
 
 async fn step(shared: &Arc<Shared>, caller: &mut Caller, ours: &Standing) -> Option<()> {
+    // Were the log to run ahead of the store we would be admitted too soon, and all commits would wait for the store.
+    shared.until(|core| (core.unapplied_bytes <= shared.config.fetch_bytes).then_some(())).await;
     match caller.call(&Request::Fetch(*ours), shared.config.fetch_timeout).await? {
         Response::Batches(tail) if tail.entries.is_empty() => shared.host.sleep(shared.config.settings.tick).await,
         Response::Batches(tail) => shared.with(|core| core.node.learn(ours, &tail)),
@@ -62,11 +69,25 @@ async fn download(shared: &Arc<Shared>, caller: &mut Caller) -> Option<(Import, 
     let complain = |error: &io::Error| tracing::warn!("cannot store a checkpoint: {error}");
     let mut import =
         shared.blocking(move |shared| shared.store.import(mark.position)).await.inspect_err(complain).ok()?;
-    while let Some(cursor) = import.wanted().cloned() {
-        let Response::Page(page) = caller.call(&Request::Page(cursor), limit).await? else { return None };
-        import = shared.host.blocking(move || import.add(&page).map(|()| import)).await.inspect_err(complain).ok()?;
+    let (fetched, mut pages) = mpsc::channel(PAGES_AHEAD);
+    let storing = async move {
+        while import.wanted().is_some() {
+            let page = pages.recv().await?;
+            import =
+                shared.host.blocking(move || import.add(&page).map(|()| import)).await.inspect_err(complain).ok()?;
+        }
+        Some((import, mark))
+    };
+    futures::future::join(fetch_pages(caller, limit, fetched), storing).await.1
+}
+
+async fn fetch_pages(caller: &mut Caller, limit: Duration, fetched: mpsc::Sender<Page>) {
+    let mut next = Some(PageCursor::default());
+    while let Some(cursor) = next {
+        let Some(Response::Page(page)) = caller.call(&Request::Page(cursor), limit).await else { return };
+        next = page.next();
+        let Ok(()) = fetched.send(page).await else { return };
     }
-    Some((import, mark))
 }
 
 async fn replace_store(shared: &Arc<Shared>, import: Import, mark: Mark, asked_with: &Standing) -> Option<()> {

@@ -154,6 +154,18 @@ fn a_namenode_that_was_away_needs_no_checkpoint() {
 }
 
 #[test]
+fn a_namenode_is_not_admitted_while_its_store_is_far_behind() {
+    run_with(Config { unflushed_bytes_max: 16 << 10, ..Config::default() }, async |trial| {
+        let [_, away, _] = trial.cluster.whole().await;
+        let _stalled = trial.cluster.nodes[&away].flush_turn.clone().lock_owned().await;
+        let paused = trial.cluster.pause(&away);
+        trial.write(100).await;
+        drop(paused);
+        assert!(tokio::time::timeout(Duration::from_secs(2), trial.cluster.whole()).await.is_err());
+    });
+}
+
+#[test]
 fn a_cold_start_keeps_every_commit_although_the_first_in_line_is_empty() {
     run(async |trial| {
         NAMENODES.iter().chain(&ARBITERS).for_each(|name| trial.cluster.kill(name));

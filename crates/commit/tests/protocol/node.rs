@@ -74,6 +74,8 @@ pub struct Node {
     /// Its disk finishes writes only once in so many ticks.
     pub ticks_per_sync: u64,
     pub is_full: bool,
+    /// If set, it catches up by the log alone, at so many batches once in so many ticks.
+    pub learns: Option<(usize, u64)>,
 }
 
 impl Node {
@@ -91,6 +93,7 @@ impl Node {
             is_paused,
             ticks_per_sync: 1,
             is_full,
+            learns: None,
         }
     }
 

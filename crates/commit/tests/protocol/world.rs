@@ -241,6 +241,12 @@ impl World {
             }
         } else if let Some((source, ours)) = self.node(letter).namenode().catch_up_source() {
             let (is_trimmed, most) = (self.random.random_bool(0.2), self.random.random_range(1..20));
+            let learns = self.node(letter).learns;
+            let (is_trimmed, most) = match learns {
+                Some((batches, ticks)) if self.now.is_multiple_of(ticks) => (false, batches),
+                Some(_) => return,
+                None => (is_trimmed, most),
+            };
             let (source, after) = (self.node(self::letter(source)), ours.decided.position.0 as usize);
             let (disk, applied) = (&source.disk, source.store.len());
             let fetched = match disk.holds(ours.decided) {

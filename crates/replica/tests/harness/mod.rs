@@ -1,6 +1,7 @@
 //! Three namenodes and two arbiters on real sockets and disks. Each has one thread, so that it can be paused or killed.
 
 mod fillable;
+mod stallable;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -16,7 +17,7 @@ use pactfs_types::batch::{Batch, Mutation};
 use pactfs_types::config::{Address, NamenodeAddress};
 use pactfs_types::{Identity, Role};
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
 
 use self::fillable::Fillable;
 
@@ -37,6 +38,8 @@ pub struct Node {
     pub namenode: Option<(Arc<Replica>, Store)>,
     /// Set it, and the log's files cannot grow.
     pub is_full: Arc<AtomicBool>,
+    /// Hold it, and the store cannot be flushed.
+    pub flush_turn: Arc<Mutex<()>>,
     _arbiter: Option<Arbiter>,
     runtime: Option<Runtime>,
 }
@@ -85,14 +88,15 @@ impl Cluster {
         let credentials = self.authority.issue(&Identity::new(role, name)).unwrap();
         let network = Arc::new(TlsNetwork::on_tokio(&credentials, runtime.handle().clone()).unwrap());
         let listener = network.listen(addr).unwrap();
-        let mut node = Node { namenode: None, is_full: Arc::default(), _arbiter: None, runtime: Some(runtime) };
+        let (is_full, flush_turn) = Default::default();
+        let mut node = Node { namenode: None, is_full, flush_turn, _arbiter: None, runtime: Some(runtime) };
         if role == Role::Arbiter {
             node._arbiter = Some(Arbiter::start(host, network, listener, config).unwrap());
         } else {
             std::fs::create_dir_all(self.folder_of(name)).unwrap();
             let disk = LocalDisk::claim(&self.folder_of(name).join("disk"), name).unwrap();
             let disk = Arc::new(Fillable { inner: disk, is_full: node.is_full.clone() });
-            let store = Store::open(self.folder_of(name).join("store")).unwrap();
+            let store = stallable::open_store(&self.folder_of(name).join("store"), node.flush_turn.clone());
             let replica =
                 Arc::new(Replica::start(host.clone(), network, listener, disk, store.clone(), config).unwrap());
             node.namenode = Some((replica.clone(), store));
