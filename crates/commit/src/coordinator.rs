@@ -42,9 +42,11 @@ pub struct Coordinator {
 struct Voter {
     process: Process,
     voted: Position,
-    /// When to repeat the batches that it has not voted for, and how many times in a row we have.
+    /// When to repeat the last batch, and how many times in a row we have.
     resend_at: Duration,
     resends: u32,
+    /// Until then, the gaps that it reports are taken for the one that we have filled.
+    refill_at: Duration,
     lag: Lag,
 }
 
@@ -55,8 +57,14 @@ impl Coordinator {
             Some(before) => (before.reign, before.waiting, before.reads, before.votes_awaited),
             None => (Reign(view.epoch.counter), VecDeque::new(), Reads::default(), BTreeMap::new()),
         };
-        let voter =
-            |&process| Voter { process, voted: last.position, resend_at: cx.now, resends: 0, lag: Lag::default() };
+        let voter = |&process| Voter {
+            process,
+            voted: last.position,
+            resend_at: cx.now,
+            resends: 0,
+            refill_at: cx.now,
+            lag: Lag::default(),
+        };
         let mut coordinator = Self {
             reign,
             voters: view.members.iter().map(voter).collect(),
@@ -215,19 +223,29 @@ impl Coordinator {
         self.voters.iter_mut().filter_map(slow).collect()
     }
 
-    /// A missing vote more often means a slow disk than a lost message, so repeats become rarer.
+    /// A missing vote more often means a slow disk or link than a lost message, and sending everything again would slow
+    /// those further. So only the last batch is repeated, ever more rarely. A member that lacks others will say so.
     fn resend(&mut self, cx: &mut Context) {
-        let (epoch, decided) = (self.view.epoch, self.decided);
+        let (epoch, position, decided) = (self.view.epoch, self.prepared.position, self.decided);
+        let Some(last) = self.in_flight.back() else { return };
         for voter in &mut self.voters {
-            if voter.voted == self.prepared.position || cx.now < voter.resend_at {
-                continue;
+            if voter.voted < position && cx.now >= voter.resend_at {
+                voter.resends = (voter.resends + 1).min(4);
+                voter.resend_at = cx.now + cx.settings.resend * voter.resends;
+                cx.send(voter.process.name, Message::Prepare { epoch, position, batch: last.clone(), decided });
             }
-            voter.resends = (voter.resends + 1).min(4);
-            voter.resend_at = cx.now + cx.settings.resend * voter.resends;
-            let in_flight = (decided.0 + 1..).map(Position).zip(&self.in_flight);
-            for (position, batch) in in_flight.filter(|(position, _)| *position > voter.voted) {
-                cx.send(voter.process.name, Message::Prepare { epoch, position, batch: batch.clone(), decided });
-            }
+        }
+    }
+
+    /// Sends again all that the member has not voted for. It reports one loss for each batch that followed.
+    pub fn hear_gap(&mut self, from: NodeName, epoch: Epoch, promise: Epoch, cx: &mut Context) {
+        let is_news = |voter: &&mut Voter| voter.process.name == from && cx.now >= voter.refill_at;
+        let is_ours = epoch == self.view.epoch && promise == epoch && !self.has_heard_no;
+        let Some(voter) = self.voters.iter_mut().find(is_news).filter(|_| is_ours) else { return };
+        voter.refill_at = cx.now + cx.settings.resend;
+        let in_flight = (self.decided.0 + 1..).map(Position).zip(&self.in_flight);
+        for (position, batch) in in_flight.filter(|(position, _)| *position > voter.voted) {
+            cx.send(from, Message::Prepare { epoch, position, batch: batch.clone(), decided: self.decided });
         }
     }
 

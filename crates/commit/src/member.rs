@@ -96,6 +96,8 @@ impl Member {
             self.splice(Splice { log_epoch: epoch, tail, decided: self.log.decided() }, cx);
         } else if position <= self.stored.length() {
             self.vote(promise, cx);
+        } else if position > self.log.length() {
+            cx.send(from, Message::Gap { epoch });
         }
     }
 

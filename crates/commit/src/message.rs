@@ -27,6 +27,10 @@ pub enum Message {
         epoch: Epoch,
         through: Position,
     },
+    /// The sender was sent a batch, but lacks one before it.
+    Gap {
+        epoch: Epoch,
+    },
     /// The sender will not vote in this view, or cannot install its log.
     No {
         epoch: Epoch,

@@ -243,6 +243,7 @@ impl Namenode {
             (Message::Yes { epoch, through }, Some(coordinator)) => {
                 coordinator.hear_yes(from, epoch, through, promise, cx);
             }
+            (Message::Gap { epoch }, Some(coordinator)) => coordinator.hear_gap(from.name, epoch, promise, cx),
             (Message::Confirmed { epoch, round }, Some(coordinator)) => {
                 coordinator.hear_confirmed(from, epoch, round, promise, cx);
             }

@@ -24,7 +24,7 @@ pub struct Config {
     pub batch_bytes: usize,
     /// A batch leaves at once while fewer than this are in flight.
     pub batches_in_flight_eager: usize,
-    /// Otherwise it waits until it has this many changes, and fewer than `batches_in_flight_max` are.
+    /// Otherwise it waits until fewer than `batches_in_flight_max` are, and it is full or has at least this many changes.
     pub batch_changes: usize,
     pub batches_in_flight_max: usize,
     /// How many transactions of one request may be between their snapshot and their first verdict. Others wait to begin.

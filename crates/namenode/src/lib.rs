@@ -9,6 +9,7 @@
 
 mod config;
 mod coordinator;
+mod departure;
 mod execute;
 mod ledger;
 mod pins;

@@ -2,8 +2,7 @@
 //!
 //! Every change to a row is a short closure that runs on the open batch, one at a time, in the order of submission.
 //! None waits for anything. While earlier batches are on their way to the members' disks the open one fills, so
-//! batches grow with the load and a lone commit waits for nobody. But they do not grow far before they leave: callers
-//! that travel in one batch come back together, and then sequencing, writing and applying never overlap.
+//! batches grow with the load and a lone commit waits for nobody. [`Departure`] says how far they grow.
 //!
 //! A closure may have read a batch that is never decided, or may run on a coordinator that has been deposed without
 //! knowing it. So its result is released only once its batch is decided or, if that was empty, once all earlier ones
@@ -28,6 +27,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::Config;
+use crate::departure::Departure;
 use crate::pins::{Pin, Pins};
 
 /// Past this many changes queued or awaiting a place, requests that would add more are told to come back.
@@ -178,15 +178,16 @@ impl Batcher {
             while let Some(Some(decided)) = self.in_flight.next().now_or_never() {
                 self.settle(decided?);
             }
+            let departure = Departure::plan(&self.config, self.releases.len() + queue.len(), self.in_flight.len());
             // Taking only what is queued already keeps a steady stream of changes from holding the batch open.
             for _ in 0..queue.len() {
-                if self.sequencer.open_bytes() >= self.config.batch_bytes || self.should_leave_early() {
+                if self.sequencer.open_bytes() >= self.config.batch_bytes || self.is_due(departure) {
                     break;
                 }
                 let Ok(change) = queue.try_recv() else { break };
                 self.apply(change).await?;
             }
-            if self.in_flight.len() < self.config.batches_in_flight_eager || self.should_leave_early() {
+            if self.in_flight.len() < self.config.batches_in_flight_eager || self.is_due(departure) {
                 self.seal();
             }
             self.count_lap(|figures| &mut figures.sequencing_us);
@@ -204,8 +205,8 @@ impl Batcher {
         (now - mem::replace(&mut self.counted_until, now)).as_micros() as u64
     }
 
-    fn should_leave_early(&self) -> bool {
-        self.releases.len() >= self.config.batch_changes && self.in_flight.len() < self.config.batches_in_flight_max
+    fn is_due(&self, departure: Departure) -> bool {
+        departure.is_due(self.releases.len(), self.sequencer.open_bytes())
     }
 
     fn draft(&mut self) -> &mut Draft {

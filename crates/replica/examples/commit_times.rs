@@ -3,6 +3,7 @@
 //! With a number it only commits for that long, and counts evictions. Load the machine meanwhile.
 
 #[path = "../tests/harness/mod.rs"]
+#[allow(dead_code, reason = "the tests use more of it")]
 mod harness;
 
 use std::sync::Arc;

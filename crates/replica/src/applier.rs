@@ -73,7 +73,7 @@ pub async fn apply_decided(shared: Arc<Shared>) {
             shared.wake_flusher.notify_one();
             let added = unflushed.saturating_sub(unflushed_before);
             let pause = shared.with(|core| core.brake.pause(added, unflushed, config.unflushed_bytes_max));
-            if !pause.is_zero() && !shared.with(|core| core.is_taking_over()) {
+            if !pause.is_zero() && !shared.with(|core| core.has_inherited(last)) {
                 shared.timed(&spent.braked_us, shared.host.sleep(pause)).await;
             }
         }

@@ -198,9 +198,9 @@ impl Core {
         self.tenure.as_ref().is_some_and(|ours| Arc::ptr_eq(ours, tenure))
     }
 
-    /// Whether we have been elected, and everyone waits for us to apply what came before.
-    pub fn is_taking_over(&self) -> bool {
-        self.tenure.as_ref().is_some_and(|tenure| self.applied < tenure.began_at)
+    /// Whether we have been elected since this batch, so that everyone waits for us to get past it.
+    pub fn has_inherited(&self, position: Position) -> bool {
+        self.tenure.as_ref().is_some_and(|tenure| position <= tenure.began_at)
     }
 
     pub fn claim_tenure(&mut self) -> Option<Arc<Tenure>> {

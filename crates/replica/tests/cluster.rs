@@ -73,6 +73,15 @@ impl Trial {
     }
 }
 
+async fn until(holds: impl Fn() -> bool) {
+    let polling = async {
+        while !holds() {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(300), polling).await.expect("no progress");
+}
+
 fn copy_folder(from: &Path, to: &Path) {
     assert!(std::process::Command::new("cp").arg("-r").args([from, to]).status().unwrap().success());
 }
@@ -151,6 +160,35 @@ fn a_namenode_that_was_away_needs_no_checkpoint() {
         trial.check().await;
         assert!(!import_note.exists());
     });
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_namenode_that_takes_over_is_not_braked_by_its_store() {
+    const STEP_BYTES: usize = 256 << 10;
+    // The brake acts from the twelfth step on, and fourteen stay short of the limit.
+    let (flush_bytes, unflushed_bytes_max, never) =
+        (12 * STEP_BYTES as u64, 16 * STEP_BYTES as u64, Duration::from_secs(600));
+    let mut config = Config { flush_bytes, unflushed_bytes_max, flush_interval: never, ..Config::default() };
+    (config.settings.silence, config.settings.lag_limit, config.settings.vote_timeout) = (never, never, never);
+    let mut cluster = Cluster::start(config);
+    let [leader, member, _] = cluster.whole().await;
+    let third = NAMENODES.into_iter().find(|name| *name != leader && *name != member).unwrap();
+    let survivors = [&*member, third].map(|name| cluster.nodes[name].namenode.clone().unwrap().0);
+
+    // The brake takes its measure from a flush.
+    commit(&cluster.leaderships, batch("first", flush_bytes as usize)).await;
+    until(|| survivors.iter().all(|replica| replica.figures().flushing_us > 0)).await;
+
+    let (paused, (_, reign)) = (cluster.pause_now(third).await, cluster.leader().await);
+    (0..14).for_each(|key| _ = reign.append(batch(&key.to_string(), STEP_BYTES)));
+    until(|| survivors[0].status().in_doubt_batches == 14).await;
+    cluster.kill(&leader);
+    drop(paused);
+
+    let elected = usize::from(cluster.leader().await.0 == third);
+    assert_eq!(survivors[elected].figures().braked_us, 0);
+    // The same batches do brake the member that nobody waits for.
+    until(|| survivors[1 - elected].figures().braked_us > 0).await;
 }
 
 #[test]

@@ -1,5 +1,8 @@
 //! Incidents, each told from a cluster in which `a` coordinates `abc` with arbiter `X`.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use pactfs_commit::{Event, Message, Settings};
 
 use crate::node::Disk;
@@ -37,6 +40,38 @@ fn a_batch_in_doubt_rolls_forward_if_a_survivor_holds_it_and_is_aborted_if_none_
         world.run(1.0);
         assert_eq!(decided(&world), before + rolled_forward);
         assert!(world.serves());
+    }
+}
+
+#[test]
+fn a_member_that_is_only_slow_is_not_sent_everything_again() {
+    let mut world = cluster();
+    let (before, sent) = (decided(&world), Rc::new(Cell::new(0)));
+    let counted = sent.clone();
+    world.catch(move |it| {
+        counted.set(counted.get() + usize::from(it.to == 'b' && matches!(it.message, Message::Prepare { .. })));
+        it.from() == 'b' && matches!(it.message, Message::Yes { .. })
+    });
+    (0..16).for_each(|_| world.append('a'));
+    world.run(1.0);
+    assert_eq!((decided(&world), sent.get()), (before, 16 + 3), "the last is repeated after 0.2, 0.4 and 0.8 s");
+    world.catch(|_| false);
+    world.run(1.0);
+    assert_eq!((world.view(), decided(&world)), ("a:abc+X".into(), before + 16));
+}
+
+#[test]
+fn lost_batches_are_sent_again_whether_or_not_others_follow() {
+    for followers in [0, 8] {
+        let mut world = cluster();
+        let before = decided(&world);
+        world.catch(|it| it.to == 'b' && matches!(it.message, Message::Prepare { .. }));
+        (0..8).for_each(|_| world.append('a'));
+        world.run(0.05);
+        world.catch(|_| false);
+        (0..followers).for_each(|_| world.append('a'));
+        world.run(0.3);
+        assert_eq!((world.view(), decided(&world)), ("a:abc+X".into(), before + 8 + followers));
     }
 }
 

@@ -1,7 +1,7 @@
 use std::collections::HashMap;
 use std::process::{Command, Stdio};
 
-use pactfs_records::{Budget, Error, Partition, Partitioning, Sorter, merge};
+use pactfs_records::{Budget, Error, Partition, Partitioning, RunIndex, Sorter, merge};
 use proptest::prelude::*;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -19,6 +19,10 @@ fn key(line: &[u8]) -> &[u8] {
     line.split(|&byte| byte == b'\t' || byte == b'\n').next().unwrap()
 }
 
+fn encoded(index: &RunIndex) -> Vec<u8> {
+    postcard::to_extend(index, Vec::new()).unwrap()
+}
+
 /// What each reduce gets from these maps' outputs.
 fn shuffle(maps: &[Vec<u8>], partitioning: Partitioning, memory_bytes: usize, piece_bytes: usize) -> Vec<Vec<u8>> {
     let sort = |printed: &Vec<u8>| {
@@ -27,6 +31,7 @@ fn shuffle(maps: &[Vec<u8>], partitioning: Partitioning, memory_bytes: usize, pi
         let mut run = Vec::new();
         let index = sorter.finish(&mut run).unwrap();
         assert_eq!(index.run_bytes(), run.len() as u64);
+        assert_eq!(postcard::from_bytes(&encoded(&index)), Ok(index.clone()));
         (run, index)
     };
     let runs: Vec<_> = maps.iter().map(sort).collect();
@@ -159,6 +164,19 @@ fn ranges_are_even_when_so_many_maps_are_alike_that_their_samples_are_thinned() 
     let parts = check(&(0..1200).map(map).collect::<Vec<_>>(), Partitioning::Range { parts: 7 }, 1 << 20, 4096);
     let even_bytes = parts.concat().len() / 7;
     assert!(parts.iter().all(|part| part.len().abs_diff(even_bytes) < even_bytes / 5));
+}
+
+/// Each map commits its index. At 29 KB for such a run, they were most of what the coordinator had to replicate.
+#[test]
+fn an_index_is_small_beside_its_run_however_many_ranges_there_are() {
+    let (mut sorter, mut random) =
+        (Sorter::new(Partitioning::Range { parts: 600 }, budget(4 << 20)), SmallRng::seed_from_u64(1));
+    for _ in 0..4096 {
+        let (chromosome, position) = (random.random_range(1..25), random.random_range(0..100_000_000));
+        sorter.push(format!("chr{chromosome:02}:{position:09}\t{:239}\n", "").as_bytes()).unwrap();
+    }
+    let index = sorter.finish(&mut Vec::new()).unwrap();
+    assert!(encoded(&index).len() as u64 <= index.run_bytes() / 150);
 }
 
 #[test]

@@ -122,6 +122,14 @@ impl Cluster {
         resume
     }
 
+    /// Like [`Self::pause`], and returns only once the node has stopped.
+    pub async fn pause_now(&self, name: &str) -> impl Sized + use<> {
+        let ((resume, resumed), (stop, stopped)) = (std::sync::mpsc::channel::<()>(), tokio::sync::oneshot::channel());
+        self.nodes[name].runtime.as_ref().unwrap().spawn(async move { _ = (stop.send(()), resumed.recv()) });
+        stopped.await.unwrap();
+        resume
+    }
+
     pub async fn leader(&self) -> (String, Leadership) {
         let mut leaderships = self.leaderships.subscribe();
         let reigning = leaderships.wait_for(|latest| latest.as_ref().is_some_and(|(_, it)| !it.is_deposed()));

@@ -118,7 +118,7 @@ fn inputs_of_jobs() {
 
 #[test]
 fn a_long_sample_is_not_copied_into_every_partition() {
-    let run: RunIndex = wire::decode(&wire::encode(&(vec![9u64], vec![(vec![0u8; 200_000], 0u64)]))).unwrap();
+    let run: RunIndex = wire::decode(&wire::encode(&(vec![9u64], vec![(0u8, vec![0u8; 200_000], 0u64)]))).unwrap();
     assert!(wire::encode(&Partitioning::Range { parts: 100 }.partitions([&run])).len() < 100_000);
 }
 

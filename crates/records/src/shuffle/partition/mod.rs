@@ -5,6 +5,8 @@
 //! notes a key every so many bytes. The split points are the quantiles of all those samples; a reduce reads from the
 //! sample before its range to the sample after it, and the merge drops the few lines outside.
 
+mod packed;
+
 use std::io::{self, Write};
 use std::ops::Range;
 
@@ -12,10 +14,14 @@ use serde::{Deserialize, Serialize};
 
 use super::key::{Digit, key_of};
 
-/// Reduces together read about one part in this many twice.
+/// Reduces together read about one part in this many twice, unless the limits below allow fewer samples.
 const SAMPLES_PER_PARTITION: u64 = 8;
 /// Keeps an encoded index below 220 KiB.
 const SAMPLES_MAX: u64 = 1536;
+/// An index is committed, and so passes through the one coordinator; what reduces read twice is spread over all workers.
+/// So a run has no more than a sample for this many bytes, once it has `SAMPLES_FREE`.
+const SAMPLE_GAP_BYTES_MIN: u64 = 2 << 10;
+const SAMPLES_FREE: u64 = 256;
 /// Keys that agree on this many bytes go to the same range partition.
 const SAMPLE_BYTES_MAX: usize = 128;
 
@@ -97,14 +103,15 @@ fn split_points<'a>(runs: impl IntoIterator<Item = &'a RunIndex>, parts: u32) ->
     (1..parts).map(quantile).collect()
 }
 
-/// Where things are in one map's run. It takes about 3 bytes for each hash partition, or 8 keys for each range.
+/// Where things are in one map's run. It takes about 2 bytes for each hash partition, or up to 8 keys for each range.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "packed::Index", into = "packed::Index")]
 pub struct RunIndex {
     section_ends: Vec<u64>,
     samples: Vec<Sample>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 struct Sample {
     key: Vec<u8>,
     line_offset: u64,
@@ -151,9 +158,7 @@ impl RunIndex {
     /// Each sample, with the bytes that it stands for.
     fn weighted_samples(&self) -> impl Iterator<Item = (&[u8], u64)> {
         let ends = self.samples.iter().skip(1).map(|sample| sample.line_offset).chain([self.run_bytes()]);
-        // A forged sample could be long, and would be copied into every partition.
-        let keys = self.samples.iter().map(|sample| &sample.key[..sample.key.len().min(SAMPLE_BYTES_MAX)]);
-        keys.zip(&self.samples).zip(ends).map(|((key, sample), end)| (key, end.saturating_sub(sample.line_offset)))
+        self.samples.iter().zip(ends).map(|(sample, end)| (&sample.key[..], end.saturating_sub(sample.line_offset)))
     }
 }
 
@@ -171,7 +176,8 @@ impl<'a> Indexer<'a> {
         let (sample_gap_bytes, next_sample_offset) = match partitioning {
             Partitioning::Hash { .. } => (0, u64::MAX),
             Partitioning::Range { parts } => {
-                (run_bytes.div_ceil((u64::from(parts) * SAMPLES_PER_PARTITION).clamp(1, SAMPLES_MAX)), 0)
+                let most = (run_bytes / SAMPLE_GAP_BYTES_MIN).clamp(SAMPLES_FREE, SAMPLES_MAX);
+                (run_bytes.div_ceil((u64::from(parts) * SAMPLES_PER_PARTITION).clamp(1, most)), 0)
             }
         };
         Indexer { out, index: RunIndex::default(), offset: 0, sample_gap_bytes, next_sample_offset }
