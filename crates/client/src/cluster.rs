@@ -13,6 +13,7 @@ use crate::Options;
 use crate::blocks::Budgets;
 use crate::codec::Codec;
 use crate::datanodes::Datanodes;
+use crate::side_reads::SideReader;
 
 /// How long a question for every namenode waits for one that is silent.
 const SILENT_NAMENODE_TIME: Duration = Duration::from_secs(1);
@@ -24,6 +25,7 @@ pub struct Cluster {
     pub options: Arc<Options>,
     pub link: CoordinatorLink,
     pub datanodes: Arc<Datanodes>,
+    pub side_reader: SideReader,
     pub budgets: Budgets,
     pub codec: Codec,
 }
@@ -33,8 +35,9 @@ impl Cluster {
         let options = Arc::new(options);
         let link = CoordinatorLink::new(&host, &network, roster);
         let datanodes = Datanodes::new(host.clone(), network, link.clone(), options.clone());
+        let side_reader = SideReader::new(host.clone(), link.clone(), options.side_read_timeout);
         let codec = Codec::new(host.clone(), options.compress);
-        Arc::new(Self { budgets: Budgets::new(&options), codec, host, options, link, datanodes })
+        Arc::new(Self { budgets: Budgets::new(&options), codec, host, options, link, datanodes, side_reader })
     }
 
     /// When to give up on something begun now.

@@ -72,6 +72,8 @@ pub struct Options {
     pub datanode_timeout: Duration,
     /// How long a datanode that failed is avoided before it is probed again.
     pub suspect_for: Duration,
+    /// How long a read waits for another name-replica before it asks the coordinator.
+    pub side_read_timeout: Duration,
     /// How long a block with two copies waits for the rest, so that their receipts ride with the commit.
     pub last_copies_grace: Duration,
     /// The most bytes of small writes held in memory, over all transactions.
@@ -100,6 +102,7 @@ impl Default for Options {
             stuck_after: Duration::from_secs(1),
             datanode_timeout: Duration::from_secs(5),
             suspect_for: Duration::from_millis(500),
+            side_read_timeout: Duration::from_millis(100),
             last_copies_grace: Duration::from_millis(25),
             buffer_bytes_max: 64 << 20,
             upload_bytes_max: 48 << 20,

@@ -11,24 +11,25 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use pactfs_types::coordinator::{Grant, Held, Outcome, Request, Start};
-use pactfs_types::op::{Answer, Piece, Step, StepResult};
+use pactfs_types::op::{Answer, Located, Op, Piece, Step, StepResult};
 use pactfs_types::ticket::Signed;
 use pactfs_types::{Error, ErrorKind, Reign, Result, TxnId, wire};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::backend::Edit;
-use crate::backoff;
 use crate::blocks::Blocks;
 use crate::cluster::unexpected;
 use crate::proven::{Prospect, Proven};
 use crate::request_log::{Entry, Failure, Reply, RequestLog};
 use crate::session::{Account, Session};
+use crate::side_reads::Untouched;
+use crate::{FileRange, backoff, read};
 
 /// Callers share a request only up to this many operations, which bounds both it and its answer.
 const SHARED_OPS_MAX: usize = 64;
-/// So many writes of two operations, and the one that waits for them, fill a request.
-const UNSENT_WRITES_MAX: usize = SHARED_OPS_MAX / 2 - 1;
+/// So many steps that were reported done, of two operations at most, and the one that waits for them, fit in a request.
+const UNSENT_STEPS_MAX: usize = SHARED_OPS_MAX / 2 - 1;
 const REQUEST_BYTES_MAX: usize = 48 << 20;
 /// The other half is for receipts.
 const REQUEST_VALUES_MAX: usize = wire::USER_VALUES_MAX / 2;
@@ -52,6 +53,7 @@ struct State {
     grant: Option<Signed<Grant>>,
     queue: VecDeque<Waiting>,
     proven: Proven,
+    untouched: Untouched,
     /// The commit's step, until the queue before it has drained.
     last_step: Option<Step>,
     /// Here while no task is sending, and with that task otherwise.
@@ -86,6 +88,7 @@ impl Driver {
             grant: None,
             queue: VecDeque::new(),
             proven: Proven::default(),
+            untouched: Untouched::default(),
             last_step: None,
             idle_log,
         };
@@ -119,8 +122,9 @@ impl Driver {
             let mut state = self.state.lock();
             self.check_open(&state)?;
             let steps = self.blocks.complete(edits, room)?;
+            state.untouched.note(&steps);
             let prospect = state.proven.judge(&steps);
-            if matches!(prospect, Prospect::Certain) && state.queue.len() < UNSENT_WRITES_MAX {
+            if matches!(prospect, Prospect::Certain) && state.queue.len() < UNSENT_STEPS_MAX {
                 let results = steps.iter().map(|step| Ok(vec![Answer::Done; step.len()])).collect();
                 state.queue.push_back(Waiting { steps, answer: None });
                 return Ok(results);
@@ -134,6 +138,34 @@ impl Driver {
             self.state.lock().proven.confirm(trial);
         }
         Ok(results)
+    }
+
+    /// Runs a `Locate` for each range.
+    pub async fn locate(self: &Arc<Self>, ranges: Vec<FileRange>) -> Result<Vec<StepResult>> {
+        let cluster = &self.account.cluster;
+        let (asked_at, length) = (cluster.host.now(), ranges.first().map_or(0, |range| range.length));
+        let results = self.run(ranges.into_iter().map(read::locate).collect()).await?;
+        let promising = match results.first().map(Result::as_deref) {
+            Some(Ok([Answer::Located(located)])) => {
+                cluster.side_reader.keep_ticket(asked_at, located);
+                located.is_solid(length) && located.blocks.iter().all(|block| block.id.txn != self.id)
+            }
+            _ => false,
+        };
+        self.state.lock().untouched.set_promising(promising);
+        Ok(results)
+    }
+
+    /// Locates a range without waiting for the coordinator, if that can be done.
+    pub async fn side_read(&self, range: &FileRange) -> Option<Located> {
+        let grant = self.state.lock().grant_for_side_read(range)?.clone();
+        let located = self.account.cluster.side_reader.locate(grant, range).await?;
+        // The read takes its place among the steps only now, and another caller may have written meanwhile.
+        let mut state = self.state.lock();
+        state.grant_for_side_read(range)?;
+        let FileRange { path, offset, length } = range.clone();
+        state.queue.push_back(Waiting { steps: vec![vec![Op::HasRead { path, offset, length }]], answer: None });
+        Some(located)
     }
 
     pub async fn store(&self, block: Bytes, copies: Option<u8>) -> Result<Piece> {
@@ -388,6 +420,11 @@ impl Driver {
 }
 
 impl State {
+    fn grant_for_side_read(&self, range: &FileRange) -> Option<&Signed<Grant>> {
+        let has_room = matches!(self.phase, Phase::Open) && self.queue.len() < UNSENT_STEPS_MAX;
+        self.grant.as_ref().filter(|_| has_room && self.untouched.allows(range))
+    }
+
     fn next_work(&mut self) -> Option<Work> {
         if matches!(self.phase, Phase::Ended(_)) {
             return None;
@@ -406,12 +443,12 @@ impl State {
 }
 
 impl Waiting {
-    /// An error after which the transaction must not commit, as it must not without a write that was reported done.
+    /// An error after which the transaction must not commit, as it must not without a step that was reported done.
     fn fatal_error(&self, results: &[StepResult]) -> Option<Error> {
         let mut errors = results.iter().filter_map(|result| result.as_ref().err());
         errors.find_map(|error| match self.answer {
             _ if error.kind.ends_transaction() => Some(error.clone()),
-            None => Some(Error::unavailable(format!("an earlier write failed after all: {error}"))),
+            None => Some(Error::unavailable(format!("an earlier read or write failed after all: {error}"))),
             Some(_) => None,
         })
     }

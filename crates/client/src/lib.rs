@@ -54,6 +54,7 @@ mod read;
 mod reader;
 mod request_log;
 mod session;
+mod side_reads;
 mod tickets;
 mod transaction;
 mod upload;

@@ -89,7 +89,7 @@ pub async fn unpinned(
     if ranges.len() > ROUND_RANGES_MAX {
         return Ok(None);
     }
-    let located = outside.query(ranges.iter().map(|range| locate(range, bytes_max)).collect()).await?;
+    let located = outside.query(ranges.iter().map(|range| locate(cut_to(range, bytes_max))).collect()).await?;
     let mut plan = Plan::new(bytes_max);
     for (range, located) in ranges.iter().zip(located) {
         plan.add(range, located, None).await?;
@@ -107,12 +107,17 @@ pub async fn unpinned(
 
 /// As much of each range as one round allows, and some of the first.
 pub async fn round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Vec<Result<Portion>>> {
+    if let [range] = ranges
+        && let Some(portion) = on_the_side(driver, range).await.map_err(|error| driver.met(error))?
+    {
+        return Ok(vec![Ok(portion)]);
+    }
     let cluster = &driver.account.cluster;
     let mut results: Vec<Result<Portion>> = ranges.iter().map(|_| Ok(Portion::default())).collect();
     let mut pending: Vec<usize> = (0..ranges.len()).collect();
     let (deadline, mut budget, mut tries) = (cluster.deadline(), ROUND_BYTES_MAX, 0);
     loop {
-        let located = driver.run(pending.iter().map(|&index| locate(&ranges[index], budget)).collect()).await?;
+        let located = driver.locate(pending.iter().map(|&index| cut_to(&ranges[index], budget)).collect()).await?;
         let mut plan = Plan::new(budget);
         for (&index, located) in pending.iter().zip(located) {
             plan.add(&ranges[index], located, Some(driver)).await.map_err(|error| driver.met(error))?;
@@ -147,9 +152,20 @@ pub async fn round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Vec<Res
     }
 }
 
-fn locate(range: &FileRange, bytes_max: u64) -> Step {
-    let length = within_limits(range).min(bytes_max);
-    vec![Op::Locate { path: range.path.clone(), offset: range.offset, length }]
+/// All of a range, if a [side read](crate::side_reads) locates it and a copy is where that says.
+async fn on_the_side(driver: &Driver, range: &FileRange) -> Result<Option<Portion>> {
+    let Some(located) = driver.side_read(range).await else { return Ok(None) };
+    let mut plan = Plan::new(ROUND_BYTES_MAX);
+    plan.add(range, Ok(vec![Answer::Located(located)]), None).await?;
+    Ok(plan.carry_out(&driver.account.cluster).await?.pop().and_then(Result::ok))
+}
+
+pub fn locate(FileRange { path, offset, length }: FileRange) -> Step {
+    vec![Op::Locate { path, offset, length }]
+}
+
+fn cut_to(range: &FileRange, bytes_max: u64) -> FileRange {
+    FileRange { length: within_limits(range).min(bytes_max), ..range.clone() }
 }
 
 fn within_limits(range: &FileRange) -> u64 {

@@ -15,7 +15,7 @@ use crate::cluster::{Cluster, unexpected};
 const BATCH_MIN: u32 = 4;
 const BATCH_MAX: u32 = 64;
 /// Leaves a block most of its ticket's life to travel in.
-const AGE_MAX: Duration = Duration::from_millis(TICKET_LIFE_MS / 4);
+pub const AGE_MAX: Duration = Duration::from_millis(TICKET_LIFE_MS / 4);
 
 pub struct Tickets {
     pub cluster: Arc<Cluster>,

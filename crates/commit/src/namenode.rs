@@ -95,6 +95,10 @@ impl Namenode {
         Some(round)
     }
 
+    pub fn is_member(&self) -> bool {
+        self.member.follows(self.acceptor.promise()).is_some()
+    }
+
     pub fn hears(&self, name: NodeName) -> bool {
         self.detector.heard().any(|heard| heard.process.name == name)
     }

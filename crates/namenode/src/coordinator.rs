@@ -149,7 +149,11 @@ impl Coordinator {
                 let agree = self.leadership.compare_replicas().await;
                 agree.map(Response::ReplicasAgree).map_err(|error| Refusal::Busy(error.message))
             }
-            Request::Query { .. } | Request::AwaitReign { .. } | Request::Status | Request::DeclareLost { .. } => {
+            Request::Query { .. }
+            | Request::SideRead(_)
+            | Request::AwaitReign { .. }
+            | Request::Status
+            | Request::DeclareLost { .. } => {
                 unreachable!("the namenode routes these itself")
             }
         }

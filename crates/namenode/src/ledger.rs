@@ -108,6 +108,12 @@ pub(crate) fn open_sessions(view: View<'_>) -> impl Iterator<Item = (SessionId, 
     view.scan(Key::new(Table::Session).all()).map(|(key, row)| (key.parts().take(), row))
 }
 
+/// The session of `txn`, if that shows it open.
+pub(crate) fn session_if_open(view: View, txn: TxnId) -> Option<SessionRow> {
+    let session: SessionRow = view.get(&session_key(txn.session))?;
+    (session.marks.allow(txn.seq) && recorded(view, txn).is_none()).then_some(session)
+}
+
 fn last_session(view: View) -> SessionId {
     view.get(&Own::LastSession.key()).unwrap_or_default()
 }

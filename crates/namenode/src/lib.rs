@@ -16,6 +16,7 @@ mod pins;
 mod pipeline;
 mod pruning;
 mod sessions;
+mod side_reads;
 mod steps;
 mod turns;
 mod upkeep;
@@ -30,6 +31,7 @@ use pactfs_replica::Replica;
 use pactfs_store::Store;
 use pactfs_types::coordinator::{self as protocol, Refusal, Request, Response, Status};
 use pactfs_types::keeper::Space;
+use pactfs_types::ticket::Key;
 use pactfs_types::{Error, Identity, NodeName, Reign, Role};
 use parking_lot::RwLock;
 use tokio::sync::Notify;
@@ -60,6 +62,7 @@ struct Node {
     store: Store,
     replica: Replica,
     config: Arc<Config>,
+    ticket_key: Key,
     coordinator: RwLock<Option<Arc<Coordinator>>>,
     took_over: Notify,
 }
@@ -82,6 +85,7 @@ impl Namenode {
             host: host.clone(),
             store,
             replica,
+            ticket_key: config.key.for_tickets(),
             config: Arc::new(config),
             coordinator: RwLock::new(None),
             took_over: Notify::new(),
@@ -140,6 +144,7 @@ impl Node {
             Request::Query { as_user, at, steps } => {
                 self.coordinator().ok_or(Refusal::NotCoordinator)?.query(&call.peer, as_user, at, steps).await
             }
+            Request::SideRead(request) => self.side_read(&call.peer, &request).map(Response::Located),
             // Boxed, or every query would carry room for the largest of the others.
             _ => Box::pin(self.coordinator().ok_or(Refusal::NotCoordinator)?.answer(call)).await,
         }

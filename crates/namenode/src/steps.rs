@@ -124,7 +124,9 @@ pub(crate) fn run_all(transaction: &mut Transaction, steps: &[Step], read_only: 
         if read_only && reads < step.len() {
             return Err(Error::invalid("a snapshot cannot be changed; use a transaction of its own"));
         }
-        if reads > STEP_READS_MAX || (reads > 0 && answered_bytes > ANSWER_BYTES_MAX) {
+        // A side read has been answered already, and to refuse its record would cost the transaction.
+        let wants_answer = reads > 0 && !matches!(step[..], [Op::HasRead { .. }]);
+        if reads > STEP_READS_MAX || (wants_answer && answered_bytes > ANSWER_BYTES_MAX) {
             return Err(Error::invalid("one request asks for too much; ask for less at a time"));
         }
         let result = transaction.run(step);

@@ -27,7 +27,7 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    /// The caller keeps `position` pinned for as long as anyone reads this.
+    /// Unless `position` stays pinned while this is read, rows may be missing. Those that are found are always right.
     pub fn new(store: Store, position: Position) -> Arc<Self> {
         Arc::new(Self { store, position, trodden: [const { OnceLock::new() }; SLOTS] })
     }

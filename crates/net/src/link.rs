@@ -146,6 +146,16 @@ impl CoordinatorLink {
         .await
     }
 
+    /// For calls that any namenode can take.
+    pub fn namenodes(&self) -> &[(NodeName, Channel<Coordinator>)] {
+        &self.0.namenodes
+    }
+
+    /// The last coordinator heard of.
+    pub fn coordinator(&self) -> Option<NodeName> {
+        self.0.known.lock().coordinator.map(|index| self.0.namenodes[index].0)
+    }
+
     /// Waits until calls go to a reign later than `after`, and returns that reign.
     pub async fn next_reign(&self, after: Reign) -> Reign {
         let mut _searching = None;

@@ -76,6 +76,11 @@ impl Replica {
         Leadership::new(self.shared.clone(), tenure)
     }
 
+    /// Whether a view has installed its log on this process, and for all that it knows still counts on its votes.
+    pub fn is_member(&self) -> bool {
+        self.shared.with(|core| core.node.is_member())
+    }
+
     pub fn status(&self) -> ReplicaStatus {
         self.shared.with(|core| core.node.status())
     }

@@ -22,7 +22,8 @@ const SLEEP_MS_MAX: u64 = 12_000;
 /// Runs a few users on one client, and an onlooker on another, until the run winds down.
 pub async fn run(world: &World, host: &Host, connect: impl Fn() -> Client) {
     let (user, onlooker) = (User { world, host, client: connect() }, User { world, host, client: connect() });
-    join(join_all((0..world.dice.within(1..=3)).map(|_| user.work())), onlooker.look_on()).await;
+    let patcher = world.dice.percent(40).then(|| user.work(true));
+    join(join_all((0..world.dice.within(1..=3)).map(|_| user.work(false)).chain(patcher)), onlooker.look_on()).await;
     if world.dice.percent(80) {
         user.client.close().await;
     }
@@ -35,10 +36,11 @@ struct User<'a> {
 }
 
 impl User<'_> {
-    async fn work(&self) {
+    async fn work(&self, only_patches: bool) {
         let World { dice, knobs, is_winding_down, .. } = self.world;
         while !is_winding_down.load(Relaxed) {
             let result = match dice.below(20) {
+                _ if only_patches => self.patch().await,
                 0..7 => self.write_at_once().await,
                 7..11 => self.read_and_write().await,
                 11 => self.persist().await,
@@ -92,6 +94,22 @@ impl User<'_> {
             1 => Ok(()),
             _ => self.world.check_commit(txn, Vec::new()).await,
         }
+    }
+
+    /// Short reads of one file in a row, which any member may locate, with changes to the same bytes in between.
+    async fn patch(&self) -> Result<()> {
+        let (dice, txn) = (&self.world.dice, Recorder::begin(&self.world.history, &self.client, None).await?);
+        let file = self.path(&FILES);
+        for _ in 0..dice.within(2..=10) {
+            let (file, offset) = (file.clone(), self.offset());
+            _ = match dice.below(10) {
+                0..7 => txn.ask(Question::Read { file, offset, length: dice.spread(1..=40) }).await?,
+                7..9 => txn.change(vec![Edit::Write { file, at: WriteAt::Offset(offset), data: self.data() }]).await?,
+                _ => txn.change(self.edits(txn.number)).await?,
+            };
+            self.dawdle(10).await;
+        }
+        self.world.check_commit(txn, Vec::new()).await
     }
 
     /// Reads the order file, which every commit changes, and tries until it wins. That often takes a turn.

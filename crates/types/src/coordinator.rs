@@ -5,9 +5,9 @@ use serde::{Deserialize, Serialize};
 use crate::config::Layout;
 use crate::datanode::DatanodeInfo;
 use crate::figures::{Batching, Commits, Replicating};
-use crate::op::{Step, StepResult};
-use crate::ticket::{Claim, Receipt, Signed, WriteTicket};
-use crate::{Error, NodeName, Position, Reign, SessionId, TxnId, User, keeper, wire};
+use crate::op::{Located, Step, StepResult};
+use crate::ticket::{Claim, ReadTicket, Receipt, Signed, WriteTicket};
+use crate::{Error, FsPath, NodeName, Position, Reign, SessionId, TxnId, User, keeper, wire};
 
 /// A session ends, and its transactions with it, when the coordinator has heard no renewal for this long.
 pub const LEASE_MS: u64 = 20_000;
@@ -78,6 +78,9 @@ pub enum Request {
     Report(Box<keeper::Report>),
     /// Answered by `Keeper`.
     Keeper(keeper::Request),
+
+    /// Any member answers by `Located`. Any other namenode refuses as busy.
+    SideRead(Box<SideRead>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -100,6 +103,20 @@ pub enum Response {
     ReplicasAgree(bool),
     Orders(Box<keeper::Orders>),
     Keeper(keeper::Response),
+    /// `None` if only the coordinator can tell.
+    Located(Option<Located>),
+}
+
+/// Asks where a range of a file is at a transaction's snapshot, so as to spare the coordinator the question.
+/// The answer knows nothing of the transaction's own writes, and counts as read only once it runs `Op::HasRead`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SideRead {
+    pub grant: Signed<Grant>,
+    /// Any that the caller holds. The tickets in the answer expire with it, so only a coordinator ever gives time.
+    pub ticket: Signed<ReadTicket>,
+    pub path: FsPath,
+    pub offset: u64,
+    pub length: u64,
 }
 
 /// Keeps a session alive, and tells a new coordinator which snapshots to keep. Sent every few seconds, and at once

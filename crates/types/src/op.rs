@@ -124,6 +124,12 @@ pub enum Op {
     ExpectLastLink {
         path: FsPath,
     },
+    /// As `Locate`, but with no answer: the client has had that from a [side read](crate::coordinator::SideRead).
+    HasRead {
+        path: FsPath,
+        offset: u64,
+        length: u64,
+    },
 }
 
 impl Op {
@@ -136,6 +142,7 @@ impl Op {
                 | Self::ReadNote { .. }
                 | Self::ListSnapshots
                 | Self::Expect { .. }
+                | Self::HasRead { .. }
         )
     }
 }
@@ -251,6 +258,13 @@ pub struct Located {
     /// In order, and cut to the range.
     pub extents: Vec<Extent>,
     pub blocks: Vec<LocatedBlock>,
+}
+
+impl Located {
+    /// Whether extents hold all of the `length` bytes that were asked for, with no hole and no end of the file.
+    pub fn is_solid(&self, length: u64) -> bool {
+        length > 0 && self.extents.iter().map(|extent| u64::from(extent.bytes)).sum::<u64>() == length
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

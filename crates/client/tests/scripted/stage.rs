@@ -68,6 +68,10 @@ pub struct World {
     pub next_numbers: BTreeMap<TxnId, u32>,
     /// The coordinator takes requests, but answers none.
     pub mute: bool,
+    pub side_reads: usize,
+    /// Their answers, once made, wait while this is set.
+    pub holds_side_reads: bool,
+    pub declines_side_reads: bool,
     /// Receipts with the place of their datanode, which count only while its incarnation lasts.
     receipts: Vec<(usize, Receipt)>,
     files: BTreeMap<FsPath, Vec<(TxnId, Piece)>>,
@@ -87,6 +91,7 @@ pub fn patient() -> Options {
         stuck_after: NEVER,
         datanode_timeout: NEVER,
         suspect_for: NEVER,
+        side_read_timeout: NEVER,
         last_copies_grace: NEVER,
         ..Options::default()
     }
@@ -141,6 +146,9 @@ impl Stage {
 
 async fn act_coordinator(world: Arc<Mutex<World>>, call: Call<Coordinator>) -> Reply<Coordinator> {
     let answer = world.lock().answer(call.request, Bearer::of(&call.peer));
+    while matches!(answer, Some(Ok(Response::Located(_)))) && world.lock().holds_side_reads {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
     match answer {
         Some(answer) => Reply::new(answer.map_err(Refusal::Failed)),
         None => pending().await,
@@ -227,6 +235,11 @@ impl World {
                 Response::Results(steps.iter().map(|step| self.run(TxnId::default(), step, bearer)).collect())
             }
             Request::Execute(execute) => Response::Executed(self.execute(execute, bearer)),
+            Request::SideRead(read) => {
+                self.side_reads += 1;
+                let located = self.locate(&read.path, read.offset, read.length, bearer);
+                Response::Located(Some(located).filter(|_| !self.declines_side_reads))
+            }
             Request::Abort { txn } => {
                 self.aborted.insert(txn);
                 Response::Outcome(Outcome::Aborted)

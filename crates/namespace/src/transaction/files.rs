@@ -15,7 +15,7 @@ use crate::rows::size_key;
 use crate::view::decode;
 
 /// The extents of a range of a file as a transaction sees it, from its start up to `end`.
-struct Page {
+pub(super) struct Page {
     extents: Vec<Extent>,
     end: u64,
     end_of_file: bool,
@@ -87,9 +87,13 @@ impl Transaction {
         if stored_to < size { self.edit(copy, Edit::Truncate(size), from) } else { Ok(()) }
     }
 
-    pub(super) fn locate(&mut self, path: &FsPath, offset: u64, length: u64) -> Result<Located> {
+    pub(super) fn read_range(&mut self, path: &FsPath, offset: u64, length: u64) -> Result<Page> {
         let file = self.open_file(path, READ)?;
-        let page = self.read_page(file, offset..offset.saturating_add(length));
+        Ok(self.read_page(file, offset..offset.saturating_add(length)))
+    }
+
+    pub fn locate(&mut self, path: &FsPath, offset: u64, length: u64) -> Result<Located> {
+        let page = self.read_range(path, offset, length)?;
         let mut located = Located { end: page.end, end_of_file: page.end_of_file, extents: vec![], blocks: vec![] };
         let mut indexes = FxHashMap::default();
         for Extent { offset, bytes, block, block_offset } in page.extents {

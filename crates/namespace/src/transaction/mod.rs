@@ -148,6 +148,9 @@ impl Transaction {
             Op::ReadNote { path } => return self.read_note(path).map(Answer::Note),
             Op::ListSnapshots => return Ok(Answer::Snapshots(self.list_snapshots())),
             Op::Expect { path, inode } => return self.expect(path, *inode).map(|()| Answer::Done),
+            Op::HasRead { path, offset, length } => {
+                return self.read_range(path, *offset, *length).map(|_| Answer::Done);
+            }
 
             Op::Mkdir { path, parents, mode } => self.mkdir(path, *parents, *mode)?,
             Op::Create { path, if_exists, mode } => self.create(path, *if_exists, *mode)?,

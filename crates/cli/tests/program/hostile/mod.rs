@@ -4,6 +4,7 @@ mod decoders;
 mod exhaustion;
 mod forgery;
 mod nonsense;
+mod side_reads;
 
 use std::sync::Arc;
 use std::time::Duration;
