@@ -7,23 +7,29 @@
 //! It does not yield to one that is stuck, or so slow that as a member it would be worse than none. A batch that is held
 //! back is like one that waits for room in flight, so nothing here bears on safety.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use crate::Process;
 use crate::context::Context;
 
-/// A joiner that learns this many times slower than we would commit is left to wait for a quieter time.
-const SLOWNESS_MAX: u64 = 3;
+/// A joiner that learns this many times slower than we would commit is left to wait for a quieter time. One that has been
+/// yielded to may be slower, since yielding only now and then would slow commits and gain nothing.
+const SLOWNESS_MAX_TO_BEGIN: u64 = 3;
+const SLOWNESS_MAX_TO_GO_ON: u64 = 4;
 /// After so many rounds in a row that held batches back, one does not, to show what the load has become.
-const HELD_ROUNDS_MAX: u32 = 9;
+const HELD_ROUNDS_MAX: u32 = 15;
+/// A joiner learns in pieces, so its speed is the mean of this many rounds.
+const SPEED_ROUNDS: usize = 8;
+/// One that has learned nothing in this many is stuck.
+const STUCK_ROUNDS: usize = 2;
 
 /// Sizes are weights, in bytes a round.
 #[derive(Default)]
 pub struct Yielding {
     joiners: BTreeMap<Process, Joiner>,
     round: Round,
-    /// What was prepared in the last round that held nothing back, and how many rounds ago that was.
+    /// What we would prepare if we could: the most in any round since the last that held nothing back, that one included.
     load: u64,
     held_rounds: u32,
     limit: Option<u64>,
@@ -38,11 +44,11 @@ struct Round {
     has_held: bool,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Default)]
 struct Joiner {
-    learned: u64,
-    /// Smoothed, since it learns in pieces. `None` until it has learned something.
-    speed: Option<u64>,
+    /// What it had learned in all at the end of each recent round, newest first, since it began to move.
+    totals: VecDeque<u64>,
+    is_yielded_to: bool,
 }
 
 impl Yielding {
@@ -70,16 +76,13 @@ impl Yielding {
     }
 
     fn end_round(&mut self, joiners: Vec<(Process, u64)>) {
-        let round = std::mem::take(&mut self.round);
-        (self.load, self.held_rounds) =
-            if round.has_held { (self.load, self.held_rounds + 1) } else { (round.prepared, 0) };
-        let follow = |(process, learned): (Process, u64)| {
-            let speed = self.joiners.get(&process).and_then(|before| before.speed_on_reaching(learned));
-            (process, Joiner { learned, speed })
-        };
-        self.joiners = joiners.into_iter().map(follow).collect();
-        let speeds = self.joiners.values().filter_map(|joiner| joiner.speed);
-        let slowest = speeds.filter(|speed| *speed > self.load / SLOWNESS_MAX).min();
+        let Round { prepared, has_held, .. } = std::mem::take(&mut self.round);
+        self.load = if has_held { self.load.max(prepared) } else { prepared };
+        self.held_rounds = if has_held { self.held_rounds + 1 } else { 0 };
+
+        self.joiners.retain(|process, _| joiners.iter().any(|(joiner, _)| joiner == process));
+        let speed = |(process, learned)| self.joiners.entry(process).or_default().end_round(learned, self.load);
+        let slowest = joiners.into_iter().filter_map(speed).min();
         self.limit = slowest.filter(|_| self.held_rounds < HELD_ROUNDS_MAX).map(|speed| speed / 2);
         if let Some(limit) = self.limit.filter(|_| self.held_rounds == 1) {
             tracing::info!(load = self.load, limit, "slowing commits for a namenode that is catching up");
@@ -88,8 +91,17 @@ impl Yielding {
 }
 
 impl Joiner {
-    fn speed_on_reaching(&self, learned: u64) -> Option<u64> {
-        let step = learned.saturating_sub(self.learned);
-        self.speed.map(|speed| speed.midpoint(step)).or(Some(step)).filter(|speed| *speed > 0)
+    /// Returns its speed, if it is worth yielding to.
+    fn end_round(&mut self, learned: u64, load: u64) -> Option<u64> {
+        self.totals.push_front(learned);
+        self.totals.truncate(SPEED_ROUNDS + 1);
+        if self.totals.get(STUCK_ROUNDS).or(self.totals.back()) == Some(&learned) {
+            self.totals.truncate(1);
+        }
+        let rounds = self.totals.len() - 1;
+        let speed = learned.saturating_sub(self.totals[rounds]).checked_div(rounds as u64).unwrap_or(0);
+        let slowness_max = if self.is_yielded_to { SLOWNESS_MAX_TO_GO_ON } else { SLOWNESS_MAX_TO_BEGIN };
+        self.is_yielded_to = speed > load / slowness_max;
+        self.is_yielded_to.then_some(speed)
     }
 }

@@ -48,6 +48,14 @@ fn a_joiner_that_is_no_faster_than_the_load_becomes_a_member() {
     }
 }
 
+/// Judged round by round it would seem hopeless half of the time, and would slow commits without ever catching up.
+#[test]
+fn a_slow_joiner_whose_pieces_come_less_than_once_a_round_becomes_a_member() {
+    let mut world = c_returns(330, 130);
+    flood(&mut world, 100);
+    assert_eq!(world.view(), "a:abc+X");
+}
+
 #[test]
 fn a_joiner_that_is_fast_or_hopeless_or_stuck_slows_nobody() {
     for (batches, ticks) in [(45, 3), (4, 4), (1, u64::MAX)] {
