@@ -15,6 +15,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [client-resume](client-resume.md) | How does an open transaction outlive its coordinator? |
 | [metadata-rates](metadata-rates.md) | What limits creates, renames and stats a second? |
 | [patch-commits](patch-commits.md) | How does one sequencer keep up with thousands of tasks that patch shared files? |
+| [commit-queue](commit-queue.md) | Why did commits queue on 256 machines, with the coordinator a third busy? |
 | [overload](overload.md) | Why did throughput sag at 16 times the load? |
 
 | blocks | the question |

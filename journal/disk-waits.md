@@ -81,7 +81,7 @@ of that on, in proportion to the last flush's cost. The wall remains behind it. 
 So where the disk is the limit **the load is a fifth slower**. The brake makes flushes smaller, so that more pages are written again, and the pieces may leave the disk idle between them; we did not tell those apart.
 We kept it, since stalls have a guard and that rate has none. It was not run again at 25 million files.
 
-A second reader saw that a braked replica, once elected, would pause its way through 16 MiB of backlog while everyone waited. The brake is now off during a takeover. No test holds that.
+A second reader saw that a braked replica, once elected, would pause its way through 16 MiB of backlog while everyone waited. The brake is now off during a takeover. [A test now holds that](commit-queue.md#a-takeover-and-the-brake).
 
 ## A size next to its inode
 

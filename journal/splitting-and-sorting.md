@@ -21,7 +21,7 @@ property tests at split sizes from one byte up, and by cutting files off at ever
 Split points must fit the maps' output, which is unknown until they have run. Sampling first would run users' commands
 twice, side effects included, and add a stage to every sort. Instead each map sorts all its output and notes 8 keys for each
 reduce; the quantiles of those samples are the split points. The price is that reduces read about an eighth more than they
-keep. Reasoned, not measured against a sampling pass.
+keep. Reasoned, not measured against a sampling pass. A small run of a wide sort now has [fewer samples](commit-queue.md#three-things-that-made-a-slow-member-worse).
 
 ## The sort and the merge
 
