@@ -18,14 +18,19 @@
 
 use std::fmt;
 
+use bytes::Bytes;
 use pactfs_records::RunIndex;
 use pactfs_types::op::SYSTEM_FOLDER;
-use pactfs_types::{FsPath, User};
+use pactfs_types::{Error, FsPath, Result, User, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::Stage;
 use crate::shuffle::{Recipe, Shuffle};
 use crate::spec::Spec;
+
+/// Begins the note of a [`Win`]. A job may outlive the program that began it, and an index of another format may well
+/// decode, to other offsets.
+const WIN_FORMAT: &[u8] = b"win 1";
 
 /// One scheduler's unbroken hold on the lease. Each takeover yields a larger one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -70,6 +75,18 @@ pub struct Win {
 }
 
 impl Win {
+    pub fn to_note(&self) -> Bytes {
+        [WIN_FORMAT, &wire::encode(self)].concat().into()
+    }
+
+    pub fn from_note(note: &[u8]) -> Result<Self> {
+        note.strip_prefix(WIN_FORMAT).and_then(|win| wire::decode(win).ok()).ok_or_else(|| {
+            Error::corrupt(
+                "a task's record is unreadable, as when another version of pactfs wrote it; run the job again",
+            )
+        })
+    }
+
     pub fn is_revoked_by_falling_back(&self) -> bool {
         self.shelved.is_some() || self.provisional
     }
@@ -166,4 +183,20 @@ impl fmt::Display for AttemptId {
 
 fn path(below_root: fmt::Arguments) -> FsPath {
     format!("/{SYSTEM_FOLDER}/jobs/{below_root}").parse().expect("made of plain words and numbers")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Offsets were once stored whole. Read as differences, they would send each reduce to another's lines.
+    #[test]
+    fn a_win_of_an_older_format_is_refused() {
+        let (section_ends, no_samples) = (vec![100u64, 200, 300], Vec::<u8>::new());
+        let older = wire::encode(&(1000u64, 300u64, Some((section_ends, no_samples)), None::<Recipe>, false));
+        assert!(Win::from_note(&older).unwrap_err().message.contains("another version"));
+
+        let win: Win = wire::decode(&older).unwrap();
+        assert_eq!(Win::from_note(&win.to_note()).unwrap(), win);
+    }
 }

@@ -12,7 +12,7 @@ use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{AlertDescription, ClientConfig, RootCertStore, ServerConfig};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
@@ -26,6 +26,7 @@ use crate::visitor::{Approach, Stream, Visitor};
 
 /// The version of everything on the wire. Peers of different versions fail in the handshake.
 const WIRE_VERSION: &[u8] = b"pactfs/3";
+const OTHER_VERSION: &str = "it runs another version of pactfs; use the same one everywhere";
 const HTTP: &[u8] = b"http/1.1";
 /// HTTP on behalf of someone else.
 const TUNNEL: &[u8] = b"pactfs-tunnel/1";
@@ -223,7 +224,11 @@ async fn greet(socket: TcpStream, acceptor: TlsAcceptor) -> io::Result<Arrival> 
 async fn dial(connector: TlsConnector, addr: &str) -> io::Result<TlsStream<BufReader<TcpStream>>> {
     let socket = prepare(TcpStream::connect(addr).await?)?;
     let name = ServerName::try_from(NODE_HOST_NAME).expect("a valid name");
-    Ok(connector.connect_with(name, socket, |tls| tls.set_buffer_limit(Some(SOCKET_WRITE_BYTES))).await?.into())
+    let shaken = connector.connect_with(name, socket, |tls| tls.set_buffer_limit(Some(SOCKET_WRITE_BYTES))).await;
+    shaken.map(Into::into).map_err(|error| match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => io::Error::other(OTHER_VERSION),
+        _ => error,
+    })
 }
 
 fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
@@ -236,7 +241,7 @@ fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
 
 fn established(stream: TlsStream<BufReader<TcpStream>>) -> io::Result<Connection> {
     if stream.get_ref().1.alpn_protocol() != Some(WIRE_VERSION) {
-        return Err(io::Error::other("the peer does not speak this version of pactfs"));
+        return Err(io::Error::other(OTHER_VERSION));
     }
     let peer = peer_of(&stream)?;
     Ok(framing::connection(stream, peer))
@@ -246,4 +251,24 @@ fn peer_of(stream: &TlsStream<BufReader<TcpStream>>) -> io::Result<Identity> {
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     identity_in(certificate.ok_or_else(|| io::Error::other("the peer showed no certificate"))?)
         .map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Authority;
+
+    #[tokio::test]
+    async fn a_peer_of_another_version_is_refused_and_the_caller_is_told_why() {
+        let credentials = Authority::generate().unwrap().issue(&Identity::new(Role::Namenode, "nn1")).unwrap();
+        let (mut client, mut server) = configs(&credentials).unwrap();
+        (client.alpn_protocols, server.alpn_protocols[0]) = (vec![b"pactfs/1".into()], b"pactfs/1".into());
+        let ours = TlsNetwork::new(&credentials).unwrap();
+        let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
+        let older = TlsNetwork { connector, acceptor, ..TlsNetwork::new(&credentials).unwrap() };
+        for (caller, called) in [(&ours, &older), (&older, &ours)] {
+            let listener = called.listen("127.0.0.1:0").unwrap();
+            assert_eq!(caller.connect(&listener.addr()).await.err().unwrap().to_string(), OTHER_VERSION);
+        }
+    }
 }

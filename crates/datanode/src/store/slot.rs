@@ -78,3 +78,17 @@ fn crc(segment: u32, number: u32, slot: &[u8; SLOT_BYTES]) -> u32 {
     crc.update(&slot[..CRC_AT]);
     crc.finalize()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slot_of_another_format_is_refused_and_not_taken_for_free() {
+        let mut slot = EMPTY;
+        slot[36..38].copy_from_slice(&(VERSION - 1).to_le_bytes());
+        let crc = crc(3, 0, &slot);
+        slot[CRC_AT..][..4].copy_from_slice(&crc.to_le_bytes());
+        assert!(decode(3, 0, &slot).err().unwrap().to_string().contains("run the pactfs that wrote it"));
+    }
+}

@@ -114,7 +114,8 @@ impl Ledger {
                 return Ok(None);
             };
             let (mut current, mut step) = (note_in::<Job>(current)?, pages(name, unsaved)?);
-            let is_saved = win.map(note_in::<Win>).transpose()?.is_some_and(|win| win.shelved.is_none());
+            let win = win.map(|win| Win::from_note(bytes_in(&win))).transpose()?;
+            let is_saved = win.is_some_and(|win| win.shelved.is_none());
             if current.shuffle == Shuffle::Workers && !is_saved && published.is_none() {
                 current.shuffle = Shuffle::Filesystem;
                 step.push(Op::Rename { from: job.wins(), to: current.wins(), replace: false });
@@ -132,7 +133,8 @@ impl Ledger {
     /// handed out until this returns, so no task can win again while its old record or part is there.
     pub async fn standing_wins(&self, submitter: &Client, job: &Job) -> Result<Vec<(TaskId, Win)>> {
         let entries = self.client.list(&job.wins(), Detail::StatsAndNotes).await?;
-        let wins = entries.iter().filter_map(|entry| Some((TaskId::of_win(&entry.name)?, note_of::<Win>(entry).ok()?)));
+        let win_of = |entry: &Entry| Win::from_note(entry.note.as_deref()?).ok();
+        let wins = entries.iter().filter_map(|entry| TaskId::of_win(&entry.name).zip(win_of(entry)));
         let (revoked, standing): (Vec<_>, _) =
             wins.partition(|(_, win)| job.shuffle == Shuffle::Filesystem && win.is_revoked_by_falling_back());
         for wins in revoked.chunks(REVOCATIONS_AT_ONCE) {
@@ -355,7 +357,11 @@ fn folder(path: FsPath, mode: u16) -> Op {
 }
 
 fn note_in<T: DeserializeOwned>(answer: Answer) -> Result<T> {
-    decode(if let Answer::Note(note) = &answer { note } else { &[] })
+    decode(bytes_in(&answer))
+}
+
+fn bytes_in(answer: &Answer) -> &[u8] {
+    if let Answer::Note(note) = answer { note } else { &[] }
 }
 
 fn note_of<T: DeserializeOwned>(entry: &Entry) -> Result<T> {

@@ -9,7 +9,7 @@ use pactfs_host::Host;
 use pactfs_records::{RunIndex, Sorter};
 use pactfs_types::config::COPIES_MIN;
 use pactfs_types::op::{Op, WriteAt};
-use pactfs_types::{Error, FsPath, wire};
+use pactfs_types::{Error, FsPath};
 use tokio::runtime::Handle;
 
 use super::run::Run;
@@ -45,8 +45,7 @@ impl Write for RunWriter<'_> {
 /// run either shelved or saved. If the job has fallen back or ended, there is no such record.
 pub(super) async fn save_run(host: &Host, client: &Client, record: &FsPath, run: &Arc<Run>) -> Result<(), Error> {
     let save = |txn: pactfs_client::Transaction| async move {
-        let mut win: Win = wire::decode(&txn.read_note(record).await?)
-            .map_err(|why| Error::corrupt(format!("{record} is unreadable: {why}")))?;
+        let mut win = Win::from_note(&txn.read_note(record).await?)?;
         if win.shelved.take().is_none() {
             return Ok(());
         }
@@ -57,7 +56,7 @@ pub(super) async fn save_run(host: &Host, client: &Client, record: &FsPath, run:
             stager.write(piece.map_err(|why| Error::corrupt(why.to_string()))?).await?;
         }
         let content = stager.finish().await?.write_op(record, WriteAt::Offset(0));
-        txn.commit_with(vec![content, Op::WriteNote { path: record.clone(), note: wire::encode(&win) }]).await
+        txn.commit_with(vec![content, Op::WriteNote { path: record.clone(), note: win.to_note() }]).await
     };
     client.transact(save).await
 }

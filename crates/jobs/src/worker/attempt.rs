@@ -17,7 +17,7 @@ use futures::FutureExt;
 use pactfs_client::{Sharing, Staged, TRANSACTION_VARIABLE, Transaction};
 use pactfs_records::{Budget, Partitioning, RunIndex, Sorter};
 use pactfs_types::op::{IfExists, Op, WriteAt};
-use pactfs_types::{ErrorKind, FsPath, wire};
+use pactfs_types::{ErrorKind, FsPath};
 use parking_lot::Mutex;
 use tokio::sync::SemaphorePermit;
 
@@ -121,13 +121,17 @@ impl Attempt {
         };
         // A loser may well fail, on finding the winner's files where it meant to put its own.
         self.report(Progress::Committing);
-        Some(self.find_win().await.ok().flatten().map_or(verdict, Verdict::Beaten))
+        Some(match self.find_win().await {
+            Ok(Some(win)) => Verdict::Beaten(win),
+            Err(error) if error.kind == ErrorKind::Corrupt => Verdict::Failed(error.message),
+            Ok(None) | Err(_) => verdict,
+        })
     }
 
     async fn find_win(&self) -> pactfs_types::Result<Option<Win>> {
         match self.job.client.read_note(&self.win_path()).await {
             Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
-            note => Ok(wire::decode(&note?).ok()),
+            note => Win::from_note(&note?).map(Some),
         }
     }
 
@@ -352,7 +356,7 @@ impl Attempt {
             }
             win.provisional = !used_txn && !holders.is_empty();
         }
-        step.push(Op::WriteNote { path: win_path, note: wire::encode(&win) });
+        step.push(Op::WriteNote { path: win_path, note: win.to_note() });
         waypoint("task-committing").await;
         txn.commit_with(step).await?;
         waypoint("task-committed").await;

@@ -48,6 +48,19 @@ impl Folder {
 }
 
 #[test]
+fn a_log_of_another_format_is_refused_and_left_alone() {
+    let (folder, mut older) = (Folder::new(), Vec::new());
+    folder.open(0, 4096).write(&[splice(1, mark(0, 0), &["a"], 0)]).unwrap();
+    record::put_record(record::Place { segment: 1, offset: 0 }, b"pactfs log 0", &mut older);
+    fs::write(folder.path(&segment_name(1)), &older).unwrap();
+
+    let disk = Arc::new(LocalDisk::claim(folder.0.path(), "nn1").unwrap());
+    let refusal = DiskLog::open(disk, Position(0), &Config::default()).err().unwrap().to_string();
+    assert!(refusal.contains("run the pactfs that wrote it"), "{refusal}");
+    assert_eq!(fs::read(folder.path(&segment_name(1))).unwrap(), older);
+}
+
+#[test]
 fn a_log_torn_or_rotten_at_any_byte_is_one_that_we_once_had() {
     let folder = Folder::new();
     let writes =

@@ -2,6 +2,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use pactfs_store::engine::{BtreeEngine, Edit};
 use pactfs_store::{Digest, Store};
 use pactfs_types::Position;
 use rand::rngs::SmallRng;
@@ -189,5 +190,18 @@ fn a_file_cut_short_or_zeroed_is_damage() {
             rotten.edit(file, edit);
             assert!(check_damage_is_never_served(open, &rotten, digest));
         }
+    }
+}
+
+#[test]
+fn a_store_of_another_format_is_refused_and_not_taken_for_damaged() {
+    let disk = FaultyDisk::default();
+    let (format, position) = (2, 7);
+    let header = Edit { key: vec![0], value: Some(vec![format, position]) };
+    BtreeEngine::open(disk.shared()).unwrap().engine.write(&[header]).unwrap();
+    // Had the first try emptied it, the second would succeed.
+    for _ in 0..2 {
+        let refusal = BTREE(disk.shared()).err().unwrap().to_string();
+        assert!(refusal.contains("format 2") && refusal.contains("run the release that wrote it"), "{refusal}");
     }
 }
