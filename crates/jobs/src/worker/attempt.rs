@@ -123,7 +123,7 @@ impl Attempt {
         self.report(Progress::Committing);
         Some(match self.find_win().await {
             Ok(Some(win)) => Verdict::Beaten(win),
-            Err(error) if error.kind == ErrorKind::Corrupt => Verdict::Failed(error.message),
+            Err(error) if error.kind == ErrorKind::Corrupt => Verdict::Failed(format!("met an error: {error}")),
             Ok(None) | Err(_) => verdict,
         })
     }
