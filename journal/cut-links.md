@@ -53,7 +53,7 @@ scripted board of 200 workers showed otherwise: the first seven had crews of up 
 the workers that came free first, and so competed with each other. Comparing shares directly bounds the unfairness.
 
 **The price.** Above 32 workers, fewer of a shuffling job's maps run beside their input. And one job that fills the cluster for long still
-needs all pairs, so a worker now keeps up to 1,024 connections rather than dial again for each reduce. Idle ones close within a minute.
+needs all pairs, so a worker now keeps up to 1,024 connections rather than dial again for each reduce. Idle ones closed within a minute, and now do within 30 s.
 
 ## How we know
 

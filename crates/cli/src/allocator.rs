@@ -4,34 +4,63 @@
 //! millisecond and would spend much of it touching those pages. It gets the C library's compact heap instead.
 
 use std::alloc::{GlobalAlloc, Layout, System};
-use std::sync::LazyLock;
+use std::convert::Infallible;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use futures::future::join_all;
 use mimalloc::MiMalloc;
 use pactfs_client::TRANSACTION_VARIABLE;
+use parking_lot::{Condvar, Mutex};
 use rustix::mm::{Advice, madvise};
 
 const WORD_BYTES: usize = size_of::<usize>();
 const HUGE_HEAP_BYTES: usize = 512 << 20;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 const RETURN_MEMORY_EVERY: Duration = Duration::from_secs(10);
+const HOLD_TIME_MAX: Duration = Duration::from_millis(10);
 
 unsafe extern "C" {
     safe fn mi_collect(force: bool);
     safe fn mi_malloc(size: usize) -> *mut u8;
 }
 
+/// TLS and zstd use the C library's heap, which would otherwise keep a reserve for each thread that there has been.
+pub fn share_one_c_heap() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: this only sets a limit, under the heap's own lock.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+    }
+}
+
 /// Keeps handing free memory back to the kernel. mimalloc does that only in a thread that allocates, so a node that
 /// fell idle would keep all that it last used. It walks the heap, and so is not for a large one.
-pub async fn return_unused_memory() {
+///
+/// Run it beside the runtime's threads, not on one of them.
+pub async fn return_unused_memory() -> Infallible {
+    let threads = tokio::runtime::Handle::current().metrics().num_workers();
     loop {
         tokio::time::sleep(RETURN_MEMORY_EVERY).await;
-        for _ in 0..tokio::runtime::Handle::current().metrics().num_workers() {
-            // A thread can return only its own pages. While this one is held, idle ones take the other turns.
-            tokio::spawn(async {
+        // A thread can return only its own pages. So one that has a turn is held until others have taken the rest.
+        let turns = Arc::new((Mutex::new(threads), Condvar::new()));
+        let collecting = (0..threads).map(|_| {
+            let turns = turns.clone();
+            tokio::spawn(async move {
+                let (mut left, taken) = (turns.0.lock(), &turns.1);
+                *left -= 1;
+                taken.notify_all();
+                taken.wait_while_for(&mut left, |left| *left > 0, HOLD_TIME_MAX);
+                drop(left);
                 mi_collect(true);
-                std::thread::sleep(Duration::from_millis(1));
-            });
+            })
+        });
+        join_all(collecting).await;
+        mi_collect(true);
+        #[cfg(target_env = "gnu")]
+        // SAFETY: it takes the heap's own lock, and touches nothing that is in use.
+        unsafe {
+            libc::malloc_trim(0);
         }
     }
 }

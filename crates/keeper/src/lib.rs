@@ -105,14 +105,14 @@ impl Keeper {
         Self { shared, _passes: passes }
     }
 
-    /// `hangup` resolves when the connection that brought the report closes.
+    /// `has_hung_up` tells whether the connection that brought the report has closed. It is asked at every tick.
     pub async fn report(
         &self,
         from: &Identity,
         report: Report,
-        hangup: impl Future<Output = ()> + Send + 'static,
+        has_hung_up: impl Fn() -> bool + Send + 'static,
     ) -> Result<Orders, Refusal> {
-        self.shared.report(from, report, hangup).await
+        self.shared.report(from, report, has_hung_up).await
     }
 
     pub async fn serve(&self, from: &Identity, request: Request) -> Result<Response, Refusal> {

@@ -51,7 +51,7 @@ impl Shared {
         self: &Arc<Self>,
         from: &Identity,
         report: Report,
-        hangup: impl Future<Output = ()> + Send + 'static,
+        has_hung_up: impl Fn() -> bool + Send + 'static,
     ) -> Result<Orders, Refusal> {
         let name = self.admit(from, &report)?;
         let dialogue = self.dialogues.lock().entry(name).or_default().clone();
@@ -69,7 +69,7 @@ impl Shared {
         let Report { incarnation, location, news, .. } = report;
         self.register(&mut dialogue, name, incarnation, location, gauges).await?;
         let _in_hand = InHand::take(self, name);
-        self.hangups.lock().insert(name, Box::pin(hangup));
+        self.hangups.lock().insert(name, Box::new(has_hung_up));
 
         let is_idle = news.stored.is_empty() && news.deleted.is_empty();
         let verdicts = self.hear(name, incarnation, news).await?;

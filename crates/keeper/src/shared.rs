@@ -5,9 +5,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::FutureExt;
 use futures::channel::oneshot;
-use pactfs_host::{BoxFuture, Host};
+use pactfs_host::Host;
 use pactfs_namespace::{Draft, View};
 use pactfs_store::Store;
 use pactfs_types::config::Layout;
@@ -44,8 +43,8 @@ pub struct Shared {
 
     pub registry: RwLock<Registry>,
     pub dialogues: Mutex<BTreeMap<NodeName, Arc<tokio::sync::Mutex<Dialogue>>>>,
-    /// For each datanode, the closing of the connection that brought its last report.
-    pub hangups: Mutex<BTreeMap<NodeName, BoxFuture<'static, ()>>>,
+    /// For each datanode, whether the connection that brought its last report has closed.
+    pub hangups: Mutex<BTreeMap<NodeName, Box<dyn Fn() -> bool + Send>>>,
     pub inventories: Mutex<BTreeMap<NodeName, Inventory>>,
     pub slice_readers: Semaphore,
     pub bad_copies: Mutex<BadCopies>,
@@ -121,8 +120,8 @@ impl Shared {
             self.tick().await;
             let mut registry = self.registry.write();
             registry.tick(&self.config);
-            self.hangups.lock().retain(|&name, hangup| {
-                hangup.now_or_never().map(|()| registry.mark_down(name, "its connection closed")).is_none()
+            self.hangups.lock().retain(|&name, has_hung_up| {
+                has_hung_up().then(|| registry.mark_down(name, "its connection closed")).is_none()
             });
         }
     }

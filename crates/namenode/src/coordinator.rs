@@ -140,8 +140,8 @@ impl Coordinator {
             Request::Transactions => Ok(Response::Transactions(self.transactions_seen_by(&rights_of(peer, None)?))),
             Request::Datanodes => Ok(Response::Datanodes(self.keeper.datanodes())),
             Request::Report(report) => {
-                let hangup = async move { call.connection.closed().await };
-                Ok(Response::Orders(Box::new(self.keeper.report(peer, *report, hangup).await?)))
+                let has_hung_up = move || call.connection.is_closed();
+                Ok(Response::Orders(Box::new(self.keeper.report(peer, *report, has_hung_up).await?)))
             }
             Request::Keeper(request) => self.keeper.serve(peer, request).await.map(Response::Keeper),
             Request::CompareReplicas => {

@@ -15,10 +15,11 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 /// A connection is closed after between one and two of these without a call, so nobody stays connected to everybody.
-const IDLE_TIME: Duration = Duration::from_secs(30);
+const IDLE_TIME: Duration = Duration::from_secs(15);
 const DIAL_TIME_MAX: Duration = Duration::from_secs(5);
 /// A connection that has been silent for this long when a call times out is replaced. After a partition TCP itself
-/// may wait minutes before it tries again.
+/// may wait minutes before it tries again. Dialing does not count: a peer that is slow to shake hands would only be given
+/// more hands to shake.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -69,6 +70,7 @@ struct Calls {
     answered: u64,
     /// When the first call that has met only silence since was made, and `answered` at that time.
     silent_since: Option<(pactfs_host::Instant, u64)>,
+    connected_at: Option<pactfs_host::Instant>,
     closed: bool,
 }
 
@@ -160,9 +162,9 @@ impl Dialer {
 
     fn hang_up_if_silent(&self, line: &Arc<Line>) {
         let calls = line.calls.lock();
-        let silent = calls.silent_since.filter(|&(_, answered)| answered == calls.answered);
+        let silent = calls.silent_since.filter(|&(_, answered)| answered == calls.answered).zip(calls.connected_at);
         drop(calls);
-        if silent.is_some_and(|(since, _)| self.host.now() - since >= SILENCE_MAX) {
+        if silent.is_some_and(|((since, _), connected_at)| self.host.now() - since.max(connected_at) >= SILENCE_MAX) {
             line.close();
             self.current.lock().take_if(|(current, _)| Arc::ptr_eq(current, line));
         }
@@ -176,6 +178,7 @@ impl Dialer {
         let task = self.host.spawn(async move {
             let failure = match host.timeout(DIAL_TIME_MAX, connecting).await {
                 Ok(Ok(connection)) if connection.peer.role == role => {
+                    served.calls.lock().connected_at = Some(host.now());
                     _ = report.send(Ok(connection.sender.clone()));
                     served.deliver_answers(&host, connection).await;
                     return served.close();

@@ -1,11 +1,13 @@
 //! Frames on a byte stream: call number (8 bytes), head length (4), body length (4), head, body; little-endian.
 //!
 //! Senders only queue. One task writes whatever has gathered meanwhile, so small frames share a TLS record and a
-//! system call under load, and wait for nothing when there is none.
+//! system call under load, and wait for nothing when there is none. Neither end holds a buffer while it is idle.
 
+use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use pactfs_host::{BoxFuture, Connection, FRAME_BYTES_MAX, Frame, FrameReceiver, FrameSender};
@@ -118,12 +120,12 @@ impl FrameSender for Outbox {
 
 async fn write_all(outbox: &Outbox, writer: impl AsyncWrite) -> io::Result<()> {
     let mut writer = pin!(writer);
-    let (mut frames, mut gathered) = (Vec::new(), Vec::new());
     loop {
         outbox.filled.notified().await;
-        std::mem::swap(&mut frames, &mut outbox.queue.lock().frames);
-        let mut bytes = 0;
-        for frame in frames.drain(..) {
+        let frames = std::mem::take(&mut outbox.queue.lock().frames);
+        let small_bytes = frames.iter().map(|frame| size_of(frame).min(GATHER_BYTES)).sum::<usize>();
+        let (mut gathered, mut bytes) = (Vec::with_capacity(small_bytes.min(5 * GATHER_BYTES)), 0);
+        for frame in frames {
             gathered.put_u64_le(frame.call);
             gathered.put_u32_le(frame.head.len() as u32);
             gathered.put_u32_le(frame.body.len() as u32);
@@ -145,7 +147,6 @@ async fn write_all(outbox: &Outbox, writer: impl AsyncWrite) -> io::Result<()> {
             }
         }
         writer.write_all(&gathered).await?;
-        gathered.clear();
         writer.flush().await?;
         outbox.written(bytes);
     }
@@ -176,8 +177,7 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
             if self.buffer.len() >= PREFIX_BYTES {
                 self.arriving = Some(self.take_prefix()?);
             } else {
-                self.buffer.reserve(GATHER_BYTES);
-                self.reader.read_buf(&mut self.buffer).await.ok().filter(|&read| read > 0)?;
+                poll_fn(|cx| self.poll_gather(cx)).await.ok().filter(|&read| read > 0)?;
             }
         }
         let frame = self.arriving.as_mut()?;
@@ -188,6 +188,15 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
         let frame = self.arriving.take()?;
         let mut body = Bytes::from(frame.content);
         Some(Frame { call: frame.call, head: body.split_to(frame.head_bytes), body })
+    }
+
+    fn poll_gather(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<usize>> {
+        self.buffer.reserve(GATHER_BYTES);
+        let polled = pin!(self.reader.read_buf(&mut self.buffer)).poll(cx);
+        if self.buffer.is_empty() {
+            self.buffer = BytesMut::new();
+        }
+        polled
     }
 
     fn take_prefix(&mut self) -> Option<Arriving> {

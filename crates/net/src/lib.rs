@@ -9,6 +9,7 @@ mod framing;
 mod link;
 mod pass;
 mod server;
+mod socket;
 mod tls;
 mod visitor;
 

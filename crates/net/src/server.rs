@@ -4,12 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::channel::oneshot;
-use futures::future::Shared;
 use futures::stream::{FuturesUnordered, StreamExt};
 use pactfs_host::{Connection, FRAME_BYTES_MAX, Frame, Host, Listener, Task};
 use pactfs_types::wire::{self, Protocol};
 use pactfs_types::{Identity, Role};
+use tokio::sync::SetOnce;
 
 /// The bytes of requests that one connection may have unanswered.
 const OUTSTANDING_BYTES_MAX: usize = FRAME_BYTES_MAX;
@@ -45,16 +44,25 @@ impl<P: Protocol> Reply<P> {
 }
 
 /// Tells when a caller's connection has closed, which is how a killed process is noticed at once.
-#[derive(Clone)]
-pub struct Hangup(Shared<oneshot::Receiver<()>>);
+#[derive(Clone, Default)]
+pub struct Hangup(Arc<SetOnce<()>>);
 
 impl Hangup {
     pub async fn closed(&self) {
-        _ = self.0.clone().await;
+        self.0.wait().await;
     }
 
     pub fn is_closed(&self) -> bool {
-        self.0.clone().now_or_never().is_some()
+        self.0.initialized()
+    }
+}
+
+/// Lives for as long as its connection is served.
+struct Open(Hangup);
+
+impl Drop for Open {
+    fn drop(&mut self) {
+        _ = self.0.0.set(());
     }
 }
 
@@ -76,9 +84,8 @@ where
                 biased;
                 Some(()) = connections.next() => {}
                 connection = listener.accept() => {
-                    let (open, closed) = oneshot::channel();
-                    let hangup = Hangup(closed.shared());
-                    let task = host.spawn(answer_calls(host.clone(), connection, handler.clone(), hangup.clone(), open));
+                    let hangup = Hangup::default();
+                    let task = host.spawn(answer_calls(host.clone(), connection, handler.clone(), Open(hangup.clone())));
                     connections.push(async move {
                         hangup.closed().await;
                         drop(task);
@@ -89,13 +96,8 @@ where
     })
 }
 
-async fn answer_calls<P, H, F>(
-    host: Host,
-    connection: Connection,
-    handler: Arc<H>,
-    hangup: Hangup,
-    _open: oneshot::Sender<()>,
-) where
+async fn answer_calls<P, H, F>(host: Host, connection: Connection, handler: Arc<H>, open: Open)
+where
     P: Protocol,
     H: Fn(Call<P>) -> F,
     F: Future<Output = Reply<P>> + Send + 'static,
@@ -124,7 +126,7 @@ async fn answer_calls<P, H, F>(
         let bytes = head.len() + body.len() + values * VALUE_BYTES;
         let weight = bytes.clamp(REQUEST_BYTES_MIN, OUTSTANDING_BYTES_MAX * 3 / 4);
         outstanding_bytes += weight;
-        let reply = handler(Call { peer: peer.clone(), request, body, connection: hangup.clone() });
+        let reply = handler(Call { peer: peer.clone(), request, body, connection: open.0.clone() });
         begun.calls.push(reply.map(move |reply| (reply.into_frame(call), weight)));
     }
 }

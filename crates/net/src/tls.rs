@@ -7,13 +7,11 @@ use std::time::Duration;
 
 use pactfs_host::{BoxFuture, Connection, Listener, Network};
 use pactfs_types::{Identity, Role};
-use rustix::net::sockopt;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{AlertDescription, ClientConfig, RootCertStore, ServerConfig};
-use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
@@ -22,6 +20,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::credentials::{BadCredentials, Credentials, NODE_HOST_NAME, identity_in};
 use crate::framing;
+use crate::socket::Socket;
 use crate::visitor::{Approach, Stream, Visitor};
 
 /// The version of everything on the wire. Peers of different versions fail in the handshake.
@@ -36,8 +35,6 @@ const VISITORS_WAITING_MAX: usize = 64;
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 const HANDSHAKES_MAX: usize = 2048;
 const LISTEN_BACKLOG: u32 = 4096;
-/// rustls reads a few KiB at a time, which would be one system call each.
-const SOCKET_READ_BYTES: usize = 128 << 10;
 /// How much rustls encrypts before it must write.
 const SOCKET_WRITE_BYTES: usize = 256 << 10;
 
@@ -205,9 +202,11 @@ enum Arrival {
 }
 
 async fn greet(socket: TcpStream, acceptor: TlsAcceptor) -> io::Result<Arrival> {
-    let mut socket = prepare(socket)?;
-    if socket.fill_buf().await?.first() != Some(&HANDSHAKE_RECORD) {
-        let from_here = socket.get_ref().peer_addr()?.ip().to_canonical().is_loopback();
+    let mut first_byte = [0];
+    socket.peek(&mut first_byte).await?;
+    let from_here = socket.peer_addr()?.ip().to_canonical().is_loopback();
+    let socket = Socket::new(socket)?;
+    if first_byte != [HANDSHAKE_RECORD] {
         let approach = if from_here { Approach::Private } else { Approach::Exposed };
         return Ok(Arrival::Visitor(Visitor { stream: Box::new(socket), approach }));
     }
@@ -221,8 +220,8 @@ async fn greet(socket: TcpStream, acceptor: TlsAcceptor) -> io::Result<Arrival> 
     Ok(Arrival::Visitor(Visitor { stream: Box::new(stream), approach }))
 }
 
-async fn dial(connector: TlsConnector, addr: &str) -> io::Result<TlsStream<BufReader<TcpStream>>> {
-    let socket = prepare(TcpStream::connect(addr).await?)?;
+async fn dial(connector: TlsConnector, addr: &str) -> io::Result<TlsStream<Socket>> {
+    let socket = Socket::new(TcpStream::connect(addr).await?)?;
     let name = ServerName::try_from(NODE_HOST_NAME).expect("a valid name");
     let shaken = connector.connect_with(name, socket, |tls| tls.set_buffer_limit(Some(SOCKET_WRITE_BYTES))).await;
     shaken.map(Into::into).map_err(|error| match error.get_ref().and_then(|cause| cause.downcast_ref()) {
@@ -231,15 +230,7 @@ async fn dial(connector: TlsConnector, addr: &str) -> io::Result<TlsStream<BufRe
     })
 }
 
-fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
-    socket.set_nodelay(true)?;
-    // Only to free, in the end, the sockets of machines that vanished. Nothing waits for this.
-    sockopt::set_socket_keepalive(&socket, true)?;
-    sockopt::set_tcp_keepidle(&socket, Duration::from_secs(60))?;
-    Ok(BufReader::with_capacity(SOCKET_READ_BYTES, socket))
-}
-
-fn established(stream: TlsStream<BufReader<TcpStream>>) -> io::Result<Connection> {
+fn established(stream: TlsStream<Socket>) -> io::Result<Connection> {
     if stream.get_ref().1.alpn_protocol() != Some(WIRE_VERSION) {
         return Err(io::Error::other(OTHER_VERSION));
     }
@@ -247,7 +238,7 @@ fn established(stream: TlsStream<BufReader<TcpStream>>) -> io::Result<Connection
     Ok(framing::connection(stream, peer))
 }
 
-fn peer_of(stream: &TlsStream<BufReader<TcpStream>>) -> io::Result<Identity> {
+fn peer_of(stream: &TlsStream<Socket>) -> io::Result<Identity> {
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     identity_in(certificate.ok_or_else(|| io::Error::other("the peer showed no certificate"))?)
         .map_err(io::Error::other)

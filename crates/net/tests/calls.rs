@@ -10,6 +10,8 @@ use pactfs_types::config::{NamenodeAddress, Roster};
 use pactfs_types::coordinator::{Coordinator, Renewal, Request, Response};
 use pactfs_types::wire::Protocol;
 use pactfs_types::{Identity, Reign, Role, SessionId};
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 
 const LONG: Duration = Duration::from_secs(60);
 
@@ -87,6 +89,21 @@ async fn a_malformed_request_ends_only_its_own_connection() {
     raw.sender.send(Frame { call: 1, head: Bytes::from_static(&[7]), body: Bytes::new() });
     assert!(raw.receiver.receive().await.is_none());
     channel(&authority, &addr).call(&false, LONG).await.unwrap();
+}
+
+/// On a crowded machine, probes that timed out had slow handshakes begun again and again, which made them slower.
+#[tokio::test]
+async fn a_call_that_times_out_leaves_a_slow_handshake_to_the_others() {
+    let authority = Authority::generate().unwrap();
+    let (addr, _server) = echo(&authority, Role::Datanode);
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let channel = channel(&authority, &relay.local_addr().unwrap().to_string());
+    let relay_after_a_timeout = async {
+        assert_eq!(channel.call(&false, Duration::from_millis(2100)).await, Err(CallError::TimedOut));
+        let (mut caller, mut server) = (relay.accept().await.unwrap().0, TcpStream::connect(addr).await.unwrap());
+        tokio::spawn(async move { copy_bidirectional(&mut caller, &mut server).await });
+    };
+    assert_eq!(tokio::join!(channel.call(&false, LONG), relay_after_a_timeout).0, Ok(ada()));
 }
 
 /// A session once expired on a crowded machine while its client read an answer of 24 MiB.

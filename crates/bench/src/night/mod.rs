@@ -43,6 +43,9 @@ pub(crate) struct Options {
     /// Has the workers make the input and read the output, which for many machines is much sooner done
     #[arg(long, conflicts_with = "bare")]
     spread: bool,
+    /// Each map, its work done and its transaction open, waits for this shell command, and is not duplicated
+    #[arg(long, value_name = "COMMAND", conflicts_with_all = ["bare", "troubled"])]
+    hold: Option<String>,
     /// Runs only the jobs of these kinds, as for a comparison with a system that cannot run the others
     #[arg(long, value_delimiter = ',')]
     kinds: Vec<Kind>,
@@ -85,7 +88,8 @@ pub(crate) async fn run(
     testbed.make_public(&admin, "results").await?;
     let bystanders = Bystanders::gather(&testbed, &plan).await?;
     let users = (0..USERS).map(|user| testbed.jobs(Some(&format!("user{user}")))).collect::<Result<Vec<_>>>()?;
-    let specs = plan.jobs.iter().map(|job| submission(&job.spec(&testbed.root))).collect::<Result<Vec<_>>>()?;
+    let specs = plan.jobs.iter().map(|job| submission(&job.spec(&testbed.root, options.hold.as_deref())));
+    let specs = specs.collect::<Result<Vec<_>>>()?;
     let tree = OptionFuture::from(options.tree.map(|chore| Tree::grow(&testbed, chore, scale))).await.transpose()?;
     testbed.settle(&admin).await?;
 

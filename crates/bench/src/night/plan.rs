@@ -205,18 +205,26 @@ impl Job {
         self.combine_command().or((self.kind == Kind::Sort).then_some("cat"))
     }
 
-    /// The job as its user would write it.
-    pub fn spec(&self, root: &FsPath) -> String {
+    /// The job as its user would write it. `hold` follows the last command of each map.
+    pub fn spec(&self, root: &FsPath, hold: Option<&str>) -> String {
         let Self { name, reduces, .. } = self;
         let format = if self.kind == Kind::Kmers { "fastq" } else { "lines" };
         let mut spec = format!(
             "name = '{name}'\ninput = ['{root}/input/{name}']\nformat = '{format}'\nsplit = '1MiB'\noutput = '{root}/{}'\n",
             self.output()
         );
+        let mut map = self.map_troubles.around(&self.map_command(&Tools::PACTFS));
+        let mut combine = self.combine_command().map(str::to_owned);
+        if let Some(hold) = hold {
+            let last = combine.as_mut().unwrap_or(&mut map);
+            *last = format!("set -e; {last}\n{hold}");
+            // Duplicates would be held too, in the slots of maps that have yet to start.
+            spec += "duplicates = false\n";
+        }
         let stages = [
             ("setup", self.setup_command(root.as_str(), &Tools::PACTFS)),
-            ("map", Some(self.map_troubles.around(&self.map_command(&Tools::PACTFS)))),
-            ("combine", self.combine_command().map(str::to_owned)),
+            ("map", Some(map)),
+            ("combine", combine),
             ("reduce", self.reduce_command().map(|command| self.reduce_troubles.around(command))),
         ];
         for (stage, command) in stages.into_iter().filter_map(|(stage, command)| Some((stage, command?))) {
@@ -259,6 +267,16 @@ mod tests {
             let plan = Plan::draw(seed, 1.0, &[], true);
             let sleepers = |job: &Job| job.map_troubles.sleeping_tasks.len() + job.reduce_troubles.sleeping_tasks.len();
             assert_eq!((plan.jobs.len(), plan.tasks(), plan.jobs.iter().map(sleepers).sum()), (40, 6000, 12));
+        }
+    }
+
+    #[test]
+    fn a_map_is_held_once_and_only_when_its_work_is_done() {
+        for job in Plan::draw(1, 1.0, &[], false).jobs {
+            let spec = job.spec(&"/night".parse().unwrap(), Some("await"));
+            let last = job.combine_command().map_or(job.map_command(&Tools::PACTFS), str::to_owned);
+            assert!(spec.contains(&format!("{last}\nawait")) && spec.matches("await").count() == 1, "{spec}");
+            crate::testbed::submission(&spec).unwrap();
         }
     }
 }

@@ -143,6 +143,10 @@ impl Serve {
         daemon::start_logging(&flags.log, context.json || flags.log_format == "json")?;
         daemon::stop_on_panic();
         daemon::raise_open_file_limit();
+        let stays_small = matches!(role, Role::Datanode | Role::Worker);
+        if stays_small {
+            allocator::share_one_c_heap();
+        }
         let runtime = daemon::runtime(role.name(), flags.threads.map_or(threads, usize::from))?;
         let _entered = runtime.enter();
         let (node, visitors) = Node::load(role, flags)?;
@@ -160,14 +164,16 @@ impl Serve {
         let (credentials, measured) = (node.config.credentials.clone(), running.clone());
         let site = Site { credentials, measure: Box::new(move |metrics| measured.measure(metrics)), dashboard };
         let _site = site.serve(&Host::current(), visitors);
-        if matches!(role, Role::Datanode | Role::Worker) {
-            runtime.spawn(allocator::return_unused_memory());
-        }
         tracing::info!(name = %node.config.name, role = role.name(), listen = node.listen_addr, "started");
         // `cluster up` waits for this line.
         output::print(&format!("{} has started", node.config.name))?;
 
-        runtime.block_on(daemon::told_to_stop())?;
+        runtime.block_on(async {
+            tokio::select! {
+                told = daemon::told_to_stop() => told,
+                never = allocator::return_unused_memory(), if stays_small => match never {},
+            }
+        })?;
         tracing::info!("stopping, as asked");
         std::process::exit(0)
     }

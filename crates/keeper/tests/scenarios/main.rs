@@ -356,7 +356,7 @@ async fn a_rebalance_fills_a_new_datanode() {
 async fn strangers_are_refused() {
     let mut rig = Rig::start(FOUR).await;
     let (user, report) = (Identity::new(Role::User, "a"), rig.write_report("a"));
-    assert!(rig.keeper.report(&user, report.clone(), std::future::pending()).await.is_err());
+    assert!(rig.keeper.report(&user, report.clone(), || false).await.is_err());
     assert!(rig.keeper.serve(&user, Request::Drain(name("a"))).await.is_err());
     assert!(rig.keeper.serve(&user, Request::Space).await.is_ok());
     let foreign = pactfs_types::keeper::Report { filesystem: Some(FilesystemId(99)), ..report };

@@ -166,8 +166,8 @@ impl Rig {
     /// Delivers a report, and not its answer.
     pub fn send(&self, datanode: &str, report: Report) -> impl Future<Output = Result<Orders, Refusal>> + use<> {
         let (keeper, identity) = (self.keeper.clone(), Identity::new(Role::Datanode, datanode));
-        let mut connection = self.datanodes[datanode].running.as_ref().unwrap().subscribe();
-        async move { keeper.report(&identity, report, async move { _ = connection.changed().await }).await }
+        let connection = self.datanodes[datanode].running.as_ref().unwrap().subscribe();
+        async move { keeper.report(&identity, report, move || connection.has_changed().is_err()).await }
     }
 
     /// One report, whose orders are obeyed.
