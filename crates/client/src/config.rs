@@ -66,6 +66,8 @@ pub struct Options {
     pub probe_after: Duration,
     /// A datanode that leaves a probe unanswered for this long is taken to be paused.
     pub probe_timeout: Duration,
+    /// How long a short read waits before it probes, and then for the probe before it asks another copy too.
+    pub short_read_patience: Duration,
     /// A datanode that answers probes, but none of our calls for this long, is taken to have a stuck disk.
     pub stuck_after: Duration,
     /// The limit on one call to a datanode, not counting the time that a put spends in a queue which moves.
@@ -99,6 +101,7 @@ impl Default for Options {
             renew_every: Duration::from_secs(2),
             probe_after: Duration::from_millis(100),
             probe_timeout: Duration::from_millis(200),
+            short_read_patience: Duration::from_millis(25),
             stuck_after: Duration::from_secs(1),
             datanode_timeout: Duration::from_secs(5),
             suspect_for: Duration::from_millis(500),

@@ -15,6 +15,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::channel::oneshot;
 use pactfs_host::{Host, Instant, Network};
 use pactfs_net::{CallError, Channel, CoordinatorLink};
 use pactfs_types::datanode::{Datanode, DatanodeInfo, Refusal, Request, Response};
@@ -257,7 +258,7 @@ impl Peer {
     }
 
     /// Resolves when a call made now on `lane` should no longer be counted on.
-    pub async fn stalled(&self, lane: Lane) {
+    pub async fn stalled(self: Arc<Self>, lane: Lane) {
         let (started, options) = (self.host.now(), &self.options);
         // A needless second read costs little, and a reader is waiting.
         let stuck_after = if lane == Lane::Read { options.stuck_after / 4 } else { options.stuck_after };
@@ -271,6 +272,21 @@ impl Peer {
             if quiet >= stuck_after {
                 return self.suspect(&"it answers only probes");
             }
+        }
+    }
+
+    /// As `stalled`, for a read so short that asking another copy too costs less than waiting to be sure.
+    /// A datanode that is only waiting for its disk answers the probe, and so its load is not doubled.
+    pub async fn stalled_short_read(self: Arc<Self>) {
+        let patience = self.options.short_read_patience;
+        self.host.sleep(patience).await;
+        // The probe runs to its end even if the read does not, so that later reads can avoid the datanode.
+        let (peer, (alive, is_alive)) = (self.clone(), oneshot::channel());
+        self.host.detach(async move {
+            if peer.seems_alive().await { _ = alive.send(()) } else { peer.suspect(&"it answers no probe") }
+        });
+        if let Ok(Ok(())) = self.host.timeout(patience, is_alive).await {
+            self.stalled(Lane::Read).await;
         }
     }
 

@@ -25,6 +25,8 @@ const SPAN_BYTES_MAX: u32 = 1 << 20;
 const GET_RANGES_MAX: usize = 1024;
 /// About what one more request costs. Below this it is better to add to a request than to spread the load.
 const REQUEST_WORTH_BYTES: usize = 256 << 10;
+/// Two chunks, since a range of any length may straddle them.
+const SHORT_READ_BYTES_MAX: usize = 2 * checksum::CHUNK_BYTES as usize;
 
 pub struct Source {
     pub bytes: u32,
@@ -198,7 +200,10 @@ impl Fetch<'_> {
             });
             let (request, peer) = (Request::Get(ranges.collect()), get.peer.clone());
             let call = async move { peer.call(Lane::Read, &request, Bytes::new()).await };
-            self.calls.start(key, get.peer.clone(), Lane::Read, call);
+            match get.bytes {
+                ..=SHORT_READ_BYTES_MAX => self.calls.start(key, call, get.peer.clone().stalled_short_read()),
+                _ => self.calls.start(key, call, get.peer.clone().stalled(Lane::Read)),
+            }
         }
     }
 

@@ -3,13 +3,9 @@
 //! A stalled call is reported, so that the caller can turn to another datanode, but is left running: the suspicion
 //! may be wrong, or there may be no other.
 
-use std::sync::Arc;
-
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-
-use crate::datanodes::{Lane, Peer};
 
 /// `K` tells the calls apart, and `T` is their result.
 pub struct Race<K, T> {
@@ -32,13 +28,18 @@ impl<K: Copy + Send + 'static, T: Send + 'static> Race<K, T> {
         Self { calls: FuturesUnordered::new() }
     }
 
-    pub fn start(&mut self, key: K, peer: Arc<Peer>, lane: Lane, call: impl Future<Output = T> + Send + 'static) {
+    pub fn start(
+        &mut self,
+        key: K,
+        call: impl Future<Output = T> + Send + 'static,
+        stalled: impl Future<Output = ()> + Send + 'static,
+    ) {
         let mut call = call.boxed();
         self.calls.push(Box::pin(async move {
             tokio::select! {
                 biased;
                 result = &mut call => (key, Stage::Ended(result)),
-                () = peer.stalled(lane) => (key, Stage::Stalled(call)),
+                () = stalled => (key, Stage::Stalled(call)),
             }
         }));
     }

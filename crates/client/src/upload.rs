@@ -199,7 +199,11 @@ impl Upload {
             let Some((_, _, place)) = ranked.min().filter(|&(suspect, ..)| needed || !suspect) else { return };
             let peer = self.candidates.remove(place);
             self.running.insert(peer.name, true);
-            self.puts.start(peer.name, peer.clone(), Lane::Write, put(peer, ticket.clone(), self.content.clone()));
+            self.puts.start(
+                peer.name,
+                put(peer.clone(), ticket.clone(), self.content.clone()),
+                peer.stalled(Lane::Write),
+            );
         }
     }
 
@@ -308,12 +312,8 @@ async fn sign_again(holders: impl Iterator<Item = Arc<Peer>>, ticket: &Signed<Wr
     for peer in holders {
         let request = Request::SignAgain(ticket.clone());
         awaited.push(peer.name);
-        calls.start(
-            peer.name,
-            peer.clone(),
-            Lane::Read,
-            async move { peer.call(Lane::Read, &request, Bytes::new()).await },
-        );
+        let (name, stalled) = (peer.name, peer.clone().stalled(Lane::Read));
+        calls.start(name, async move { peer.call(Lane::Read, &request, Bytes::new()).await }, stalled);
     }
     while !awaited.is_empty()
         && let Some((name, progress)) = calls.next().await

@@ -2,7 +2,7 @@ use pactfs_client::{FileRange, Options, TO_THE_END};
 use pactfs_types::ErrorKind;
 use pactfs_types::checksum::Chunk;
 
-use crate::stage::{BLOCK_BYTES, Mood, Stage, patient};
+use crate::stage::{BLOCK_BYTES, Mood, NEVER, Stage, patient};
 use crate::{noise, path, text};
 
 #[tokio::test]
@@ -54,6 +54,17 @@ async fn a_read_moves_past_paused_datanodes() {
     stage.client.put(&path("/a"), data.clone()).await.unwrap();
     stage.world().disks[..2].iter_mut().for_each(|disk| disk.mood = Mood::Paused);
     assert_eq!(stage.client.read(&path("/a")).await.unwrap(), data);
+}
+
+#[tokio::test]
+async fn a_short_read_does_not_wait_to_be_sure_that_a_datanode_is_paused() {
+    let short_read_patience = Options::default().short_read_patience;
+    let stage = Stage::new("aaa", Options { short_read_patience, probe_timeout: NEVER, ..patient() });
+    stage.client.put(&path("/a"), noise(4000)).await.unwrap();
+    stage.world().disks[..2].iter_mut().for_each(|disk| disk.mood = Mood::Paused);
+    for _ in 0..20 {
+        assert_eq!(stage.client.read(&path("/a")).await.unwrap(), noise(4000));
+    }
 }
 
 #[tokio::test]

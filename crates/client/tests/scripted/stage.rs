@@ -25,7 +25,7 @@ use parking_lot::{Mutex, MutexGuard};
 pub const BLOCK_BYTES: usize = BLOCK_BYTES_MIN as usize;
 const KEY: Key = Key([7; 32]);
 const VALIDITY: Validity = Validity { reign: Reign(1), issued_ms: 0 };
-const NEVER: Duration = Duration::from_secs(3600);
+pub const NEVER: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub enum Mood {
@@ -88,6 +88,7 @@ pub struct Stage {
 pub fn patient() -> Options {
     Options {
         probe_timeout: Duration::from_secs(2),
+        short_read_patience: NEVER,
         stuck_after: NEVER,
         datanode_timeout: NEVER,
         suspect_for: NEVER,
