@@ -13,6 +13,8 @@ def infer_cells(txns, things):
         for op in txn.ops:
             if op["op"] == "patch":
                 own.update({(op["path"], number): op["token"] for number in range(op["first"], op["end"])})
+            elif op["op"] == "nothing" and op["got"]:
+                yield "serializable", f"{txn} read bytes that it had cut off or removed: {op}"
             elif op["op"] == "cells" and op["held"] is None:
                 yield "bytes", f"{txn} read bytes that nobody wrote there: {op}"
             elif op["op"] == "cells":

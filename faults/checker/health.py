@@ -75,6 +75,8 @@ def check_coverage(history):
         "snapshot",
         "patch",
         "apart",
+        "ledger",
+        "browse",
         "commands",
         "task",
         *(["mount", "mounted"] if mounted else []),

@@ -99,6 +99,9 @@ def _print_totals(history):
     print(f"races between mounts: {tally(race['name'] for race in history.events['race'])}")
     patches = [txn for txn in txns if any(op["op"] == "patch" for op in txn.ops)]
     print(f"patches of tables: {tally(f'{txn.purpose} {txn.result}' for txn in patches)}")
+    ledgers = [txn for txn in txns if txn.ops and "/ledgers/" in txn.ops[0].get("path", "")]
+    reads = sum(op["op"] == "cells" for txn in ledgers for op in txn.ops)
+    print(f"on ledgers, with {reads} reads: {tally(f'{txn.purpose} {txn.result}' for txn in ledgers)}")
     print(
         f"through Python: {tally(txn.result for txn in txns if txn.client == 'python' and txn.purpose not in ('run', 'mounted'))}"
     )

@@ -10,6 +10,7 @@ import traceback
 from load.clients import Client, PythonClient
 from load.generation import Generation
 from load.jobs import Job
+from load.ledgers import Ledgers
 from load.mounts import PAGE_AND_LOCK_RACES, RACES, Mount, race
 from load.patching import Patching
 from load.table import OWNERS
@@ -57,11 +58,13 @@ class Load:
         self._lock = threading.Lock()
         self._first, self._current, self._retired = None, None, []
         self._patching = Patching(self)
+        self._ledgers = Ledgers(f"{self.root}/ledgers")
         self._generation_numbers, self._race_numbers = itertools.count(), itertools.count()
 
     def start(self):
         self.recorder.add("load", mounts=len(self.mounts), clients=[client.name for client in self.clients])
         self._first = self._current = self._new_generation()
+        self._build_ledgers()
         for client in self.clients:
             for _ in range(THREADS_PER_CLIENT):
                 self._repeat(self._quick, client)
@@ -86,6 +89,11 @@ class Load:
             self._repeat(self._at_snapshot, pause_s)
         for work in [self._probe, self._outlive_abort, self._turn_over, self._tidy, *[self._run_job] * JOBS_AT_ONCE]:
             self._repeat(work)
+        for client in self.clients:
+            self._repeat(self._patch_ledgers, client)
+            self._repeat(self._browse_ledgers, client, 0)
+            self._repeat(self._browse_ledgers, client, 1)
+        self._repeat(self._patch_ledgers_under_run)
 
     def rush(self, seconds):
         """Drops the pauses between transactions, so that a fault finds many commits in flight."""
@@ -125,6 +133,10 @@ class Load:
             if not any(self._audit(generation) for _ in range(3)):
                 self.recorder.add("unreadable", path=generation.root)
                 break  # The run has failed, and each of the rest might take minutes to say so again.
+        else:
+            audits = (Labelled(self.recorder, self.observer, "audit").perform(self._ledgers.audit) for _ in range(3))
+            if "committed" not in audits:
+                self.recorder.add("unreadable", path=f"{self.root}/ledgers")
         timer.cancel()
 
     def close(self):
@@ -283,6 +295,38 @@ class Load:
         self._stopping.wait(draw.uniform(0, 1))
         with self._young_or_old(draw) as generation:
             self._patching.as_job(generation.table.path)
+
+    def _patch_ledgers(self, draw, client):
+        if now() > self._rush_until:
+            time.sleep(draw.uniform(0, 2 * THINK_S))
+        steps = self._ledgers.patching_steps(draw)
+        if draw.random() < 0.1:
+            steps.insert(draw.randint(1, len(steps)), lambda *_: self._stopping.wait(draw.uniform(0, 1)))
+        self._settle(self._current, draw, Labelled(self.recorder, client, "ledger"), steps)
+
+    def _patch_ledgers_under_run(self, draw):
+        self._stopping.wait(draw.uniform(0, 1))
+        kind, purpose = (Mounted, "mounted") if self.mounts and draw.random() < 0.5 else (UnderRun, "run")
+        txn = kind(self.recorder, draw.choice(self.clients), purpose)
+        self._settle(self._current, draw, txn, self._ledgers.patching_steps(draw))
+
+    def _browse_ledgers(self, draw, client, pause_s):
+        """Only reads. With pauses it keeps one snapshot for up to a minute, while its files are overwritten."""
+
+        def linger(_txn, _draw):
+            self._stopping.wait(draw.uniform(0, pause_s))
+
+        if now() > self._rush_until:
+            time.sleep(draw.uniform(0, 1))
+        steps = [part for step in self._ledgers.reading_steps(draw) for part in (step, linger)]
+        self._settle(self._current, draw, Labelled(self.recorder, client, "browse"), steps)
+
+    def _build_ledgers(self):
+        while Labelled(self.recorder, self.observer, "arrange").perform(self._ledgers.build) != "committed":
+            self.rest(0.2)
+        for command in self._ledgers.links():
+            while self.program.run(*command)[0] != 0:
+                self.rest(0.2)
 
     def _run_job(self, draw):
         with self._lock:

@@ -48,6 +48,8 @@ def perform(op, txn=None, path=None, data="", offset=0, length=None, **fields):
             return {"names": files.listdir(path)}
         case "rename":
             files.rename(fields["from"], fields["to"])
+        case "remove":
+            files.remove(path)
         case "clone":
             files.copy(fields["from"], fields["to"], recursive=True)
     return {}

@@ -75,6 +75,8 @@ def perform(op, path="", data="", offset=0, length=1 << 30, hold_s=0, **fields):
             return {"names": sorted(os.listdir(path))}
         case "rename":
             os.rename(f".{fields['from']}", f".{fields['to']}")
+        case "remove":
+            os.unlink(path)
         case "clone":
             # A command that is started under a mounted transaction shares it.
             command = [os.environ["PACTFS"], "cp", "-r", fields["from"], fields["to"]]

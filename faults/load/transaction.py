@@ -125,17 +125,23 @@ class Transaction:
         path = f"{folder}/{next(self._tokens)}"
         self._change("clone", from_=sheet, to=path).update(path=path)
 
-    def read_cells(self, path, offset, length):
-        reply, op = self._request("read", path=path, offset=offset, length=length)
-        op.update(op="cells", held=content.parse_cells(reply["data"], offset, length))
+    def read_cells(self, path, offset, length, via=None):
+        """`via` is another name that leads to the same file just now."""
+        reply, op = self._request("read", path=via or path, offset=offset, length=length)
+        op.update(_alias(path, via), op="cells", held=content.parse_cells(reply["data"], offset, length))
         if op["held"] is None:
             op["garbage"] = reply["data"][:4096].hex()
 
-    def patch_cells(self, path, run):
+    def read_nothing(self, path, offset, length):
+        """Reads what it has itself cut off or removed."""
+        reply, op = self._request("read", ["not_found"], path=path, offset=offset, length=length)
+        op.update(op="nothing", got=len(reply.get("data", b"")))
+
+    def patch_cells(self, path, run, via=None):
         token = next(self._tokens)
         data = b"".join(content.cell(number, token) for number in run)
-        op = self._change("write", path=path, offset=run.start * content.CELL_BYTES, data=data)
-        op.update(op="patch", first=run.start, end=run.stop, token=token)
+        op = self._change("write", path=via or path, offset=run.start * content.CELL_BYTES, data=data)
+        op.update(_alias(path, via), op="patch", first=run.start, end=run.stop, token=token)
 
     def flush(self):
         self._request("flush")
@@ -164,6 +170,10 @@ class Transaction:
         if reply["error"] == "hung":
             self._recorder.add("stuck", what=f"the commit of transaction {self.number} got no reply in {HANG_S} s")
         return "unknown" if reply["error"] in ("gone", "hung") else reply["error"]
+
+
+def _alias(path, via):
+    return {"path": path, "via": via} if via not in (None, path) else {}
 
 
 class Labelled(Transaction):

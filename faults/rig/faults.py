@@ -374,6 +374,22 @@ def strike_view_change(scene, _role):
             scene.hold(0.2, 2)
 
 
+@fault("hinder a namenode that is catching up", weight=3, masked=True)
+def hinder_joiner(scene, _role):
+    """The coordinator slows commits for such a one, and clients may ask it where bytes are. It comes back behind, or
+    with an old or empty disk, and then runs only in fits and starts."""
+    node = scene.claim_storage("namenode")
+    with dead(node):
+        if scene.draw.random() < 0.7:
+            lose_storage(scene, node)
+        scene.hold(0.5, 2)
+    until, pause_s = now() + scene.draw.uniform(2, 6), scene.draw.choice([0.05, 0.3, 1.5])
+    while now() < until:
+        scene.hold(0.01, 0.15)
+        with paused(node):
+            scene.hold(0, pause_s)
+
+
 @fault("lose the only namenode left", weight=2)
 def lose_last_namenode(scene, _role):
     """Whatever the coordinator acknowledged while it was alone goes with its disk."""

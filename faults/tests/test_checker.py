@@ -227,6 +227,10 @@ class Tables(Case):
     def test_own_patch_missing(self):
         self.check("serializable", txn(1, self.cells(0, 0), self.patch(0, 100), self.cells(0, 0)))
 
+    def test_own_truncation_missing(self):
+        for broken, got in [("", 0), ("serializable", content.CELL_BYTES)]:
+            self.check(broken, txn(1, dict(op="nothing", path="/t", got=got)))
+
     def test_patch_undone(self):
         self.check("durable serializable", txn(1, self.cells(0, 0), self.patch(0, 100)), later(2, self.cells(0, 0)))
 
