@@ -278,15 +278,25 @@ impl Peer {
     /// As `stalled`, for a read so short that asking another copy too costs less than waiting to be sure.
     /// A datanode that is only waiting for its disk answers the probe, and so its load is not doubled.
     pub async fn stalled_short_read(self: Arc<Self>) {
+        tokio::select! {
+            biased;
+            () = self.clone().stalled(Lane::Read) => {}
+            () = self.leaves_a_probe_waiting() => {}
+        }
+    }
+
+    async fn leaves_a_probe_waiting(self: &Arc<Self>) {
         let patience = self.options.short_read_patience;
-        self.host.sleep(patience).await;
-        // The probe runs to its end even if the read does not, so that later reads can avoid the datanode.
-        let (peer, (alive, is_alive)) = (self.clone(), oneshot::channel());
-        self.host.detach(async move {
-            if peer.seems_alive().await { _ = alive.send(()) } else { peer.suspect(&"it answers no probe") }
-        });
-        if let Ok(Ok(())) = self.host.timeout(patience, is_alive).await {
-            self.stalled(Lane::Read).await;
+        loop {
+            self.host.sleep(patience).await;
+            // The probe runs to its end even if the read does not, so that later reads can avoid the datanode.
+            let (peer, (alive, is_alive)) = (self.clone(), oneshot::channel());
+            self.host.detach(async move {
+                if peer.seems_alive().await { _ = alive.send(()) } else { peer.suspect(&"it answers no probe") }
+            });
+            if self.host.timeout(patience, is_alive).await.ok() != Some(Ok(())) {
+                return;
+            }
         }
     }
 
