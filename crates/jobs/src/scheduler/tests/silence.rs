@@ -132,7 +132,7 @@ fn many_workers_that_fall_silent_at_once_are_kept_for_a_while_but_not_for_ever()
     script.pass(26_000, true);
     assert_eq!(script.board.fleet.workers.len(), 40);
     script.pass(2000, true);
-    assert_eq!(script.board.fleet.workers.len(), 20);
+    assert_eq!((script.board.fleet.workers.len(), script.trusted()), (20, 20));
 }
 
 #[test]
