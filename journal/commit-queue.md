@@ -56,6 +56,9 @@ A real sort of 750 to 1,050 maps and 200 to 300 reduces (`bench night --kinds so
 **We had expected most from the second, and it gave a fifth.** The disk was simply full, and a transaction of one request has one of only 2,048 places anyway. The bytes were the cure. All three are in `f240cea`.
 A slow member still sets everyone's pace, as two-phase commit must, until it is evicted; and one of only two never is. The disk is given two to three times the batches' bytes, for the log and the store.
 
+**We have not shown that `bench meta` is unharmed.** Its batches hold 30 changes before and after, so the new rule hardly acts there. But at a load of 70 to 240 the rates of either program varied fourfold, those of stats too.
+In five pairs the new one made more creates in one, and more renames in two.
+
 ## Not built
 
 These are reasoned, not measured.
