@@ -112,7 +112,12 @@ impl<P: Protocol> Channel<P> {
 }
 
 impl Dialer {
-    async fn call(&self, head: Bytes, body: Bytes, give_up: impl Future<Output = ()>) -> Result<Frame, CallError> {
+    async fn call(
+        self: &Arc<Self>,
+        head: Bytes,
+        body: Bytes,
+        give_up: impl Future<Output = ()>,
+    ) -> Result<Frame, CallError> {
         if head.len() + body.len() > FRAME_BYTES_MAX {
             return Err(CallError::Malformed);
         }
@@ -140,7 +145,7 @@ impl Dialer {
     }
 
     /// Gives a call its number on a connection that is open or being dialed.
-    fn enrol(&self) -> (PendingCall, oneshot::Receiver<Frame>) {
+    fn enrol(self: &Arc<Self>) -> (PendingCall, oneshot::Receiver<Frame>) {
         let mut current = self.current.lock();
         loop {
             let line = current.get_or_insert_with(|| self.dial()).0.clone();
@@ -165,30 +170,40 @@ impl Dialer {
         let silent = calls.silent_since.filter(|&(_, answered)| answered == calls.answered).zip(calls.connected_at);
         drop(calls);
         if silent.is_some_and(|((since, _), connected_at)| self.host.now() - since.max(connected_at) >= SILENCE_MAX) {
-            line.close();
-            self.current.lock().take_if(|(current, _)| Arc::ptr_eq(current, line));
+            self.hang_up(line);
         }
     }
 
-    fn dial(&self) -> (Arc<Line>, Task) {
+    /// Keeps nothing of the line. Its few bytes could each pin a page of the heap, for every peer that was ever called.
+    fn hang_up(&self, line: &Arc<Line>) {
+        line.close();
+        self.current.lock().take_if(|(current, _)| Arc::ptr_eq(current, line));
+    }
+
+    fn dial(self: &Arc<Self>) -> (Arc<Line>, Task) {
         let (report, dialed) = oneshot::channel();
         let line = Arc::new(Line { dialed: dialed.shared(), calls: Mutex::default() });
         let (host, connecting, role) = (self.host.clone(), self.network.connect(&self.addr), self.role);
-        let served = line.clone();
+        let (dialer, served) = (Arc::downgrade(self), line.clone());
         let task = self.host.spawn(async move {
-            let failure = match host.timeout(DIAL_TIME_MAX, connecting).await {
-                Ok(Ok(connection)) if connection.peer.role == role => {
+            let connected = match host.timeout(DIAL_TIME_MAX, connecting).await {
+                Ok(Ok(connection)) if connection.peer.role == role => Ok(connection),
+                Ok(Ok(connection)) => Err(format!("a {} answered, not a {}", connection.peer.role.name(), role.name())),
+                Ok(Err(error)) => Err(error.to_string()),
+                Err(_) => Err("no answer in time".to_owned()),
+            };
+            match connected {
+                Ok(connection) => {
                     served.calls.lock().connected_at = Some(host.now());
                     _ = report.send(Ok(connection.sender.clone()));
                     served.deliver_answers(&host, connection).await;
-                    return served.close();
                 }
-                Ok(Ok(connection)) => format!("a {} answered, not a {}", connection.peer.role.name(), role.name()),
-                Ok(Err(error)) => error.to_string(),
-                Err(_) => "no answer in time".to_owned(),
-            };
-            _ = report.send(Err(failure));
-            served.close();
+                Err(failure) => _ = report.send(Err(failure)),
+            }
+            // Calls borrow their dialer, so without it there are none to tell.
+            if let Some(dialer) = dialer.upgrade() {
+                dialer.hang_up(&served);
+            }
         });
         (line, task)
     }

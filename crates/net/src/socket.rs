@@ -1,12 +1,11 @@
 //! A TCP socket that is read in large pieces, and holds no memory while it is idle.
 //!
 //! rustls reads a few KiB at a time, which would be one system call each. But a node may have thousands of connections,
-//! nearly all of them silent, so a buffer is lent to a socket only until its bytes have been taken.
+//! nearly all of them silent, so a socket has a buffer only until its bytes have been taken.
 
-use std::cell::Cell;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
@@ -15,11 +14,6 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 const READ_BYTES: usize = 128 << 10;
-
-thread_local! {
-    /// The empty buffer that this thread was last given back, which its processor's cache may still hold.
-    static SPARE: Cell<BytesMut> = Cell::default();
-}
 
 pub(crate) struct Socket {
     stream: TcpStream,
@@ -39,19 +33,19 @@ impl Socket {
 impl AsyncRead for Socket {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, out: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         let Self { stream, unread } = self.get_mut();
-        let mut polled = Poll::Ready(Ok(()));
         if unread.is_empty() {
-            *unread = SPARE.take();
-            unread.reserve(READ_BYTES);
-            polled = pin!(stream.read_buf(unread)).poll(cx).map_ok(drop);
+            ready!(stream.poll_read_ready(cx))?;
+            let mut buffer = BytesMut::with_capacity(READ_BYTES);
+            ready!(pin!(stream.read_buf(&mut buffer)).poll(cx))?;
+            *unread = buffer;
         }
         let bytes = unread.len().min(out.remaining());
         out.put_slice(&unread[..bytes]);
         unread.advance(bytes);
         if unread.is_empty() {
-            SPARE.set(std::mem::take(unread));
+            *unread = BytesMut::new();
         }
-        polled
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -90,7 +84,7 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn sockets_that_share_a_buffer_keep_their_own_bytes_and_hold_nothing_once_idle() {
+    async fn sockets_read_in_small_pieces_lose_no_bytes_and_hold_nothing_once_idle() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut sockets = Vec::new();
         for number in 0..3 {
