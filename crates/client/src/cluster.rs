@@ -33,7 +33,7 @@ pub struct Cluster {
 impl Cluster {
     pub fn new(host: Host, network: Arc<dyn Network>, roster: &Roster, options: Options) -> Arc<Self> {
         let options = Arc::new(options);
-        let link = CoordinatorLink::new(&host, &network, roster);
+        let link = CoordinatorLink::stretching(&host, &network, roster, options.overload_stretch);
         let datanodes = Datanodes::new(host.clone(), network, link.clone(), options.clone());
         let side_reader = SideReader::new(host.clone(), link.clone(), options.side_read_timeout);
         let codec = Codec::new(host.clone(), options.compress);

@@ -59,6 +59,8 @@ impl ClientConfig {
 pub struct Options {
     /// How long to keep trying one request, or one block, before giving up.
     pub timeout: Duration,
+    /// A request may take this many timeouts, as long as the coordinator answers some other within each.
+    pub overload_stretch: u32,
     /// The host whose datanodes to prefer.
     pub near: Option<String>,
     pub renew_every: Duration,
@@ -97,6 +99,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             timeout: Duration::from_secs(30),
+            overload_stretch: 1,
             near: None,
             renew_every: Duration::from_secs(2),
             probe_after: Duration::from_millis(100),

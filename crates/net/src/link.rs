@@ -49,6 +49,8 @@ struct Link {
     /// hang up on that answer too.
     renewal_channels: Vec<Channel<Coordinator>>,
     known: Mutex<Known>,
+    stretch: u32,
+    last_served: Mutex<Option<Instant>>,
     moved: Notify,
     /// Runs for as long as someone waits for a later reign.
     search: Mutex<Weak<Task>>,
@@ -65,12 +67,20 @@ struct Known {
 
 impl CoordinatorLink {
     pub fn new(host: &Host, network: &Arc<dyn Network>, roster: &Roster) -> Self {
+        Self::stretching(host, network, roster, 1)
+    }
+
+    /// A link whose calls may take `stretch` times as long as their deadlines allow, for as long as others are being
+    /// served. Such a coordinator is only overloaded, and work that is given up and begun again makes that worse.
+    pub fn stretching(host: &Host, network: &Arc<dyn Network>, roster: &Roster, stretch: u32) -> Self {
         let channels = || roster.namenodes.iter().map(|nn| Channel::new(host, network, &nn.addr, Role::Namenode));
         Self(Arc::new(Link {
             host: host.clone(),
             namenodes: roster.namenodes.iter().map(|nn| nn.name).zip(channels()).collect(),
             renewal_channels: channels().collect(),
             known: Mutex::default(),
+            stretch,
+            last_served: Mutex::default(),
             moved: Notify::new(),
             search: Mutex::default(),
         }))
@@ -86,7 +96,8 @@ impl CoordinatorLink {
         let host = &self.0.host;
         let (mut resend_after, mut pause, mut trouble) = (RESEND_AFTER, RETRY_PAUSE_MIN, None);
         let (mut _searching, mut possibly_sent) = (None, false);
-        while host.now() < deadline {
+        let began = host.now();
+        while let Some(deadline) = self.0.deadline_ahead(began, deadline) {
             let (reign, coordinator) = {
                 let known = self.0.known.lock();
                 (known.reign, known.coordinator)
@@ -104,7 +115,10 @@ impl CoordinatorLink {
             let answer = channel.call_until(request, Bytes::new(), give_up).await.map(|(answer, _)| answer);
             possibly_sent |= !matches!(answer, Err(CallError::Unreachable(_)));
             let why = match answer {
-                Ok(Ok(response)) => return Ok((reign, response)),
+                Ok(Ok(response)) => {
+                    *self.0.last_served.lock() = Some(host.now());
+                    return Ok((reign, response));
+                }
                 Ok(Err(Refusal::Failed(error))) => return Err(LinkError::Failed(error)),
                 Ok(Err(Refusal::Busy(why))) => why,
                 Ok(Err(Refusal::NotCoordinator)) => {
@@ -184,6 +198,13 @@ impl CoordinatorLink {
 }
 
 impl Link {
+    /// When to give up on a call, unless that time has come. Each answer to another call gives it its time anew.
+    fn deadline_ahead(&self, began: Instant, first_deadline: Instant) -> Option<Instant> {
+        let allowed = first_deadline - began;
+        let renewed = self.last_served.lock().map_or(began, |served| served.max(began)) + allowed;
+        Some(renewed.min(began + allowed * self.stretch)).filter(|&deadline| self.host.now() < deadline)
+    }
+
     fn route(&self, index: usize, request: &Request) -> (NodeName, &Channel<Coordinator>) {
         let (name, channel) = &self.namenodes[index];
         (*name, if matches!(request, Request::Renew(_)) { &self.renewal_channels[index] } else { channel })

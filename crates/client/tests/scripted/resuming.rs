@@ -52,6 +52,22 @@ async fn only_an_unanswered_commit_is_unknown() {
 }
 
 #[tokio::test]
+async fn a_request_may_outwait_its_timeout_only_while_others_are_answered() {
+    let (timeout, renew_every) = (Duration::from_secs(2), Duration::from_millis(100));
+    let stage = Stage::new("", Options { timeout, renew_every, overload_stretch: 10_000, ..patient() });
+    let (txn, folder) = (stage.client.begin().await.unwrap(), path("/a"));
+    stage.world().swamped = true;
+    let recover = async {
+        tokio::time::sleep(timeout * 3 / 2).await;
+        stage.world().swamped = false;
+    };
+    tokio::join!(txn.mkdir(&folder), recover).0.unwrap();
+
+    stage.world().mute = true;
+    assert_eq!(txn.mkdir(&folder).await.unwrap_err().kind, ErrorKind::Unavailable);
+}
+
+#[tokio::test]
 async fn dropping_a_transaction_aborts_it_unless_its_commit_has_begun() {
     let stage = Stage::new("", patient());
     let (dropped, committing) = (stage.client.begin_now().await.unwrap(), stage.client.begin_now().await.unwrap());

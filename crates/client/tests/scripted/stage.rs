@@ -68,6 +68,8 @@ pub struct World {
     pub next_numbers: BTreeMap<TxnId, u32>,
     /// The coordinator takes requests, but answers none.
     pub mute: bool,
+    /// It answers everything but the requests of transactions.
+    pub swamped: bool,
     pub side_reads: usize,
     /// Their answers, once made, wait while this is set.
     pub holds_side_reads: bool,
@@ -235,6 +237,7 @@ impl World {
             Request::Query { steps, .. } => {
                 Response::Results(steps.iter().map(|step| self.run(TxnId::default(), step, bearer)).collect())
             }
+            Request::Execute(_) if self.swamped => return None,
             Request::Execute(execute) => Response::Executed(self.execute(execute, bearer)),
             Request::SideRead(read) => {
                 self.side_reads += 1;

@@ -143,7 +143,8 @@ impl Worker {
             holdings: Holdings::default(),
             depot: Arc::new(Depot::open(&host, &network, link(), config.name, runs, config.shelf_bytes)?),
         });
-        let options = Options { near: Some(config.host.clone()), ..Options::from_env() };
+        // An attempt may hold hours of work, and nobody sits waiting for its requests.
+        let options = Options { near: Some(config.host.clone()), overload_stretch: 10, ..Options::from_env() };
         let client = Client::new(host.clone(), network.clone(), &config.roster, options);
         let foreman =
             Foreman { shop: shop.clone(), client, jobs: FxHashMap::default(), submitters: FxHashMap::default() };
