@@ -16,6 +16,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [metadata-rates](metadata-rates.md) | What limits creates, renames and stats a second? |
 | [patch-commits](patch-commits.md) | How does one sequencer keep up with thousands of tasks that patch shared files? |
 | [commit-queue](commit-queue.md) | Why did commits queue on 256 machines, with the coordinator a third busy? |
+| [side-reads](side-reads.md) | Can another member say where a transaction's bytes are, and does that help? |
 | [overload](overload.md) | Why did throughput sag at 16 times the load? |
 
 | blocks | the question |

@@ -8,7 +8,7 @@ decrypted, checked and decompressed. On four workers each block of a patched fil
 ## The options
 
 Handing a task its file's block map would save the first trip. We had called that the next step, but the arithmetic is against it (reasoned): the largest job's file ends with some
-30,000 extents, to save 32 questions. Only the changes since a worker last asked would be small enough, and nothing indexes those.
+30,000 extents, to save 32 questions. Only the changes since a worker last asked would be small enough, and nothing indexes those. [Side reads](side-reads.md) later moved the question to other members instead.
 
 Keeping blocks saves the second trip, and cannot be wrong: a block never changes, and each read still asks which blocks it may see. The danger is fetching a MiB for every 8 KiB
 wanted. So a MiB was fetched only at its fourth small read, by when those have cost about as much. The worst pattern, four reads of each MiB and no more, fetches nine times
