@@ -77,3 +77,11 @@ alone, and did not fail again in 24 runs, half of them crowded onto two cores, s
 server reads no more from a caller that has 8 MiB unread, and a call that times out hangs up on a connection that has delivered no whole
 frame. So on a slow enough path a renewal waits behind the answer, tears it down, and meets it again when it is resent. Renewals now have a
 connection of their own (799c8c8), which a command that ends within two seconds never opens.
+
+## A coordinator that is slow but answering
+
+In [the crowd that runs a night](../docs/scale.md#a-crowd-on-one-machine), the coordinator gets no more of the machine than any of the thousand nodes that wait for it. In one run 190 attempts were cut short, each by a request that had waited its 30 s.
+Running them again only adds to such a load, and a real attempt may hold hours of work.
+
+A longer timeout for workers would also keep one that is cut off waiting, with its tasks. So since `35051ea` a worker's request gets its time anew whenever the coordinator answers another, up to ten timeouts in all. With no answers at all it gives up
+as before, and commands and libraries are unchanged.

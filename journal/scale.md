@@ -80,7 +80,7 @@ in the 10 s before the coordinator was killed: a store takes batches little fast
 At 66f292a we did run the old program and the new alternately, on 128 machines; [side-reads.md](side-reads.md) has the result. Two mistakes of ours cost figures. The driver's files were too large to be copied back, and we had released
 the machines before we noticed, so of most nights only the seconds remain. And we had watched the processors of only three storage machines, and profiled none, so the worker's extra second is unexplained.
 
-We had expected that sparing the coordinator would bring each machine to 80% of its work at 8. It came to 71%, from 65% on the same machines. Patch tasks had been three quarters of the loss in *slot time*, but much of the time that they
+We had expected that sparing the coordinator would bring each machine to 80% of its work at 8. It came to 71%, from 65% on the same machines. Patch tasks had been two thirds of the loss in *slot time*, but much of the time that they
 gave back could not be used, since the machines' one core was by then busy.
 
 ## The sequencer, on one machine

@@ -2,7 +2,7 @@
 
 ## The problem
 
-On 128 machines patch tasks took 40 to 45% of the slots' time, and three quarters of what was lost against 8 machines. Each makes 32 short reads in turn, and each read asked the coordinator
+On 128 machines patch tasks took 40 to 45% of the slots' time, and about two thirds of what was lost against 8 machines. Each makes 32 short reads in turn, and each read asked the coordinator
 where its bytes were. By our count that was half of all its calls, and nearly all of them late in a night. It had cores to spare, but its machine's network tunnel did not seem to.
 
 ## The options
