@@ -95,13 +95,14 @@ impl Joiner {
     fn end_round(&mut self, learned: u64, load: u64) -> Option<u64> {
         self.totals.push_front(learned);
         self.totals.truncate(SPEED_ROUNDS + 1);
-        if self.totals.get(STUCK_ROUNDS).or(self.totals.back()) == Some(&learned) {
+        if self.totals.back() == Some(&learned) {
             self.totals.truncate(1);
         }
         let rounds = self.totals.len() - 1;
         let speed = learned.saturating_sub(self.totals[rounds]).checked_div(rounds as u64).unwrap_or(0);
         let slowness_max = if self.is_yielded_to { SLOWNESS_MAX_TO_GO_ON } else { SLOWNESS_MAX_TO_BEGIN };
-        self.is_yielded_to = speed > load / slowness_max;
+        let is_stuck = self.totals.get(STUCK_ROUNDS) == Some(&learned);
+        self.is_yielded_to = !is_stuck && speed > load / slowness_max;
         self.is_yielded_to.then_some(speed)
     }
 }

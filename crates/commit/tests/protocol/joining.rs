@@ -63,6 +63,14 @@ fn a_joiner_that_is_fast_or_hopeless_or_stuck_slows_nobody() {
     }
 }
 
+/// In the round in which a piece comes it looks fast.
+#[test]
+fn a_hopeless_joiner_whose_pieces_come_seconds_apart_soon_slows_nobody() {
+    let mut world = c_returns(400, 350);
+    flood(&mut world, 10);
+    assert_eq!(flood(&mut world, 30).0, 100);
+}
+
 #[test]
 fn commits_soon_speed_up_when_the_joiner_sticks_or_falls_silent() {
     for is_silent in [false, true] {
