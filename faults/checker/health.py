@@ -35,6 +35,9 @@ def check_progress(history):
 def check_storage(history):
     for event in history.events["unreadable"]:
         yield "durable", f"{event['path']} could not be read in full after healing"
+    for event in history.events["flood"]:
+        if event["missing"]:
+            yield "durable", f"{event['missing']} acknowledged creates are missing from {event['path']}"
     for event in history.events["fsck"]:
         report = event["report"]
         if report and not report["replicas_agree"]:

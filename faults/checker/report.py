@@ -105,6 +105,8 @@ def _print_totals(history):
     print(
         f"through Python: {tally(txn.result for txn in txns if txn.client == 'python' and txn.purpose not in ('run', 'mounted'))}"
     )
+    floods = history.events["flood"]
+    print(f"floods: {len(floods)}, with {sum(flood['acknowledged'] for flood in floods)} creates acknowledged")
     print(f"named snapshots: {tally(txn.result for txn in txns if txn.purpose == 'snapshot')}")
     print(f"excused stops: {tally(death['excuse'] for death in history.events['death'] if death['excuse'])}")
     for event in history.events["not_run"]:

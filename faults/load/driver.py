@@ -8,6 +8,7 @@ import time
 import traceback
 
 from load.clients import Client, PythonClient
+from load.flood import flood
 from load.generation import Generation
 from load.jobs import Job
 from load.ledgers import Ledgers
@@ -53,7 +54,7 @@ class Load:
         self._running_jobs, self._newest_job = set(), 0
         self._draw = random.Random(seed)
         self._stopping, self._given_up = threading.Event(), threading.Event()
-        self._rush_until = 0
+        self._rush_until = self._flood_until = 0
         self._threads = []
         self._lock = threading.Lock()
         self._first, self._current, self._retired = None, None, []
@@ -93,11 +94,15 @@ class Load:
             self._repeat(self._patch_ledgers, client)
             self._repeat(self._browse_ledgers, client, 0)
             self._repeat(self._browse_ledgers, client, 1)
-        self._repeat(self._patch_ledgers_under_run)
+        for work in [self._patch_ledgers_under_run, self._flood]:
+            self._repeat(work)
 
     def rush(self, seconds):
         """Drops the pauses between transactions, so that a fault finds many commits in flight."""
         self._rush_until = now() + seconds
+
+    def flood(self, seconds):
+        self._flood_until = now() + seconds
 
     def await_jobs(self, count, seconds, circumstance):
         """Waits for the jobs that are running and the next `count` to end, and records it if they do not."""
@@ -327,6 +332,11 @@ class Load:
         for command in self._ledgers.links():
             while self.program.run(*command)[0] != 0:
                 self.rest(0.2)
+
+    def _flood(self, draw):
+        self._stopping.wait(0.1)
+        if now() < self._flood_until:
+            flood(self, f"{self.root}/flood-{draw.getrandbits(48)}", self._flood_until)
 
     def _run_job(self, draw):
         with self._lock:

@@ -12,7 +12,7 @@ from typing import Callable
 
 from record import now
 
-LONG_PAUSE_S = 30
+LONG_PAUSE_S, FLOOD_S = 30, 8
 JOBS_UNDER_CUT, JOBS_UNDER_CUT_S = 6, 120
 NAMENODES = ["coordinator", "namenode"]
 STORING = [*NAMENODES, "datanode"]
@@ -376,8 +376,7 @@ def strike_view_change(scene, _role):
 
 @fault("hinder a namenode that is catching up", weight=3, masked=True)
 def hinder_joiner(scene, _role):
-    """The coordinator slows commits for such a one, and clients may ask it where bytes are. It comes back behind, or
-    with an old or empty disk, and then runs only in fits and starts."""
+    """Clients may ask it where bytes are. It comes back behind, or with an old or empty disk, and runs in fits."""
     node = scene.claim_storage("namenode")
     with dead(node):
         if scene.draw.random() < 0.7:
@@ -388,6 +387,32 @@ def hinder_joiner(scene, _role):
         scene.hold(0.01, 0.15)
         with paused(node):
             scene.hold(0, pause_s)
+
+
+@fault("catch up under a flood", weight=2, masked=True)
+def flood_joiner(scene, _role):
+    """One that learns about as fast as the others commit makes the coordinator slow down."""
+    node = scene.claim_storage("namenode")
+    scene.load.flood(FLOOD_S)
+    until, share = now() + FLOOD_S - 1, scene.draw.choice([0.03, 0.1, 0.3])
+    with dead(node):
+        if scene.draw.random() < 0.5:
+            lose_storage(scene, node)
+        scene.hold(1, 2)
+    time.sleep(0.3)
+    while now() < until:
+        time.sleep(0.1 * share)
+        with paused(node):
+            time.sleep(0.1)
+
+
+@fault("crash the coordinator as a namenode catches up")
+def crash_over_joiner(scene, role):
+    """Under a flood, so that many batches are in flight. Only one whole namenode may be left, which must wait."""
+    coordinator = scene.claim("coordinator")
+    flood_joiner(scene, role)
+    with crashed(scene, coordinator):
+        scene.hold(0, 1)
 
 
 @fault("lose the only namenode left", weight=2)

@@ -431,6 +431,10 @@ class Health(Case):
         ]:
             self.check(broken, dict(event="fsck", at=1, last=True, report={**self.FSCK, **flaw}))
 
+    def test_a_flood(self):
+        for broken, missing in [("", 0), ("durable", 1)]:
+            self.check(broken, dict(event="flood", at=1, path="/f", acknowledged=9, missing=missing))
+
     def test_orphans(self):
         self.check("reclaim", dict(event="disks", at=1, used_bytes={"dn1": 0, "dn2": 3 << 20}))
 
