@@ -73,4 +73,14 @@ a second thread, as the program does.
 Then all passed: 534 Rust tests, of which two said that they take root and were skipped, the checker's 55, both short fault checks, and Python's 237. Without root the
 fault check mounts nothing, and cuts neither networks nor power. Once built, the whole passed again on two busy cores, in 9 min 9 s.
 
-Still not tried: installing Rust, the runbook for a full disk by hand (the fault check fills disks), and a change of version.
+## The third trial
+
+At `ef8a573`, as an ordinary user with an empty home and a copy of Rust 1.95, from a fresh clone, on a busy machine. Nothing stumbled.
+
+- `scripts/demo`: 4 min 22 s with 10 compilers at a time at `35051ea`, and right again once rebuilt at `ef8a573`.
+- The README's commands, the four example jobs and both mounts. At `35051ea`, `pip install` and every example of the Python page.
+- Runbooks: a namenode's disk lost, an arbiter down, a cold start with `declare-lost`, and retiring and adding a datanode.
+- The deployment guide's keys and checks, with a small night, on loopback addresses. A shell started the nodes, with no systemd and no task accounts.
+
+A change of version was tried as root, from `f6d2868` to `46460fd`, and [found a bug](last-review.md#from-ee60aef-to-ef8a573) on the way.
+Still not tried: installing Rust, and by hand a full disk.

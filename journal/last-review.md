@@ -1,8 +1,8 @@
 # Reviewing the last changes
 
 The program's changes from `197fb5f` to `f6d2868` were read by someone who wrote none of them, as they landed, looking for lost data, wrong answers and hangs. The same
-reader first followed a write and a task through the code, against [ARCHITECTURE.md](../ARCHITECTURE.md). That reader's own mends, named below, had no second reader. The mount, the benchmarks and
-Python had [a review of their own](edges-review.md).
+reader first followed a write and a task through the code, against [ARCHITECTURE.md](../ARCHITECTURE.md). The mount, the benchmarks and
+Python had [a review of their own](edges-review.md). Another reader then [did the same up to `ef8a573`](#from-ee60aef-to-ef8a573), and read the first one's mends.
 
 ## The two paths
 
@@ -69,3 +69,55 @@ What we tried to break, and could not:
 | `2a9959b`: a test of fragmented ranges renews its session on a second thread | More lenient in timing, with the same workload and assertions. It injects no fault |
 | The store's power-cut disk counts pages that are written back | As strict: that makes nothing durable, and seeds and crash points are the same |
 | `8561955`: the night and the storm check more of their outputs | Stricter |
+
+## From ee60aef to ef8a573
+
+Every change to the program was read as it landed, by someone who wrote none of it. ARCHITECTURE.md still held for a write and a task, and gained a read.
+
+### What was found
+
+| bug | cause | mended by |
+|---|---|---|
+| **A job that ran across an upgrade misread its maps' records** | `f240cea` stored a run's offsets as differences, and the older notes still decoded. Tried with a job begun at `f6d2868`, it failed with "the run of map 0 is shorter than its index" and published nothing. By reading, a reduce could first have committed side effects from the wrong lines | a note names its format, and such a job fails saying why (`46460fd`) |
+| A command of another version was told `NoApplicationProtocol` | The clear message came after a handshake that never succeeds | saying so in the handshake (`46460fd`). Nodes still log it only at debug, when they are the ones called |
+
+Tests now show that the store, the log, a datanode's slots and the wire each refuse an older format. Nothing else that is stored has changed, and a cluster made by `f6d2868` served its file under `46460fd`.
+
+**A panic in parsing a task's arguments would still stop its worker.** Release builds abort, so it cannot be caught. Unwinding would change what a panic does in mounts and every other command, and parsing
+in a child would bring back the process that the courier exists to save. Instead the suite now gives each file command 1,000 hostile command lines, with flags that it finds for itself. None panicked. That test stops at the parser.
+
+What we tried to break, by reading, and could not:
+
+| change | why it holds |
+|---|---|
+| Side reads of a snapshot that is no longer pinned | The store gives the one version that spans a position, or none. A missing name, inode, size, extent or block makes the answer an error or not solid |
+| ... on a member that lags, is cut off or imports a checkpoint | It declines until it has applied the snapshot. Decided history is the same everywhere, and an import only moves forward |
+| ... after the transaction's own changes | All steps pass one place under one lock, from mounts and participants too. Ranges are kept for all files together, which covers links. Appends and new names add only what the snapshot lacks. Anything else ends side reads, as would an operation added later |
+| ... never validated | `HasRead` is queued, under that lock, before the bytes are fetched. A commit drains the queue first, a failover replays it, and its failure ends the transaction |
+| ... by another user | Grant and ticket are signed, and the caller must have opened the session, whose user's rights apply at the snapshot |
+| Yielding to a joiner | No batch is held over 0.5 s, whatever the joiner reports. Held batches are not in flight, so no timeout evicts anyone for them, and each view starts afresh |
+| Repeating only the last batch | Votes are cumulative, and a member that lacks an earlier batch says so at each repeat |
+| Batches that take a share of the queue | The share is never more than what is queued, so a batch cannot wait for changes that are not there |
+| Short reads' probes, idle connections, workers that outwait a coordinator | They change only when we act |
+
+What remains, by reading:
+
+- A joiner too slow for a burst is yielded to if the time before it was quiet. Each batch may then wait half a second, for up to 15 s.
+- A member that is cut off does not learn that a transaction has ended, and goes on locating for it. That shows its user only what the snapshot let them read.
+- A worker also outwaits refusals as busy, and stretches its renewals: one that is lost twice is now sent a third time only after the lease.
+
+### Changed fault tests
+
+| change | verdict |
+|---|---|
+| `ee60aef`: `many_workers_that_fall_silent_at_once…` | It pins the new rule at both ends: suspected by 3 s, kept at 29, gone by 31. It only counted those that were left, and now checks that they are the ones that spoke. The older test's hang-up has no place in it, since the board no longer hears of those |
+| The first reader's mends: `f74026e`, `defaca2`, `f5f5bb8` | Right. The renames change nothing, and asking after a put checks its ticket's signature and bearer |
+| `8e66865`: 40% of the simulator's clients gain a user who only patches | No check is changed and no user taken away. A seed now tells another story |
+| `8e66865`, `8594c39`: the client's scripted tests never time out a side read or hurry a short one | As strict: the older tests take the paths that they took, and new ones take the new |
+| `c61a915`, `f240cea`, `e5012e5`, `ef8a573`: joiners, lost batches, a stalled store and a takeover's brake | Added. The protocol's random schedules make the same draws as before |
+| `f240cea`: a forged long sample is written in the new encoding | As strict |
+| `bfbabb7`: the keeper's rig answers whether a connection has closed | As strict |
+| `18aac1c`: `bench namespace` recovers under full load, and pauses a member too | Stricter |
+| `60b1330`, `9240db0`: the fault check gains ledgers, floods, and three faults around a namenode that is catching up | Added, with their own rules. No limit or rule was loosened. The older faults get a little less of each hour, and a seed tells another story. A run with no flood still passes, and its report says so |
+| `bfbabb7`, `02e7ae0`: `scripts/crowd` without `--night` | Exactly as strict |
+| The same, with `--night`, which is new | It failed at 500 nodes, and that form is kept unchanged as `--night --touch`. **Plain `--night` was made afterwards and is weaker**: a lighter load, two in five transactions in use, and a shorter wait. It may stand beside the first, but passing it would not answer that failure |
