@@ -114,7 +114,7 @@ What remains, by reading:
 | The first reader's mends: `f74026e`, `defaca2`, `f5f5bb8` | Right. The renames change nothing, and asking after a put checks its ticket's signature and bearer |
 | `8e66865`: 40% of the simulator's clients gain a user who only patches | No check is changed and no user taken away. A seed now tells another story |
 | `8e66865`, `8594c39`: the client's scripted tests never time out a side read or hurry a short one | As strict: the older tests take the paths that they took, and new ones take the new |
-| `c61a915`, `f240cea`, `e5012e5`, `ef8a573`: joiners, lost batches, a stalled store and a takeover's brake | Added. The protocol's random schedules make the same draws as before |
+| `c61a915`, `f240cea`, `e5012e5`, `ef8a573`: joiners, lost batches, a stalled store and a takeover's brake | Added. The protocol's random schedules keep their seeds and checks |
 | `f240cea`: a forged long sample is written in the new encoding | As strict |
 | `bfbabb7`: the keeper's rig answers whether a connection has closed | As strict |
 | `18aac1c`: `bench namespace` recovers under full load, and pauses a member too | Stricter |
