@@ -53,6 +53,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [simulator](simulator.md) | What do seeded faults find in the production code, and what do they miss? |
 | [fault-check](fault-check.md) | What did real clients see while nodes failed under load? |
 | [scale](scale.md) | What gives way as the cluster and the namespace grow? |
+| [crowd](crowd.md) | Can a night run on a thousand nodes of one machine, and what do they keep when idle? |
 | [security](security.md) | What can a hostile peer do? |
 | [speed-review](speed-review.md) | What did a second reader find in the work on speed and scale, and are its fault tests as strict? |
 | [edges-review](edges-review.md) | What did a second reader find in the mount, the benchmarks and Python? |
