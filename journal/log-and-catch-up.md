@@ -107,6 +107,60 @@ We had meant to fetch several pieces at once, but the threads that fetch took 2%
 catches up as fast as its store can take batches, and only by that margin faster than the others commit. With a store as small as the third row's 460 MiB a checkpoint
 would probably have been sooner; we do not choose between them by size. Another member restarted on that log in 0.15 s.
 
+## Catching up under load
+
+Under the work of 500 machines a paused name-replica was still behind after 10 s. So `bench namespace` now does its recoveries while 512 callers commit flat out (`18aac1c`).
+They create files and remove them a few seconds later, since creating alone would have doubled a namespace of a million during the test. That showed three faults at once.
+All figures below are from one machine that other work kept busy, at times very, and a slow joiner is a control group's limit on its processor time or its disk.
+
+**A joiner on 0.6 of a core never caught up.** After a pause of 10 s at a million files it was 4,000 batches behind, and 110 s later 39,000. One with no handicap was about twice as fast as the load, and got there.
+
+| option | |
+|---|---|
+| make the store faster | it speeds the others up too, and helps no slower machine (reasoned) |
+| hold commits back for a share of the time | with thousands of callers the pipeline fills meanwhile, and a pause delays batches without lessening them (reasoned) |
+| one batch for every two that the joiner learns | batches grow when they are held back (reasoned) |
+| half as many *bytes* as the joiner learns | chosen: [`yielding.rs`](../crates/commit/src/yielding.rs). Heartbeats say how much it has learned |
+
+So the lag shrinks by half of the joiner's speed, whatever the load. Nothing is held back for more than 0.5 s, nor at all for a joiner that is stuck, is in back-off, or has less than a third of the load's speed.
+That one would slow commits as much when it was a member. The load is only known when nothing is held back, so one second in sixteen is left free.
+
+We got the judging of a slow joiner wrong twice, and both times a real run showed it after the scripted tests had passed. It learns in pieces of 2 MiB, which come less than once a second.
+
+- `c61a915` averaged about two seconds. A joiner on 0.2 of a core seemed hopeless half of the time, so it slowed commits and in 60 s gained nothing. `e5012e5` takes eight, and keeps to a decision to yield.
+- That forgot a joiner's past whenever it seemed stuck. One on 0.12 of a core then looked fast after every piece, and was yielded to every three or four seconds while it fell further behind. `ef8a573` remembers.
+
+Each left a test. In the second, commits went at 60% of flat out before the cure and 100% after. **The threshold is still not sharp.** At `ef8a573` a joiner on 0.12 of a core had about a third
+of the load's speed, was yielded to seven times in a minute, and lost ground.
+
+With 500,000 files and a joiner on 0.6 of a core, alternately. The machine's load swung between 50 and 1,200, so this is poor evidence; † marks where that had starved the callers.
+
+| seconds until it is a member | `18aac1c` | `e5012e5` |
+|---|---|---|
+| after a pause of 10 s | 0.5†, 52, **not in 100** | 29, 1.2†, 37 |
+| from empty | 39†, **not in 100**, not tried | 19, 12, 22 |
+
+Each program stalled a write for 3.5 s in one of these recoveries, at a load in the hundreds or more. At a million files, one run each:
+
+| joiner | program | after the pause, s | from empty, s | commits a second before, and during each | longest stall, s |
+|---|---|---|---|---|---|
+| 0.6 of a core | `18aac1c` | **not in 120** | not tried | | |
+| | `c61a915` | 21 | 55 | 32,000; 16,000; 21,000 | 0.13 |
+| | `ef8a573` | 12 | 49 | 20,000; 16,000; 20,000 | 0.31 |
+| a disk of 20 MB/s | `c61a915` | 5.6 | 111 | 35,000; 18,000; 17,000 | 0.46 |
+
+Once it was a member, the one with the slow disk held commits to 8,000 a second and was not evicted. So yielding can bring in a member that slows everyone; we prefer that to having no spare.
+
+With no handicap yielding showed no gain. After a pause of 10 s while files were loaded flat out, `18aac1c` took 1.8, 1.6 and 6.7 s and `e5012e5` 3.8, 7.1 and 5.4, alternately, as the load fell from 435 to 74.
+In two troubled nights on one machine nothing was held back.
+
+**Admitting a joiner stalled writes for 1.8 s.** From the code: its log had run 16 MiB ahead of its store, which is where a namenode stops writing, so its answers to SEAL and INSTALL waited for the brake.
+It now fetches only when its store is within one piece of its log. A joiner on 0.2 of a core, with the machine at a load of 150, still took 1.7 s over that change of view, and **a write waited 2.1 s**. We did not find out why.
+
+**A checkpoint's source grows.** redb reuses no page that was freed after its oldest reader began, so while the checkpoint is read every flush takes new space: 40 to 60 MB a second at a million files, and 100 at ten million.
+The space is reused afterwards, but the file did not shrink. **This is only eased.** Pages are now fetched while earlier ones are stored, which took the checkpoint of a million files from about 30 s to 17, and the growth from 1,330 MiB to 680 (one run each).
+The source's one scanning thread is now the limit. Copying the database's file as it lies should be ten times quicker, but would tie catching up to redb's format and its rules for freeing pages, where the simulator cannot look (reasoned, not built).
+
 ## A full disk
 
 Writes are pipelined, so the state machine's log is ahead of the disk. It keeps two: what the disk will hold, and what it
@@ -133,5 +187,6 @@ A namenode that had missed 2 s of such commits was a member again 190 to 235 ms 
 ## Known gaps
 
 - A batch must fit one frame, so it is limited to 32 MiB.
-- A checkpoint is fetched one page at a time, and starts again if its connection breaks. We have not timed a large one.
+- A checkpoint starts again if its connection breaks. Its source's store and log grow for as long as it takes, and nothing stops that before the disk is full.
+- A joiner with less than a third of the load's speed waits for the load to ease.
 - Rot in the log is found at start, or when a peer fetches that part. Nothing scrubs it in between.

@@ -73,7 +73,7 @@ The right experiment was the old program and the new, alternately, on the same m
 the tunnel with the kernel's threads that serve it has 14%. It cannot show a full sequencer, which moves from thread to thread.
 
 The cures for the faults did show. Nothing healthy was evicted or suspected in twelve nights, though that is few against a fault that came once in six. The paused name-replica needed no checkpoint. But under the work of 500 it did not catch up
-in the 10 s before the coordinator was killed: a store takes batches little faster than a saturated coordinator makes them. Slowing commits for its sake would close that window (reasoned, not built).
+in the 10 s before the coordinator was killed: a store takes batches little faster than a saturated coordinator makes them. The coordinator has since learned to [yield to it](log-and-catch-up.md#catching-up-under-load).
 
 ## 128 once more
 
@@ -109,6 +109,68 @@ We then timed that step by itself, with a throwaway test: 8,000 runs of 1,536 sa
 | all of it | 7.05, 8.61, 9.65 | **1.37, 1.62, 1.65** |
 
 It still grows as maps times reduces, in time and in memory. Leaving the search to the holders would end that, but a reduce could then not know its input's size before fetching it, and a saved run has no holder (reasoned, not built).
+
+## Large namespaces, on earlier programs
+
+[docs/scale.md](../docs/scale.md#large-namespaces) has the present figures.
+
+At `f6d2868`, on one machine of 32 cores and 125 GiB that other tests kept at a load of 27 to 52, with 1 MiB blocks:
+
+| | 1M | 10M |
+|---|---|---|
+| files loaded a second | 34,500 | 27,300 |
+| longest stall while loading, s | 0.12 | 0.21 |
+| commits a second | 52,000 | 34,000 |
+| stats a second, in rounds of 5 s | 142,000 | 77,000, 142,000 |
+| ... after a restart with the kernel's cache emptied | | **42,000**, 75,000, 166,000, 171,000 |
+| peak memory, GiB | 1.5 | 1.7 |
+| disk a file, bytes | 741 | 564 |
+| failover after kill -9, s | 0.27 | 0.51 |
+| restart until a member, s | 0.34 | 0.56 |
+| catching up from empty, s | 18 | 194 |
+| a dead datanode's copies made again, s, with the 30 s of grace | 34 | 45 |
+
+The recoveries had only one writer as load. Under `bench meta`, catching up from empty was tried once, with only a few hundred thousand files, and took 3 s.
+The rest is from [an older store](database.md).
+
+Two sets of four machines, each with 4 cores and 16 GiB, and 1 MiB blocks. A namenode's disk had room for little more than 25 million files.
+
+| | 1M | 15M | 25M | 1M | 15M |
+|---|---|---|---|---|---|
+| commit | `9370cbd` | the same | the same | `f04ae25` | the same |
+| files loaded a second | 31,900 | 29,200 | 29,300 | 30,700 | 31,900 |
+| longest stall while loading, s | 0.5 | 1.1 | **3.5** | 0.2 | 0.7 |
+| commits a second | 38,000 | 29,000 | 28,000 | 50,000 | 42,000 |
+| stats a second, in the first 10 s | 58,000 | **25,000** | **16,000** | 84,000 | 59,000 |
+| in the fourth 10 s | | | | 100,000 | 76,000 |
+| a dead datanode's copies made again, s, with the 30 s of grace | 34 | 55 | 69 | 34 | 50 |
+
+At 15 million the store is about as large as the memory left to cache it. A stat of a file that is not cached reads about three pages, and these disks gave about 20,000 a second.
+With the kernel's cache emptied, the second set made 21,000, 26,000 and 37,000 stats a second in its first three 8 s. The store did not change between the two sets,
+so **we do not count the better one as a cure**. Give namenodes memory enough to cache the store, and expect a new coordinator to be slow until it has.
+
+These are earlier still, from builds shortly before `285fe23` and `62ade60`:
+
+| | 1M | 3M | 1M in one folder | 1M | 10M | 15M |
+|---|---|---|---|---|---|---|
+| machines | one of 8 cores | the same | the same | 4 of 4 cores, 16 GiB | the same | the same |
+| block size | 1 MiB | 1 MiB | 1 MiB | 64 MiB | 64 MiB | 64 MiB |
+| files loaded a second | 42,700 | 40,300 | 44,300 | 41,800 | 38,300 | 34,800 |
+| longest stall while loading, s | 0.3 | 0.4 | 0.4 | 0.2 | 1.8 | 1.0 |
+| commits a second | 65,000 | 57,000 | 68,000 | 52,000 | 47,000 | 30,000 |
+| stats a second | 155,000 | 122,000 | 202,000 | 63,000 | 44,000 | **18,000** |
+| peak memory, GiB | 2.1 | 2.3 | 2.2 | | 2.3 | 2.3 |
+| disk a file, bytes | 1,007 | 916 | 994 | | 877 | 867 |
+| failover after kill -9, s | 0.16 | 0.18 | 0.15 | | 0.55† | 0.32 |
+| restart until a member, s | 0.15 | 0.43 | 0.13 | | 1.5† | 0.16 |
+| catching up from empty, s | 9.6 | 29 | 10 | | | 258 |
+| a dead datanode's copies made again, s, after the grace | 4.2 | 6.7 | 4.1 | 21 | 185 | |
+
+† Between 10 and 15 million, while loading at full speed. The other recoveries had only the one writer as load.
+
+Listing the million names took 1.8 s. With 64 MiB blocks repair is held to the 64 MiB a second that each datanode may fetch, and stalled no write for over 0.14 s.
+The run at 15 million gave 25 s for it, which that limit rules out, so we have left it out; `status` could then say too soon that a repair was over.
+A quarter night on one machine of 8 cores took 6.6 s with 64 MiB blocks and 6.8 s with 1 MiB.
 
 ## Stats on a store larger than memory
 
