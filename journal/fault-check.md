@@ -1,7 +1,7 @@
 # The fault check: what ran, and what it found
 
 [docs/promises.md](../docs/promises.md) says what `faults/` checks and how. It was written without reading the system's
-code, from the design, the interface, `--help`, the documents and the nodes' logs. Its limits were set before their first
+code, from the design, the interface, `--help`, the documents and the nodes' logs; only [the last additions](#side-reads-and-catching-up) were aimed by reading some. Its limits were set before their first
 runs and have not changed; the one rule that has is [below](#when-a-mount-may-fail). The last two runs, on the final code, are [with the promises](../docs/promises.md#what-was-checked).
 
 ## What ran
@@ -39,11 +39,34 @@ runs and have not changed; the one rule that has is [below](#when-a-mount-may-fa
 | seed 4100 | `8ca6622` | 4.2 | 44 | 46,718 | 453 | [stopped](#what-we-got-wrong-and-what-is-missing), since the program changed |
 | **one machine**, seed 4101 | **`f6d2868`** | **59.8** | **754** | 470,345 | 4,853 | held |
 | **15 machines**, seed 4102 | **`f6d2868`** | **30.5** | 125 | 383,574 | 2,796 | held |
+| *From here on with ledgers, and a namenode that catches up in fits* | | | | | | |
+| seed 4200, to try the new load | `f6d2868` | 0.7 | 12 | 5,099 | 67 | held |
+| seed 4201; and 4202, with chosen faults | `8e66865` | 13.2 | 155 | 65,577 | 856 | held |
+| seed 4203; and 4204, with chosen faults | `4ef7636` | 17.3 | 230 | 85,823 | 1,087 | held |
+| seeds 4210, 4216, 4217, in builds that counted side reads | `8e66865`, `4ef7636` | 5.6 | 50 | 36,624 | 448 | held |
+| seed 4205; and 4218, with floods alone | `b0c4f28` | 10.1 | 106 | 54,032 | 542 | held |
+| **one machine**, seed 4301 | **`ef8a573`** | **59.5** | **705** | 388,535 | 4,520 | held |
+| **13 machines**, seed 4302 | **`ef8a573`** | **30.0** | 131 | 345,180 | 2,376 | [8 complaints, from a gap in the record](#a-record-with-a-gap) |
 
 The 13 machines were virtual: a core for each of 3 namenodes, 2 arbiters with schedulers, 5 datanodes and 2 workers, and 3
 cores for the clients. Their power cuts dropped all that had not been synced. Their faults came one after another.
 Overlapping faults, aimed ones and corrupt bytes ran only on one machine.
-The 15 had two more workers, and 6 or 8 cores for the clients.
+The 15 had two more workers, and 6 or 8 cores for the clients. The last 13 had 4 datanodes, 3 workers, and 5 cores for the clients.
+
+### A record with a gap
+
+The last run on separate machines was nearly out of time, so we copied its record while the final audits still ran, and then its last 3,000
+lines. We gave the machines up before seeing that the two parts did not meet. The 5.1 s between them came over five minutes after the last fault,
+and held the audits of folders 362 to 366. Those committed at the first try, since the numbers of the transactions on either side leave room for just five, but what they read is lost.
+
+**`faults/check` fails that record**: `durable` 3 times, `fresh` once, `serializable` 4 times. All eight are about sheets in those folders.
+Only an audit shows the last entries of a sheet's log. Without them the check cannot replay the last writes, and takes a read of a
+range that they left alone for a read that missed them. We added those entries in the order of their acknowledgments, and judged all transactions again: every
+read matched, and no complaint was left. So the record shows no broken promise, and does not show that the last writes to 5 folders of 380 survived.
+The audits of the other 375, `fsck` and the emptied disks are in it. No rule was changed, and no machine time was left to run it again. Copy a record whole, after its `end`.
+
+Two things were changed by hand during that run. After its first ten minutes a namenode's disk could be lost while blocks were still
+being copied, since waiting for the whole cluster had left two such faults out. And the workers' machines were given up once the last job had ended.
 
 ### A spoilt run
 
@@ -156,6 +179,25 @@ None of those set off `stale` or `repair`, so four of the simulator's mutants we
 The first needed one more fact in the record: that `txn abort` had exited 0. No planted bug sets off `apart`, or the races
 with locks and shared mappings: only the hand-made histories in `faults/tests` show that those can fail.
 
+## Side reads, and catching up
+
+Tables already made side reads, but few in each transaction, and never after a rename or a truncation. [Ledgers](../faults/load/ledgers.py) do.
+In a build that counted, 1.6 minutes of the whole load had 8,929 side reads answered, 47 declined by a member that was behind, and 16 by a namenode that was no member.
+Five bugs went into one build of `8e66865`, each behind a switch, and each had 1.5 minutes of the ordinary mix (seeds 4211-4215).
+
+| planted bug | reported as |
+|---|---|
+| The coordinator does not note side reads | `serializable` 52 times |
+| A side read is made of bytes that the transaction has written | `serializable` 1,217 times |
+| Side reads go on after a rename or truncation | `serializable` 20 times, `fresh`, `stale` |
+| 14. A member ignores the snapshot | `serializable` 4 times, `mounts` |
+| A member answers before it has applied the snapshot | `fresh` and `serializable`, **only once** |
+
+**We failed twice to make the coordinator slow down for a namenode that is catching up.** Neither pausing that namenode over and over (14 tries) nor a slow
+link (13, and dropped) did it: we take it that the load was too light. A flood of some 8,000 creates a second did, in one try of nine, and in one of the hour's 13. So that code
+is barely reached here. One of those nine stalled writes for 8 s: it also crashed the coordinator while the other namenode was fetching a checkpoint, which left one whole namenode, and that must wait.
+That is two faults, so before the fault was added to the list we made it one of its own, held to the limit after healing and not to that for a single fault.
+
 ## When a mount may fail
 
 The first rule excused any error in work that overlapped the killing or long pause of any mount. That was wrong: a race keeps
@@ -196,7 +238,7 @@ Each was read by someone who did not write it. [speed-review.md](speed-review.md
 - A broken system took over ten minutes to wind down, trying each unreadable folder in turn. It now stops at the first.
 - Every client that faults can reach also writes, so it may leave a deposed coordinator before that could answer a read
   wrongly. A bug in the confirming of reads has not been planted, and might be missed.
-- The load is modest: 65 to 210 transactions a second, with bursts at each fault, and some 1,200 files. Recovery at the
+- But for floods, the load is modest: 65 to 210 transactions a second, with bursts at each fault, and some 1,200 files. Recovery at the
   target's size is not tested here.
 - **Four workers are too few for the livelock of 484.** Before `55f6234`, cut links only slowed six jobs to 32 s, which passes.
   After it they took 7 to 11 s.

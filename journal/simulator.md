@@ -63,11 +63,12 @@ new turns, which had one, and the test then passed once, by luck. The one that s
 waiting twice. Both are gone, and [`host`](../crates/host/src/lib.rs) states the rule.
 
 At f6d2868 none of 100,000 more failed (`scripts/simulate 9000000 --seeds 100000`): 396 simulated hours and 1.45 million commits.
+Nor did any at ef8a573, with side reads (`scripts/simulate 30000000 --seeds 100000`): 404 hours and 1.76 million commits.
 
 ## Planted mistakes
 
-`crates/sim/mutants` has 54 patches: the model's 25 that are mistakes in code rather than overstated claims, and 29 of our own.
-**The simulator catches 45.** Each is given with the seed that failed. All ran for up to 2,000 seeds at dfef281, and the twelve left
+`crates/sim/mutants` had 54 patches at first: the model's 25 that are mistakes in code rather than overstated claims, and 29 of our own.
+**The simulator caught 45.** Each is given with the seed that failed. All ran for up to 2,000 seeds at dfef281, and the twelve left
 for up to 8,000 at 20a5d7a.
 
 | | Caught | Missed |
@@ -87,6 +88,9 @@ random search missed `promise_in_memory` too. A real bug of that depth could be 
 
 **At f6d2868 it catches 44**, with up to 20,000 seeds each. `commit_after_session_end` is caught again (seed 1502). `vote_when_sealed`
 and `lost_without_arbiters`, which had taken thousands of seeds, are now missed; we did not find out why. The `commit` crate's own tests catch both. The other eight are as above.
+
+**At ef8a573 it catches 49 of 58**, again with up to 20,000 seeds each. The four new ones, about side reads, fail by seed 192, and `read_any_arbiter`
+is caught for the first time (seed 4938). The other nine that f6d2868 missed are still missed.
 
 Our wrong guess was that enough random faults would do. They missed `ignore_pending` and `active_early` in 2,000 seeds, so three
 runs in ten now only reshuffle who can form a view. They even missed `read_unconfirmed`: every client also wrote, was kept waiting
