@@ -104,7 +104,16 @@ The last took an accident. A power cut brought back the ballast of an earlier fu
 synced, and we first reported that no disk was full. The removal is now synced, and the combination is a fault of its own:
 in 40 s it breaks `waits` 164 times on `2457b08`, and never on `781670d`.
 
-**Not a bug:** in one run a paused client died of SIGHUP, just as the shell that had started the harness in the
+### An answer that made no sense
+
+**Not mended.** In seed 4301, transaction 50298 woke from its 30 s, which had seen several failovers, while the coordinator's links were cut one way. `outcome` had just called it open. Within 0.1 s an append failed with
+`unavailable`: "the cluster gave an answer that makes no sense". It did not commit and nothing of it showed, so no rule was broken, but it should have gone on, or expired.
+It is the only one in either of the last two runs, and those on `f6d2868` had none. We found it by reading the record's errors, and have not reproduced it.
+A guess, from reading: a coordinator that is further on than a replaying client answers `Replay` with a later number, and the client accepts only an earlier one.
+
+### Not a bug
+
+In one run a paused client died of SIGHUP, just as the shell that had started the harness in the
 background ended. A paused `sleep` started in the same way dies too. Start long runs with `setsid`.
 
 ## Stalls
