@@ -50,10 +50,6 @@ pub trait FrameSender: Send + Sync + 'static {
     fn has_room(&self) -> bool;
     /// Waits until it is, or the connection has closed.
     fn room(&self) -> BoxFuture<'_, ()>;
-    /// Whether the peer's machine is known to have all that was sent, whether or not the peer has yet read it.
-    fn is_all_delivered(&self) -> bool {
-        false
-    }
 }
 
 pub trait FrameReceiver: Send + 'static {

@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 
 /// A connection is closed after between one and two of these without a call, so nobody stays connected to everybody.
 const IDLE_TIME: Duration = Duration::from_secs(15);
-const DIAL_TIME_MAX: Duration = Duration::from_secs(30);
+const DIAL_TIME_MAX: Duration = Duration::from_secs(5);
 /// A connection that has been silent for this long when a call times out is replaced. After a partition TCP itself
 /// may wait minutes before it tries again. Dialing does not count: a peer that is slow to shake hands would only be given
 /// more hands to shake.
@@ -169,11 +169,7 @@ impl Dialer {
         let calls = line.calls.lock();
         let silent = calls.silent_since.filter(|&(_, answered)| answered == calls.answered).zip(calls.connected_at);
         drop(calls);
-        // A peer whose machine has our requests is only slow, and another handshake would make it slower.
-        let is_delivered = || matches!(line.dialed.peek(), Some(Ok(Ok(sender))) if sender.is_all_delivered());
-        if silent.is_some_and(|((since, _), connected_at)| self.host.now() - since.max(connected_at) >= SILENCE_MAX)
-            && !is_delivered()
-        {
+        if silent.is_some_and(|((since, _), connected_at)| self.host.now() - since.max(connected_at) >= SILENCE_MAX) {
             self.hang_up(line);
         }
     }

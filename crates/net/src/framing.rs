@@ -17,8 +17,6 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
-use crate::socket::Delivery;
-
 const PREFIX_BYTES: usize = 16;
 const QUEUE_BYTES_MAX: usize = 8 << 20;
 /// Answers to calls that were already taken in cannot wait for room. A peer that leaves this much unread is dropped.
@@ -26,13 +24,9 @@ const UNREAD_BYTES_MAX: usize = 512 << 20;
 /// Parts of frames below this size are gathered in a buffer, on both ends; larger ones bypass it.
 const GATHER_BYTES: usize = 16 << 10;
 
-pub(crate) fn connection(
-    stream: impl AsyncRead + AsyncWrite + Send + 'static,
-    peer: Identity,
-    delivery: Delivery,
-) -> Connection {
+pub(crate) fn connection(stream: impl AsyncRead + AsyncWrite + Send + 'static, peer: Identity) -> Connection {
     let (reader, writer) = tokio::io::split(stream);
-    let outbox = Arc::new(Outbox { delivery, ..Outbox::default() });
+    let outbox = Arc::new(Outbox::default());
     let sender = outbox.clone();
     let writing = tokio::spawn(async move {
         _ = write_all(&sender, writer).await;
@@ -53,7 +47,6 @@ struct Outbox {
     queue: Mutex<Queue>,
     filled: Notify,
     drained: Notify,
-    delivery: Delivery,
 }
 
 #[derive(Default)]
@@ -110,10 +103,6 @@ impl FrameSender for Outbox {
 
     fn has_room(&self) -> bool {
         self.queue.lock().bytes < QUEUE_BYTES_MAX
-    }
-
-    fn is_all_delivered(&self) -> bool {
-        self.delivery.is_complete()
     }
 
     fn room(&self) -> BoxFuture<'_, ()> {

@@ -4,14 +4,11 @@
 //! nearly all of them silent, so a socket has a buffer only until its bytes have been taken.
 
 use std::io::{self, IoSlice};
-use std::os::fd::{AsRawFd, RawFd};
 use std::pin::{Pin, pin};
-use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
-use parking_lot::Mutex;
 use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -21,27 +18,6 @@ const READ_BYTES: usize = 128 << 10;
 pub(crate) struct Socket {
     stream: TcpStream,
     unread: BytesMut,
-    pub delivery: Delivery,
-}
-
-/// Asks the kernel about a socket, for as long as that is open.
-#[derive(Clone, Default)]
-pub(crate) struct Delivery(Arc<Mutex<Option<RawFd>>>);
-
-impl Delivery {
-    /// Whether the other machine has acknowledged every byte written.
-    pub fn is_complete(&self) -> bool {
-        let (open, mut unacknowledged) = (self.0.lock(), 0 as libc::c_int);
-        // SAFETY: the call writes one int, and the socket cannot close while we hold the lock.
-        open.is_some_and(|fd| unsafe { libc::ioctl(fd, libc::TIOCOUTQ, &raw mut unacknowledged) } == 0)
-            && unacknowledged == 0
-    }
-}
-
-impl Drop for Socket {
-    fn drop(&mut self) {
-        *self.delivery.0.lock() = None;
-    }
 }
 
 impl Socket {
@@ -50,14 +26,13 @@ impl Socket {
         // Only to free, in the end, the sockets of machines that vanished. Nothing waits for this.
         sockopt::set_socket_keepalive(&stream, true)?;
         sockopt::set_tcp_keepidle(&stream, Duration::from_secs(60))?;
-        let delivery = Delivery(Arc::new(Mutex::new(Some(stream.as_raw_fd()))));
-        Ok(Self { stream, unread: BytesMut::new(), delivery })
+        Ok(Self { stream, unread: BytesMut::new() })
     }
 }
 
 impl AsyncRead for Socket {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, out: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        let Self { stream, unread, .. } = self.get_mut();
+        let Self { stream, unread } = self.get_mut();
         if unread.is_empty() {
             ready!(stream.poll_read_ready(cx))?;
             let mut buffer = BytesMut::with_capacity(READ_BYTES);

@@ -32,10 +32,7 @@ const TUNNEL: &[u8] = b"pactfs-tunnel/1";
 /// The first byte of every TLS connection.
 const HANDSHAKE_RECORD: u8 = 22;
 const VISITORS_WAITING_MAX: usize = 64;
-/// For the other machine to take a connection, which its kernel does however busy it is.
-const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
-/// A handshake that is given up is begun again, so a short limit would keep an overloaded peer overloaded.
-const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(30);
+const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 const HANDSHAKES_MAX: usize = 2048;
 const LISTEN_BACKLOG: u32 = 4096;
 /// How much rustls encrypts before it must write.
@@ -224,7 +221,7 @@ async fn greet(socket: TcpStream, acceptor: TlsAcceptor) -> io::Result<Arrival> 
 }
 
 async fn dial(connector: TlsConnector, addr: &str) -> io::Result<TlsStream<Socket>> {
-    let socket = Socket::new(timeout(CONNECT_TIME_MAX, TcpStream::connect(addr)).await??)?;
+    let socket = Socket::new(TcpStream::connect(addr).await?)?;
     let name = ServerName::try_from(NODE_HOST_NAME).expect("a valid name");
     let shaken = connector.connect_with(name, socket, |tls| tls.set_buffer_limit(Some(SOCKET_WRITE_BYTES))).await;
     shaken.map(Into::into).map_err(|error| match error.get_ref().and_then(|cause| cause.downcast_ref()) {
@@ -238,8 +235,7 @@ fn established(stream: TlsStream<Socket>) -> io::Result<Connection> {
         return Err(io::Error::other(OTHER_VERSION));
     }
     let peer = peer_of(&stream)?;
-    let delivery = stream.get_ref().0.delivery.clone();
-    Ok(framing::connection(stream, peer, delivery))
+    Ok(framing::connection(stream, peer))
 }
 
 fn peer_of(stream: &TlsStream<Socket>) -> io::Result<Identity> {
