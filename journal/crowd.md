@@ -41,6 +41,22 @@ What we would try next (reasoned, not built):
 
 The crowd also needs up to 28,600 of this machine's 32,768 process ids.
 
+## A trial that is not in the program
+
+57b7982 tries the second of those: a silent connection is kept if the other machine has acknowledged all our bytes. It also gives a handshake 30 s in place of 5. One run each, on the seed that had failed:
+
+| crowd | `ef8a573` | 57b7982 |
+|---|---|---|
+| 100 nodes on 5 cores, which other work shared | **failed**: a client did not find the new coordinator | **failed**: a session expired, the driver's as it seems |
+| the same, with the driver on other cores | passed; longest stall 20 s | passed; 13 s |
+| 500 nodes, unchanged, on an otherwise idle machine | not run | passed; longest stall 23 s, and 634,000 connections opened |
+
+So the small crowd fails because its driver is starved, and the large one may in part. The pass at 500 does not show a cure: every failure there had other tests running beside it, and the connections are as many as before.
+It came after the fault check had begun, and has no test, so the next commit takes it out. It also lets the simulator's dials wait 30 s, which wants a look.
+
+The design that would avoid the problem (reasoned, not built) is to leave a saved run on its worker's shelf too, and read the filesystem only if that worker fails to answer. Reduces would then call only their job's crew,
+and not ask the coordinator about each pair of a map and a reduce. That matters beyond this test, since every map that lasts over 30 s saves its run.
+
 ## Idle memory
 
 Of a worker's resident memory up to 16 MiB is the program's file, which leaves 14 for its own. With nothing changed but the first row, the largest still had 30 MiB in all, at 250 nodes.
