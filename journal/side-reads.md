@@ -53,6 +53,8 @@ We kept them for the halved traffic, and spent our last large cluster on the que
 So two nights of three gained an eighth, and one lost: its last four jobs ended over 3 s, with a sort last. The newer program also has [the changes to batches](commit-queue.md), so not all of the difference need be from side reads.
 The coordinator's processor is **not** spared, since it still walks each range to note it; together the namenodes do more work than before. Maps would still save a round trip, which was a quarter of the trial's seconds at 2 slots.
 
+Each side read also decodes its session's row, which lists that session's open transactions, and takes the replica's lock to ask whether it is a member. That is from reading; neither was timed with thousands open in one session.
+
 ## A frozen rack, and short reads
 
 Analysts' p99 had been 312 ms in the troubled night on 125 machines, and we had put that down to scale. A rehearsal on 8 machines, with one frozen, gave 310. That is the 100 ms before a client probes a datanode and the 200 that it waits for the answer,
