@@ -85,3 +85,10 @@ Running them again only adds to such a load, and a real attempt may hold hours o
 
 A longer timeout for workers would also keep one that is cut off waiting, with its tasks. So since `35051ea` a worker's request gets its time anew whenever the coordinator answers another, up to ten timeouts in all. With no answers at all it gives up
 as before, and commands and libraries are unchanged.
+
+## A replay may be told to skip ahead
+
+The client took a coordinator's `Replay` only if it led backwards, and otherwise gave the transaction up with "an answer that makes no
+sense". But a replay can begin at the coordinator, go on to a deposed one that has less of it, and return. The coordinator then
+rightly names a later request. The client now goes to any request that it has. The scripted coordinator could only forget
+everything, so no test had ever asked for that.

@@ -2,7 +2,7 @@
 //!
 //! A small write is laid at the end of an open block, and its operation goes to the coordinator at once, naming
 //! bytes that no datanode has yet. The block is sealed and uploaded when it is full, at a flush or commit, or when
-//! the client runs short of memory. Only writes to one file share a block, since a ticket gives access to all of it.
+//! the client runs short of memory. Only writes to one file share a block, so that removing the file frees it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering};

@@ -1,9 +1,10 @@
 //! Getting ranges of blocks from datanodes, verified.
 //!
 //! Ranges are widened to whole chunks and merged into spans, and the spans given to one datanode share a request.
-//! A span whose copy is bad, missing or stalled moves to its next copy. No byte is returned before its chunk's sum,
-//! which the writer made, has been checked. A chunk that passes and yet does not decompress is the same in every
-//! copy, so no other is tried.
+//! A span whose copy is bad, missing or stalled moves to its next copy. No byte is returned before its chunk's sum
+//! has been checked. The writer made that sum, unless our tickets name only part of the chunk: then the datanode checks
+//! the writer's, blanks the rest, and makes a new one. A chunk that passes and yet does not decompress is the same in
+//! every copy, so no other is tried.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -23,6 +24,8 @@ use crate::race::{Progress, Race};
 /// No span crosses a multiple of this, so a large block is read from all of its copies at once.
 const SPAN_BYTES_MAX: u32 = 1 << 20;
 const GET_RANGES_MAX: usize = 1024;
+/// Each takes about a hundred of the values that a user's request may hold.
+const GET_TICKETS_MAX: usize = 4096;
 /// About what one more request costs. Below this it is better to add to a request than to spread the load.
 const REQUEST_WORTH_BYTES: usize = 256 << 10;
 /// Two chunks, since a range of any length may straddle them.
@@ -32,6 +35,15 @@ pub struct Source {
     pub bytes: u32,
     pub datanodes: Vec<NodeName>,
     pub permit: ReadPermit,
+}
+
+impl Source {
+    /// As much of the permit as bears on `span`.
+    fn permit_for(&self, span: &Range<u32>) -> ReadPermit {
+        let ReadPermit::Reader(tickets) = &self.permit else { return self.permit.clone() };
+        let meets = |range: &Range<u32>| range.start < span.end && span.start < range.end;
+        ReadPermit::Reader(tickets.iter().filter(|ticket| ticket.claim.ranges.iter().any(meets)).cloned().collect())
+    }
 }
 
 /// Not empty, and within a block that has a source.
@@ -70,9 +82,15 @@ pub async fn fetch(
             sources[&want.block].datanodes.iter().filter_map(|&name| cluster.datanodes.peer(name)).collect();
         let turn = cluster.host.random() as usize % untried.len().max(1);
         untried.rotate_left(turn);
-        Span { want, untried, calls_running: 0, result: Err(Miss::NoGoodCopy) }
+        Span {
+            permit: sources[&want.block].permit_for(&want.range),
+            want,
+            untried,
+            calls_running: 0,
+            result: Err(Miss::NoGoodCopy),
+        }
     });
-    let mut fetch = Fetch { sources, spans: spans.collect(), gets: Vec::new(), calls: Race::new() };
+    let mut fetch = Fetch { spans: spans.collect(), gets: Vec::new(), calls: Race::new() };
     fetch.run().await;
     let spans = decompress(&cluster.codec, fetch.spans).await;
     Ok(wants.iter().map(|want| cut_out(&spans, want)).collect())
@@ -123,8 +141,7 @@ fn cover(sources: &BTreeMap<BlockId, Source>, wants: &[Want]) -> Vec<Want> {
     pieces
 }
 
-struct Fetch<'a> {
-    sources: &'a BTreeMap<BlockId, Source>,
+struct Fetch {
     spans: Vec<Span>,
     gets: Vec<Get>,
     /// Keyed by index into `gets`.
@@ -133,6 +150,7 @@ struct Fetch<'a> {
 
 struct Span {
     want: Want,
+    permit: ReadPermit,
     untried: Vec<Arc<Peer>>,
     calls_running: u32,
     result: Result<StoredChunks, Miss>,
@@ -143,11 +161,12 @@ struct Get {
     /// Indexes into `spans`.
     spans: Vec<usize>,
     bytes: usize,
+    tickets: usize,
     /// Whether its spans have already been asked for elsewhere.
     stalled: bool,
 }
 
-impl Fetch<'_> {
+impl Fetch {
     async fn run(&mut self) {
         self.ask_for(0..self.spans.len());
         while self.spans.iter().any(|span| span.result.is_err() && span.calls_running > 0) {
@@ -179,24 +198,26 @@ impl Fetch<'_> {
             let Some(best) = best else { continue };
             let (peer, bytes) = (span.untried.remove(best), span.want.range.len());
             let (get, total) = asked.entry(peer.name).or_insert((usize::MAX, 0));
-            let has_room = |get: &Get| get.bytes + bytes <= GET_BYTES_MAX as usize && get.spans.len() < GET_RANGES_MAX;
+            let tickets = if let ReadPermit::Reader(tickets) = &span.permit { tickets.len() } else { 1 };
+            let has_room = |get: &Get| {
+                get.tickets + tickets <= GET_TICKETS_MAX
+                    && get.bytes + bytes <= GET_BYTES_MAX as usize
+                    && get.spans.len() < GET_RANGES_MAX
+            };
             if !self.gets.get(*get).is_some_and(has_room) {
                 *get = self.gets.len();
-                self.gets.push(Get { peer, spans: Vec::new(), bytes: 0, stalled: false });
+                self.gets.push(Get { peer, spans: Vec::new(), bytes: 0, tickets: 0, stalled: false });
             }
             self.gets[*get].spans.push(index);
             self.gets[*get].bytes += bytes;
+            self.gets[*get].tickets += tickets;
             *total += bytes;
             span.calls_running += 1;
         }
         for (key, get) in self.gets.iter().enumerate().skip(first_new) {
             let ranges = get.spans.iter().map(|&index| {
-                let Want { block, range } = &self.spans[index].want;
-                BlockRange {
-                    permit: self.sources[block].permit.clone(),
-                    offset: range.start,
-                    bytes: range.len() as u32,
-                }
+                let Span { want: Want { range, .. }, permit, .. } = &self.spans[index];
+                BlockRange { permit: permit.clone(), offset: range.start, bytes: range.len() as u32 }
             });
             let (request, peer) = (Request::Get(ranges.collect()), get.peer.clone());
             let call = async move { peer.call(Lane::Read, &request, Bytes::new()).await };

@@ -215,14 +215,14 @@ impl Plan {
         Ok(())
     }
 
-    async fn lay_out(&mut self, range: &FileRange, located: Located, reader: Option<&Driver>) -> Result<Layout> {
+    async fn lay_out(&mut self, range: &FileRange, mut located: Located, reader: Option<&Driver>) -> Result<Layout> {
         let found = located.end.saturating_sub(range.offset).min(within_limits(range));
         let taken = found.min(self.budget);
         self.budget -= taken;
         let finished = taken == found && (located.end_of_file || found == within_limits(range));
         let (mut parts, mut at, end) = (Vec::new(), range.offset, range.offset + taken);
         for extent in located.extents.iter().take_while(|extent| extent.file_offset < end) {
-            let block = located.blocks.get(extent.block as usize).ok_or_else(unexpected)?;
+            let block = located.blocks.get_mut(extent.block as usize).ok_or_else(unexpected)?;
             push_zeros(&mut parts, extent.file_offset.checked_sub(at).ok_or_else(unexpected)?);
             let bytes = u64::from(extent.bytes).min(end - extent.file_offset) as u32;
             at = extent.file_offset + u64::from(bytes);
@@ -237,11 +237,15 @@ impl Plan {
                 (Entry::Occupied(known), _) => known.into_mut(),
                 (Entry::Vacant(new), Some(blocks)) => new.insert(blocks.source(block.id.index).await?),
                 (Entry::Vacant(new), None) => {
-                    let permit = ReadPermit::Reader(block.ticket.clone().ok_or_else(unexpected)?);
+                    let permit = ReadPermit::Reader(Vec::new());
                     let datanodes = [&block.datanodes[..], &block.unlisted].concat();
                     new.insert(Source { bytes: block.bytes, datanodes, permit })
                 }
             };
+            // Each answer brings tickets for its own extents, also in a block that an earlier one has named.
+            if let ReadPermit::Reader(tickets) = &mut source.permit {
+                tickets.append(&mut block.tickets);
+            }
             let piece_end =
                 piece.offset.checked_add(bytes).filter(|&end| end <= source.bytes).ok_or_else(unexpected)?;
             self.wants.push(Want { block: block.id, range: piece.offset..piece_end });

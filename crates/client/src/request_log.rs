@@ -80,7 +80,8 @@ impl RequestLog {
             };
             let (grant, reply) = match executed {
                 Executed::Committed { .. } => return Ok(Reply::Committed),
-                Executed::Replay { from } if (from as usize) < number => {
+                // It may lie ahead: a replay can go on to a deposed coordinator, and return to one that has more of it.
+                Executed::Replay { from } if from as usize != number && from as usize <= newest => {
                     number = from as usize;
                     continue;
                 }

@@ -53,7 +53,7 @@ impl SideReader {
     }
 
     pub fn keep_ticket(&self, asked_at: Instant, from_coordinator: &Located) {
-        if let Some(ticket) = from_coordinator.blocks.first().and_then(|block| block.ticket.clone()) {
+        if let Some(ticket) = from_coordinator.blocks.first().and_then(|block| block.tickets.first().cloned()) {
             *self.ticket.lock() = Some((asked_at, ticket));
         }
     }

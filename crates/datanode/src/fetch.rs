@@ -102,7 +102,7 @@ impl Fetcher {
 
     async fn read(&self, addr: &str, source: &Source, range: Range<u32>) -> Result<StoredChunks, String> {
         let chunks = checksum::whole_chunks(range, source.block_bytes);
-        let permit = ReadPermit::Reader(source.ticket.clone());
+        let permit = ReadPermit::Reader(vec![source.ticket.clone()]);
         let request = Request::Get(vec![BlockRange { permit, offset: chunks.start, bytes: chunks.end - chunks.start }]);
         let answer = self.channel(addr).call_with_body(&request, Bytes::new(), self.timeout).await;
         let (response, body) = answer.map_err(|error| error.to_string())?;

@@ -9,11 +9,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use pactfs_host::Instant;
-use pactfs_types::datanode::{ReadPermit, Refusal};
+use pactfs_types::datanode::{BlockRange, ReadPermit, Refusal};
 use pactfs_types::ticket::{Bearer, Key, Signed, TICKET_LIFE_MS, Validity, WriteTicket};
 use pactfs_types::{BlockId, NodeName, Reign, TxnId};
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 use rustc_hash::FxHashSet;
+
+use crate::redaction::Admitted;
 
 /// Twice as long as a ticket lives, for one may have been issued as its transaction was ending.
 const REVOCATION_LIFE: Duration = Duration::from_millis(2 * TICKET_LIFE_MS);
@@ -101,14 +104,22 @@ impl Gate {
         self.key.verify(ticket).filter(|ticket| ticket.bearer == bearer).ok_or(Refusal::BadTicket)
     }
 
-    /// The block that `bearer` may read.
-    pub fn admit_read(&self, permit: &ReadPermit, bearer: Bearer, now: Instant) -> Result<BlockId, Refusal> {
-        let ticket = match permit {
-            ReadPermit::Reader(ticket) => ticket,
-            ReadPermit::Writer(ticket) => return self.admit_owner(ticket, bearer, now),
+    /// What `bearer` may see of a range that he asks for.
+    pub fn admit_read(&self, asked: &BlockRange, bearer: Bearer, now: Instant) -> Result<Admitted, Refusal> {
+        let range = asked.offset..asked.offset.saturating_add(asked.bytes);
+        let tickets = match &asked.permit {
+            ReadPermit::Reader(tickets) => tickets,
+            ReadPermit::Writer(ticket) => return Ok(Admitted::whole(self.admit_owner(ticket, bearer, now)?, range)),
         };
-        let ticket = self.key.verify(ticket).filter(|ticket| ticket.bearer == bearer).ok_or(Refusal::BadTicket)?;
-        self.state.lock().admit(ticket.validity, now).map(|()| ticket.block)
+        let block = tickets.first().ok_or(Refusal::BadTicket)?.claim.block;
+        let mut readable = RangeSet::new();
+        for ticket in tickets {
+            let ticket = self.key.verify(ticket).filter(|ticket| (ticket.bearer, ticket.block) == (bearer, block));
+            let ticket = ticket.ok_or(Refusal::BadTicket)?;
+            self.state.lock().admit(ticket.validity, now)?;
+            readable.extend(ticket.ranges.iter().filter(|range| !range.is_empty()).cloned());
+        }
+        Admitted::only(block, range, &readable)
     }
 }
 

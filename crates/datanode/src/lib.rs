@@ -13,6 +13,7 @@ mod config;
 mod fetch;
 mod gate;
 mod outbox;
+mod redaction;
 mod reporter;
 mod scrub;
 mod service;

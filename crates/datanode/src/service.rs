@@ -12,9 +12,12 @@ use pactfs_types::ticket::{Bearer, Key, Receipt, Signed, WriteTicket};
 use pactfs_types::{Incarnation, NodeName};
 
 use crate::gate::Gate;
+use crate::redaction::{Admitted, redact};
 use crate::store::{BlockStore, Part, Whole};
 
 const GET_RANGES_MAX: usize = 4096;
+/// About as long to decompress as waking another thread and being woken by it.
+const REDACT_IN_PLACE_CHUNKS_MAX: usize = 2;
 
 pub struct Service {
     pub host: Host,
@@ -64,11 +67,14 @@ impl Service {
             return Reply::new(Err(Refusal::Invalid(why)));
         }
         let now = self.host.now();
-        let admit = |range: &BlockRange| {
-            let block = self.gate.admit_read(&range.permit, bearer, now)?;
-            Ok((block, range.offset..range.offset.saturating_add(range.bytes)))
+        let asked = Vec::from_iter(ranges.iter().map(|range| self.gate.admit_read(range, bearer, now)));
+        let wanted = asked.iter().map(|it| it.as_ref().map(|it| (it.block, it.range.clone())).map_err(Refusal::clone));
+        let stored = self.store.read(wanted.collect()).await;
+        let (results, body) = match asked.iter().flatten().map(Admitted::chunks_to_redact).sum() {
+            0 => stored,
+            1..=REDACT_IN_PLACE_CHUNKS_MAX => redact(asked, stored),
+            _ => self.host.blocking(move || redact(asked, stored)).await,
         };
-        let (results, body) = self.store.read(ranges.iter().map(admit).collect()).await;
         self.sent_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
         Reply::with_body(Ok(Response::Ranges(results)), body)
     }

@@ -153,6 +153,7 @@ impl Shared {
     pub fn source(&self, target: NodeName, block: BlockId, block_bytes: u32, addrs: Vec<String>) -> Source {
         let bearer = Bearer::of(&Identity::new(Role::Datanode, &target));
         let validity = Validity { reign: self.reign, issued_ms: self.coordinator.now_ms() };
-        Source { ticket: self.ticket_key.sign(ReadTicket { block, bearer, validity }), block_bytes, addrs }
+        let ranges = std::iter::once(0..block_bytes).collect();
+        Source { ticket: self.ticket_key.sign(ReadTicket { block, ranges, bearer, validity }), block_bytes, addrs }
     }
 }

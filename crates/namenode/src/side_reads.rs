@@ -10,7 +10,7 @@ use std::sync::Arc;
 use pactfs_namespace::{Snapshot, Transaction, View};
 use pactfs_types::coordinator::{Refusal, SideRead};
 use pactfs_types::op::Located;
-use pactfs_types::ticket::{Bearer, ReadTicket};
+use pactfs_types::ticket::Bearer;
 use pactfs_types::{Error, Identity};
 
 use crate::{Node, ledger};
@@ -38,9 +38,7 @@ impl Node {
         let mut query = Transaction::for_query(Arc::new(session.user), snapshot);
         let located = query.locate(&request.path, request.offset, request.length).ok();
         let Some(mut located) = located.filter(|located| located.is_solid(request.length)) else { return Ok(None) };
-        for block in &mut located.blocks {
-            block.ticket = Some(self.ticket_key.sign(ReadTicket { block: block.id, ..*ticket }));
-        }
+        located.sign_tickets(&self.ticket_key, bearer, ticket.validity);
         Ok(Some(located))
     }
 }

@@ -6,7 +6,7 @@ use futures::future::join;
 use pactfs_namespace::Transaction;
 use pactfs_types::coordinator::{Refusal, Response};
 use pactfs_types::op::{Answer, Op, Step, StepResult};
-use pactfs_types::ticket::{Bearer, ReadTicket};
+use pactfs_types::ticket::Bearer;
 use pactfs_types::{Error, Identity, User};
 
 use crate::coordinator::{Coordinator, rights_of};
@@ -85,20 +85,22 @@ impl Coordinator {
         if brief { run() } else { self.host.blocking(run).await }
     }
 
-    /// Lets `peer` read the blocks that `results` locate.
+    /// Lets `peer` read the bytes that `results` locate.
     pub(crate) fn add_tickets(&self, peer: &Identity, results: &mut [StepResult]) {
         let located = results.iter_mut().flatten().flatten().filter_map(|answer| match answer {
-            Answer::Located(located) => Some(&mut located.blocks),
+            Answer::Located(located) => Some(located),
             _ => None,
         });
         let mut terms = None;
-        for block in located.flatten() {
+        for located in located {
             let (bearer, validity) = *terms.get_or_insert_with(|| (Bearer::of(peer), self.validity()));
-            self.keeper.live_first(&mut block.datanodes);
-            if block.bytes > 0 {
-                block.unlisted = self.keeper.unlisted_holders(&block.datanodes);
+            located.sign_tickets(&self.ticket_key, bearer, validity);
+            for block in &mut located.blocks {
+                self.keeper.live_first(&mut block.datanodes);
+                if block.bytes > 0 {
+                    block.unlisted = self.keeper.unlisted_holders(&block.datanodes);
+                }
             }
-            block.ticket = Some(self.ticket_key.sign(ReadTicket { block: block.id, bearer, validity }));
         }
     }
 }

@@ -53,7 +53,8 @@ pub struct BlockRange {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ReadPermit {
-    Reader(Signed<ReadTicket>),
+    /// Tickets for one block, which name some of each chunk asked for. Bytes that none names are sent as zeros.
+    Reader(Vec<Signed<ReadTicket>>),
     /// Whoever may write a block may read it back, to store a lost copy again before commit.
     Writer(Signed<WriteTicket>),
 }
@@ -62,7 +63,7 @@ pub enum ReadPermit {
 pub enum Response {
     PartTaken,
     Stored(Signed<Receipt>),
-    /// For each range, its chunks as the writer described them.
+    /// For each range, its chunks as the writer described them, or the datanode if it had to blank some bytes.
     Ranges(Vec<Result<Vec<Chunk>, Refusal>>),
     /// The part will be written in its turn. Its queue last moved this long ago.
     Queued {
@@ -72,7 +73,7 @@ pub enum Response {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
-    #[error("the ticket is forged, or is for another bearer or datanode")]
+    #[error("the ticket is forged, or is for another bearer, datanode or range")]
     BadTicket,
     /// Ask the coordinator for a new one.
     #[error("the ticket has expired, or is from a superseded coordinator")]

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::ticket::{ReadTicket, Signed};
+use crate::ticket::{Bearer, Key, ReadTicket, Signed, TICKET_RANGES_MAX, Validity};
 use crate::{BlockId, FsPath, InodeId, NodeName, Position, Result};
 
 /// No file reaches past this offset.
@@ -265,6 +265,19 @@ impl Located {
     pub fn is_solid(&self, length: u64) -> bool {
         length > 0 && self.extents.iter().map(|extent| u64::from(extent.bytes)).sum::<u64>() == length
     }
+
+    /// Lets `bearer` read the bytes of the extents, and no others of their blocks.
+    pub fn sign_tickets(&mut self, key: &Key, bearer: Bearer, validity: Validity) {
+        let range_of =
+            |extent: &Extent| (extent.block, extent.block_offset..extent.block_offset.saturating_add(extent.bytes));
+        let mut ranges = Vec::from_iter(self.extents.iter().map(range_of));
+        ranges.sort_unstable_by_key(|(block, range)| (*block, range.start));
+        for some in ranges.chunk_by(|a, b| a.0 == b.0).flat_map(|of_block| of_block.chunks(TICKET_RANGES_MAX)) {
+            let block = &mut self.blocks[some[0].0 as usize];
+            let ranges = some.iter().map(|(_, range)| range.clone()).collect();
+            block.tickets.push(key.sign(ReadTicket { block: block.id, ranges, bearer, validity }));
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -285,8 +298,9 @@ pub struct LocatedBlock {
     pub datanodes: SmallVec<[NodeName; 3]>,
     /// Datanodes that may hold a copy though the block's row lists none there. Only a block down to its last has any.
     pub unlisted: Vec<NodeName>,
-    /// The namespace leaves this and `unlisted` empty, and the coordinator fills them in before it answers.
-    pub ticket: Option<Signed<ReadTicket>>,
+    /// For exactly the bytes that the extents name. The namespace leaves this and `unlisted` empty, and the
+    /// coordinator fills them in before it answers.
+    pub tickets: Vec<Signed<ReadTicket>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,6 +4,7 @@
 //! hundreds of times more. Clients hold none of the keys.
 
 use std::fmt;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -92,10 +93,14 @@ pub struct WriteTicket {
     pub validity: Validity,
 }
 
-/// Lets its bearer read one block.
+/// The most ranges in one [`ReadTicket`]. A ticket goes with every read of any of them, so it must stay small.
+pub const TICKET_RANGES_MAX: usize = 32;
+
+/// Lets its bearer read some bytes of one block. The rest may be another file's, or have been overwritten.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadTicket {
     pub block: BlockId,
+    pub ranges: Vec<Range<u32>>,
     pub bearer: Bearer,
     pub validity: Validity,
 }

@@ -217,6 +217,6 @@ impl Shared {
 /// Tickets bear the owner's identity, and are no business of a participant's.
 fn remove_tickets(answer: &mut Answer) {
     if let Answer::Located(located) = answer {
-        located.blocks.iter_mut().for_each(|block| block.ticket = None);
+        located.blocks.iter_mut().for_each(|block| block.tickets.clear());
     }
 }

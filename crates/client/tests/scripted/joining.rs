@@ -63,6 +63,6 @@ async fn a_hostile_participant_gets_no_ticket_and_cannot_spoil_the_commit() {
         assert_eq!(hostile.run(vec![write]).await.unwrap_err().kind, ErrorKind::Invalid);
     }
     let located = hostile.run(vec![Op::Locate { path: path("/old"), offset: 0, length: 10 }]).await.unwrap();
-    assert!(matches!(&located[..], [Answer::Located(located)] if located.blocks[0].ticket.is_none()));
+    assert!(matches!(&located[..], [Answer::Located(located)] if located.blocks[0].tickets.is_empty()));
     txn.commit().await.unwrap();
 }

@@ -26,6 +26,19 @@ async fn a_replay_has_the_failed_reads_and_the_calls_that_nobody_waited_for() {
 }
 
 #[tokio::test]
+async fn a_replay_skips_ahead_when_it_returns_to_a_coordinator_that_has_more_of_it() {
+    let stage = Stage::new("", patient());
+    let txn = stage.client.begin().await.unwrap();
+    for nth in 0..5 {
+        assert!(!txn.exists(&path(&format!("/{nth}"))).await.unwrap());
+    }
+    stage.world().executed.clear();
+    stage.world().deposed_asks_from = Some(1);
+    txn.mkdir(&path("/a")).await.unwrap();
+    assert!(stage.world().executed.iter().map(|request| request.number).eq([4, 5]));
+}
+
+#[tokio::test]
 async fn concurrent_callers_share_a_request_and_each_gets_its_own_answer() {
     let stage = Stage::new("", patient());
     let txn = stage.client.begin().await.unwrap();

@@ -16,7 +16,7 @@ use pactfs_types::config::{BLOCK_BYTES_MIN, Layout, NamenodeAddress, Roster};
 use pactfs_types::coordinator::{Coordinator, Execute, Executed, Grant, Outcome, Refusal, Request, Response};
 use pactfs_types::datanode::{self, Datanode, DatanodeInfo, ReadPermit};
 use pactfs_types::op::{Answer, Extent, Located, LocatedBlock, Op, Piece, StepResult};
-use pactfs_types::ticket::{Bearer, Key, ReadTicket, Receipt, Validity, WriteTicket};
+use pactfs_types::ticket::{Bearer, Key, Receipt, Validity, WriteTicket};
 use pactfs_types::{
     BlockId, CopyId, Error, FsPath, Identity, Incarnation, NodeName, Position, Reign, Role, SessionId, TxnId, checksum,
 };
@@ -66,6 +66,8 @@ pub struct World {
     pub aborted: BTreeSet<TxnId>,
     /// Clear it to stage a failover.
     pub next_numbers: BTreeMap<TxnId, u32>,
+    /// The next request reaches a deposed coordinator instead, which asks for a replay from this number.
+    pub deposed_asks_from: Option<u32>,
     /// The coordinator takes requests, but answers none.
     pub mute: bool,
     /// It answers everything but the requests of transactions.
@@ -201,7 +203,7 @@ impl Disk {
         let mut body = Vec::new();
         let tables = ranges.iter().map(|range| {
             let block = match &range.permit {
-                ReadPermit::Reader(ticket) => ticket.claim.block,
+                ReadPermit::Reader(tickets) => tickets[0].claim.block,
                 ReadPermit::Writer(ticket) => ticket.claim.block,
             };
             let stored = self.blocks.get(&block).ok_or(datanode::Refusal::NoCopy)?;
@@ -254,9 +256,15 @@ impl World {
     }
 
     fn execute(&mut self, execute: Execute, bearer: Bearer) -> Executed {
+        if let Some(from) = self.deposed_asks_from.take() {
+            return Executed::Replay { from };
+        }
         let (txn, next) = (execute.txn, self.next_numbers.entry(execute.txn).or_default());
         if execute.number > *next {
             return Executed::Replay { from: *next };
+        }
+        if execute.number + 1 < *next {
+            return Executed::Replay { from: *next - 1 };
         }
         *next = execute.number + 1;
         self.executed.push(execute.clone());
@@ -306,11 +314,14 @@ impl World {
                     bytes: self.receipts.iter().find(|(_, it)| it.copy.block == id).map_or(0, |(_, it)| it.bytes),
                     datanodes: self.holders(id).into_iter().collect(),
                     unlisted: Vec::new(),
-                    ticket: Some(KEY.sign(ReadTicket { block: id, bearer, validity: VALIDITY })),
+                    tickets: Vec::new(),
                 });
             }
             size += u64::from(piece.bytes);
         }
-        Located { end: size.clamp(offset, offset + length), end_of_file: size < offset + length, extents, blocks }
+        let mut located =
+            Located { end: size.clamp(offset, offset + length), end_of_file: size < offset + length, extents, blocks };
+        located.sign_tickets(&KEY, bearer, VALIDITY);
+        located
     }
 }

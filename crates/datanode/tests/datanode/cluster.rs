@@ -35,7 +35,8 @@ pub fn orders() -> Orders {
 }
 
 pub fn read_ticket(block: &Block, bearer: &Identity, validity: Validity) -> Signed<ReadTicket> {
-    MASTER_KEY.for_tickets().sign(ReadTicket { block: block.id, bearer: Bearer::of(bearer), validity })
+    let ranges = std::iter::once(0..block.data.len() as u32).collect();
+    MASTER_KEY.for_tickets().sign(ReadTicket { block: block.id, ranges, bearer: Bearer::of(bearer), validity })
 }
 
 pub struct Cluster(Authority);
@@ -204,7 +205,7 @@ impl Node {
     }
 
     pub async fn get(&self, block: &Block) -> Result<(), Refusal> {
-        self.get_with(block, ReadPermit::Reader(read_ticket(block, &alice(), NOW))).await
+        self.get_with(block, ReadPermit::Reader(vec![read_ticket(block, &alice(), NOW)])).await
     }
 }
 

@@ -51,7 +51,7 @@ async fn forged_and_stolen_tickets_are_refused() {
     assert_eq!(node.sign_again(elsewhere).await, receipt);
     let forged = Key([1; 32]).sign(read_ticket(&block, &alice(), NOW).claim);
     for ticket in [forged, read_ticket(&block, &bob, NOW)] {
-        assert_eq!(node.get_with(&block, ReadPermit::Reader(ticket)).await, Err(Refusal::BadTicket));
+        assert_eq!(node.get_with(&block, ReadPermit::Reader(vec![ticket])).await, Err(Refusal::BadTicket));
     }
 }
 
@@ -81,7 +81,7 @@ async fn a_ticket_of_a_new_reign_is_accepted_and_ends_the_old_one_with_its_order
 
     node.answer(|_| Orders { delete: vec![copy], ..orders() }).await;
     node.obey(Orders { cue: Cue { reign: next.reign, number: 0 }, now_ms: 3, ..orders() }).await;
-    assert_eq!(node.get_with(&block, ReadPermit::Reader(read_ticket(&block, &alice(), next))).await, Ok(()));
+    assert_eq!(node.get_with(&block, ReadPermit::Reader(vec![read_ticket(&block, &alice(), next)])).await, Ok(()));
 }
 
 #[tokio::test]
@@ -158,7 +158,7 @@ async fn malformed_puts_and_gets_are_refused_and_store_nothing() {
     assert_eq!(node.get(&block).await, Err(Refusal::NoCopy));
 
     node.put(&block).await.unwrap();
-    let permit = ReadPermit::Reader(read_ticket(&block, &alice(), NOW));
+    let permit = ReadPermit::Reader(vec![read_ticket(&block, &alice(), NOW)]);
     let range = |offset, bytes| BlockRange { permit: permit.clone(), offset, bytes };
     for ranges in [vec![range(0, u32::MAX); 2], vec![range(0, GET_BYTES_MAX + 1)], vec![range(0, 0); 5000]] {
         assert!(matches!(node.call(Request::Get(ranges), Bytes::new()).await, Err(Refusal::Invalid(_))));

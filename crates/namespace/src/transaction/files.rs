@@ -108,7 +108,7 @@ impl Transaction {
 
     fn locate_block(&self, id: BlockId) -> Result<LocatedBlock> {
         let mut located =
-            LocatedBlock { id, bytes: 0, datanodes: Default::default(), unlisted: Vec::new(), ticket: None };
+            LocatedBlock { id, bytes: 0, datanodes: Default::default(), unlisted: Vec::new(), tickets: Vec::new() };
         if id.txn != self.id {
             let block = self.view().block(id).ok_or_else(|| self.snapshot_lost())?;
             located.bytes = block.bytes;

@@ -89,13 +89,51 @@ async fn a_read_ticket_serves_only_its_bearer_and_its_block() {
     };
     assert_fails(ErrorKind::Denied, locate(&eve, "/kept/f").await);
     let secret = locate(&admin, "/kept/f").await.unwrap();
-    let mut altered = locate(&eve, "/public").await.unwrap().ticket.unwrap();
+    let mut altered = locate(&eve, "/public").await.unwrap().tickets.remove(0);
     altered.claim.block = secret.id;
-    for ticket in [secret.ticket.unwrap(), altered] {
-        let get = datanode::Request::Get(vec![BlockRange { permit: ReadPermit::Reader(ticket), offset: 0, bytes: 7 }]);
+    for ticket in [secret.tickets[0].clone(), altered] {
+        let get =
+            datanode::Request::Get(vec![BlockRange { permit: ReadPermit::Reader(vec![ticket]), offset: 0, bytes: 7 }]);
         let answer = eve.ask_datanode(secret.datanodes[0], &get, Bytes::new()).await;
         let Ok(datanode::Response::Ranges(ranges)) = answer else { panic!("{answer:?}") };
         assert_eq!(ranges, [Err(datanode::Refusal::BadTicket)]);
+    }
+}
+
+#[tokio::test]
+async fn a_read_ticket_shows_nothing_that_was_overwritten_or_cut_off() {
+    const CHUNK: usize = checksum::CHUNK_BYTES as usize;
+    let target = Target::new();
+    let eve = target.peer(Role::User, "eve");
+    // The long one is compressed.
+    for (file, bytes) in [("/short", 60), ("/long", CHUNK + 5000)] {
+        let written = Vec::from_iter(b"SECRET ".iter().copied().cycle().take(bytes));
+        target.cluster.put(file, &written);
+        target.cluster.sh(&format!("pactfs truncate --size 30 {file}; printf xxxxx | pactfs write --offset 10 {file}"));
+        assert_eq!(target.cluster.cat(file), [&written[..10], b"xxxxx", &written[15..30]].concat());
+
+        let steps = vec![vec![Op::Locate { path: path(file), offset: 0, length: 1 << 20 }]];
+        let answer = eve.ask(Request::Query { as_user: None, at: None, steps }).await;
+        let Ok(Response::Results(mut results)) = answer else { panic!("{answer:?}") };
+        let Answer::Located(located) = results.remove(0).unwrap().remove(0) else { panic!("it is not located") };
+        let (block, patch) = (&located.blocks[0], &located.blocks[1]);
+        let get = async |tickets, bytes: usize| {
+            let range = BlockRange { permit: ReadPermit::Reader(tickets), offset: 0, bytes: bytes as u32 };
+            let channel = target.channel::<Datanode>(&eve.network, &block.datanodes[0]);
+            let answer = channel.call_with_body(&datanode::Request::Get(vec![range]), Bytes::new(), LONG).await;
+            let Ok((Ok(datanode::Response::Ranges(mut tables)), body)) = answer else { panic!("{answer:?}") };
+            tables.remove(0).map(|_| body)
+        };
+        let mut shown = [&written[..10], &[0; 5], &written[15..30]].concat();
+        shown.resize(bytes.min(CHUNK), 0);
+        assert!(get(block.tickets.clone(), shown.len()).await.unwrap() == shown);
+
+        let mut widened = block.tickets.clone();
+        widened[0].claim.ranges[0].end = 15;
+        let with_anothers = [&block.tickets[..], &patch.tickets].concat();
+        for (tickets, bytes) in [(widened, bytes), (with_anothers, bytes), (block.tickets.clone(), 2 * CHUNK)] {
+            assert_eq!(get(tickets, bytes).await, Err(datanode::Refusal::BadTicket));
+        }
     }
 }
 

@@ -16,7 +16,7 @@ impl Peer<'_> {
         let answer = self.ask(Request::Execute(execute)).await;
         let Ok(Response::Executed(Executed::Open { grant, mut results })) = answer else { panic!("{answer:?}") };
         let Answer::Located(located) = results.remove(0).unwrap().remove(0) else { panic!("it is not located") };
-        (SideRead { grant, ticket: located.blocks[0].ticket.clone().unwrap(), path, offset, length }, located)
+        (SideRead { grant, ticket: located.blocks[0].tickets[0].clone(), path, offset, length }, located)
     }
 
     /// Asks until the other member has caught up far enough to give an answer that is `wanted`.
@@ -51,7 +51,7 @@ async fn it_tells_only_what_the_snapshot_proves_and_only_while_the_transaction_i
 
     let located = eve.side_read_until(&read, Option::is_some).await.unwrap();
     assert_eq!((&located.extents, located.blocks[0].id), (&first.extents, first.blocks[0].id));
-    assert_eq!(located.blocks[0].ticket.as_ref(), Some(&read.ticket), "its ticket lasts no longer");
+    assert_eq!(located.blocks[0].tickets.first(), Some(&read.ticket), "its ticket lasts no longer");
 
     let (hole, end, missing, secret) = (("/public", 3), ("/public", 10), ("/missing", 0), ("/kept/f", 0));
     for (file, offset) in [hole, end, missing, secret] {
