@@ -1,5 +1,6 @@
 //! The administrator's record of a cluster, from which every other configuration file is made.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -36,6 +37,8 @@ pub struct NodePlan {
     pub peer_addr: Option<String>,
     /// A local worker's tasks at once.
     pub slots: Option<u32>,
+    /// The user ids under which a local worker runs its tasks.
+    pub task_accounts: Option<Range<u32>>,
 }
 
 impl Blueprint {
@@ -101,7 +104,7 @@ impl Blueprint {
                 bail!("{wanted} is already {}'s; give {name} another port (a namenode takes two)", holder.name);
             }
         }
-        self.nodes.push(NodePlan { name, role, addr, peer_addr, slots: None });
+        self.nodes.push(NodePlan { name, role, addr, peer_addr, slots: None, task_accounts: None });
         Ok(self.nodes.last_mut().expect("it was just added"))
     }
 

@@ -4,6 +4,7 @@
 //! Nodes are stopped by SIGKILL. They have no other way to stop, so every restart exercises recovery.
 
 use std::fs::{self, File};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -35,6 +36,8 @@ pub struct Settings {
     pub workers: u32,
     /// Tasks at once for each worker. By default the workers share the machine's cores.
     pub slots: Option<u32>,
+    /// User ids for tasks to run under, as on a deployed cluster. Each worker gets an equal share. It needs root.
+    pub task_accounts: Option<Range<u32>>,
     pub layout: Layout,
 }
 
@@ -47,6 +50,7 @@ impl Default for Settings {
             schedulers: 2,
             workers: 2,
             slots: None,
+            task_accounts: None,
             layout: Layout::default(),
         }
     }
@@ -163,6 +167,10 @@ impl LocalCluster {
     pub fn add(&mut self, role: Role, name: Option<NodeName>) -> Result<NodeName> {
         let _lock = lock(&self.dir)?;
         let mut blueprint = Blueprint::load(&self.dir)?;
+        ensure!(
+            blueprint.nodes_of(role).all(|node| node.task_accounts.is_none()),
+            "this cluster's workers have all of its task accounts; make a new cluster with more workers"
+        );
         let slots = blueprint.nodes_of(role).find_map(|node| node.slots);
         let node = blueprint.add(role, name, Some(Ports::for_cluster(&self.dir).take(ports_of(role))?))?;
         node.slots = slots;
@@ -233,6 +241,9 @@ impl LocalCluster {
         if let Some(slots) = node.slots {
             command.args(["--slots", &slots.to_string()]);
         }
+        if let Some(ids) = &node.task_accounts {
+            command.args(["--task-accounts", &format!("{}-{}", ids.start, ids.end - 1)]);
+        }
         let log = File::options().create(true).append(true).open(status.log)?;
         Ok(Process::spawn(command, log, &self.pid_file(node.name))?)
     }
@@ -248,7 +259,7 @@ impl LocalCluster {
 }
 
 fn plan(dir: &Path, settings: &Settings) -> Result<Blueprint> {
-    let Settings { namenodes, arbiters, datanodes, schedulers, workers, slots, layout } = *settings;
+    let Settings { namenodes, arbiters, datanodes, schedulers, workers, slots, layout, .. } = *settings;
     // With none, it holds only names until some are added.
     ensure!(
         datanodes == 0 || datanodes >= COPIES_MIN.into(),
@@ -256,6 +267,7 @@ fn plan(dir: &Path, settings: &Settings) -> Result<Blueprint> {
     );
     let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
     let slots = slots.unwrap_or(cores.div_ceil(workers.max(1)));
+    let mut account_shares = share_accounts(settings.task_accounts.clone(), workers)?;
     let mut blueprint = Blueprint::new(layout)?;
     blueprint.local = true;
     let mut ports = Ports::for_cluster(dir);
@@ -269,8 +281,17 @@ fn plan(dir: &Path, settings: &Settings) -> Result<Blueprint> {
     for role in counts.into_iter().flat_map(|(role, count)| (0..count).map(move |_| role)) {
         let node = blueprint.add(role, None, Some(ports.take(ports_of(role))?))?;
         node.slots = (role == Role::Worker).then_some(slots);
+        node.task_accounts = if role == Role::Worker { account_shares.next() } else { None };
     }
     Ok(blueprint)
+}
+
+/// Workers give out accounts independently, so no two may have the same one.
+fn share_accounts(ids: Option<Range<u32>>, workers: u32) -> Result<impl Iterator<Item = Range<u32>>> {
+    let share = ids.as_ref().map_or(1, |ids| ids.len() / workers.max(1) as usize);
+    ensure!(share > 0, "each worker needs task accounts of its own; give at least {workers}");
+    ensure!(ids.is_none() || rustix::process::geteuid().is_root(), "only root can run tasks under other accounts");
+    Ok(ids.unwrap_or_default().step_by(share).map(move |first| first..first + share as u32))
 }
 
 fn ports_of(role: Role) -> u16 {

@@ -1,5 +1,6 @@
 //! `cluster`: a whole cluster on this machine.
 
+use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -7,6 +8,7 @@ use clap::{Args, Subcommand};
 use pactfs_client::CLUSTER_VARIABLE;
 use pactfs_cluster::{Blueprint, LocalCluster, Settings};
 
+use super::node::parse_accounts;
 use super::setup::LayoutFlags;
 use crate::context::Context;
 use crate::output::{self, or_dash, row, table};
@@ -70,6 +72,9 @@ pub struct Up {
     /// Tasks at once for each worker [default: its share of the cores]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     slots: Option<u32>,
+    /// Unused user ids, under which tasks run as they do on a deployed cluster. The workers divide them. Needs root
+    #[arg(long, value_name = "FIRST-LAST", value_parser = parse_accounts)]
+    task_accounts: Option<Range<u32>>,
     #[command(flatten)]
     layout: LayoutFlags,
 }
@@ -104,8 +109,27 @@ impl Folder {
 
 impl Up {
     fn run(self, context: &Context) -> Result<()> {
-        let Self { folder: Folder { dir }, namenodes, arbiters, datanodes, schedulers, workers, slots, layout } = self;
-        let settings = Settings { namenodes, arbiters, datanodes, schedulers, workers, slots, layout: layout.layout() };
+        let Self {
+            folder: Folder { dir },
+            namenodes,
+            arbiters,
+            datanodes,
+            schedulers,
+            workers,
+            slots,
+            task_accounts,
+            layout,
+        } = self;
+        let settings = Settings {
+            namenodes,
+            arbiters,
+            datanodes,
+            schedulers,
+            workers,
+            slots,
+            task_accounts,
+            layout: layout.layout(),
+        };
         if Blueprint::exists_in(&dir) && settings != Settings::default() {
             output::note(format!(
                 "{} already holds a cluster, which keeps the settings that it was made with",

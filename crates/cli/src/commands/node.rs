@@ -313,7 +313,7 @@ fn listen(network: &dyn Network, addr: &str) -> Result<Box<dyn Listener>> {
     network.listen(addr).with_context(|| format!("cannot listen on {addr}; stop what holds it, or give --listen"))
 }
 
-fn parse_accounts(text: &str) -> Result<Range<u32>, &'static str> {
+pub fn parse_accounts(text: &str) -> Result<Range<u32>, &'static str> {
     let parse = |(first, last): (&str, &str)| Some(first.parse().ok()?..last.parse::<u32>().ok()?.checked_add(1)?);
     let accounts = text.split_once('-').and_then(parse).filter(|accounts| accounts.start > 0 && !accounts.is_empty());
     accounts.ok_or("write a range of user ids above 0, such as 60000-60999")

@@ -27,7 +27,7 @@ use pactfs_host::Host;
 use pactfs_types::{Error, check_name};
 use parking_lot::Mutex;
 
-use super::program::OwnProgram;
+use super::program::{OwnProgram, closed_to_others};
 use super::{WorkerConfig, strays};
 use crate::job::AttemptId;
 use crate::submission::Bundle;
@@ -76,7 +76,7 @@ impl Premises {
             fs::create_dir_all(folder.join(name))?;
             fs::set_permissions(folder.join(name), Permissions::from_mode(0o711))?;
         }
-        let pactfs = OwnProgram::install(host, &folder.join("bin"))?;
+        let pactfs = OwnProgram::install(host, &folder.join("bin"), config.task_accounts.is_some())?;
 
         let path = std::env::var_os("PATH").unwrap_or_else(|| "/usr/local/bin:/usr/bin:/bin".into());
         let bash = std::env::split_paths(&path).map(|folder| folder.join("bash")).find(|bash| bash.is_file());
@@ -152,6 +152,10 @@ fn load_accounts(folder: &Path, ids: Range<u32>) -> io::Result<(Range<u32>, Mute
         return Err(io::Error::other("task accounts need a worker that runs as root, and ids above 0"));
     }
     fs::set_permissions(folder, Permissions::from_mode(0o711))?;
+    if let Some(closed) = closed_to_others(folder) {
+        let closed = closed.display();
+        return Err(io::Error::other(format!("task accounts cannot pass through {closed}; run `chmod o+x {closed}`")));
+    }
     let known = match fs::read_to_string(folder.join("accounts")) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
         known => known?,

@@ -28,17 +28,24 @@ pub(super) struct OwnProgram {
 }
 
 impl OwnProgram {
-    pub fn install(host: &Host, folder: &Path) -> io::Result<Self> {
+    /// Other accounts may be unable to reach our own file, and then they get the copy at once.
+    pub fn install(host: &Host, folder: &Path, for_other_accounts: bool) -> io::Result<Self> {
         let (path, on_path) = (folder.join("whole/pactfs"), folder.join("pactfs"));
         fs::create_dir(folder.join("whole"))?;
         fs::set_permissions(folder.join("whole"), Permissions::from_mode(0o711))?;
-        symlink(std::env::current_exe()?, &path)?;
+        let ours = std::env::current_exe()?;
+        let is_copied = for_other_accounts && closed_to_others(&ours).is_some();
+        if is_copied {
+            write_copy(&path)?
+        } else {
+            symlink(ours, &path)?
+        }
         if let Err(error) = write_courier(&on_path, &path).and_then(|()| try_out(&on_path)) {
             tracing::info!(%error, "tasks will start the whole program for each of their commands");
             _ = fs::remove_file(&on_path);
             symlink(&path, &on_path)?;
         }
-        Ok(Self { host: host.clone(), path, uses: AtomicU64::new(0) })
+        Ok(Self { host: host.clone(), path, uses: AtomicU64::new(if is_copied { USES_BEFORE_COPY + 1 } else { 0 }) })
     }
 
     /// Call this for each command that may call it.
@@ -55,6 +62,11 @@ impl OwnProgram {
             }
         }));
     }
+}
+
+/// The first thing on the way to `path` that other accounts may not enter or run.
+pub(super) fn closed_to_others(path: &Path) -> Option<&Path> {
+    path.ancestors().filter(|step| fs::metadata(step).is_ok_and(|found| found.permissions().mode() & 1 == 0)).last()
 }
 
 fn write_courier(path: &Path, whole_program: &Path) -> io::Result<()> {

@@ -54,7 +54,10 @@ fn commands_print_exit_and_change_the_same_by_courier() {
 fn short_commands_do_not_start_the_whole_program() {
     let script = "set -e; mv $WHOLE $WHOLE-away; echo a > a
         pactfs put a /w/a; echo b | pactfs write --append /w/a; pactfs mv /w/a /w/b; pactfs cat /w/b; ! pactfs ls /w";
-    assert_eq!(run(&Rig::new(1, 1), "short", script), "a\nb\npactfs: cannot start the worker's copy of this program\n");
+    assert_eq!(
+        run(&Rig::without_accounts(1, 1), "short", script),
+        "a\nb\npactfs: cannot start the worker's copy of this program\n"
+    );
 }
 
 #[test]

@@ -132,7 +132,7 @@ fn no_process_outlives_its_attempt_or_its_worker() {
 
 #[test]
 fn no_process_outlives_its_warden_and_the_task_is_not_to_blame() {
-    let rig = Rig::new(1, 2);
+    let rig = Rig::without_accounts(1, 2);
     (0..2).for_each(|map| rig.put(&format!("/in/{map}"), "x\n"));
     // Map 1 stands by under a warden of its own, and must come to no harm.
     let stages = "max_attempts = 1\nduplicates = false\nmap.command = '''case $PACTFS_TASK$PACTFS_ATTEMPT in

@@ -179,7 +179,7 @@ fn a_new_scheduler_learns_where_the_runs_are() {
 
 #[test]
 fn runs_that_rot_on_a_workers_disk_are_recomputed() {
-    let rig = Rig::new(1, 1);
+    let rig = Rig::without_accounts(1, 1);
     (0..2).for_each(|map| rig.put(&format!("/in/{map}"), "x\n"));
     // The first run is too large for the worker's memory, and the second map damages it.
     let stages = "max_attempts = 1\nduplicates = false\n\

@@ -3,7 +3,7 @@
 use std::fs;
 use std::ops::Deref;
 use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Output, Stdio};
 
 use pactfs_cluster::Settings;
@@ -18,16 +18,33 @@ pub const WAYPOINT: &str = "waypoint() { if mv $LOCAL/$1 $LOCAL/$1.reached 2>/de
 
 pub struct Rig {
     cluster: Cluster,
-    /// Holds specs and waypoints. Tasks know it as `$LOCAL`.
+    /// Holds specs and waypoints. Specs and scripts know it as `$LOCAL`.
     pub local: PathBuf,
 }
 
 impl Rig {
+    /// If the tests run as root, tasks run under accounts of their own, as they do on a deployed cluster.
     pub fn new(workers: u32, slots: u32) -> Self {
-        let cluster =
-            Cluster::stopped(Settings { datanodes: 3, schedulers: 2, workers, slots: Some(slots), ..small() });
+        // Tests that run side by side then hardly ever share an account.
+        let first = 1_000_000 + 100 * rand::random_range(0..1_000_000);
+        let task_accounts = rustix::process::geteuid().is_root().then_some(first..first + 100);
+        Self::with(Settings { task_accounts, ..Self::settings(workers, slots) })
+    }
+
+    /// For tasks that must reach their worker's processes or files.
+    pub fn without_accounts(workers: u32, slots: u32) -> Self {
+        Self::with(Self::settings(workers, slots))
+    }
+
+    pub fn settings(workers: u32, slots: u32) -> Settings {
+        Settings { datanodes: 3, schedulers: 2, workers, slots: Some(slots), ..small() }
+    }
+
+    pub fn with(settings: Settings) -> Self {
+        let cluster = Cluster::stopped(settings);
         let rig = Self { local: cluster.scratch().join("local"), cluster };
         fs::create_dir(&rig.local).unwrap();
+        open_to_all_accounts(&rig.local);
         fs::set_permissions(rig.scratch(), PermissionsExt::from_mode(0o755)).unwrap();
         succeeded(rig.spawn("pactfs cluster up --dir cluster"));
         rig
@@ -59,6 +76,8 @@ impl Rig {
     /// Writes the spec of a job whose output is `/out/NAME`, and returns its path. `rest` starts at line 4.
     pub fn spec(&self, name: &str, input: &str, rest: &str) -> String {
         let path = self.local.join(format!("{name}.toml"));
+        // A task under an account inherits none of its worker's variables.
+        let rest = rest.replace("$LOCAL", self.local.to_str().unwrap());
         fs::write(&path, format!("name = '{name}'\ninput = ['{input}']\noutput = '/out/{name}'\n{rest}")).unwrap();
         path.display().to_string()
     }
@@ -124,6 +143,17 @@ impl Deref for Rig {
 
     fn deref(&self) -> &Cluster {
         &self.cluster
+    }
+}
+
+/// Lets every account change the folder and all that is ever made in it, by a default ACL of `rwx` for all. See acl(5).
+fn open_to_all_accounts(folder: &Path) {
+    fs::set_permissions(folder, PermissionsExt::from_mode(0o777)).unwrap();
+    let (version, [owner, group, others]) = ([2, 0, 0, 0], [1, 4, 32].map(|tag| [tag, 0, 7, 0, 255, 255, 255, 255]));
+    let acl = [&version[..], &owner, &group, &others].concat();
+    if let Err(error) = rustix::fs::setxattr(folder, "system.posix_acl_default", &acl, rustix::fs::XattrFlags::empty())
+    {
+        eprintln!("tasks on different workers may be unable to share files in {}: {error}", folder.display());
     }
 }
 
