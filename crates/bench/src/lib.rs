@@ -1,15 +1,19 @@
 //! `pactfs bench`. Every benchmark makes new data, speaks only the public protocols, and checks every answer.
 
+mod cpu;
 mod digest;
+mod faults;
 mod meta;
 mod mount;
 mod namespace;
 mod night;
 mod overload;
 mod parallel;
+mod pipelines;
 mod place;
 mod programs;
 mod report;
+mod small_jobs;
 mod sort;
 mod storm;
 mod stream;
@@ -41,9 +45,9 @@ pub struct Bench {
     /// Where to put the benchmark's own cluster, which is then stopped but not removed [default: a temporary folder]
     #[arg(long, global = true)]
     dir: Option<PathBuf>,
-    /// The block size of the benchmark's own cluster, in KiB
-    #[arg(long, global = true, default_value_t = 1024)]
-    block_kib: u32,
+    /// The block size of the benchmark's own cluster, in KiB [default: 1024, and for pipelines 65536]
+    #[arg(long, global = true)]
+    block_kib: Option<u32>,
 }
 
 #[derive(Subcommand, Debug)]
@@ -51,6 +55,9 @@ enum Name {
     /// The main job: 40 jobs run 6,000 tasks over 5 GiB, while analysts work
     #[command(after_help = "Example:\n  pactfs bench night --troubled --seed 7 --json")]
     Night(night::Options),
+    /// A night of real programs: minimap2, samtools and bcftools take gzipped reads to variants, in 64 MiB blocks
+    #[command(after_help = "Example:\n  pactfs bench pipelines --troubled --seed 7 --json")]
+    Pipelines(pipelines::Options),
     /// 6,000 tasks at once each write two files and rename their folder, and 40 jobs publish
     #[command(after_help = "Example:\n  pactfs bench storm --troubled")]
     Storm(storm::Options),
@@ -84,7 +91,8 @@ impl Bench {
         anyhow::ensure!(self.scale > 0.0 && self.scale <= 1000.0, "--scale must be above 0, and at most 1000");
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
         eprintln!("seed {seed}");
-        let layout = Layout { block_bytes: self.block_kib.saturating_mul(1024), ..Layout::default() }.check()?;
+        let block_kib = self.block_kib.unwrap_or(if matches!(self.name, Name::Pipelines(_)) { 65536 } else { 1024 });
+        let layout = Layout { block_bytes: block_kib.saturating_mul(1024), ..Layout::default() }.check()?;
         let settings = match self.name {
             Name::Namespace(_) => Settings { datanodes: 0, schedulers: 0, workers: 0, layout, ..Settings::default() },
             _ => Settings { datanodes: 8, workers: 4, layout, ..Settings::default() },
@@ -93,6 +101,7 @@ impl Bench {
         let work = async {
             match self.name {
                 Name::Night(options) => night::run(testbed, options, seed, self.scale).await,
+                Name::Pipelines(options) => pipelines::run(testbed, options, seed, self.scale).await,
                 Name::Storm(options) => storm::run(&testbed()?, options, seed, self.scale).await,
                 Name::Namespace(options) => namespace::run(&testbed()?, options).await,
                 Name::Meta => meta::run(&testbed()?, self.scale).await,

@@ -1,9 +1,12 @@
 //! A benchmark's figures.
 
 use std::fmt;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Result;
+use pactfs_jobs::AttemptReport;
 use parking_lot::Mutex;
 use serde_json::Value;
 
@@ -69,4 +72,18 @@ impl Latencies {
         let rank = (times.len() as f64 * share).ceil() as usize;
         times.get(rank.saturating_sub(1)).map_or(0.0, Duration::as_secs_f64)
     }
+}
+
+/// As JSON lines, each with its job's name.
+pub(crate) fn write_timeline<'a>(
+    timeline: impl Iterator<Item = (String, &'a AttemptReport)>,
+    file: &Path,
+) -> Result<()> {
+    let mut text = String::new();
+    for (job, attempt) in timeline {
+        let mut line = serde_json::to_value(attempt)?;
+        line["job"] = job.into();
+        text.extend([line.to_string(), "\n".into()]);
+    }
+    Ok(std::fs::write(file, text)?)
 }

@@ -10,7 +10,6 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use pactfs_client::Client;
-use pactfs_jobs::JobClient;
 use pactfs_types::FsPath;
 use pactfs_types::op::{Detail, Kind, Stat};
 use parking_lot::Mutex;
@@ -23,14 +22,14 @@ use tokio::time::Instant;
 use super::plan::Plan;
 use crate::parallel::{cores, in_parallel};
 use crate::report::Latencies;
-use crate::testbed::{Testbed, run_job, submission};
+use crate::small_jobs::{SMALL_JOB_GAP, SmallJobs};
+use crate::testbed::Testbed;
 use crate::{Report, noise};
 
 const ANALYSTS: usize = 600;
 const ANALYST_GAP: Duration = Duration::from_millis(1);
 const WRITE_GAP: Duration = Duration::from_millis(10);
 const WATCH_GAP: Duration = Duration::from_millis(20);
-const SMALL_JOB_GAP: Duration = Duration::from_secs(2);
 const FOLDERS: usize = 40;
 const FILES_PER_FOLDER: usize = 25;
 const FILE_BYTES: usize = 16 << 10;
@@ -41,7 +40,7 @@ pub struct Bystanders {
     analysts: Vec<Client>,
     writer: Client,
     watcher: Client,
-    submitter: JobClient,
+    small_jobs: SmallJobs,
     /// Each output as the watcher first saw it.
     sightings: Mutex<FxHashMap<String, Option<Listing>>>,
     over: AtomicBool,
@@ -76,10 +75,7 @@ impl Bystanders {
             async move { Ok(admin.put(&path?, content_of(file)).await?) }
         });
         in_parallel(cores(), files).await?;
-        for file in ["small/a", "small/b"] {
-            admin.put(&testbed.path(file), "to be or not to be\n".repeat(1000).into()).await?;
-        }
-        testbed.make_public(&admin, "scratch").await?;
+        let small_jobs = SmallJobs::prepare(testbed, &admin).await?;
 
         let analysts = (0..ANALYSTS).map(|n| {
             let (analyst, root) = (testbed.user(&format!("analyst{n}")), root.clone());
@@ -94,7 +90,7 @@ impl Bystanders {
             analysts: in_parallel(cores(), analysts).await?,
             writer: testbed.user("writer")?,
             watcher: admin,
-            submitter: testbed.jobs(Some("analyst0"))?,
+            small_jobs,
             sightings: Mutex::new(plan.jobs.iter().map(|job| (job.name.clone(), None)).collect()),
             over: AtomicBool::new(false),
             analyst_waits: Latencies::default(),
@@ -168,16 +164,7 @@ impl Bystanders {
     }
 
     async fn run_small_job(self: Arc<Self>, number: u32, due: Instant) -> Result<()> {
-        let (root, unique) = (&self.root, self.root.name().expect("it is not the root"));
-        let output = root.join(&format!("scratch/small-{number}"))?;
-        let spec = format!(
-            "name = '{unique}-small-{number}'\ninput = ['{root}/small']\noutput = '{output}'\n\
-             [map]\ncommand = 'pactfs bench-task words'\n[reduce]\ncommand = 'pactfs bench-task sum'\ntasks = 1\n"
-        );
-        run_job(&self.submitter, &submission(&spec)?).await?;
-        self.small_job_waits.record(due.elapsed());
-        let counts = self.watcher.read(&output.join("part-00000")?).await?;
-        ensure!(counts == "be\t4000\nnot\t2000\nor\t2000\nto\t4000\n", "a small job's output is wrong");
+        self.small_job_waits.record(self.small_jobs.run(number, due).await?);
         Ok(())
     }
 

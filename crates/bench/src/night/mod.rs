@@ -5,11 +5,10 @@ mod bystanders;
 mod check;
 mod data;
 mod errands;
-mod faults;
 mod plan;
 mod tree;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -24,12 +23,13 @@ use self::bystanders::Bystanders;
 use self::data::{Expected, Source, Tally};
 pub(crate) use self::errands::run_as_task;
 use self::errands::{Crew, Errand, Finding};
-use self::faults::Progress;
 use self::plan::{Kind, Plan, USERS};
 use self::tree::{Chore, Tree};
 use crate::Report;
+use crate::faults::{self, Progress};
 use crate::parallel::{computing, cores, in_parallel};
 use crate::place::Place;
+use crate::report::write_timeline;
 use crate::testbed::{Testbed, run_job, submission};
 
 #[derive(Args, Debug)]
@@ -94,7 +94,7 @@ pub(crate) async fn run(
     testbed.settle(&admin).await?;
 
     eprintln!("running");
-    let progress = Progress::new(&plan, &testbed)?;
+    let progress = Progress::new(plan.jobs.iter().map(|job| job.name.clone()), plan.tasks(), &testbed)?;
     let start = Instant::now();
     let (bystanders, chore) = (bystanders.start(), tree.map(Tree::start));
     let jobs = try_join_all(plan.jobs.iter().zip(&specs).map(async |(job, spec)| {
@@ -125,7 +125,7 @@ pub(crate) async fn run(
     let timeline = timeline(&testbed, &statuses).await?;
     report = describe_reruns(report, &timeline);
     if let Some(file) = options.timeline {
-        write_timeline(&timeline, &file)?;
+        write_timeline(timeline.iter().map(|(job, attempt)| (job.to_string(), attempt)), &file)?;
     }
     eprintln!("the last output was published after {:.2} s; checking", time.as_secs_f64());
     check::all(&plan, expected, &place, crew).await?;
@@ -212,14 +212,4 @@ fn describe_reruns(report: Report, timeline: &[(&str, AttemptReport)]) -> Report
         .with("interrupted_by_conflict", caused_by(Interruption::Conflict))
         .with("interrupted_by_worker", caused_by(Interruption::Worker))
         .with("interrupted_by_lost_run", caused_by(Interruption::Shuffle))
-}
-
-fn write_timeline(timeline: &[(&str, AttemptReport)], file: &Path) -> Result<()> {
-    let mut text = String::new();
-    for &(job, ref attempt) in timeline {
-        let mut line = serde_json::to_value(attempt)?;
-        line["job"] = job.into();
-        text.extend([line.to_string(), "\n".into()]);
-    }
-    Ok(std::fs::write(file, text)?)
 }

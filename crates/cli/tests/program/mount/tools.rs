@@ -50,3 +50,17 @@ fn the_example_aligns_pairs_into_an_indexed_bam_in_which_variants_can_be_called(
     assert!(expected.starts_with("8000\nchr1\t"), "{expected}");
     assert_eq!(cluster.sh("pactfs run --mount -- sh -c 'TOP=$PACTFS_MOUNT bash -eo pipefail call'"), expected);
 }
+
+#[test]
+fn a_small_troubled_night_of_real_programs_publishes_what_they_leave_on_local_files() {
+    let settings = Settings { slots: Some(2), ..Settings::default() };
+    let Some(cluster) = cluster_with(settings, &["minimap2", "samtools", "bcftools"]) else { return };
+    let night = "bench pipelines --scale 0.001 --seed 1 --answers answers.json";
+    let report = cluster.json(&format!("{night} --troubled"));
+    assert!(report["attempts"].as_u64() > report["tasks"].as_u64(), "{report}");
+    assert!(report["reference_fetched_mib"].is_u64() && report["query_served_over_asked"].is_f64(), "{report}");
+
+    // It can fail: with one checksum changed, the same night is wrong.
+    cluster.sh(r#"sed -Ei 's/(chr1.vcf":)[0-9]+/\10/' answers.json"#);
+    cluster.sh(&format!("! pactfs {night} 2> complaint; grep 'chr1.vcf is missing, or differs' complaint"));
+}

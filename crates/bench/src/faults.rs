@@ -1,4 +1,4 @@
-//! The troubled night's failures of nodes, each at its share of the tasks done.
+//! A troubled night's failures of nodes, each at its share of the tasks done.
 
 use std::time::{Duration, Instant};
 
@@ -9,7 +9,6 @@ use pactfs_types::{NodeName, Role};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::plan::Plan;
 use crate::parallel::computing;
 use crate::testbed::Testbed;
 
@@ -23,9 +22,10 @@ pub struct Progress {
 }
 
 impl Progress {
-    pub fn new(plan: &Plan, testbed: &Testbed) -> Result<Self> {
-        let tasks_done = Mutex::new(plan.jobs.iter().map(|job| (job.name.clone(), 0)).collect());
-        Ok(Self { scheduler: testbed.jobs(None)?, tasks: plan.tasks() as u64, tasks_done })
+    /// Of the jobs with these names, which have `tasks` in all.
+    pub fn new(jobs: impl Iterator<Item = String>, tasks: usize, testbed: &Testbed) -> Result<Self> {
+        let tasks_done = Mutex::new(jobs.map(|job| (job, 0)).collect());
+        Ok(Self { scheduler: testbed.jobs(None)?, tasks: tasks as u64, tasks_done })
     }
 
     pub fn note(&self, job: &JobStatus) {
