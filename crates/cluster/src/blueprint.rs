@@ -37,6 +37,8 @@ pub struct NodePlan {
     pub peer_addr: Option<String>,
     /// A local worker's tasks at once.
     pub slots: Option<u32>,
+    /// What a local worker's tasks may reserve.
+    pub memory_bytes: Option<u64>,
     /// The user ids under which a local worker runs its tasks.
     pub task_accounts: Option<Range<u32>>,
 }
@@ -104,7 +106,7 @@ impl Blueprint {
                 bail!("{wanted} is already {}'s; give {name} another port (a namenode takes two)", holder.name);
             }
         }
-        self.nodes.push(NodePlan { name, role, addr, peer_addr, slots: None, task_accounts: None });
+        self.nodes.push(NodePlan { name, role, addr, peer_addr, slots: None, memory_bytes: None, task_accounts: None });
         Ok(self.nodes.last_mut().expect("it was just added"))
     }
 

@@ -36,6 +36,8 @@ pub struct Settings {
     pub workers: u32,
     /// Tasks at once for each worker. By default the workers share the machine's cores.
     pub slots: Option<u32>,
+    /// For tasks to reserve on each worker. By default the workers share the machine's.
+    pub memory_bytes: Option<u64>,
     /// User ids for tasks to run under, as on a deployed cluster. Each worker gets an equal share. It needs root.
     pub task_accounts: Option<Range<u32>>,
     pub layout: Layout,
@@ -50,6 +52,7 @@ impl Default for Settings {
             schedulers: 2,
             workers: 2,
             slots: None,
+            memory_bytes: None,
             task_accounts: None,
             layout: Layout::default(),
         }
@@ -172,8 +175,9 @@ impl LocalCluster {
             "this cluster's workers have all of its task accounts; make a new cluster with more workers"
         );
         let slots = blueprint.nodes_of(role).find_map(|node| node.slots);
+        let memory_bytes = blueprint.nodes_of(role).find_map(|node| node.memory_bytes);
         let node = blueprint.add(role, name, Some(Ports::for_cluster(&self.dir).take(ports_of(role))?))?;
-        node.slots = slots;
+        (node.slots, node.memory_bytes) = (slots, memory_bytes);
         let name = node.name;
         blueprint.save(&self.dir)?;
         self.blueprint = blueprint;
@@ -244,6 +248,9 @@ impl LocalCluster {
         if let Some(ids) = &node.task_accounts {
             command.args(["--task-accounts", &format!("{}-{}", ids.start, ids.end - 1)]);
         }
+        if let Some(bytes) = node.memory_bytes {
+            command.args(["--memory", &bytes.to_string()]);
+        }
         let log = File::options().create(true).append(true).open(status.log)?;
         Ok(Process::spawn(command, log, &self.pid_file(node.name))?)
     }
@@ -259,7 +266,7 @@ impl LocalCluster {
 }
 
 fn plan(dir: &Path, settings: &Settings) -> Result<Blueprint> {
-    let Settings { namenodes, arbiters, datanodes, schedulers, workers, slots, layout, .. } = *settings;
+    let Settings { namenodes, arbiters, datanodes, schedulers, workers, slots, memory_bytes, layout, .. } = *settings;
     // With none, it holds only names until some are added.
     ensure!(
         datanodes == 0 || datanodes >= COPIES_MIN.into(),
@@ -268,6 +275,7 @@ fn plan(dir: &Path, settings: &Settings) -> Result<Blueprint> {
     let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
     let slots = slots.unwrap_or(cores.div_ceil(workers.max(1)));
     let mut account_shares = share_accounts(settings.task_accounts.clone(), workers)?;
+    let memory_bytes = memory_bytes.unwrap_or(pactfs_host::memory_bytes() / u64::from(workers.max(1)));
     let mut blueprint = Blueprint::new(layout)?;
     blueprint.local = true;
     let mut ports = Ports::for_cluster(dir);
@@ -281,6 +289,7 @@ fn plan(dir: &Path, settings: &Settings) -> Result<Blueprint> {
     for role in counts.into_iter().flat_map(|(role, count)| (0..count).map(move |_| role)) {
         let node = blueprint.add(role, None, Some(ports.take(ports_of(role))?))?;
         node.slots = (role == Role::Worker).then_some(slots);
+        node.memory_bytes = (role == Role::Worker).then_some(memory_bytes);
         node.task_accounts = if role == Role::Worker { account_shares.next() } else { None };
     }
     Ok(blueprint)

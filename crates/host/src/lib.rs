@@ -11,6 +11,7 @@
 mod connection;
 mod disk;
 mod local_disk;
+mod memory;
 mod runtime;
 mod tokio_runtime;
 
@@ -18,4 +19,5 @@ pub use connection::{Connection, FRAME_BYTES_MAX, Frame, FrameReceiver, FrameSen
 pub use disk::{Disk, File, Space, replace_file};
 pub use futures::future::BoxFuture;
 pub use local_disk::LocalDisk;
+pub use memory::memory_bytes;
 pub use runtime::{Host, Instant, Runtime, Task, TimedOut};

@@ -17,6 +17,7 @@ mod job_client;
 mod link;
 pub mod protocol;
 mod report;
+mod resources;
 mod scheduler;
 mod shuffle;
 mod spec;
@@ -26,9 +27,10 @@ mod worker;
 
 pub use job_client::JobClient;
 pub use report::{
-    AttemptOutcome, AttemptReport, Counters, Interruption, JobState, JobStatus, SchedulerStatus, Stage, StageStatus,
-    WorkerStatus,
+    AttemptOutcome, AttemptReport, Counters, Interruption, JobState, JobStatus, SchedulerStatus, Sickness, Stage,
+    StageStatus, WorkerStatus,
 };
+pub use resources::Resources;
 pub use scheduler::{Scheduler, SchedulerConfig};
 pub use submission::Submission;
 pub use worker::{HeartbeatSide, Worker, WorkerConfig, become_warden_if_asked};

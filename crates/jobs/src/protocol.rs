@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::job::{AttemptId, Job, JobId, TaskId, Term, Win};
 use crate::shuffle::{ReduceInput, Saving, Shuffle, Starved};
 use crate::spec::Mistake;
-use crate::{AttemptReport, JobStatus, SchedulerStatus};
+use crate::{AttemptReport, JobStatus, Resources, SchedulerStatus};
 
 /// The longest that the scheduler holds a request for want of news, so that silence soon means trouble.
 pub const HOLD_TIME: Duration = Duration::from_millis(300);
@@ -66,6 +66,7 @@ pub enum Request {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "it is encoded as soon as it is made")]
 pub enum Response {
     Done,
     Job(JobStatus),
@@ -102,7 +103,7 @@ pub struct Enrol {
     pub host: String,
     /// Where other workers reach it.
     pub addr: Arc<str>,
-    pub slots: u32,
+    pub capacity: Resources,
     /// The latest that this worker has served, so that a deposed scheduler cannot win it back.
     pub term_seen: Term,
     pub held: Vec<Update>,
@@ -151,6 +152,8 @@ pub struct Attempt {
     pub number: u32,
     pub duplicate: bool,
     pub local: bool,
+    /// Reserved for it on its worker, which enforces the memory.
+    pub allowance: Resources,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -210,8 +213,15 @@ pub struct Ending {
     pub verdict: Verdict,
     /// Since it got its slot.
     pub duration: Duration,
-    pub cpu_ms: u64,
+    pub usage: Usage,
     pub stderr: String,
+}
+
+/// What an attempt's commands used.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub cpu_ms: u64,
+    pub peak_memory_bytes: u64,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -229,6 +239,8 @@ pub enum Verdict {
     Stopped,
     /// By the task's own fault.
     Failed(String),
+    /// It passed its allowance, or one of its processes was killed for memory. That is its own fault too.
+    OutOfMemory(String),
     Conflicted(String),
     /// By the filesystem.
     CutShort(String),

@@ -43,6 +43,12 @@ pub struct JobStatus {
     /// Those handed to workers, whatever became of them.
     pub attempts: u64,
     pub attempts_running: u64,
+    /// Attempts that lost a conflict.
+    pub conflicts: u64,
+    /// Attempts started beside a slow one.
+    pub duplicates: u64,
+    /// The most that any one attempt has used.
+    pub peak_memory_bytes: u64,
     pub stages: Vec<StageStatus>,
     pub counters: Counters,
     /// Milliseconds since 1970, and advisory, as are all times here.
@@ -68,6 +74,12 @@ pub struct Counters {
     pub output_bytes: u64,
     /// Spent by the commands of all attempts.
     pub cpu_ms: u64,
+    /// The part of that spent by attempts that did not commit.
+    pub wasted_cpu_ms: u64,
+    /// The time for which attempts held slots, times their cores.
+    pub slot_ms: u64,
+    /// The time for which tasks waited for a slot, added up.
+    pub queued_ms: u64,
     /// Attempts at maps that ran on a machine with a copy of their input.
     pub local_attempts: u64,
     /// Attempts started beside a slow one.
@@ -91,9 +103,18 @@ pub struct AttemptReport {
     pub local: bool,
     pub started_ms: u64,
     pub duration_ms: u64,
+    /// How long its task had waited for a slot.
+    pub queued_ms: u64,
+    pub cores: u32,
+    /// What it was allowed, or 0 if there was no limit.
+    pub memory_bytes: u64,
     pub cpu_ms: u64,
+    pub peak_memory_bytes: u64,
+    /// Both are 0 unless it committed.
+    pub input_bytes: u64,
+    pub output_bytes: u64,
     pub outcome: AttemptOutcome,
-    /// Of an attempt that was interrupted.
+    /// Of an attempt that was interrupted, or that failed for want of memory.
     pub cause: Option<Interruption>,
     /// Why it did not commit, or nothing.
     pub reason: String,
@@ -122,8 +143,11 @@ pub enum Interruption {
     Conflict,
     /// Its transaction expired, or namenodes or datanodes were out of reach for too long.
     Filesystem,
-    /// Its worker was lost, or met trouble of its own.
+    /// It met trouble on its worker, such as a full disk.
     Worker,
+    /// Its worker died or fell silent while it ran.
+    WorkerLost,
+    Memory,
     /// A map's output was lost, which it was to read or failed to recompute.
     Shuffle,
 }
@@ -143,6 +167,22 @@ pub struct WorkerStatus {
     pub name: NodeName,
     pub slots: u32,
     pub busy_slots: u32,
+    /// For tasks to reserve.
+    pub memory_bytes: u64,
+    /// Only the scheduler can tell, since it compares workers.
+    pub sickness: Option<Sickness>,
+}
+
+/// Why a worker that is alive gets little or no work. It is trusted again as soon as it recovers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Sickness {
+    /// Tasks take several times as long there as elsewhere.
+    Slow,
+    /// Its scratch disk does not answer.
+    DiskHangs,
+    /// Several users' attempts keep meeting trouble there.
+    Failing,
 }
 
 macro_rules! display_in_lower_case {

@@ -10,6 +10,8 @@ use pactfs_types::{FsPath, check_name};
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
+use crate::{Resources, Stage};
+
 pub const SPEC_BYTES_MAX: usize = 64 << 10;
 const REDUCE_TASKS_MAX: i64 = 10_000;
 
@@ -61,6 +63,7 @@ impl Format {
 pub struct Program {
     pub command: String,
     pub mount: bool,
+    pub needs: Resources,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,6 +105,8 @@ pub struct Lines {
     pub output: u32,
     /// The local files of all stages.
     pub files: Vec<(String, u32)>,
+    /// The stages' `cores` and `memory`.
+    pub resources: [u32; 3],
 }
 
 #[derive(Deserialize)]
@@ -132,6 +137,8 @@ struct WrittenStage {
     files: Vec<Spanned<String>>,
     #[serde(default)]
     mount: bool,
+    cores: Option<Spanned<i64>>,
+    memory: Option<Spanned<toml::Value>>,
     tasks: Option<Spanned<i64>>,
     partition: Option<Spanned<Partition>>,
 }
@@ -141,6 +148,16 @@ impl Spec {
     pub fn mounts(&self) -> bool {
         let reduce = self.reduce.as_ref().map(|reduce| &reduce.program);
         self.setup.iter().chain([&self.map]).chain(&self.combine).chain(reduce).any(|program| program.mount)
+    }
+
+    /// What a task of this stage needs. A map's also runs `combine`.
+    pub fn needs(&self, stage: Stage) -> Resources {
+        let programs = match stage {
+            Stage::Setup => [self.setup.as_ref(), None],
+            Stage::Map => [Some(&self.map), self.combine.as_ref()],
+            Stage::Reduce => [self.reduce.as_ref().map(|reduce| &reduce.program), None],
+        };
+        programs.into_iter().flatten().map(|program| program.needs).fold(Resources::ONE_CORE, Resources::max)
     }
 
     pub fn parse(text: &str) -> Result<(Self, Lines), Mistake> {
@@ -179,7 +196,7 @@ impl Source<'_> {
             name: name.clone(),
             input: written.input.get_ref().iter().map(|input| self.path(input)).collect::<Result<_, _>>()?,
             format: written.format,
-            split_bytes: written.split.as_ref().map(|split| self.size(split)).transpose()?,
+            split_bytes: written.split.as_ref().map(|split| self.size("split", split)).transpose()?,
             output,
             replace: written.replace,
             max_attempts: self.count("max_attempts", written.max_attempts.as_ref(), 1..=1000)?.unwrap_or(4),
@@ -195,7 +212,12 @@ impl Source<'_> {
     fn lines(&self, written: &WrittenSpec) -> Lines {
         let stages = [written.setup.as_ref(), Some(&written.map), written.combine.as_ref(), written.reduce.as_ref()];
         let files = stages.into_iter().flatten().flat_map(|stage| &stage.files);
+        let resources = |stage: &WrittenStage| {
+            let (cores, memory) = (stage.cores.as_ref().map(Spanned::span), stage.memory.as_ref().map(Spanned::span));
+            self.line_at(cores.or(memory).unwrap_or(stage.command.span()).start)
+        };
         Lines {
+            resources: [stages[0], stages[1], stages[3]].map(|stage| stage.map_or(1, resources)),
             name: self.line(&written.name),
             input: written.input.get_ref().iter().map(|input| self.line(input)).collect(),
             output: self.line(&written.output),
@@ -224,7 +246,11 @@ impl Source<'_> {
         if command.trim().is_empty() || command.contains('\0') {
             return self.mistake(&stage.command, "`command` must be something that bash can run");
         }
-        Ok(Program { command: command.clone(), mount: stage.mount })
+        let needs = Resources {
+            cores: self.count("cores", stage.cores.as_ref(), 1..=Resources::CORES_MAX.into())?.unwrap_or(1),
+            memory_bytes: stage.memory.as_ref().map_or(Ok(0), |memory| self.size("memory", memory))?,
+        };
+        Ok(Program { command: command.clone(), mount: stage.mount, needs })
     }
 
     fn path(&self, text: &Spanned<String>) -> Result<FsPath, Mistake> {
@@ -245,7 +271,7 @@ impl Source<'_> {
         }
     }
 
-    fn size(&self, value: &Spanned<toml::Value>) -> Result<u64, Mistake> {
+    fn size(&self, key: &str, value: &Spanned<toml::Value>) -> Result<u64, Mistake> {
         const UNITS: &[(&str, u64)] = &[
             ("", 1),
             ("B", 1),
@@ -262,7 +288,7 @@ impl Source<'_> {
             toml::Value::Integer(bytes) => u64::try_from(*bytes).ok().filter(|&bytes| bytes > 0),
             _ => None,
         };
-        bytes.map_or_else(|| self.mistake(value, r#"`split` must be a size such as "64KiB" or "1MiB""#), Ok)
+        bytes.map_or_else(|| self.mistake(value, format!(r#"`{key}` must be a size such as "1MiB" or "16GiB""#)), Ok)
     }
 
     fn duration(&self, text: &Spanned<String>) -> Result<Duration, Mistake> {
@@ -328,6 +354,8 @@ mod tests {
         check_mistake(&with_map("timeout = '6'", ""), 4, "a time such as");
         check_mistake(&with_map("max_attempts = 0", ""), 4, "between 1 and");
         check_mistake(&with_map("split = ", ""), 4, "");
+        check_mistake(&with_map("", "cores = 0"), 7, "between 1 and");
+        check_mistake(&with_map("", "memory = 'lots'"), 7, "`memory` must be a size");
         check_mistake(&with_map("", "tasks = 3"), 7, "only [reduce]");
         check_mistake(&with_map("", "[reduce]\ncommand = 'cat'\ntasks = 0"), 9, "between 1 and");
         check_mistake(&with_map("", "[reduce]\ncommand = ' '"), 8, "bash");

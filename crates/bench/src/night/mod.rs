@@ -210,6 +210,6 @@ fn describe_reruns(report: Report, timeline: &[(&str, AttemptReport)]) -> Report
     report
         .with("interrupted_by_filesystem", caused_by(Interruption::Filesystem))
         .with("interrupted_by_conflict", caused_by(Interruption::Conflict))
-        .with("interrupted_by_worker", caused_by(Interruption::Worker))
+        .with("interrupted_by_worker", caused_by(Interruption::Worker) + caused_by(Interruption::WorkerLost))
         .with("interrupted_by_lost_run", caused_by(Interruption::Shuffle))
 }

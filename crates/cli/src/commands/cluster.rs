@@ -72,6 +72,9 @@ pub struct Up {
     /// Tasks at once for each worker [default: its share of the cores]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     slots: Option<u32>,
+    /// The memory that tasks may reserve on each worker [default: its share of the machine's]
+    #[arg(long, value_name = "SIZE", value_parser = crate::units::parse_size)]
+    memory: Option<u64>,
     /// Unused user ids, under which tasks run as they do on a deployed cluster. The workers divide them. Needs root
     #[arg(long, value_name = "FIRST-LAST", value_parser = parse_accounts)]
     task_accounts: Option<Range<u32>>,
@@ -117,6 +120,7 @@ impl Up {
             schedulers,
             workers,
             slots,
+            memory,
             task_accounts,
             layout,
         } = self;
@@ -127,6 +131,7 @@ impl Up {
             schedulers,
             workers,
             slots,
+            memory_bytes: memory,
             task_accounts,
             layout: layout.layout(),
         };

@@ -120,6 +120,9 @@ pub struct WorkerFlags {
     /// Tasks at once [default: one for each core]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     slots: Option<u32>,
+    /// The memory that tasks may reserve [default: all of the machine's]
+    #[arg(long, value_name = "SIZE", value_parser = crate::units::parse_size)]
+    memory: Option<u64>,
     /// The machine, as its datanodes name it [default: this machine's name]
     #[arg(long)]
     host: Option<String>,
@@ -290,6 +293,7 @@ impl Node {
         let folder = std::path::absolute(flags.data.join("tasks"))?;
         let (roster, addr) = (self.config.roster.clone(), self.advertised_addr.clone());
         let mut config = WorkerConfig::new(self.config.name, roster, folder, slots, host, addr);
+        config.memory_bytes = flags.memory.unwrap_or(config.memory_bytes);
         config.task_accounts.clone_from(&flags.task_accounts);
         // A worker's folder is claimed for as long as the process lives.
         std::mem::forget(disk);

@@ -246,6 +246,7 @@ impl Active {
         if running >= JOBS_PER_USER_MAX {
             return Err(Error::denied(format!("you have {running} jobs running; wait for one, or cancel one")).into());
         }
+        self.check_resources(spec, lines).await?;
         let blame = |line: u32| {
             move |error: Error| match error.kind.ends_transaction() {
                 true => Refusal::Failed(Error::unavailable(error.message)),

@@ -10,6 +10,7 @@ use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
 
 use super::pulse::{Patience, Pulse};
+use crate::Resources;
 use crate::job::{AttemptId, Job, JobId};
 use crate::protocol::{Application, Assignment, Enrol, Enrolment, Input, Order, Shelves};
 
@@ -26,6 +27,8 @@ const RUNS_NAMED_AT_ONCE: usize = 100_000;
 #[derive(Default)]
 pub(super) struct Fleet {
     pub workers: BTreeMap<NodeName, Worker>,
+    /// Of every worker that has enrolled in this term, since one that is gone may only be restarting.
+    pub capacities: BTreeMap<NodeName, Resources>,
     patience: Patience,
 }
 
@@ -35,6 +38,7 @@ pub(super) struct Worker {
     pub host: String,
     pub addr: Arc<str>,
     pub slots: u32,
+    pub memory_bytes: u64,
     /// Its attempts that have a slot or wait for one.
     pub load: u32,
     /// Those, and the ones that are committing.
@@ -116,7 +120,8 @@ impl Worker {
             application: enrol.application,
             host: enrol.host.clone(),
             addr: enrol.addr.clone(),
-            slots: enrol.slots.clamp(1, 1 << 16),
+            slots: enrol.capacity.cores.clamp(1, 1 << 16),
+            memory_bytes: enrol.capacity.memory_bytes,
             load: 0,
             attempts: FxHashSet::default(),
             last_ended: FxHashSet::default(),

@@ -10,10 +10,11 @@ use pactfs_net::{Call, Hangup};
 use pactfs_types::{Error, NodeName, Role, User};
 
 use super::active::Active;
-use super::board::TICK;
+use super::board::{Board, TICK};
 use super::ledger::Named;
 use crate::protocol::{Enrol, Enrolment, GIVE_UP_AFTER, HOLD_TIME, Refusal, Request, Response, Scheduling, Update};
-use crate::{JobState, JobStatus, SchedulerStatus, WorkerStatus};
+use crate::spec::{Lines, Mistake, Spec};
+use crate::{JobState, JobStatus, SchedulerStatus, Stage, WorkerStatus};
 
 const HEARTBEAT_GAP: Duration = Duration::from_millis(250);
 
@@ -67,7 +68,7 @@ impl Active {
         if enrol.term_seen > self.ledger.term {
             return Err(Refusal::Standby);
         }
-        tracing::info!(worker = %enrol.worker, slots = enrol.slots, attempts = enrol.held.len(), "a worker has enrolled");
+        tracing::info!(worker = %enrol.worker, capacity = %enrol.capacity, attempts = enrol.held.len(), "a worker has enrolled");
         let enrolment = self.step(|board| board.enrol(enrol));
         self.spawn(|active| async move {
             connection.closed().await;
@@ -115,11 +116,39 @@ impl Active {
         })
     }
 
+    /// Refuses a stage that no known worker could hold. With no worker known, the job waits for one.
+    pub(super) async fn check_resources(&self, spec: &Spec, lines: &Lines) -> Result<(), Refusal> {
+        let mistake = |board: &Board, stage: Stage| {
+            let (needs, known) = (spec.needs(stage), board.fleet.capacities.values());
+            let closest = known.max_by_key(|it| (it.holds(needs), it.cores.min(needs.cores), it.memory_bytes))?;
+            (!closest.holds(needs)).then(|| Mistake {
+                line: lines.resources[stage as usize],
+                message: format!(
+                    "a {stage} task needs {needs}, which no worker has; the closest has {closest}. \
+                     Lower `cores` or `memory`, or start a larger worker"
+                ),
+            })
+        };
+        while let Some(mistake) = self.read(|board| Stage::ALL.into_iter().find_map(|stage| mistake(board, stage))) {
+            if !self.read(Board::awaits_workers) {
+                return Err(Refusal::Mistake(mistake));
+            }
+            self.host.sleep(TICK).await;
+        }
+        Ok(())
+    }
+
     pub(super) fn overview(&self) -> SchedulerStatus {
         self.read(|board| SchedulerStatus {
             scheduler: self.name,
             workers: (board.fleet.trusted())
-                .map(|w| WorkerStatus { name: w.name(), slots: w.slots, busy_slots: w.load.min(w.slots) })
+                .map(|w| WorkerStatus {
+                    name: w.name(),
+                    slots: w.slots,
+                    busy_slots: w.load.min(w.slots),
+                    memory_bytes: w.memory_bytes,
+                    sickness: None,
+                })
                 .collect(),
             jobs: board.jobs.values().map(|job| job.status()).filter(|job| !job.state.is_final()).collect(),
         })

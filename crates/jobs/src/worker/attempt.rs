@@ -28,7 +28,7 @@ use super::timeout::Timeout;
 use super::warden::{Exit, Launch};
 use super::{LocalJob, Shop, shell};
 use crate::job::Win;
-use crate::protocol::{Assignment, Ending, Input, Progress, Recomputation, Verdict};
+use crate::protocol::{Assignment, Ending, Input, Progress, Recomputation, Usage, Verdict};
 use crate::shuffle::{Recipe, ReduceInput, Run};
 use crate::spec::Program;
 use crate::waypoint::waypoint;
@@ -98,7 +98,7 @@ impl Attempt {
         };
         self.report(verdict.map_or(Progress::Returned, |verdict| {
             let (duration, cpu_ms, stderr) = (self.elapsed(), self.cpu_ms.load(Ordering::Relaxed), self.stderr.text());
-            Progress::Ended(Arc::new(Ending { verdict, duration, cpu_ms, stderr }))
+            Progress::Ended(Arc::new(Ending { verdict, duration, usage: Usage { cpu_ms, ..Usage::default() }, stderr }))
         }));
     }
 
@@ -212,7 +212,12 @@ impl Attempt {
     }
 
     async fn take_slot(&self) -> Fallible<Option<SemaphorePermit<'_>>> {
-        match self.shop.host.timeout(SLOT_WAIT_MAX, self.shop.slots.acquire()).await {
+        match self
+            .shop
+            .host
+            .timeout(SLOT_WAIT_MAX, self.shop.slots.acquire_many(self.assignment.attempt.allowance.cores))
+            .await
+        {
             Ok(slot) => Ok(slot.ok()),
             Err(_) if self.assignment.attempt.duplicate => Ok(None),
             Err(_) => Err(Setback::NoSlot),
@@ -288,6 +293,7 @@ impl Attempt {
         set("PACTFS_JOB", self.job.job.spec.name.clone().into());
         set("PACTFS_OUT", attempt.job.out().to_string().into());
         set("PACTFS_TASK", attempt.task.index.to_string().into());
+        set("PACTFS_CORES", attempt.allowance.cores.to_string().into());
         set("PACTFS_ATTEMPT", setting.number.to_string().into());
         if let Input::File { path, .. } = &self.assignment.input {
             set("PACTFS_INPUT", path.to_string().into());

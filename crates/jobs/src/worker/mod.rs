@@ -38,11 +38,11 @@ use pactfs_types::{Error, NodeName, User, wire};
 use rustc_hash::FxHashMap;
 use tokio::sync::{OnceCell, Semaphore};
 
-use crate::WorkerStatus;
 use crate::job::{Job, JobId, Term};
 use crate::link::SchedulerLink;
 use crate::protocol::{Application, Enrol, Enrolment, Order, Request, Response, SILENCE_MAX};
 use crate::shuffle::Depot;
+use crate::{Resources, WorkerStatus};
 use attempt::Attempt;
 pub use heartbeat::HeartbeatSide;
 use holdings::Holdings;
@@ -60,6 +60,8 @@ pub struct WorkerConfig {
     /// For tasks' working folders, sorts and runs. Keep no keys in it.
     pub folder: PathBuf,
     pub slots: u32,
+    /// For tasks to reserve. By default, all of the machine's.
+    pub memory_bytes: u64,
     /// The machine, as its datanodes name it.
     pub host: String,
     /// Where other workers reach its listener.
@@ -76,14 +78,30 @@ pub struct WorkerConfig {
 impl WorkerConfig {
     pub fn new(name: NodeName, roster: Roster, folder: PathBuf, slots: u32, host: String, addr: String) -> Self {
         let shelf_bytes = slots.min(16) as usize * (32 << 20);
-        Self { name, roster, folder, slots, host, addr, task_accounts: None, sort_bytes: 64 << 20, shelf_bytes }
+        let memory_bytes = pactfs_host::memory_bytes();
+        Self {
+            name,
+            roster,
+            folder,
+            slots,
+            memory_bytes,
+            host,
+            addr,
+            task_accounts: None,
+            sort_bytes: 64 << 20,
+            shelf_bytes,
+        }
+    }
+
+    fn capacity(&self) -> Resources {
+        Resources { cores: self.slots, memory_bytes: self.memory_bytes }
     }
 }
 
 /// Runs until dropped. Its program must call [`become_warden_if_asked`], and start no processes of its own.
 pub struct Worker {
     name: NodeName,
-    slots: u32,
+    capacity: Resources,
     shop: Arc<Shop>,
     _serving: Task,
     _working: Task,
@@ -148,10 +166,9 @@ impl Worker {
         let client = Client::new(host.clone(), network.clone(), &config.roster, options);
         let foreman =
             Foreman { shop: shop.clone(), client, jobs: FxHashMap::default(), submitters: FxHashMap::default() };
-        let (name, slots) = (config.name, config.slots);
         Ok(Self {
-            name,
-            slots,
+            name: config.name,
+            capacity: config.capacity(),
             _serving: shop.depot.serve(listener),
             shop,
             _beating: heartbeats.start(&config),
@@ -160,8 +177,9 @@ impl Worker {
     }
 
     pub fn status(&self) -> WorkerStatus {
-        let busy_slots = self.slots.saturating_sub(self.shop.slots.available_permits() as u32);
-        WorkerStatus { name: self.name, slots: self.slots, busy_slots }
+        let Resources { cores: slots, memory_bytes } = self.capacity;
+        let busy_slots = slots.saturating_sub(self.shop.slots.available_permits() as u32);
+        WorkerStatus { name: self.name, slots, busy_slots, memory_bytes, sickness: None }
     }
 }
 
@@ -177,14 +195,14 @@ impl Foreman {
         let process = shop.host.random();
         for number in 0.. {
             let (application, held) = (Application { process, number }, shop.holdings.all());
-            let (worker, host, slots) = (config.name, config.host.clone(), config.slots);
+            let (worker, host, capacity) = (config.name, config.host.clone(), config.capacity());
             let (addr, shelves) = (config.addr.as_str().into(), shop.depot.inventory());
             let request = Request::Enrol(Enrol {
                 worker,
                 application,
                 host,
                 addr,
-                slots,
+                capacity,
                 term_seen,
                 held: held.clone(),
                 shelves,

@@ -6,7 +6,7 @@ use pactfs_types::NodeName;
 
 use super::Board;
 use crate::job::{AttemptId, JobId, TaskId};
-use crate::protocol::{Attempt, Ending, Order};
+use crate::protocol::{Attempt, Ending, Order, Verdict};
 use crate::scheduler::progress::Share;
 use crate::{AttemptOutcome, AttemptReport, Interruption};
 
@@ -36,6 +36,10 @@ pub(super) struct Fate {
 impl Fate {
     pub fn new(outcome: AttemptOutcome, reason: &str) -> Self {
         Self { outcome, cause: None, reason: reason.to_owned() }
+    }
+
+    pub fn out_of_memory(reason: &str) -> Self {
+        Self { cause: Some(Interruption::Memory), ..Self::new(AttemptOutcome::Failed, reason) }
     }
 
     pub fn interrupted(cause: Interruption, reason: &str) -> Self {
@@ -154,6 +158,11 @@ impl Board {
 
     fn report(&self, live: &Live, fate: Fate, ending: Option<&Ending>) -> AttemptReport {
         let duration_ms = ending.map_or(self.now.instant - live.since, |ending| ending.duration).as_millis() as u64;
+        let usage = ending.map(|ending| ending.usage).unwrap_or_default();
+        let (input_bytes, output_bytes) = match ending.map(|ending| &ending.verdict) {
+            Some(Verdict::Committed(win)) => (win.input_bytes, win.output_bytes),
+            _ => (0, 0),
+        };
         AttemptReport {
             stage: live.attempt.task.stage,
             task: live.attempt.task.index,
@@ -163,7 +172,13 @@ impl Board {
             local: live.attempt.local,
             started_ms: self.now.wall_ms.saturating_sub(duration_ms),
             duration_ms,
-            cpu_ms: ending.map_or(0, |ending| ending.cpu_ms),
+            queued_ms: 0,
+            cores: live.attempt.allowance.cores,
+            memory_bytes: live.attempt.allowance.memory_bytes,
+            cpu_ms: usage.cpu_ms,
+            peak_memory_bytes: usage.peak_memory_bytes,
+            input_bytes,
+            output_bytes,
             outcome: fate.outcome,
             cause: fate.cause,
             reason: fate.reason,

@@ -111,6 +111,11 @@ impl Board {
         true
     }
 
+    /// Whether more workers are likely to enrol in a moment.
+    pub fn awaits_workers(&self) -> bool {
+        self.grace.lasts(self.now.instant)
+    }
+
     pub fn named(&self, name: &str) -> Option<&JobProgress> {
         self.jobs.get(self.names.get(name)?)
     }

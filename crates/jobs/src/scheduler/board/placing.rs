@@ -86,9 +86,17 @@ impl Board {
         let job = self.jobs.get_mut(&id).expect("the caller found it");
         let worker = self.fleet.workers.get_mut(&name).expect("the caller found it");
         let (number, local) = (job.next_number(task), job.is_local(task, &worker.host));
-        let shuffle = job.job.shuffle;
-        let attempt =
-            Attempt { id: AttemptId(self.term, self.serial), job: id, shuffle, task, number, duplicate, local };
+        let (shuffle, allowance) = (job.job.shuffle, job.job.spec.needs(task.stage));
+        let attempt = Attempt {
+            id: AttemptId(self.term, self.serial),
+            job: id,
+            shuffle,
+            task,
+            number,
+            duplicate,
+            local,
+            allowance,
+        };
         worker.teach(&job.job);
         worker.order(Order::Run(Assignment {
             attempt,

@@ -34,6 +34,7 @@ impl Board {
         } else {
             self.grace.note_arrival(self.now.instant);
         }
+        self.fleet.capacities.insert(name, enrol.capacity);
         self.trust(name);
         self.serial += 1;
         let enrolment = Enrolment { worker: name, term: self.term, number: self.serial };

@@ -67,6 +67,7 @@ impl Board {
             }
             Verdict::Beaten(_) | Verdict::Stopped => Fate::new(AttemptOutcome::Superseded, "another attempt won"),
             Verdict::Failed(why) => Fate::new(AttemptOutcome::Failed, why),
+            Verdict::OutOfMemory(why) => Fate::out_of_memory(why),
             Verdict::Conflicted(why) => Fate::interrupted(Interruption::Conflict, why),
             Verdict::CutShort(why) => Fate::interrupted(Interruption::Filesystem, why),
             Verdict::Interrupted(why) => Fate::interrupted(Interruption::Worker, why),
@@ -93,7 +94,11 @@ impl Board {
                 let now = self.now.instant;
                 self.worker(worker).rest(now);
             }
-            Verdict::Stopped | Verdict::Starved(_) | Verdict::Failed(_) | Verdict::Conflicted(_) => {}
+            Verdict::Stopped
+            | Verdict::Starved(_)
+            | Verdict::Failed(_)
+            | Verdict::OutOfMemory(_)
+            | Verdict::Conflicted(_) => {}
         }
     }
 

@@ -68,6 +68,8 @@ pub(super) struct JobProgress {
     /// The final status, once that is durable.
     pub verdict: watch::Sender<Option<JobStatus>>,
     attempts: u64,
+    conflicts: u64,
+    peak_memory_bytes: u64,
     setbacks: u32,
     stages: [StageTasks; 3],
     maps: Vec<MapTask>,
@@ -121,6 +123,8 @@ impl JobProgress {
             unsaved: Vec::new(),
             verdict: watch::Sender::new(None),
             attempts: 0,
+            conflicts: 0,
+            peak_memory_bytes: 0,
             setbacks: 0,
             stages: Default::default(),
             maps: Vec::new(),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::JobProgress;
 use crate::job::{AttemptId, TaskId};
-use crate::{AttemptOutcome, AttemptReport, JobState, JobStatus, Stage, StageStatus};
+use crate::{AttemptOutcome, AttemptReport, Interruption, JobState, JobStatus, Stage, StageStatus};
 
 impl JobProgress {
     pub fn next_number(&mut self, task: TaskId) -> u32 {
@@ -50,7 +50,17 @@ impl JobProgress {
                 Some((report.worker, format!("{}{stderr}{}", report.reason, last_lines(&report.stderr))));
             self.counters.failed_attempts += 1;
         }
-        self.counters.cpu_ms = self.counters.cpu_ms.saturating_add(report.cpu_ms);
+        let wasted_cpu_ms = if report.outcome == AttemptOutcome::Committed { 0 } else { report.cpu_ms };
+        for (total, more) in [
+            (&mut self.counters.cpu_ms, report.cpu_ms),
+            (&mut self.counters.wasted_cpu_ms, wasted_cpu_ms),
+            (&mut self.counters.slot_ms, report.duration_ms.saturating_mul(report.cores.into())),
+            (&mut self.counters.queued_ms, report.queued_ms),
+        ] {
+            *total = total.saturating_add(more);
+        }
+        self.conflicts += u64::from(report.cause == Some(Interruption::Conflict));
+        self.peak_memory_bytes = self.peak_memory_bytes.max(report.peak_memory_bytes);
         self.counters.local_attempts += u64::from(report.local);
         self.counters.duplicate_attempts += u64::from(report.duplicate);
         self.counters.recomputed_maps += u64::from(report.outcome == AttemptOutcome::Recomputed);
@@ -81,6 +91,9 @@ impl JobProgress {
             tasks_done: stages.iter().map(|stage| stage.tasks_done).sum(),
             attempts: self.attempts,
             attempts_running: self.live_attempts.into(),
+            conflicts: self.conflicts,
+            duplicates: self.counters.duplicate_attempts,
+            peak_memory_bytes: self.peak_memory_bytes,
             stages,
             counters: self.counters,
             submitted_ms: self.job.submitted_ms,

@@ -13,13 +13,13 @@ use rustc_hash::FxHashMap;
 use super::board::{Board, Now, TICK};
 use super::plan::MapTask;
 use super::progress::Chore;
-use crate::Stage;
 use crate::job::{AttemptId, Job, JobId, TaskId, Term, Win};
 use crate::protocol::{
     Application, Attempt, Ending, Enrol, Enrolment, Order, Progress, Recomputation, Update, Verdict,
 };
 use crate::shuffle::Shuffle;
 use crate::spec::Spec;
+use crate::{Resources, Stage};
 
 const TERM: Term = Term(2);
 
@@ -75,7 +75,8 @@ impl Script {
         let (host, addr) = (name.into(), name.into());
         self.applications += 1;
         let application = Application { process: 0, number: self.applications };
-        let enrol = Enrol { worker, application, host, addr, slots, term_seen: TERM, held, shelves };
+        let enrol =
+            Enrol { worker, application, host, addr, capacity: capacity(slots), term_seen: TERM, held, shelves };
         let enrolment = self.step(|board| board.enrol(enrol));
         self.workers.push((enrolment, 0));
     }
@@ -148,13 +149,23 @@ impl Script {
     }
 
     fn end(&mut self, attempt: Attempt, verdict: Verdict) {
-        let ending = Ending { verdict, duration: Duration::from_millis(50), cpu_ms: 0, stderr: "oh no\n".into() };
+        let ending = Ending {
+            verdict,
+            duration: Duration::from_millis(50),
+            usage: Default::default(),
+            stderr: "oh no\n".into(),
+        };
         self.report(attempt, Progress::Ended(Arc::new(ending)));
     }
 
     fn commit(&mut self, attempt: Attempt) {
         self.end(attempt, Verdict::Committed(Win::default()));
     }
+}
+
+/// Workers have a gibibyte for each slot.
+fn capacity(slots: u32) -> Resources {
+    Resources { cores: slots, memory_bytes: u64::from(slots) << 30 }
 }
 
 fn tasks(attempts: &[Attempt]) -> Vec<(u32, u32)> {
@@ -290,7 +301,16 @@ fn a_new_scheduler_runs_only_what_is_neither_won_nor_running() {
     let (mut script, job) = (Script::new(&[]), JobId(Term(1), 0));
     let attempt = |index| {
         let (id, task) = (AttemptId(Term(1), u64::from(index)), TaskId { stage: Stage::Map, index });
-        Attempt { id, job, shuffle: Shuffle::Workers, task, number: 0, duplicate: false, local: false }
+        Attempt {
+            id,
+            job,
+            shuffle: Shuffle::Workers,
+            task,
+            number: 0,
+            duplicate: false,
+            local: false,
+            allowance: Resources::ONE_CORE,
+        }
     };
     let running = |index| vec![Update { attempt: attempt(index), progress: Progress::Running { asleep: false } }];
     script.admit(job, "ann");
@@ -315,7 +335,16 @@ fn a_new_scheduler_waits_for_workers_that_enrol_slowly() {
     for (index, gap_ms) in (0..).zip([1000, 300, 300, 600, 900, 1500]) {
         assert!(script.pass(gap_ms, true).is_empty());
         let (id, task) = (AttemptId(Term(1), u64::from(index)), TaskId { stage: Stage::Map, index });
-        let attempt = Attempt { id, job, shuffle: Shuffle::Workers, task, number: 0, duplicate: false, local: false };
+        let attempt = Attempt {
+            id,
+            job,
+            shuffle: Shuffle::Workers,
+            task,
+            number: 0,
+            duplicate: false,
+            local: false,
+            allowance: Resources::ONE_CORE,
+        };
         script.enrol(&format!("w{index}"), 2, vec![Update { attempt, progress: Progress::Running { asleep: false } }]);
     }
     assert_eq!(tasks(&script.pass(10_000, true)), [(6, 0)]);

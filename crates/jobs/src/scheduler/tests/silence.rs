@@ -18,7 +18,16 @@ impl Script {
 
     fn apply(&mut self, application: Application) -> Enrolment {
         let (worker, host, addr) = ("w0".parse().unwrap(), "w0".into(), "w0".into());
-        let enrol = Enrol { worker, application, host, addr, slots: 1, term_seen: TERM, held: vec![], shelves: vec![] };
+        let enrol = Enrol {
+            worker,
+            application,
+            host,
+            addr,
+            capacity: capacity(1),
+            term_seen: TERM,
+            held: vec![],
+            shelves: vec![],
+        };
         self.step(|board| board.enrol(enrol))
     }
 }
@@ -237,7 +246,7 @@ fn a_repeated_enrolment_changes_nothing_but_a_restart_loses_what_the_worker_held
 fn an_ending_that_is_told_again_since_our_answer_was_lost_counts_once() {
     let (mut script, attempt, _) = falling_silent();
     let verdict = Verdict::Conflicted(String::new());
-    let ending = Ending { verdict, duration: Duration::ZERO, cpu_ms: 0, stderr: String::new() };
+    let ending = Ending { verdict, duration: Duration::ZERO, usage: Default::default(), stderr: String::new() };
     let progress = Progress::Ended(Arc::new(ending));
     script.report(attempt, progress.clone());
     (0..2).for_each(|_| script.enrol("w0", 1, vec![Update { attempt, progress: progress.clone() }]));
