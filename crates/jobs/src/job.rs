@@ -21,7 +21,7 @@ use std::fmt;
 use bytes::Bytes;
 use pactfs_records::RunIndex;
 use pactfs_types::op::SYSTEM_FOLDER;
-use pactfs_types::{Error, FsPath, Result, User, wire};
+use pactfs_types::{Error, FsPath, InodeId, Result, User, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::Stage;
@@ -30,7 +30,7 @@ use crate::spec::Spec;
 
 /// Begins the note of a [`Win`]. A job may outlive the program that began it, and an index of another format may well
 /// decode, to other offsets.
-const WIN_FORMAT: &[u8] = b"win 1";
+const WIN_FORMAT: &[u8] = b"win 2";
 
 /// One scheduler's unbroken hold on the lease. Each takeover yields a larger one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -72,6 +72,21 @@ pub struct Win {
     pub shelved: Option<Recipe>,
     /// Of a reduce that committed while some runs were not in the filesystem. It changed nothing but its part.
     pub provisional: bool,
+    pub data_read: DataRead,
+}
+
+/// The files that a task opened through `data`, and the links that it read there.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DataRead {
+    Files(Vec<(FsPath, InodeId)>),
+    /// Too many to record, so any change may have been to one of them.
+    TooMany,
+}
+
+impl Default for DataRead {
+    fn default() -> Self {
+        Self::Files(Vec::new())
+    }
 }
 
 impl Win {
@@ -193,7 +208,14 @@ mod tests {
     #[test]
     fn a_win_of_an_older_format_is_refused() {
         let (section_ends, no_samples) = (vec![100u64, 200, 300], Vec::<u8>::new());
-        let older = wire::encode(&(1000u64, 300u64, Some((section_ends, no_samples)), None::<Recipe>, false));
+        let older = wire::encode(&(
+            1000u64,
+            300u64,
+            Some((section_ends, no_samples)),
+            None::<Recipe>,
+            false,
+            DataRead::TooMany,
+        ));
         assert!(Win::from_note(&older).unwrap_err().message.contains("another version"));
 
         let win: Win = wire::decode(&older).unwrap();

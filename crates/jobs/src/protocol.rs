@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use pactfs_records::Split;
 use pactfs_types::{Error, FsPath, NodeName, wire};
 use serde::{Deserialize, Serialize};
@@ -178,6 +179,11 @@ pub enum Input {
     File {
         path: FsPath,
         split: Option<Split>,
+    },
+    /// One line of this file, without its newline.
+    Line {
+        path: FsPath,
+        line: Bytes,
     },
     Shuffle(ReduceInput),
 }

@@ -14,6 +14,8 @@ use crate::{Resources, Stage};
 
 pub const SPEC_BYTES_MAX: usize = 64 << 10;
 const REDUCE_TASKS_MAX: i64 = 10_000;
+/// Of brackets, and of the parts of a dotted key. The parser recurses on their product.
+const NESTING_MAX: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spec {
@@ -45,16 +47,21 @@ pub enum Format {
     FastqInterleaved,
     /// One task for each file, with nothing on stdin.
     Files,
+    /// One task for each file, which gets all of it as it is stored.
+    Bytes,
+    /// One task for each line that is not empty.
+    EachLine,
 }
 
 impl Format {
-    /// What a map's stdin carries, if anything.
+    /// What a map's stdin carries, if it is a split of its file.
     pub fn records(self) -> Option<pactfs_records::Format> {
         match self {
             Self::Lines => Some(pactfs_records::Format::Lines),
             Self::Fastq => Some(pactfs_records::Format::Fastq),
             Self::FastqInterleaved => Some(pactfs_records::Format::FastqInterleaved),
-            Self::Files => None,
+            Self::Bytes => Some(pactfs_records::Format::Bytes),
+            Self::Files | Self::EachLine => None,
         }
     }
 }
@@ -161,10 +168,14 @@ impl Spec {
     }
 
     pub fn parse(text: &str) -> Result<(Self, Lines), Mistake> {
-        let source = Source(text);
+        let source = Source { newlines: text.match_indices('\n').map(|(offset, _)| offset).collect() };
         if text.len() > SPEC_BYTES_MAX {
             let message = "the spec passes 64KiB here; match inputs with globs, and ship long scripts in `files`";
             return Err(Mistake { line: source.line_at(SPEC_BYTES_MAX), message: message.to_owned() });
+        }
+        if let Some(offset) = find_deep_nesting(text) {
+            let message = "keys or brackets are nested more deeply here than any spec needs";
+            return Err(Mistake { line: source.line_at(offset), message: message.to_owned() });
         }
         let written: WrittenSpec = toml::from_str(text).map_err(|error| Mistake {
             line: source.line_at(error.span().map_or(0, |span| span.start)),
@@ -174,9 +185,29 @@ impl Spec {
     }
 }
 
-struct Source<'a>(&'a str);
+/// Where the text first nests beyond [`NESTING_MAX`], if it does.
+fn find_deep_nesting(text: &str) -> Option<usize> {
+    use toml_parser::lexer::TokenKind::*;
+    let (mut brackets, mut dots) = (0usize, 0);
+    let too_deep = toml_parser::Source::new(text).lex().find(|token| {
+        match token.kind() {
+            LeftCurlyBracket | LeftSquareBracket => brackets += 1,
+            RightCurlyBracket | RightSquareBracket => brackets = brackets.saturating_sub(1),
+            Dot => dots += 1,
+            Equals | Comma | Newline => dots = 0,
+            _ => {}
+        }
+        brackets.max(dots) > NESTING_MAX
+    });
+    too_deep.map(|token| token.span().start())
+}
 
-impl Source<'_> {
+/// Checks what was written, and says on which line a mistake is.
+struct Source {
+    newlines: Vec<usize>,
+}
+
+impl Source {
     fn check(&self, written: &WrittenSpec) -> Result<Spec, Mistake> {
         let name = written.name.get_ref();
         if check_name(name).is_err() || name.contains(char::is_control) {
@@ -306,7 +337,7 @@ impl Source<'_> {
     }
 
     fn line_at(&self, offset: usize) -> u32 {
-        1 + self.0.bytes().take(offset).filter(|&byte| byte == b'\n').count() as u32
+        1 + self.newlines.partition_point(|&newline| newline < offset) as u32
     }
 }
 
@@ -341,6 +372,29 @@ mod tests {
         assert_eq!(spec.timeout, Some(Duration::from_secs(6 * 3600)));
         assert_eq!(spec.reduce.map(|reduce| (reduce.tasks, reduce.partition)), Some((20, Partition::Range)));
         assert_eq!(lines.files, [("kmers".to_owned(), 10)]);
+    }
+
+    /// Such a spec once overflowed the stack of the scheduler that parsed it.
+    #[test]
+    fn a_deeply_nested_spec_is_refused() {
+        let opening = format!("{{{}=", ["a"; 79].join("."));
+        check_mistake(&format!("{HEAD}split = {}1{}", opening.repeat(79), "}".repeat(79)), 4, "nested more deeply");
+        // Closing brackets of the wrong kind fool the count, and leave it to the parser's own limit.
+        check_mistake(&format!("{HEAD}split = {}", "{a.a.a.a.a.a.a.a=[}}".repeat(2000)), 4, "");
+        Spec::parse(&format!("{HEAD}map.command = '{0}' # {0}", "[{.".repeat(99))).unwrap();
+    }
+
+    #[test]
+    fn every_key_and_format_is_documented() {
+        let reference = include_str!("../../../docs/reference/job-spec.md");
+        // The refusal of an unknown word lists the known ones.
+        for (text, quote) in [("unknown = 1", ""), ("map.unknown = 1", ""), ("format = 'unknown'", "\"")] {
+            let refusal = Spec::parse(text).unwrap_err().message;
+            for word in refusal.split_once("expected one of").unwrap().1.split('`').skip(1).step_by(2) {
+                let row = format!("\n| `{quote}{word}{quote}` |");
+                assert!(reference.contains(&row), "docs/reference/job-spec.md has no row for `{word}`");
+            }
+        }
     }
 
     #[test]

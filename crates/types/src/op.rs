@@ -231,6 +231,9 @@ pub struct Stat {
     /// Advisory, as is `links`: outside serializability.
     pub mtime_ns: i64,
     pub links: u32,
+    /// The last batch that changed a file's bytes or a folder's names since it was made. Like `mtime_ns` it is the
+    /// newest whatever the snapshot, but nobody can set it, so it tells whether anything has changed since a position.
+    pub changed: Position,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

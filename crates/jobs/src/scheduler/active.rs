@@ -15,9 +15,11 @@ use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 
 use super::board::{Board, Now, TICK};
+use super::budget::{Budget, Reservation};
 use super::ledger::{Ledger, Named, persist, rehearse_publication};
+use super::plan::{MapTask, Planner};
 use super::progress::{Chore, JobProgress, Phase};
-use super::{lease, plan};
+use super::{inputs, lease};
 use crate::job::{Job, JobId, Term};
 use crate::protocol::Refusal;
 use crate::shuffle::{Routes, Shuffle};
@@ -46,6 +48,9 @@ pub(super) struct Active {
     /// Each has a session, which costs a commit to open, so they are kept.
     submitters: Mutex<FxHashMap<User, Client>>,
     jobs_made: AtomicU64,
+    budget: Arc<Budget>,
+    /// Of the jobs that have been planned.
+    reservations: Mutex<FxHashMap<JobId, Reservation>>,
     contact: Mutex<Contact>,
     /// Closes when the term ends.
     term_lasts: watch::Receiver<()>,
@@ -77,6 +82,8 @@ impl Active {
             board: Mutex::new(Board::new(term, now(host))),
             submitters: Mutex::default(),
             jobs_made: AtomicU64::new(0),
+            budget: Arc::default(),
+            reservations: Mutex::default(),
             contact: Mutex::new(Contact { lease_seen: host.now(), stall_ended: host.now() }),
             term_lasts,
         });
@@ -254,8 +261,13 @@ impl Active {
             }
         };
         let submitter = self.submitter(user);
+        let (mut found, mut room) = (inputs::Found::new(), self.budget.reserve(&user.name).await);
         for (input, &line) in spec.input.iter().zip(&lines.input) {
-            plan::expand(&submitter, input).await.map_err(blame(line))?;
+            match inputs::expand(&submitter, input, &mut found, &mut room).await {
+                // Its mistakes will show when there is room to plan it.
+                Err(_) if room.was_turned_down() => break,
+                expanded => expanded.map_err(blame(line))?,
+            }
         }
         rehearse_publication(&submitter, spec).await.map_err(blame(lines.output))
     }
@@ -276,7 +288,7 @@ impl Active {
     }
 
     async fn prepare(self: &Arc<Self>, job: &Job, inherited: bool) -> Result<()> {
-        let maps = plan::plan(&self.submitter(&job.user), job).await?;
+        let (maps, room) = self.plan(job).await?;
         let (mut wins, mut timeline, mut after) = (Vec::new(), Vec::new(), None);
         if inherited {
             wins = self.ledger.standing_wins(&self.submitter(&job.user), job).await?;
@@ -289,8 +301,35 @@ impl Active {
                 }
             }
         }
-        self.step(|board| board.change_job(job.id, |job| job.install_plan(maps, wins, timeline)));
+        self.step(|board| {
+            if board.jobs.contains_key(&job.id) {
+                self.reservations.lock().insert(job.id, room);
+            }
+            board.change_job(job.id, |job| job.install_plan(maps, wins, timeline));
+        });
         Ok(())
+    }
+
+    /// Waits for room in the budget, however long.
+    async fn plan(&self, job: &Job) -> Result<(Vec<MapTask>, Reservation)> {
+        let submitter = &self.submitter(&job.user);
+        self.reservations.lock().remove(&job.id);
+        loop {
+            let mut room = self.budget.reserve(&job.user.name).await;
+            let files = submitter.at(&job.pin);
+            let mut planner = Planner { host: &self.host, submitter, files, spec: &job.spec, room: &mut room };
+            let planned = async {
+                let found = planner.find_inputs().await?;
+                let mut maps = planner.cut(&found).await?;
+                planner.find_hosts(&mut maps).await.map(|()| maps)
+            };
+            let planned = planned.await;
+            room.end_planning();
+            if !room.was_turned_down() {
+                return planned.map(|maps| (maps, room));
+            }
+            room.wait_for_room().await;
+        }
     }
 
     async fn do_chore(self: Arc<Self>, job: Arc<Job>, chore: Chore) {
@@ -344,6 +383,7 @@ impl Active {
                 announce(board, verdict);
             }
             board.remove(job.id);
+            self.reservations.lock().remove(&job.id);
         });
         Ok(())
     }

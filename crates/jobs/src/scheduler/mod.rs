@@ -4,15 +4,17 @@
 //! |---|---|
 //! | `lease` | who is active |
 //! | `ledger` | the transactions that make, publish and retire a job |
-//! | `plan` | cutting the input into tasks |
+//! | `inputs`, `plan`, `budget` | finding the input and cutting it into tasks, in bounded memory |
 //! | `board`, with `progress`, `fleet`, `pulse`, `grace`, `crew`, `whereabouts` and `stragglers` | all decisions, with no I/O |
 //! | `active`, `service` | one term: its timers, chores and answers |
 
 mod active;
 mod board;
+mod budget;
 mod crew;
 mod fleet;
 mod grace;
+mod inputs;
 mod lease;
 mod ledger;
 mod plan;

@@ -1,177 +1,197 @@
-//! From a spec's `input` to its map tasks.
+//! Input splitting: from a job's input files to its map tasks.
 //!
-//! A plan is made at the job's pin with the submitter's rights, so every scheduler makes the same one, and none is stored.
+//! A plan is made at the job's pin with the submitter's rights, so every scheduler makes the same one.
 
-use std::collections::BTreeMap;
+use std::io::{self, Write};
 use std::sync::Arc;
 
-use glob::{MatchOptions, Pattern};
+use bytes::Bytes;
 use pactfs_client::{Client, FileRange, Files};
+use pactfs_host::Host;
 use pactfs_records::{HEAD_BYTES, Split, plan_splits};
-use pactfs_types::op::{Answer, Detail, Kind, Op, Stat};
-use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Result};
+use pactfs_types::op::{Answer, Op};
+use pactfs_types::{Error, FsPath, Result};
 use rustc_hash::FxHashMap;
 
-use crate::job::Job;
+use super::budget::{Reservation, weight};
+use super::inputs::{self, Found};
+use crate::protocol::Input;
+use crate::spec::{Format, Spec};
 
-pub(super) const TASKS_MAX: u32 = 2_000_000;
 /// How many files or splits are asked about in one request.
 const BATCH: usize = 256;
-/// By how many paths a glob may reach one folder.
-const WAYS_MAX: usize = 64;
-/// As in the shell, `*` does not match a leading dot.
-const MATCHING: MatchOptions =
-    MatchOptions { case_sensitive: true, require_literal_separator: true, require_literal_leading_dot: true };
+/// Of a file in the format `each-line`, packed or not. The scheduler reads it whole.
+const LIST_BYTES_MAX: usize = 32 << 20;
+/// Half of the longest variable that Linux gives to a process.
+const LINE_BYTES_MAX: usize = 64 << 10;
 
 pub(super) struct MapTask {
     pub path: FsPath,
-    pub split: Option<Split>,
+    pub part: Part,
+    /// The stored size of its input, or zero if that says nothing of its work.
+    pub bytes: u64,
     /// The machines that hold most of its input. Only a hint, so it may differ from plan to plan.
     pub hosts: Vec<Arc<str>>,
 }
 
-/// Files and their sizes.
-type Found = BTreeMap<FsPath, u64>;
+/// What a map gets of its file.
+pub(super) enum Part {
+    Name,
+    Split(Split),
+    /// Without its newline.
+    Line(Bytes),
+}
 
-pub(super) async fn plan(submitter: &Client, job: &Job) -> Result<Vec<MapTask>> {
-    let (pinned, mut found) = (submitter.at(&job.pin), Found::new());
-    for input in &job.spec.input {
-        found.append(&mut expand(&pinned, input).await?);
-        check_count(found.len())?;
+impl MapTask {
+    fn new(path: &FsPath, part: Part, bytes: u64) -> Self {
+        Self { path: path.clone(), part, bytes, hosts: Vec::new() }
     }
-    let Some(format) = job.spec.format.records() else {
-        return Ok(found.into_keys().map(|path| MapTask { path, split: None, hosts: Vec::new() }).collect());
-    };
-    let split_bytes = match job.spec.split_bytes {
-        Some(bytes) => bytes,
-        None => submitter.layout().await?.block_bytes.into(),
-    };
-    let mut tasks = Vec::new();
-    for files in Vec::from_iter(found).chunks(BATCH) {
-        let large = files.iter().filter(|(_, size)| *size > split_bytes);
-        let heads = large.map(|(path, _)| FileRange { path: path.clone(), offset: 0, length: HEAD_BYTES as u64 });
-        let heads = Vec::from_iter(heads);
-        let mut heads = if heads.is_empty() { Vec::new() } else { pinned.read_many(&heads).await? }.into_iter();
-        for (path, size) in files {
-            let head = if *size > split_bytes { heads.next().transpose()? } else { None };
-            let splits = plan_splits(format, *size, split_bytes, &head.unwrap_or_default());
-            check_count(tasks.len().saturating_add(splits.len()))?;
-            tasks.extend(splits.map(|split| MapTask { path: path.clone(), split: Some(split), hosts: Vec::new() }));
+
+    pub fn input(&self) -> Input {
+        let path = self.path.clone();
+        match &self.part {
+            Part::Name => Input::File { path, split: None },
+            Part::Split(split) => Input::File { path, split: Some(*split) },
+            Part::Line(line) => Input::Line { path, line: line.clone() },
         }
     }
-    find_hosts(submitter, &pinned, &mut tasks).await?;
-    Ok(tasks)
+
+    /// Its input, for a message.
+    pub fn describe(&self) -> String {
+        match &self.part {
+            Part::Split(split) if split.end - split.start < split.file_bytes => {
+                format!("bytes {} to {} of {}", split.start, split.end, self.path)
+            }
+            Part::Line(line) => format!("the line \"{:.100}\" of {}", String::from_utf8_lossy(line), self.path),
+            Part::Split(_) | Part::Name => self.path.to_string(),
+        }
+    }
 }
 
-fn check_count(tasks: usize) -> Result<()> {
-    if tasks > TASKS_MAX as usize {
-        return Err(Error::invalid(format!("the job has over {TASKS_MAX} maps; raise `split`, or divide the input")));
-    }
-    Ok(())
+/// Reads a job's input, as `files` shows it.
+pub(super) struct Planner<'a> {
+    pub host: &'a Host,
+    pub submitter: &'a Client,
+    pub files: Files,
+    pub spec: &'a Spec,
+    pub room: &'a mut Reservation,
 }
 
-async fn find_hosts(client: &Client, pinned: &Files, tasks: &mut [MapTask]) -> Result<()> {
-    let datanodes = client.datanodes().await?;
-    let hosts: FxHashMap<_, Arc<str>> = datanodes.iter().map(|node| (node.name, node.host[..].into())).collect();
-    if let Some(first) = hosts.values().next().filter(|first| hosts.values().all(|host| host == *first)) {
-        tasks.iter_mut().for_each(|task| task.hosts.push(first.clone()));
-        return Ok(());
+impl Planner<'_> {
+    pub async fn find_inputs(&mut self) -> Result<Found> {
+        let mut found = Found::new();
+        for input in &self.spec.input {
+            inputs::expand(&self.files, input, &mut found, self.room).await?;
+        }
+        Ok(found)
     }
-    for tasks in tasks.chunks_mut(BATCH) {
-        let middle = |task: &MapTask| task.split.map_or(0, |split| split.start.midpoint(split.end));
-        let steps =
-            tasks.iter().map(|task| vec![Op::Locate { path: task.path.clone(), offset: middle(task), length: 1 }]);
-        for (answers, task) in pinned.run_steps(steps.collect()).await?.into_iter().zip(tasks) {
-            if let [Answer::Located(located)] = &answers?[..] {
-                let holders = located.blocks.iter().flat_map(|block| &block.datanodes);
-                task.hosts = holders.filter_map(|datanode| hosts.get(datanode).cloned()).collect();
+
+    /// The tasks, in the order of their files. The reservation is left at what the job needs while it runs.
+    pub async fn cut(&mut self, found: &Found) -> Result<Vec<MapTask>> {
+        self.room.shrink_to(found.keys().map(|path| weight(path.as_str().len())).sum());
+        self.room.grow(self.spec.reduce.as_ref().map_or(0, |reduce| reduce.tasks as usize))?;
+        match (self.spec.format, self.spec.format.records()) {
+            (Format::EachLine, _) => self.cut_into_lines(found).await,
+            (_, Some(format)) => self.cut_into_splits(found, format).await,
+            (_, None) => Ok(found.iter().map(|(path, file)| MapTask::new(path, Part::Name, file.size)).collect()),
+        }
+    }
+
+    async fn cut_into_splits(&mut self, found: &Found, format: pactfs_records::Format) -> Result<Vec<MapTask>> {
+        let split_bytes = match self.spec.split_bytes {
+            _ if format == pactfs_records::Format::Bytes => u64::MAX,
+            Some(bytes) => bytes,
+            None => self.submitter.layout().await?.block_bytes.into(),
+        };
+        let mut tasks = Vec::new();
+        for files in Vec::from_iter(found).chunks(BATCH) {
+            let large = files.iter().filter(|(_, file)| file.size > split_bytes);
+            let head = |path: &FsPath| FileRange { path: path.clone(), offset: 0, length: HEAD_BYTES as u64 };
+            let heads = Vec::from_iter(large.map(|(path, _)| head(path)));
+            let mut heads = if heads.is_empty() { Vec::new() } else { self.files.read_many(&heads).await? }.into_iter();
+            for (path, file) in files {
+                let head = if file.size > split_bytes { heads.next().transpose()? } else { None };
+                let splits = plan_splits(format, file.size, split_bytes, &head.unwrap_or_default());
+                // The first was reserved with its file.
+                self.room.grow((splits.len() - 1).saturating_mul(weight(path.as_str().len())))?;
+                tasks.extend(splits.map(|split| MapTask::new(path, Part::Split(split), split.end - split.start)));
             }
         }
+        Ok(tasks)
     }
-    Ok(())
-}
 
-/// The files that one `input` stands for: at least one.
-pub(super) async fn expand(files: &Files, input: &FsPath) -> Result<Found> {
-    // A name that exists means itself, even if it looks like a glob.
-    let mut unvisited = match stat(files, input).await? {
-        Some(stat) => vec![(input.clone(), stat)],
-        None => match_glob(files, input).await?,
-    };
-    let mut found = Found::new();
-    while let Some((path, stat)) = unvisited.pop() {
-        if stat.kind == Kind::Dir {
-            unvisited.extend(children(files, &path, |_| true, false).await?);
-        } else {
-            found.insert(path, stat.size);
-            check_count(found.len())?;
-        }
-    }
-    if found.is_empty() {
-        return Err(Error::not_found(format!("the input {input} matches no file")));
-    }
-    Ok(found)
-}
-
-async fn match_glob(files: &Files, glob: &FsPath) -> Result<Vec<(FsPath, Stat)>> {
-    let mut matches = vec![(FsPath::root(), files.stat(&FsPath::root()).await?)];
-    for part in glob.names() {
-        let pattern =
-            Pattern::new(part).map_err(|why| Error::invalid(format!("{glob} is a mistaken glob: {}", why.msg)))?;
-        let mut folders = std::mem::take(&mut matches);
-        // Without this, each `**` or each turn round a loop of links would multiply the matches.
-        let mut ways_to: FxHashMap<InodeId, Vec<FsPath>> = FxHashMap::default();
-        while let Some((folder, folder_stat)) = folders.pop() {
-            if folder_stat.kind != Kind::Dir {
-                continue;
-            }
-            match ways_to.entry(folder_stat.inode).or_default() {
-                ways if ways.contains(&folder) => continue,
-                ways if ways.len() == WAYS_MAX => {
-                    return Err(Error::invalid(format!(
-                        "{glob} reaches one folder through too many links, as {folder}"
-                    )));
+    async fn cut_into_lines(&mut self, found: &Found) -> Result<Vec<MapTask>> {
+        let mut tasks = Vec::new();
+        for path in found.keys() {
+            let stored = self.files.read_range(path, 0, LIST_BYTES_MAX as u64 + 1).await?;
+            let text = self.host.blocking(move || unpack(&stored)).await;
+            let text = text.map_err(|why| Error::invalid(format!("{path} cannot be a list of tasks: {why}")))?;
+            let lines = text.split(|&byte| byte == b'\n').map(|line| line.strip_suffix(b"\r").unwrap_or(line));
+            for (number, line) in (1..).zip(lines).filter(|(_, line)| !line.is_empty()) {
+                if line.len() > LINE_BYTES_MAX {
+                    return Err(Error::invalid(format!("line {number} of {path} is longer than 64KiB")));
                 }
-                ways => ways.push(folder.clone()),
-            }
-            if part == "**" {
-                folders.extend(children(files, &folder, |name| !name.starts_with('.'), false).await?);
-                matches.push((folder, folder_stat));
-            } else if part.contains(['*', '?', '[']) {
-                matches.extend(children(files, &folder, |name| pattern.matches_with(name, MATCHING), true).await?);
-            } else {
-                let path = folder.join(part)?;
-                matches.extend(stat(files, &path).await?.map(|stat| (path, stat)));
+                self.room.grow(weight(path.as_str().len() + line.len()))?;
+                tasks.push(MapTask::new(path, Part::Line(Bytes::copy_from_slice(line)), 0));
             }
         }
+        if tasks.is_empty() {
+            return Err(Error::invalid("the input has no line that is not empty, so there is no task"));
+        }
+        Ok(tasks)
     }
-    Ok(matches)
-}
 
-/// A link stands for what it points at. A walk of a whole tree leaves out links to folders, which could form a loop.
-async fn children(
-    files: &Files,
-    folder: &FsPath,
-    is_wanted: impl Fn(&str) -> bool,
-    linked_folders: bool,
-) -> Result<Vec<(FsPath, Stat)>> {
-    let mut children = Vec::new();
-    for entry in files.list(folder, Detail::Stats).await? {
-        if is_wanted(&entry.name) {
-            let path = folder.join(&entry.name)?;
-            let stat = match entry.kind {
-                Kind::Symlink => stat(files, &path).await?.filter(|target| linked_folders || target.kind != Kind::Dir),
-                Kind::File | Kind::Dir => entry.stat,
+    pub async fn find_hosts(&self, tasks: &mut [MapTask]) -> Result<()> {
+        if self.spec.format == Format::EachLine {
+            return Ok(());
+        }
+        let datanodes = self.submitter.datanodes().await?;
+        let hosts: FxHashMap<_, Arc<str>> = datanodes.iter().map(|node| (node.name, node.host[..].into())).collect();
+        if let Some(first) = hosts.values().next().filter(|first| hosts.values().all(|host| host == *first)) {
+            tasks.iter_mut().for_each(|task| task.hosts = vec![first.clone()]);
+            return Ok(());
+        }
+        for tasks in tasks.chunks_mut(BATCH) {
+            let middle = |task: &MapTask| match task.part {
+                Part::Split(split) => split.start.midpoint(split.end),
+                Part::Name | Part::Line(_) => task.bytes / 2,
             };
-            children.extend(stat.map(|stat| (path, stat)));
+            let locate = |task: &MapTask| vec![Op::Locate { path: task.path.clone(), offset: middle(task), length: 1 }];
+            let steps = tasks.iter().map(locate).collect();
+            for (answers, task) in self.files.run_steps(steps).await?.into_iter().zip(tasks) {
+                // A task that is given only a name need not be able to read the file.
+                if let Ok([Answer::Located(located)]) = answers.as_deref() {
+                    let holders = located.blocks.iter().flat_map(|block| &block.datanodes);
+                    task.hosts = holders.filter_map(|datanode| hosts.get(datanode).cloned()).collect();
+                }
+            }
         }
+        Ok(())
     }
-    Ok(children)
 }
 
-async fn stat(files: &Files, path: &FsPath) -> Result<Option<Stat>> {
-    match files.stat(path).await {
-        Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(None),
-        found => found.map(Some),
+/// The text of a file of lines, which may be gzipped.
+fn unpack(mut stored: &[u8]) -> Result<Vec<u8>, String> {
+    struct Bounded(Vec<u8>);
+
+    impl Write for Bounded {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            if self.0.len() + bytes.len() > LIST_BYTES_MAX {
+                return Err(io::ErrorKind::FileTooLarge.into());
+            }
+            self.0.write(bytes)
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    let (file_bytes, mut text) = (stored.len() as u64, Bounded(Vec::new()));
+    let whole = Split { start: 0, end: file_bytes, file_bytes, bgzf: false };
+    match whole.copy_records(pactfs_records::Format::Lines, &mut stored, &mut text) {
+        Ok(_) => Ok(text.0),
+        Err(pactfs_records::Error::Malformed(why)) if file_bytes <= LIST_BYTES_MAX as u64 => Err(why),
+        Err(_) => Err(r#"it is longer than 32MiB; for data, use format = "lines""#.to_owned()),
     }
 }

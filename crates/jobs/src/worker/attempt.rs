@@ -8,6 +8,7 @@
 
 use std::ffi::OsString;
 use std::io::PipeReader;
+use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::chown;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -197,6 +198,10 @@ impl Attempt {
                 })
                 .await
             }
+            (Input::Line { line, .. }, _) => {
+                let line = [&line[..], b"\n"].concat();
+                Feed::start(move |_, stdin| stdin.write_all(&line).map_err(pactfs_records::Error::Write)).await
+            }
             (Input::Shuffle(input), _) => {
                 let depot = self.shop.depot.clone();
                 Feed::start(move |runtime, stdin| {
@@ -295,8 +300,11 @@ impl Attempt {
         set("PACTFS_TASK", attempt.task.index.to_string().into());
         set("PACTFS_CORES", attempt.allowance.cores.to_string().into());
         set("PACTFS_ATTEMPT", setting.number.to_string().into());
-        if let Input::File { path, .. } = &self.assignment.input {
+        if let Input::File { path, .. } | Input::Line { path, .. } = &self.assignment.input {
             set("PACTFS_INPUT", path.to_string().into());
+        }
+        if let Input::Line { line, .. } = &self.assignment.input {
+            set("PACTFS_LINE", OsString::from_vec(line.to_vec()));
         }
         if setting.account.is_some() {
             set("HOME", folder.into());

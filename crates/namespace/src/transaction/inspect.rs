@@ -26,7 +26,8 @@ impl Transaction {
         // The count is the newest, not the snapshot's, and a path has just led here.
         let links =
             activity.links.saturating_add_signed(touch.map_or(0, |touch| touch.links)).clamp(1, u32::MAX.into());
-        Stat { inode: id, kind, size, mode, owner, group, copies, target, mtime_ns, links: links as u32 }
+        let (links, changed) = (links as u32, activity.changed);
+        Stat { inode: id, kind, size, mode, owner, group, copies, target, mtime_ns, links, changed }
     }
 
     pub(super) fn list(&mut self, path: &FsPath, after: Option<&str>, limit: u32, detail: Detail) -> Result<Listing> {

@@ -17,12 +17,13 @@ use std::os::unix::fs::FileExt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Result;
+use crate::{Error, Result};
 use text::Text;
 
 /// How much of a file's beginning [`plan_splits`] wants to see.
 pub const HEAD_BYTES: usize = 16 << 10;
 
+const PIECE_BYTES: usize = 64 << 10;
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 
 /// What a record is.
@@ -36,6 +37,8 @@ pub enum Format {
     Fastq,
     /// Two FASTQ records, the mates of a pair.
     FastqInterleaved,
+    /// A whole file as it is stored, neither unpacked nor split.
+    Bytes,
 }
 
 /// A file that can be read at any offset.
@@ -79,6 +82,7 @@ pub fn plan_splits(
 ) -> impl ExactSizeIterator<Item = Split> + use<> {
     let bgzf = file_bytes > split_bytes && bgzf::block_bytes(head).is_some();
     let stays_whole = file_bytes <= split_bytes
+        || format == Format::Bytes
         || (head.starts_with(&GZIP_MAGIC) && !bgzf)
         || (format == Format::FastqInterleaved && !fastq::names_show_pairs(&text::unpack_head(head)));
     let step = if stays_whole { file_bytes } else { split_bytes }.max(1);
@@ -92,13 +96,25 @@ impl Split {
     /// Writes this split's records, unpacked, to `out` in large pieces, and returns how many bytes that was.
     /// A last line that lacks its newline gets one. After an error, `out` may have received some of the records.
     pub fn copy_records(&self, format: Format, source: &mut dyn ReadAt, out: &mut dyn Write) -> Result<u64> {
+        let copy = match format {
+            Format::Lines => lines::copy,
+            Format::Fastq => fastq::copy_reads,
+            Format::FastqInterleaved => fastq::copy_pairs,
+            Format::Bytes => return self.copy_stored(source, out),
+        };
         let mut text = Text::open(*self, source, out)?;
-        match format {
-            Format::Lines => lines::copy(&mut text, self)?,
-            Format::Fastq => fastq::copy_reads(&mut text, self)?,
-            Format::FastqInterleaved => fastq::copy_pairs(&mut text, self)?,
-        }
+        copy(&mut text, self)?;
         text.finish()
+    }
+
+    fn copy_stored(&self, source: &mut dyn ReadAt, out: &mut dyn Write) -> Result<u64> {
+        let mut buffer = vec![0; PIECE_BYTES];
+        for offset in (self.start..self.end).step_by(PIECE_BYTES) {
+            let piece = &mut buffer[..(self.end - offset).min(PIECE_BYTES as u64) as usize];
+            source.read_exact_at(offset, piece).map_err(Error::Read)?;
+            out.write_all(piece).map_err(Error::Write)?;
+        }
+        Ok(self.end - self.start)
     }
 
     fn is_whole_file(&self) -> bool {

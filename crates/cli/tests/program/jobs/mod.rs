@@ -6,6 +6,7 @@ mod courier;
 mod crashes;
 mod cut_links;
 mod endings;
+mod inputs;
 mod lost_runs;
 mod rig;
 mod rights;

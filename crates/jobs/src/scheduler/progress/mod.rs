@@ -23,8 +23,9 @@ use pactfs_records::RunIndex;
 use pactfs_types::NodeName;
 use tokio::sync::watch;
 
+use super::budget::TASKS_MAX;
 use super::crew::Crew;
-use super::plan::{MapTask, TASKS_MAX};
+use super::plan::MapTask;
 use super::whereabouts::Whereabouts;
 use crate::job::{AttemptId, Job, TaskId, Win};
 use crate::protocol::Input;
@@ -262,10 +263,7 @@ impl JobProgress {
     pub fn input(&mut self, task: TaskId) -> Input {
         match task.stage {
             Stage::Setup => Input::Nothing,
-            Stage::Map => {
-                let map = &self.maps[task.index as usize];
-                Input::File { path: map.path.clone(), split: map.split }
-            }
+            Stage::Map => self.maps[task.index as usize].input(),
             Stage::Reduce => {
                 let routes = self.routes.as_ref().expect("routed before reducing");
                 Input::Shuffle(routes.input(task.index, self.runs.directory()))

@@ -11,7 +11,6 @@ use crate::Stage;
 use crate::job::TaskId;
 use crate::scheduler::crew::Place;
 use crate::scheduler::fleet::Worker;
-use crate::scheduler::plan::MapTask;
 use crate::shuffle::Shuffle;
 
 #[derive(Default)]
@@ -95,9 +94,8 @@ impl JobProgress {
         }
         let task = self.task(id);
         if let Some((_, why)) = task.last_failure.clone().filter(|_| !task.won && task.failures.len() >= failures_max) {
-            self.phase = Phase::Ending;
             let times = if failures_max == 1 { "once".to_owned() } else { format!("{failures_max} times") };
-            return Some(Chore::Fail(format!("{} failed {times}; the last attempt {why}", self.describe(id))));
+            return self.fail_task(id, &format!("failed {times}; the last attempt {why}"));
         }
         let is_doubted = !task.doubted.is_empty();
         if running && is_doubted {
@@ -109,13 +107,16 @@ impl JobProgress {
         None
     }
 
+    /// The task will get no more attempts. `why` reads on from its name.
+    pub fn fail_task(&mut self, task: TaskId, why: &str) -> Option<Chore> {
+        self.phase = Phase::Ending;
+        Some(Chore::Fail(format!("{} {why}", self.describe(task))))
+    }
+
     fn describe(&self, task: TaskId) -> String {
         let name = format!("{} task {}", task.stage, task.index);
         match self.maps.get(task.index as usize).filter(|_| task.stage == Stage::Map) {
-            Some(MapTask { path, split: Some(split), .. }) if split.end - split.start < split.file_bytes => {
-                format!("{name} (bytes {} to {} of {path})", split.start, split.end)
-            }
-            Some(MapTask { path, .. }) => format!("{name} ({path})"),
+            Some(map) => format!("{name} ({})", map.describe()),
             None => name,
         }
     }

@@ -205,7 +205,8 @@ fn a_duplicate_that_failed_is_not_held_against_a_task_whose_win_is_revoked() {
     script.commit(first);
     let JobProgress { job, unsaved, .. } = &script.board.jobs[&JOB];
     let (job, timeline) = (Job { shuffle: Shuffle::Filesystem, ..Job::clone(job) }, unsaved.clone());
-    let map = MapTask { path: "/in".parse().unwrap(), split: None, hosts: vec![] };
+    let map =
+        MapTask { path: "/in".parse().unwrap(), part: crate::scheduler::plan::Part::Name, bytes: 0, hosts: vec![] };
     script.step(|board| board.readmit(Arc::new(job)));
     script.step(|board| board.change_job(JOB, |job| job.install_plan(vec![map], vec![], timeline)));
 

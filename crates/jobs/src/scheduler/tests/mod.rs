@@ -11,7 +11,7 @@ use pactfs_types::{NodeName, User};
 use rustc_hash::FxHashMap;
 
 use super::board::{Board, Now, TICK};
-use super::plan::MapTask;
+use super::plan::{MapTask, Part};
 use super::progress::Chore;
 use crate::job::{AttemptId, Job, JobId, TaskId, Term, Win};
 use crate::protocol::{
@@ -98,7 +98,8 @@ impl Script {
     fn plan(&mut self, id: JobId, maps: u32, won: &[u32]) {
         let map = |n| MapTask {
             path: format!("/in/{n}").parse().unwrap(),
-            split: None,
+            part: Part::Name,
+            bytes: 0,
             hosts: vec![format!("w{}", n % 2).into()],
         };
         let wins = won.iter().map(|&index| (TaskId { stage: Stage::Map, index }, Win::default())).collect();
