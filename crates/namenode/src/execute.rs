@@ -307,7 +307,7 @@ impl Coordinator {
             if may_lose {
                 return Verdict::Lost;
             }
-            self.turns.note_loss(txn, &progress.losses, transaction.contested(draft));
+            self.turns.note_loss(txn, &progress.losses, transaction, draft);
         }
         match committed {
             Ok(()) => ledger::record(draft, txn, true, self.served_time()),

@@ -13,7 +13,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use futures::channel::oneshot;
-use pactfs_namespace::{Contested, Transaction};
+use pactfs_namespace::{Contested, Draft, Transaction};
 use pactfs_replica::Deposed;
 use pactfs_types::TxnId;
 use parking_lot::Mutex;
@@ -77,9 +77,14 @@ impl HeldBack {
 }
 
 impl Turns {
-    /// Remembers that `txn`, which came after `earlier` losses, has lost on `rows`.
-    pub fn note_loss(&self, txn: TxnId, earlier: &Losses, rows: impl Iterator<Item = Contested>) {
-        let rows = rows.chain(earlier.rows.iter().cloned()).take(ROWS_MAX).collect();
+    /// Remembers that `txn`, which came after `earlier` losses, has lost again.
+    pub fn note_loss(&self, txn: TxnId, earlier: &Losses, transaction: &Transaction, draft: &Draft) {
+        let rows = transaction
+            .contested(draft, ROWS_MAX)
+            .into_iter()
+            .chain(earlier.rows.iter().cloned())
+            .take(ROWS_MAX)
+            .collect();
         let Losers { losses, oldest_first } = &mut *self.losers.lock();
         if oldest_first.len() == LOSERS_MAX {
             losses.remove(&oldest_first.pop_front().expect("it is full"));

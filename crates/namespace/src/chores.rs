@@ -85,6 +85,7 @@ impl Draft {
         let entries: Vec<(Key, Entry)> = self.view().scan(Entry::after(folder, after)).take(budget).collect();
         for (key, entry) in &entries {
             self.remove(key.clone());
+            self.authors.forget(key);
             match self.view().activity(entry.inode) {
                 Activity { links: 1, .. } => self.discard(*entry),
                 linked => self.set(Activity::key(entry.inode), &Activity { links: linked.links - 1, ..linked }),

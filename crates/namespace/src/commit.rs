@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use pactfs_types::config::{BLOCK_BYTES_MIN, COPIES_MIN};
 use pactfs_types::op::Kind;
@@ -14,7 +15,7 @@ use crate::extents::{ExtentRow, StoredExtent};
 use crate::key::{Key, Table};
 use crate::rows::{Activity, Entry, Inode, add, size_key};
 use crate::sequencer::Draft;
-use crate::transaction::{Content, Patch, Touch, Transaction};
+use crate::transaction::{Content, Merge, Patch, Touch, Transaction};
 
 /// The most that one commit adds to [`Draft::bytes`]. A batch must be sealed while it has room for this much.
 pub const COMMIT_BYTES_MAX: usize = 24 << 20;
@@ -54,9 +55,7 @@ impl Draft {
     /// `blocks` must include those that [`Transaction::blocks_named`] lists; the copies of any that turn out unused
     /// are doomed. The caller has checked their receipts, and that the transaction is open and has never committed.
     pub fn commit(&mut self, transaction: &Transaction, blocks: &[NewBlock]) -> Result<()> {
-        if transaction.has_writes() {
-            transaction.validate(self)?;
-        }
+        let merge = if transaction.has_writes() { transaction.validate(self)? } else { Merge::default() };
         self.check_last_links(transaction)?;
         let blocks: NewBlocks<'_> = blocks.iter().map(|block| (block.index, block)).collect();
         let mut files = BTreeMap::new();
@@ -69,9 +68,10 @@ impl Draft {
         }
         let named_pins = self.count_named_pins(transaction)?;
 
-        if !self.change_within(COMMIT_BYTES_MAX, |draft| draft.apply(transaction, &files, &blocks)) {
+        if !self.change_within(COMMIT_BYTES_MAX, |draft| draft.apply(transaction, &merge, &files, &blocks)) {
             return Err(Error::no_space(too_large(transaction.id())));
         }
+        self.note_author(transaction, &merge);
         if let Some(count) = named_pins {
             self.counters.named_pins = count;
             let changes = transaction.writes.rows.rows.range(Key::new(Table::NamedPin).all());
@@ -80,21 +80,36 @@ impl Draft {
         Ok(())
     }
 
-    fn apply(&mut self, transaction: &Transaction, files: &BTreeMap<InodeId, FileChange<'_>>, blocks: &NewBlocks<'_>) {
-        for (key, value) in &transaction.writes.rows.rows {
-            self.write(key.clone(), value.clone());
+    fn apply(
+        &mut self,
+        transaction: &Transaction,
+        merge: &Merge,
+        files: &BTreeMap<InodeId, FileChange<'_>>,
+        blocks: &NewBlocks<'_>,
+    ) {
+        for (key, value) in transaction.rows(merge) {
+            self.write(key, value.clone());
         }
         let mut references = References::default();
         for block in blocks.values() {
             references.admit(BlockId { txn: transaction.id(), index: block.index }, block);
         }
-        for (&inode, touch) in transaction.writes.touches.iter().filter(|(inode, _)| !transaction.discarded(**inode)) {
+        for (inode, touch) in transaction.touches(merge) {
             let fragments = files.get(&inode).map_or(0, |change| self.apply_file(inode, change, &mut references));
-            self.merge_activity(inode, touch, fragments, transaction.made(inode));
+            self.merge_activity(inode, &touch, fragments, transaction.made(inode));
         }
         for file in self.settle(references) {
             self.queue_fragmented(file);
         }
+    }
+
+    fn note_author(&mut self, transaction: &Transaction, merge: &Merge) {
+        let writer = Arc::new(transaction.writer());
+        // Nobody can have read the rows of a new inode. But a rival's merge may meet a name in a new folder.
+        let is_new = |key: &Key| key.is_in(Table::Inode) && transaction.made(key.parts().take());
+        let rows = transaction.rows(merge).map(|(key, _)| key).filter(|key| !is_new(key));
+        let changed = transaction.touches(merge).filter(|(inode, touch)| touch.changed && !transaction.made(*inode));
+        rows.chain(changed.map(|(inode, _)| Activity::key(inode))).for_each(|key| self.authors.note(&key, &writer));
     }
 
     fn prepare_file<'t>(

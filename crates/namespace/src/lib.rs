@@ -8,6 +8,7 @@
 //! Everything here is synchronous and deterministic. It reads no clock, and does no I/O but reading the store.
 
 mod audit;
+mod authors;
 mod blocks;
 mod chores;
 mod commit;
@@ -15,6 +16,7 @@ mod compaction;
 mod extent_cache;
 mod extents;
 mod key;
+mod latest;
 mod rows;
 mod sequencer;
 mod snapshot;
@@ -27,6 +29,7 @@ pub use commit::COMMIT_BYTES_MAX;
 pub use compaction::{Fragmented, Plan, Run};
 pub use extents::Extent;
 pub use key::{Key, KeyPart, Parts, Table};
+pub use latest::Lookout;
 pub use rows::Counters;
 pub use sequencer::{Draft, Sequencer};
 pub use snapshot::Snapshot;

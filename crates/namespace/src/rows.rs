@@ -26,6 +26,11 @@ impl Entry {
         Key::new(Table::Entry).with(folder).with_name(name)
     }
 
+    /// The folder in which `key` is a name, if it is one.
+    pub fn folder(key: &Key) -> Option<InodeId> {
+        key.is_in(Table::Entry).then(|| key.parts().take())
+    }
+
     pub fn name(key: &Key) -> &str {
         key.parts().skip::<InodeId>().name()
     }
@@ -51,6 +56,11 @@ pub(crate) struct Inode {
 impl Inode {
     pub fn key(inode: InodeId) -> Key {
         Key::new(Table::Inode).with(inode)
+    }
+
+    /// Whether what is made in this folder inherits the same as in `other`.
+    pub fn bequeaths_as(&self, other: &Self) -> bool {
+        self.copies == other.copies
     }
 }
 

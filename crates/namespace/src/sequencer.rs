@@ -6,18 +6,18 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::hash::BuildHasher;
 
 use bytes::Bytes;
 use pactfs_store::Store;
 use pactfs_types::batch::{Batch, Mutation};
 use pactfs_types::op::Kind;
 use pactfs_types::{FilesystemId, InodeId, Position, wire};
-use rustc_hash::FxBuildHasher;
 use serde::Serialize;
 
+use crate::authors::Authors;
 use crate::extent_cache::ExtentCache;
 use crate::key::{Key, Table};
+use crate::latest::{Lookout, RecentWrites};
 use crate::rows::{Counters, Inode};
 use crate::view::{Layer, Undo, View};
 
@@ -43,6 +43,7 @@ impl Sequencer {
             bytes: 0,
             undo: None,
             recent: RecentWrites::new(applied),
+            authors: Authors::default(),
             extent_cache: RefCell::default(),
             counters,
             now_ns: 0,
@@ -55,6 +56,10 @@ impl Sequencer {
     pub fn draft(&mut self, now_ns: i64) -> &mut Draft {
         self.draft.now_ns = now_ns;
         &mut self.draft
+    }
+
+    pub fn lookout(&self) -> Lookout {
+        Lookout { store: self.draft.store.clone(), recent: self.draft.recent.clone() }
     }
 
     /// See [`Draft::bytes`].
@@ -108,7 +113,8 @@ pub struct Draft {
     bytes: usize,
     /// While a change may yet be taken back: what each of its writes replaced in the open batch.
     undo: Option<Undo>,
-    recent: RecentWrites,
+    pub(crate) recent: RecentWrites,
+    pub(crate) authors: Authors,
     pub(crate) extent_cache: RefCell<ExtentCache>,
     pub(crate) counters: Counters,
     pub(crate) now_ns: i64,
@@ -201,38 +207,5 @@ impl Draft {
         }
         self.bytes += version.0.len() + 2 * MUTATION_OVERHEAD_BYTES;
         self.forgotten.last_mut().expect("a batch is always open").insert(version)
-    }
-
-    /// False only if the row is certainly as it was at `snapshot`. It costs no lookup.
-    pub(crate) fn may_have_changed(&self, key: &Key, snapshot: Position) -> bool {
-        self.recent.latest_possible(key) > snapshot
-    }
-}
-
-/// The last position at which any key of each hash was written. It spares validation most of its lookups; where it
-/// cannot tell, the row's own version decides, so a collision or an old snapshot costs time and never a conflict.
-pub(crate) struct RecentWrites {
-    /// Of this and earlier positions nothing is known.
-    start: Position,
-    slots: Vec<u64>,
-}
-
-impl RecentWrites {
-    const SLOTS: usize = 1 << 17;
-
-    fn new(start: Position) -> Self {
-        Self { start, slots: vec![0; Self::SLOTS] }
-    }
-
-    fn slot(key: &Key) -> usize {
-        FxBuildHasher.hash_one(&key[..]) as usize % Self::SLOTS
-    }
-
-    fn note(&mut self, key: &Key, position: Position) {
-        self.slots[Self::slot(key)] = position.0;
-    }
-
-    pub fn latest_possible(&self, key: &Key) -> Position {
-        Position(self.slots[Self::slot(key)]).max(self.start)
     }
 }

@@ -13,7 +13,7 @@ use pactfs_types::{Position, wire};
 use serde::de::DeserializeOwned;
 
 use crate::key::Key;
-use crate::sequencer::RecentWrites;
+use crate::latest::RecentWrites;
 
 /// Changes that the store does not hold. `None` removes a row.
 pub(crate) struct Layer {

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::{Conflict, TxnId};
+
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -9,6 +11,15 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub struct Error {
     pub kind: ErrorKind,
     pub message: String,
+    /// What the message says of a conflict, for programs. It is missing if the first answer was lost in a failover.
+    pub conflict: Option<Box<Conflict>>,
+}
+
+impl Error {
+    pub fn lost(txn: TxnId, conflict: Conflict) -> Self {
+        let message = format!("transaction {txn} lost a conflict on {conflict}. It changed nothing; run it again");
+        Self { kind: ErrorKind::Conflict, message, conflict: Some(Box::new(conflict)) }
+    }
 }
 
 macro_rules! error_kinds {
@@ -30,7 +41,7 @@ macro_rules! error_kinds {
 
         impl Error {
             $(pub fn $name(message: impl Into<String>) -> Self {
-                Self { kind: ErrorKind::$kind, message: message.into() }
+                Self { kind: ErrorKind::$kind, message: message.into(), conflict: None }
             })*
         }
     };

@@ -3,6 +3,7 @@
 pub mod batch;
 pub mod checksum;
 pub mod config;
+mod conflict;
 pub mod coordinator;
 pub mod datanode;
 mod error;
@@ -15,6 +16,7 @@ mod path;
 pub mod ticket;
 pub mod wire;
 
+pub use conflict::{Conflict, Read, TaskLabel, Writer};
 pub use error::{Error, ErrorKind, Result};
 pub use identity::{Identity, Role, User};
 pub use ids::{BlockId, CopyId, FilesystemId, Incarnation, InodeId, NodeName, Position, Reign, SessionId, TxnId};

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::ticket::{Bearer, Key, ReadTicket, Signed, TICKET_RANGES_MAX, Validity};
-use crate::{BlockId, FsPath, InodeId, NodeName, Position, Result};
+use crate::{BlockId, FsPath, InodeId, NodeName, Position, Result, TaskLabel};
 
 /// No file reaches past this offset.
 pub const FILE_BYTES_MAX: u64 = i64::MAX as u64;
@@ -50,7 +50,7 @@ pub enum Op {
     },
     ListSnapshots,
 
-    /// With `parents`, as `mkdir -p`.
+    /// With `parents`, as `mkdir -p`, which does not conflict with another transaction that makes the same folders.
     Mkdir {
         path: FsPath,
         parents: bool,
@@ -130,6 +130,8 @@ pub enum Op {
         offset: u64,
         length: u64,
     },
+    /// Says which task commits this transaction, for the messages of those that lose a conflict to it.
+    Label(TaskLabel),
 }
 
 impl Op {

@@ -4,7 +4,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use pactfs_client::{Change, Client, Files, Transaction};
 use pactfs_types::coordinator::Outcome;
 use pactfs_types::op::Detail;
-use pactfs_types::{Error, ErrorKind, Result, TxnId};
+use pactfs_types::{Conflict, Error, ErrorKind, Result, TxnId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
@@ -59,6 +59,8 @@ enum Body {
         message: String,
         #[serde(skip_serializing_if = "Option::is_none")]
         txid: Option<String>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        conflict: Option<Box<Conflict>>,
     },
 }
 
@@ -82,9 +84,9 @@ impl Executor {
         let mut concerned = lane.as_ref().and_then(|(_, txn)| txn.as_ref()).map(Transaction::id);
         let result = async { self.perform(request.action?, lane, &mut concerned).await }.await;
         let ok = result.is_ok();
-        let body = result.unwrap_or_else(|Error { kind, message }| {
+        let body = result.unwrap_or_else(|Error { kind, message, conflict }| {
             let txid = concerned.filter(|_| kind == ErrorKind::Unknown).map(|txn| txn.to_string());
-            Body::Failed { error: kind, message, txid }
+            Body::Failed { error: kind, message, txid, conflict }
         });
         let mut line = serde_json::to_vec(&Reply { id: request.id, ok, body }).expect("a reply always encodes");
         line.push(b'\n');

@@ -18,7 +18,7 @@ use futures::FutureExt;
 use pactfs_client::{Sharing, Staged, TRANSACTION_VARIABLE, Transaction};
 use pactfs_records::{Budget, Partitioning, RunIndex, Sorter};
 use pactfs_types::op::{IfExists, Op, WriteAt};
-use pactfs_types::{ErrorKind, FsPath};
+use pactfs_types::{ErrorKind, FsPath, TaskLabel};
 use parking_lot::Mutex;
 use tokio::sync::SemaphorePermit;
 
@@ -371,6 +371,8 @@ impl Attempt {
             win.provisional = !used_txn && !holders.is_empty();
         }
         step.push(Op::WriteNote { path: win_path, note: win.to_note() });
+        let (job_id, job) = (attempt.job.to_string(), self.job.job.spec.name.clone());
+        step.push(Op::Label(TaskLabel { job_id, job, task: format!("{} {}", attempt.task.stage, attempt.task.index) }));
         waypoint("task-committing").await;
         txn.commit_with(step).await?;
         waypoint("task-committed").await;

@@ -8,6 +8,7 @@ mod attributes;
 mod content;
 mod files;
 mod inspect;
+mod merge;
 mod names;
 mod reads;
 mod resolve;
@@ -18,18 +19,23 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pactfs_types::op::{Answer, Kind, Op, StepResult};
-use pactfs_types::{Error, InodeId, Position, Result, TxnId, User, wire};
+use pactfs_types::{
+    Conflict, Error, InodeId, NAME_BYTES_MAX, Position, Read, Result, TaskLabel, TxnId, User, Writer, wire,
+};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub(crate) use self::content::{Content, Patch};
 pub use self::inspect::answer_bytes;
+pub(crate) use self::merge::Merge;
+use self::merge::Parents;
 pub use self::reads::Contested;
 use self::reads::{READS_MAX, Reads};
 pub(crate) use self::writes::Touch;
 use self::writes::Writes;
 use crate::commit::too_large;
 use crate::key::Key;
+use crate::latest::Lookout;
 use crate::rows::{Inode, is_size_key};
 use crate::sequencer::Draft;
 use crate::snapshot::Snapshot;
@@ -39,6 +45,8 @@ use crate::view::{View, decode};
 const ANSWER_BYTES_MAX: usize = 32 << 20;
 /// Lower indexes are the root's and the list of named pins', which even a transaction with the id 0-0 did not make.
 const FIRST_INODE_INDEX: u32 = 2;
+/// How many stale reads are looked at, to choose the one that a conflict reports.
+const STALE_COMPARED_MAX: usize = 64;
 
 pub struct Transaction {
     id: TxnId,
@@ -48,6 +56,8 @@ pub struct Transaction {
     inodes_made: u32,
     /// What the running step's last [`Op::Expect`] found.
     expected: Option<InodeId>,
+    label: Option<TaskLabel>,
+    parents: Parents,
     reads: Reads,
     pub(crate) writes: Writes,
 }
@@ -71,6 +81,8 @@ impl Transaction {
             now_ns,
             inodes_made: 0,
             expected: None,
+            label: None,
+            parents: Parents::default(),
             reads: Reads::default(),
             writes: Writes::new(),
         }
@@ -166,6 +178,7 @@ impl Transaction {
             Op::CreateSnapshot { name } => self.create_snapshot(name)?,
             Op::DeleteSnapshot { name } => self.delete_snapshot(name)?,
             Op::ExpectLastLink { path } => self.expect_last_link(path)?,
+            Op::Label(label) => self.set_label(label)?,
         }
         self.check_size().map(|()| Answer::Done)
     }
@@ -184,21 +197,54 @@ impl Transaction {
         }
     }
 
-    /// Checks that everything read is the same in the draft's rows.
-    pub(crate) fn validate(&self, draft: &Draft) -> Result<()> {
-        self.check_size()?;
-        match self.reads.stale(draft, self.snapshot()).next() {
-            Some((_, subject)) => Err(Error::conflict(format!(
-                "transaction {} lost a conflict on {subject} and changed nothing; run it again",
-                self.id
-            ))),
-            None => Ok(()),
+    fn set_label(&mut self, label: &TaskLabel) -> Result<()> {
+        let is_plain = |word: &&String| word.len() <= NAME_BYTES_MAX && !word.contains(char::is_control);
+        if ![&label.job_id, &label.job, &label.task].iter().all(is_plain) {
+            return Err(Error::invalid("a transaction's label is too long, or is not printable"));
         }
+        self.label = Some(label.clone());
+        Ok(())
     }
 
-    /// What this has read, and others have changed since.
-    pub fn contested(&self, draft: &Draft) -> impl Iterator<Item = Contested> {
-        self.reads.stale(draft, self.snapshot()).map(|(contested, _)| contested)
+    pub(crate) fn writer(&self) -> Writer {
+        Writer { user: self.user.name.clone(), task: self.label.clone() }
+    }
+
+    /// Checks that everything read is the same in the draft's rows, but for missing parents that can be merged.
+    pub(crate) fn validate(&self, draft: &Draft) -> Result<Merge> {
+        self.check_size()?;
+        let merge = self.plan_merge(draft);
+        self.first_conflict(draft, &merge).map_or(Ok(merge), Err)
+    }
+
+    /// The conflict that it would lose if it wrote something and committed now.
+    pub fn conflict(&self, draft: &Draft) -> Option<Error> {
+        self.first_conflict(draft, &self.plan_merge(draft))
+    }
+
+    fn first_conflict(&self, draft: &Draft, merge: &Merge) -> Option<Error> {
+        let stale = self.reads.stale(draft, self.snapshot(), merge).take(STALE_COMPARED_MAX);
+        let blamed = stale.map(|stale| (draft.authors.of(&stale.what.authored_row(), &self.user), stale));
+        // Taking a removed tree apart changes all its rows. The name that somebody removed tells what happened.
+        let (by, stale) = blamed.min_by_key(|(by, stale)| (by.is_none(), stale.how != Read::Name))?;
+        Some(Error::lost(self.id, Conflict { path: stale.subject.to_owned(), read: stale.how, by }))
+    }
+
+    /// Whether [`Self::conflict`] is worth asking. A row that held at one call is looked up again only if it may have
+    /// changed since, so a transaction that is open for hours can be asked every second.
+    pub fn looks_stale(&mut self, lookout: &Lookout) -> bool {
+        let decided = lookout.store.applied();
+        let is_stale = self.reads.stale(lookout, self.snapshot(), &self.plan_merge(lookout)).next().is_some();
+        if !is_stale {
+            self.reads.held_at(decided);
+        }
+        is_stale
+    }
+
+    /// Up to `limit` things that this has read, and others have changed since.
+    pub fn contested(&self, draft: &Draft, limit: usize) -> Vec<Contested> {
+        let merge = self.plan_merge(draft);
+        self.reads.stale(draft, self.snapshot(), &merge).take(limit).map(|stale| stale.what).collect()
     }
 
     /// Whether committing this may change what a reader of `contested` saw.

@@ -14,10 +14,22 @@ const CLONE_PAGE_ENTRIES: usize = 1024;
 impl Transaction {
     pub(super) fn mkdir(&mut self, path: &FsPath, parents: bool, mode: Option<u16>) -> Result<()> {
         let place = self.resolve(path, if parents { Walk::MakingFolders } else { Walk::ToName })?;
-        if parents && place.entry.is_some_and(|entry| entry.kind == Kind::Dir) {
-            return Ok(());
+        match place.entry {
+            Some(Entry { kind: Kind::Dir, .. }) if parents => Ok(()),
+            _ if parents => self.make_parent(&place, mode).map(drop),
+            _ => self.make_at(&place, Kind::Dir, mode, None).map(drop),
         }
-        self.make_at(&place, Kind::Dir, mode, None).map(drop)
+    }
+
+    /// Makes a folder for `mkdir -p`.
+    pub(super) fn make_parent(&mut self, place: &Place<'_>, mode: Option<u16>) -> Result<InodeId> {
+        let folder = self.make_at(place, Kind::Dir, mode, None)?;
+        // One that keeps its own maker out gives answers that a rival's might not.
+        let is_open = mode.is_none_or(|mode| mode & 0o700 == 0o700);
+        if let Some(name) = place.name.as_deref().filter(|_| place.is_first_look && is_open) {
+            self.parents.made(folder, Entry::key(place.folder_id(), name));
+        }
+        Ok(folder)
     }
 
     pub(super) fn create(&mut self, path: &FsPath, if_exists: IfExists, mode: Option<u16>) -> Result<()> {

@@ -6,12 +6,13 @@ use std::collections::hash_map::Entry::Vacant;
 use std::ops::Range;
 use std::sync::Arc;
 
-use pactfs_types::{InodeId, Position};
+use pactfs_types::{InodeId, Position, Read};
 use rustc_hash::FxHashMap;
 
-use crate::key::Key;
-use crate::rows::Activity;
-use crate::sequencer::Draft;
+use super::merge::Merge;
+use crate::key::{Key, Table};
+use crate::latest::Latest;
+use crate::rows::{Activity, Inode, is_size_key};
 
 /// A transaction that has read more rows, listings and ranges than this can go on reading, but cannot write.
 pub(super) const READS_MAX: usize = 1 << 20;
@@ -33,15 +34,41 @@ pub enum Contested {
     Inode(InodeId),
 }
 
+impl Contested {
+    /// The row under which its last writer is remembered.
+    pub(crate) fn authored_row(&self) -> Key {
+        match self {
+            Self::Row(key) if is_size_key(key) => Activity::key(key.parts().take()),
+            Self::Row(key) => key.clone(),
+            Self::Inode(inode) => Activity::key(*inode),
+        }
+    }
+}
+
+/// A read that would come out differently now.
+pub(super) struct Stale<'a> {
+    pub what: Contested,
+    pub how: Read,
+    pub subject: &'a str,
+}
+
 #[derive(Default)]
 pub(super) struct Reads {
     subject: Subject,
-    /// Whether each row was there.
-    rows: FxHashMap<Key, (bool, Subject)>,
+    rows: FxHashMap<Key, RowRead>,
     listings: FxHashMap<InodeId, Subject>,
     files: FxHashMap<InodeId, FileReads>,
     count: usize,
     subject_bytes: usize,
+    /// So many of the first reads were found to hold at this position, so only later changes can have spoilt them.
+    held: (u32, Position),
+}
+
+struct RowRead {
+    present: bool,
+    /// How many reads came before it.
+    number: u32,
+    subject: Subject,
 }
 
 struct FileReads {
@@ -74,7 +101,16 @@ impl Reads {
     }
 
     pub fn saw_absent(&self, key: &Key) -> bool {
-        matches!(self.rows.get(key), Some((false, _)))
+        self.rows.get(key).is_some_and(|read| !read.present)
+    }
+
+    pub fn has_row(&self, key: &Key) -> bool {
+        self.rows.contains_key(key)
+    }
+
+    /// Notes that nothing was stale at `position`.
+    pub fn held_at(&mut self, position: Position) {
+        self.held = (self.count as u32, position);
     }
 
     pub fn row(&mut self, key: Key, present: bool) {
@@ -84,7 +120,7 @@ impl Reads {
             self.rows.reserve(USUAL_ROWS);
         }
         if let Vacant(slot) = self.rows.entry(key) {
-            slot.insert((present, self.subject.clone()));
+            slot.insert(RowRead { present, number: self.count as u32, subject: self.subject.clone() });
             self.counted();
         }
     }
@@ -129,36 +165,61 @@ impl Reads {
         }
     }
 
-    /// The reads that would come out differently now than they did at `snapshot`, with their subjects.
-    pub fn stale(&self, draft: &Draft, snapshot: Position) -> impl Iterator<Item = (Contested, &Subject)> {
-        let row_changed = move |key: &Key, was_present: bool| {
-            draft.may_have_changed(key, snapshot)
-                && draft.view().row(key).map_or(was_present, |row| row.written > snapshot)
-        };
+    /// The reads that would come out differently now than they did at `snapshot`, even with `merge`.
+    pub fn stale<'a>(
+        &'a self,
+        latest: &impl Latest,
+        snapshot: Position,
+        merge: &Merge,
+    ) -> impl Iterator<Item = Stale<'a>> {
+        let rows = self.rows.iter().filter(|(key, _)| !merge.drops(key)).filter_map(move |(key, read)| {
+            let (key, how) = match merge.moved(key) {
+                Some(moved) if latest.view().row(&moved).is_some() => (moved, Read::Absence),
+                Some(moved) => merge.forbids(key).then(|| (Inode::key(moved.parts().take()), Read::Permissions))?,
+                None => {
+                    let since = if read.number < self.held.0 { self.held.1 } else { snapshot };
+                    let changed = latest.may_have_changed(key, since)
+                        && latest.view().row(key).map_or(read.present, |row| row.written > snapshot);
+                    changed.then(|| (key.clone(), read.kind(key)))?
+                }
+            };
+            Some(Stale { what: Contested::Row(key), how, subject: &read.subject })
+        });
         let inode_changed = move |inode: InodeId| {
-            draft.may_have_changed(&Activity::key(inode), snapshot) && draft.view().activity(inode).changed > snapshot
+            latest.may_have_changed(&Activity::key(inode), snapshot) && latest.view().activity(inode).changed > snapshot
         };
-        let rows = self.rows.iter().filter(move |(key, (present, _))| row_changed(key, *present));
+        let stale = |inode: &InodeId, how, subject: &'a Subject| Stale { what: Contested::Inode(*inode), how, subject };
         let listings = self.listings.iter().filter(move |(folder, _)| inode_changed(**folder));
         let files = self.files.iter().filter(move |(file, _)| inode_changed(**file));
-        let files = files.filter(move |(file, reads)| !reads.hold(**file, draft, snapshot));
-        rows.map(|(key, (_, subject))| (Contested::Row(key.clone()), subject))
-            .chain(listings.map(|(folder, subject)| (Contested::Inode(*folder), subject)))
-            .chain(files.map(|(file, reads)| (Contested::Inode(*file), &reads.subject)))
+        let files = files.filter(move |(file, reads)| !reads.hold(**file, latest, snapshot));
+        rows.chain(listings.map(move |(folder, subject)| stale(folder, Read::Listing, subject)))
+            .chain(files.map(move |(file, reads)| stale(file, Read::Bytes, &reads.subject)))
+    }
+}
+
+impl RowRead {
+    fn kind(&self, key: &Key) -> Read {
+        match () {
+            () if is_size_key(key) => Read::Size,
+            () if key.is_in(Table::Inode) => Read::Permissions,
+            () if key.is_in(Table::Note) => Read::Note,
+            () if self.present => Read::Name,
+            () => Read::Absence,
+        }
     }
 }
 
 impl FileReads {
     /// Bytes whose version is no later than the snapshot were there at the snapshot. So a range is unchanged if it has
     /// no later bytes, and as many as it had: a truncate removes bytes without leaving a version.
-    fn hold(&self, file: InodeId, draft: &Draft, snapshot: Position) -> bool {
+    fn hold(&self, file: InodeId, latest: &impl Latest, snapshot: Position) -> bool {
         let old_bytes_in = |range: &Range<u64>| {
-            draft.newest_extents(file, range.clone()).try_fold(0, |sum, stored| {
+            latest.extents(file, range.clone()).try_fold(0, |sum, stored| {
                 let part = stored.row.extent.cut_to(range.clone()).filter(|_| stored.row.version <= snapshot)?;
                 Some(sum + u64::from(part.bytes))
             })
         };
-        draft.view().size(file) >= self.size_at_least
+        latest.view().size(file) >= self.size_at_least
             && self.ranges.iter().all(|(range, stored_bytes)| old_bytes_in(range) == Some(*stored_bytes))
     }
 }

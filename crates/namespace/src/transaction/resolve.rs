@@ -38,6 +38,8 @@ pub(super) struct Place<'p> {
     /// `None` if the path ended at a folder that it did not name, as `/` and a link to `..` do.
     pub name: Option<Cow<'p, str>>,
     pub entry: Option<Entry>,
+    /// Whether a `mkdir -p` is the first to look up this name.
+    pub is_first_look: bool,
 }
 
 impl Place<'_> {
@@ -68,14 +70,24 @@ pub(super) fn not_a_folder(path: &FsPath) -> Error {
 
 impl Transaction {
     pub(super) fn resolve<'p>(&mut self, path: &'p FsPath, walk: Walk) -> Result<Place<'p>> {
+        let place = self.follow(path, walk)?;
+        if let Some(entry) = place.entry.filter(|_| walk != Walk::MakingFolders) {
+            self.parents.observed(entry.inode);
+        }
+        Ok(place)
+    }
+
+    fn follow<'p>(&mut self, path: &'p FsPath, walk: Walk) -> Result<Place<'p>> {
         self.reads.about(path.as_str());
         let folder = self.read_folder(InodeId::ROOT)?;
-        let mut place = Place { path, ancestors: smallvec![InodeId::ROOT], folder, name: None, entry: None };
+        let ancestors = smallvec![InodeId::ROOT];
+        let mut place = Place { path, ancestors, folder, name: None, entry: None, is_first_look: false };
         // The names still to follow, the next one last.
         let mut names: SmallVec<[Cow<'p, str>; 8]> = path.names().rev().map(Cow::Borrowed).collect();
         let mut links_followed = 0;
         while let Some(name) = names.pop() {
             self.require(&place.folder, SEARCH, path)?;
+            self.parents.searched(place.folder_id());
             if name == ".." {
                 let depth = place.ancestors.len() - 1;
                 self.climb(&mut place, depth.max(1))?;
@@ -83,6 +95,7 @@ impl Transaction {
             }
             let last = names.is_empty();
             let key = Entry::key(place.folder_id(), &name);
+            place.is_first_look = walk == Walk::MakingFolders && !self.reads.has_row(&key);
             place.entry = if last { self.read(key) } else { self.read_on_the_way(key) };
             place.name = Some(name);
             let next = match place.entry {
@@ -104,7 +117,7 @@ impl Transaction {
                 _ if last => return Ok(place),
                 Some(Entry { inode, kind: Kind::Dir }) => inode,
                 Some(_) => return Err(Error::not_a_directory(format!("a part of {path} is not a folder"))),
-                None if walk == Walk::MakingFolders => self.make_at(&place, Kind::Dir, None, None)?,
+                None if walk == Walk::MakingFolders => self.make_parent(&place, None)?,
                 None => return Err(Error::not_found(format!("a folder on the way to {path} does not exist"))),
             };
             place.folder = self.read_folder(next)?;

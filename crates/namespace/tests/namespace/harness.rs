@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use pactfs_namespace::{Copies, Draft, NewBlock, Run, Sequencer, Snapshot, Transaction, View, recount};
+use pactfs_namespace::{Copies, Draft, Lookout, NewBlock, Run, Sequencer, Snapshot, Transaction, View, recount};
 use pactfs_store::{Store, Superseded};
 use pactfs_types::batch::Batch;
 use pactfs_types::op::{Answer, Kind, Located, Op, Piece, Stat, WriteAt};
@@ -83,6 +83,10 @@ impl Filesystem {
     pub fn draft(&mut self) -> &mut Draft {
         self.now_ns += 1;
         self.sequencer.draft(self.now_ns)
+    }
+
+    pub fn lookout(&self) -> Lookout {
+        self.sequencer.lookout()
     }
 
     pub fn next_id(&mut self) -> TxnId {

@@ -2,8 +2,10 @@
 
 mod bad_input;
 mod block_life;
+mod conflicts;
 mod harness;
 mod isolation;
+mod merging;
 mod model;
 mod operations;
 mod permissions;

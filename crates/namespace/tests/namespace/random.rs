@@ -24,6 +24,14 @@ enum Workload {
     Bytes,
     /// As `Everything`, by several users. The model knows no permissions, so only the twin judges these.
     Users,
+    /// As `Users`, but most steps begin by making their missing parents, and folders are often removed.
+    Parents,
+}
+
+impl Workload {
+    fn has_model(self) -> bool {
+        matches!(self, Self::Everything | Self::Bytes)
+    }
 }
 
 struct Open {
@@ -108,17 +116,35 @@ impl World {
         })
     }
 
+    /// Work in a folder that is made first, or else the removal that lets it be missing again.
+    fn actions_with_parents(&mut self) -> Vec<Action> {
+        let (folder, name) = (self.path(), self.pick(&["a", "d", "e", "f"]));
+        let work = match self.rng.random_range(0..16) {
+            0..3 => return parse(&format!("rm-r {}", &folder[..2])),
+            3..6 => self.actions(),
+            6..8 => vec![],
+            8..10 => parse(&format!("chmod {folder} {}", self.pick(&["777", "777", "2777", "700"]))),
+            10 => parse(&format!("mv {} {folder}/{name}", self.path())),
+            11 => parse(&format!("mkdir {folder}/{name}")),
+            _ => parse(&format!("put {folder}/{name} x")),
+        };
+        parse(&format!("mkdirs {folder}")).into_iter().chain(work).collect()
+    }
+
     fn begin(&mut self) {
-        let user = if self.workload == Workload::Users { self.pick(&["admin", "ann", "amy", "bob"]) } else { "admin" };
+        let user = if self.workload.has_model() { "admin" } else { self.pick(&["admin", "ann", "amy", "bob"]) };
         let txn = self.fs.begin(user);
         self.open.push(Open { model: self.models[&txn.snapshot()].clone(), txn, user, history: vec![] });
     }
 
     fn step(&mut self, index: usize) {
-        let step: Vec<Action> = (0..self.pick(&[1, 1, 1, 2, 3])).flat_map(|_| self.actions()).collect();
+        let step: Vec<Action> = match self.workload {
+            Workload::Parents => self.actions_with_parents(),
+            _ => (0..self.pick(&[1, 1, 1, 2, 3])).flat_map(|_| self.actions()).collect(),
+        };
         let open = &mut self.open[index];
         let outcome = self.fs.run(&mut open.txn, &step);
-        if self.workload != Workload::Users {
+        if self.workload.has_model() {
             assert_eq!(outcome, open.model.run(&step), "{step:?} after {:#?}", open.history);
         }
         open.history.push((step, outcome));
@@ -135,11 +161,19 @@ impl World {
             let mut alone = self.twin.begin(user);
             for (step, outcome) in &history {
                 assert_eq!(*outcome, self.twin.run(&mut alone, step), "not serializable: {step:?} in {history:#?}");
-                assert!(self.workload == Workload::Users || *outcome == self.model.run(step), "{step:?}");
+                assert!(!self.workload.has_model() || *outcome == self.model.run(step), "{step:?}");
             }
             self.twin.commit(&alone).unwrap();
             self.twin.tidy(&[]);
         }
+    }
+
+    /// With nothing in flight, an early check must agree with the sequencer, however many came before it.
+    fn look_out(&mut self, index: usize) {
+        self.seal();
+        self.fs.decide_all();
+        let txn = &mut self.open[index].txn;
+        assert_eq!(txn.looks_stale(&self.fs.lookout()), txn.conflict(self.fs.draft()).is_some());
     }
 
     fn seal(&mut self) {
@@ -166,6 +200,7 @@ impl World {
         let index = self.rng.random_range(0..self.open.len().max(1));
         match self.rng.random_range(0..100) {
             0..14 if self.open.len() < 5 => self.begin(),
+            48..50 if !self.open.is_empty() => self.look_out(index),
             0..50 if !self.open.is_empty() => self.step(index),
             0..64 if !self.open.is_empty() => self.commit(index),
             0..72 => self.seal(),
@@ -194,10 +229,7 @@ impl World {
             let mut reader = self.fs.begin_at("admin", snapshot);
             let found = walk("", &mut |step| self.fs.run(&mut reader, step));
             let model = self.models.get_mut(&snapshot).unwrap();
-            assert!(
-                self.workload == Workload::Users || found == walk("", &mut |step| model.run(step)),
-                "at {snapshot}"
-            );
+            assert!(!self.workload.has_model() || found == walk("", &mut |step| model.run(step)), "at {snapshot}");
         }
     }
 
@@ -248,7 +280,7 @@ fn check(workload: Workload) {
         tally = world.tally;
     }
     println!("{workload:?}: {tally:?}");
-    assert!(tally.commits > 0 && tally.conflicts > 0 && tally.compactions > 0);
+    assert!(tally.commits > 0 && tally.conflicts > 0 && (tally.compactions > 0 || workload == Workload::Parents));
 }
 
 #[test]
@@ -264,6 +296,11 @@ fn edits_of_shared_files_are_serializable_in_commit_order() {
 #[test]
 fn changes_of_permissions_are_serializable_in_commit_order() {
     check(Workload::Users);
+}
+
+#[test]
+fn merged_parents_are_serializable_in_commit_order() {
+    check(Workload::Parents);
 }
 
 /// The other tests here would pass if everything conflicted. Every byte written here is new, so a range has changed
