@@ -217,3 +217,23 @@ The kernel has since taken `sendfile` past the cache for such files (`10bd6b3296
 waits for the read, past any signal, and its open device keeps the kernel from failing that read. The helper that unmounts waits for a pipe to close, which
 takes the last thread's death. So a second helper hears of the *receiving* thread's death by `PR_SET_PDEATHSIG`, and aborts the connection if others linger.
 We ran that as root, by `umount -f`; the ordinary user's way, through `/sys/fs/fuse/connections`, is untried.
+
+## Closing the zeros by construction
+
+Three hazards were left, each a thread that stalls in the kernel, and one was covered only by a wait of a second. Our checks could not see
+them because a test cannot stall a thread there. The rule is now that **a node's size rises only when no stall could matter**, and a test can check that rule directly.
+Otherwise the node is retired, and the next lookup makes a new one. We had rejected that because it splits the file's locks. But it is needed only
+when *another* mount has written, and locks never kept that one out.
+
+A write on the same mount cannot be moved to another node. For mappings it is safe, since the page is dropped before the write returns. For
+`sendfile` through the cache it is not, so on such kernels the write waits for the readers to close, or is refused. That is a real cost: a log that
+one program follows and another has sent cannot be appended to. We reasoned these alternatives away, and built none:
+
+| | why not |
+|---|---|
+| refuse the page, not the write | a mapping would get `SIGBUS` whenever the file was also open for writing |
+| a node for each writer | it needs locks served by the mount, and shared mappings of one file would no longer agree |
+| a grace period, as in RCU: wait until every runnable thread has slept or used some CPU | it refuses nothing, but scans `/proc` at each growth, and "some CPU" is slack again |
+
+This machine now runs Linux 7.3, whose `sendfile` goes past the cache. The tests reach the other rules by mapping, with `--sendfile-is-cached true`.
+**We have not run them on a kernel that needs them.** There, the races that append on the same mount beside an open sender will get `ETXTBSY`.

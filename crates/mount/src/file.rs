@@ -72,8 +72,9 @@ impl State {
         Stat { links: if self.is_private { 0 } else { stat.links }, ..stat }
     }
 
-    fn adopt(&mut self, version: Version, stat: Stat) {
+    fn adopt(&mut self, node: &Node, version: Version, stat: Stat) {
         (self.version, self.stat, self.refreshed_at) = (Some(Arc::new(version)), stat, Instant::now());
+        node.pages.note_size(self.shown().size);
     }
 
     fn private_version(&self) -> Option<&Arc<Version>> {
@@ -129,6 +130,7 @@ pub struct Opening {
 
 pub struct OpenFile {
     pub node: Arc<Node>,
+    pub may_read: bool,
     may_write: bool,
     opened_at: u64,
     read_ahead: Mutex<ReadAhead>,
@@ -177,6 +179,7 @@ impl Tree {
     async fn learn(&self, node: &Node, state: &mut State, stat: Stat) -> Result<()> {
         if state.version.is_none() || state.is_private || same_bytes(&stat, &state.stat) {
             state.stat = stat;
+            node.pages.note_size(state.shown().size);
             return Ok(());
         }
         self.renew_version(node, state).await
@@ -248,7 +251,7 @@ impl Tree {
         let needed = if is_new { Access::default() } else { access };
         if !state.is_private {
             match (self.find_version(node, state, needed).await, &state.version) {
-                (Ok((version, stat)), _) => state.adopt(version, stat),
+                (Ok((version, stat)), _) => state.adopt(node, version, stat),
                 (Err(Fault::STALE), Some(kept)) if is_reserved => {
                     let probes = needed.probes(&kept.path).collect();
                     kept.files.run(probes).await.map_err(Fault::of_known_file)?;
@@ -258,10 +261,12 @@ impl Tree {
         }
         if truncates {
             self.draft(node, state).await?.truncate(0);
+            node.pages.note_size(0);
         }
         state.handles += 1;
         Ok(OpenFile {
             node: node.clone(),
+            may_read: access.read,
             may_write: access.write,
             opened_at: self.tick(),
             read_ahead: Mutex::default(),
@@ -308,9 +313,17 @@ impl Tree {
         state.version.clone()
     }
 
+    /// Has the next lookup of this file make another node, which sees only what has committed.
+    pub async fn retire(&self, node: &Node) {
+        if let Ok(mut state) = self.lock(node).await {
+            _ = self.settle(node, &mut state).await;
+        }
+        self.nodes.lock().retire(node.number);
+    }
+
     pub async fn renew_version(&self, node: &Node, state: &mut State) -> Result<()> {
         let (version, stat) = self.find_version(node, state, Access::default()).await?;
-        state.adopt(version, stat);
+        state.adopt(node, version, stat);
         Ok(())
     }
 
@@ -336,8 +349,7 @@ impl Tree {
 
 /// Writing and closing.
 impl Tree {
-    pub async fn write(self: &Arc<Self>, file: &OpenFile, at: WriteAt, data: Bytes) -> Result<()> {
-        let state = &mut *self.lock(&file.node).await?;
+    pub async fn write(self: &Arc<Self>, file: &OpenFile, state: &mut State, at: WriteAt, data: Bytes) -> Result<()> {
         file.check_no_loss(state)?;
         if matches!(at, WriteAt::Offset(offset) if offset > FILE_BYTES_MAX - data.len() as u64) {
             return Err(Fault(Errno::EFBIG));
@@ -396,6 +408,9 @@ impl Tree {
     pub async fn release(&self, file: &OpenFile) {
         let state = &mut *file.node.state.lock().await;
         state.handles -= 1;
+        if file.may_read {
+            file.node.pages.remove_reader();
+        }
         if state.handles == 0 {
             self.close(&file.node, state).await;
         }

@@ -32,7 +32,7 @@ use crate::fault::Fault;
 use crate::file::{Access, Opening, STAT_TIME};
 use crate::listings::Listings;
 use crate::nodes::{Name, Node, usual_number};
-use crate::page_cache::PageCache;
+use crate::page_cache::{PageCache, Shown};
 use crate::reservations::Reservations;
 use crate::transfers::Transfers;
 use crate::tree::Tree;
@@ -64,8 +64,7 @@ impl Kernel {
         }
     }
 
-    async fn entry(&self, (node, stat): (Arc<Node>, Stat)) -> EntryResponse {
-        self.page_cache.before_stat(&self.tree, &node, &stat).await;
+    fn entry(&self, (node, stat): (Arc<Node>, Stat)) -> EntryResponse {
         self.entry_of(&node, &stat)
     }
 
@@ -75,9 +74,8 @@ impl Kernel {
 
     fn attributes(&self, ino: INodeNo, mut stat: Stat) -> AttrResponse {
         stat.links = stat.links.saturating_sub(self.tree.nodes.lock().hidden.contains_key(&ino).into());
-        // Programs take this for the inode's number, which must be the same by each of a folder's nodes.
-        let ino = if stat.kind == Kind::Dir { usual_number(stat.inode) } else { ino };
-        AttrResponse::new(self.stat_time(), self.accounts.attributes(ino, &stat))
+        // Programs take this for the inode's number, which must be the same by each of its nodes.
+        AttrResponse::new(self.stat_time(), self.accounts.attributes(usual_number(stat.inode), &stat))
     }
 
     fn stat_time(&self) -> Duration {
@@ -89,16 +87,29 @@ impl Kernel {
         let mut flags = FopenFlags::empty();
         flags.set(FopenFlags::FOPEN_NOFLUSH, !opening.access.write);
         flags.set(FopenFlags::FOPEN_DIRECT_IO, !self.tree.is_transaction());
-        let mut state = self.tree.lock(node).await?;
-        let told = state.shown();
-        let file = self.tree.open(node, &mut state, opening).await?;
-        let stat = state.shown();
-        drop(state);
+        let (may_read, is_last_try) = (opening.access.read, opening.is_new || opening.is_reserved);
+        if may_read {
+            node.pages.add_reader().await;
+        }
+        let opened = async {
+            let state = &mut *self.tree.lock(node).await?;
+            Ok::<_, Fault>((state.shown(), self.tree.open(node, state, opening).await?, state.shown()))
+        };
+        let (told, file, stat) = opened.await.inspect_err(|_| {
+            if may_read {
+                node.pages.remove_reader();
+            }
+        })?;
         if self.tree.is_transaction() && told != stat {
             // Or the new bytes would be cut to the old size.
             self.page_cache.doubt_stat(node);
         }
-        self.page_cache.before_stat(&self.tree, node, &stat).await;
+        let stat = self.page_cache.show(&self.tree, node, stat).await.stat;
+        if node.pages.is_barred() && may_read && !is_last_try {
+            // The next lookup finds a node that can be mapped.
+            self.tree.release(&file).await;
+            return Err(Fault::STALE);
+        }
         Ok((OpenResponse::new(self.transfers.add(file), flags), stat))
     }
 
@@ -111,7 +122,7 @@ impl Kernel {
                 Kind::Dir | Kind::Symlink => Err(Fault(Errno::EEXIST)),
             };
             match opened {
-                Ok((opened, stat)) => return Ok((self.entry((node, stat)).await, opened)),
+                Ok((opened, stat)) => return Ok((self.entry((node, stat)), opened)),
                 Err(fault) => self.tree.give_back(&node, fault)?,
             }
         }
@@ -138,7 +149,14 @@ impl AsyncFilesystem for Kernel {
     }
 
     async fn lookup(&self, request: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<EntryResponse> {
-        Ok(self.entry(self.reservations.look_up(&self.tree, request.pid(), &Name::new(parent, name)?).await?).await)
+        let name = Name::new(parent, name)?;
+        loop {
+            let (node, stat) = self.reservations.look_up(&self.tree, request.pid(), &name).await?;
+            match self.page_cache.show(&self.tree, &node, stat).await {
+                Shown { stat, is_retired: false } => return Ok(self.entry((node, stat))),
+                Shown { is_retired: true, .. } => self.tree.give_back(&node, Fault::STALE)?,
+            }
+        }
     }
 
     async fn forget(&self, forgets: &[Forget]) {
@@ -151,8 +169,7 @@ impl AsyncFilesystem for Kernel {
         let mut state = self.tree.lock(&node).await?;
         let stat = self.tree.refresh(&node, &mut state).await.map(|()| state.shown())?;
         drop(state);
-        self.page_cache.before_stat(&self.tree, &node, &stat).await;
-        Ok(self.attributes(ino, stat))
+        Ok(self.attributes(ino, self.page_cache.show(&self.tree, &node, stat).await.stat))
     }
 
     async fn setattr(
@@ -203,7 +220,7 @@ impl AsyncFilesystem for Kernel {
         _: &[SecurityContext<'_>],
     ) -> Result<EntryResponse> {
         let mkdir = |path: &FsPath| Ok(vec![Op::Mkdir { path: path.clone(), parents: false, mode: Some(mode.bits()) }]);
-        Ok(self.entry(self.tree.make(&Name::new(parent, name)?, mkdir).await?).await)
+        Ok(self.entry(self.tree.make(&Name::new(parent, name)?, mkdir).await?))
     }
 
     async fn symlink(
@@ -217,7 +234,7 @@ impl AsyncFilesystem for Kernel {
     ) -> Result<EntryResponse> {
         let target = target.to_str().ok_or(Errno::EILSEQ)?.to_owned();
         let symlink = |path: &FsPath| Ok(vec![Op::Symlink { target, path: path.clone() }]);
-        Ok(self.entry(self.tree.make(&Name::new(parent, name)?, symlink).await?).await)
+        Ok(self.entry(self.tree.make(&Name::new(parent, name)?, symlink).await?))
     }
 
     async fn link(&self, _: &RequestContext, ino: INodeNo, parent: INodeNo, name: &OsStr) -> Result<EntryResponse> {
@@ -251,7 +268,7 @@ impl AsyncFilesystem for Kernel {
             match self.tree.make(&name, create).await {
                 Ok((node, _)) => {
                     match self.open_node(&node, Opening { is_new: true, truncates: false, ..opening(flags) }).await {
-                        Ok((opened, stat)) => return Ok((self.entry((node, stat)).await, opened)),
+                        Ok((opened, stat)) => return Ok((self.entry((node, stat)), opened)),
                         Err(fault) => self.tree.give_back(&node, fault)?,
                     }
                 }
@@ -340,7 +357,7 @@ impl AsyncFilesystem for Kernel {
     async fn statfs(&self, _: &RequestContext, _: INodeNo) -> Result<StatfsResponse> {
         let (used_bytes, free_bytes, files) = match &self.tree.scope {
             Scope::Transaction(_) => (0, NOMINAL_BYTES, 0),
-            Scope::Everyday(client) => {
+            Scope::Everyday(client, _) => {
                 let answers =
                     tokio::try_join!(client.request(&Request::Keeper(keeper::Request::Space)), client.layout());
                 let (Response::Keeper(keeper::Response::Space(space)), layout) = answers.map_err(Fault::from)? else {

@@ -35,12 +35,13 @@ mod tree;
 use pactfs_client::{Client, Files};
 
 pub use crate::isolation::isolate_mounts;
+pub use crate::page_cache::Sendfile;
 pub use crate::session::Mount;
 
 /// What a mount shows.
 pub enum Scope {
     /// The filesystem as it is. Each change of names commits at once, and a file's writes when it is closed.
-    Everyday(Client),
+    Everyday(Client, Sendfile),
     /// The filesystem as one transaction sees it. Committing that is up to its owner.
     Transaction(Files),
 }

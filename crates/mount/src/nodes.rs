@@ -50,6 +50,8 @@ struct Known {
     lookups: u64,
     /// Of a folder: the parent in which the kernel has this node.
     home: Option<INodeNo>,
+    /// Whether lookups pass it by. See `page_cache`.
+    is_retired: bool,
     /// The one seen last comes first.
     names: Vec<Name>,
 }
@@ -90,7 +92,7 @@ impl Nodes {
         node
     }
 
-    /// Lets those who are in a folder by its other nodes follow it.
+    /// Lets those who have a file or folder by its other nodes follow it.
     fn share_name(&mut self, number: INodeNo) -> Option<()> {
         let known = self.known.get(&number).filter(|known| self.numbers[&known.inode].len() > 1)?;
         let (name, others) = (known.names.first()?.clone(), self.numbers[&known.inode].clone());
@@ -113,7 +115,7 @@ impl Nodes {
         });
         let known = self.known.entry(number).or_insert_with(|| {
             let node = Arc::new(Node { number, pages: Pages::new(stat.size), state: Mutex::new(State::new(stat)) });
-            Known { node, inode, lookups: 0, home, names: Vec::new() }
+            Known { node, inode, lookups: 0, home, is_retired: false, names: Vec::new() }
         });
         known.lookups += 1;
         known
@@ -133,6 +135,10 @@ impl Nodes {
         }
     }
 
+    pub fn retire(&mut self, number: INodeNo) {
+        self.known.entry(number).and_modify(|known| known.is_retired = true);
+    }
+
     pub fn get(&self, number: INodeNo) -> Result<Arc<Node>> {
         Ok(self.known(number)?.node.clone())
     }
@@ -144,7 +150,7 @@ impl Nodes {
 
     fn find(&self, inode: InodeId, home: Option<INodeNo>) -> Option<&Arc<Node>> {
         let mut nodes = self.numbers.get(&inode)?.iter().map(|number| &self.known[number]);
-        nodes.find(|known| known.home == home).map(|known| &known.node)
+        nodes.find(|known| known.home == home && !known.is_retired).map(|known| &known.node)
     }
 
     pub fn all(&self) -> Vec<Arc<Node>> {

@@ -39,7 +39,8 @@ impl Mount {
     pub async fn start(scope: Scope, folder: &Path) -> Result<Self> {
         let folder = check_folder(folder).and_then(|()| Ok(folder.canonicalize()?))?;
         check_device()?;
-        let (tree, page_cache) = (Arc::new(Tree::new(scope).await?), Arc::new(PageCache::default()));
+        let sendfile = if let Scope::Everyday(_, sendfile) = scope { Some(sendfile) } else { None };
+        let (tree, page_cache) = (Arc::new(Tree::new(scope).await?), Arc::new(PageCache::new(sendfile)));
         let janitor = Janitor::to_unmount(&folder).context("cannot start sh")?;
 
         let device = Arc::new(OnceLock::new());

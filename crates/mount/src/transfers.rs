@@ -43,7 +43,7 @@ impl Transfers {
     pub async fn read(&self, handle: FileHandle, range: Range<u64>, fills_cache: bool) -> Result<Bytes> {
         let file = self.file(handle)?;
         if fills_cache {
-            file.node.pages.note_filling();
+            file.node.pages.begin_filling()?;
         }
         self.tree.read(&file, range).await
     }
@@ -60,9 +60,18 @@ impl Transfers {
         let is_from_cache = how.contains(WriteFlags::FUSE_WRITE_CACHE);
         // The kernel's offset for an append is where it last saw the end, which another mount may have moved.
         let appends = flags.0 & O_APPEND != 0 && !is_from_cache;
-        self.tree.write(&file, if appends { WriteAt::End } else { WriteAt::Offset(offset) }, data).await?;
-        if !is_from_cache && !self.tree.is_transaction() {
-            self.page_cache.before_written(&file.node, end).await;
+        let (node, at) = (&file.node, if appends { WriteAt::End } else { WriteAt::Offset(offset) });
+        let mut _door = None;
+        let mut state = self.tree.lock(node).await?;
+        while !is_from_cache && !self.page_cache.admits(node, offset, &data) {
+            drop((state, _door));
+            _door = Some(self.page_cache.without_readers(node).await?);
+            state = self.tree.lock(node).await?;
+        }
+        self.tree.write(&file, &mut state, at, data).await?;
+        drop(state);
+        if !is_from_cache {
+            self.page_cache.before_written(node, end).await;
         }
         Ok(())
     }

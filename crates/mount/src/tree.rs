@@ -47,7 +47,7 @@ struct Doomed<'a> {
 impl Tree {
     pub async fn new(scope: Scope) -> pactfs_types::Result<Self> {
         let files = match &scope {
-            Scope::Everyday(client) => client.files(),
+            Scope::Everyday(client, _) => client.files(),
             Scope::Transaction(files) => files.clone(),
         };
         Ok(Self {

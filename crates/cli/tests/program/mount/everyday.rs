@@ -126,7 +126,7 @@ fn a_descriptor_never_confirms_writes_that_a_file_saved_from_removal_lacks() {
 }
 
 /// Calls `check` over and over, on several threads, until `work` is done.
-fn check_during(work: impl FnOnce() + Send, check: impl Fn() + Sync) {
+pub fn check_during(work: impl FnOnce() + Send, check: impl Fn() + Sync) {
     let done = AtomicBool::new(false);
     std::thread::scope(|scope| {
         for _ in 0..6 {

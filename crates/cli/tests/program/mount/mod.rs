@@ -2,6 +2,7 @@
 
 mod everyday;
 mod faults;
+mod growth;
 mod lost_answers;
 mod posix;
 mod tools;
