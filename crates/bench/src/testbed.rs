@@ -89,7 +89,7 @@ impl Testbed {
     /// Waits until no copying is left over from loading the input.
     pub async fn settle(&self, admin: &Client) -> Result<()> {
         let start = Instant::now();
-        while admin.status().await?.under_replicated_blocks > 0 {
+        while admin.status().await?.under_replicated_blocks != Some(0) {
             ensure!(start.elapsed() < TIMEOUT, "the input's blocks still lack copies; see `pactfs status`");
             tokio::time::sleep(Duration::from_millis(100)).await;
         }

@@ -361,14 +361,17 @@ impl Blocks {
         })
     }
 
-    /// How to read back a block that `find` says is stored.
-    pub async fn source(&self, index: u32) -> Result<Source> {
-        let (bytes, copies, datanodes) = {
+    /// How to read back a block that `find` says is stored. Only after a miss do we ask whether it has been moved.
+    pub async fn source(&self, index: u32, has_missed: bool) -> Result<Source> {
+        let (bytes, copies, mut datanodes) = {
             let state = self.state.lock();
             state.check()?;
             let block = &state.blocks[index as usize];
             (block.bytes, block.copies, block.receipts.iter().map(|receipt| receipt.claim.datanode).collect())
         };
+        if has_missed {
+            self.cluster.add_holders(self.id(index), &mut datanodes).await?;
+        }
         let ticket = self.tickets.get(index, copies, self.cluster.deadline()).await?;
         Ok(Source { bytes, datanodes, permit: ReadPermit::Writer(ticket) })
     }

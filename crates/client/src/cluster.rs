@@ -7,7 +7,7 @@ use pactfs_host::{Host, Instant, Network};
 use pactfs_net::{CoordinatorLink, LinkError};
 use pactfs_types::config::Roster;
 use pactfs_types::coordinator::{Outcome, Request, Response, Status};
-use pactfs_types::{Error, Result};
+use pactfs_types::{BlockId, Error, NodeName, Result, keeper};
 
 use crate::Options;
 use crate::blocks::Budgets;
@@ -60,6 +60,16 @@ impl Cluster {
         }
     }
 
+    /// Adds to `known` the other datanodes that may have a block of an open transaction, after a drain or a repair.
+    pub async fn add_holders(&self, block: BlockId, known: &mut Vec<NodeName>) -> Result<()> {
+        let answer = self.ask(&Request::Keeper(keeper::Request::Holders(block))).await?;
+        let Response::Keeper(keeper::Response::Holders(holders)) = answer else { return Err(unexpected()) };
+        known.extend(holders);
+        known.sort_unstable();
+        known.dedup();
+        self.datanodes.learn(known, self.deadline()).await
+    }
+
     pub async fn ask_each_namenode(&self, request: &Request, timeout: Duration) -> Vec<Result<Response>> {
         let answers = self.link.call_each(request, timeout).await;
         answers.into_iter().map(|(_, answer)| answer.map_err(link_error)).collect()
@@ -85,7 +95,7 @@ impl Cluster {
     /// Asks the coordinator, and failing that every namenode, with so much patience each time.
     async fn status_within(&self, patience: Duration) -> Result<Status> {
         if let Ok(Response::Status(status)) = self.ask_until(&Request::Status, self.host.now() + patience).await
-            && status.coordinator == Some(status.from)
+            && status.is_confirmed
         {
             return Ok(status);
         }

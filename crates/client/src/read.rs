@@ -118,7 +118,7 @@ pub async fn round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Vec<Res
     let (deadline, mut budget, mut tries) = (cluster.deadline(), ROUND_BYTES_MAX, 0);
     loop {
         let located = driver.locate(pending.iter().map(|&index| cut_to(&ranges[index], budget)).collect()).await?;
-        let mut plan = Plan::new(budget);
+        let mut plan = Plan { is_retry: tries > 0, ..Plan::new(budget) };
         for (&index, located) in pending.iter().zip(located) {
             plan.add(&ranges[index], located, Some(driver)).await.map_err(|error| driver.met(error))?;
         }
@@ -180,6 +180,7 @@ enum Unread {
 /// What to fetch for some ranges, and how to put it together.
 struct Plan {
     budget: u64,
+    is_retry: bool,
     sources: BTreeMap<BlockId, Source>,
     wants: Vec<Want>,
     layouts: Vec<Result<Layout>>,
@@ -198,7 +199,7 @@ enum Part {
 
 impl Plan {
     fn new(budget: u64) -> Self {
-        Self { budget, sources: BTreeMap::new(), wants: Vec::new(), layouts: Vec::new() }
+        Self { budget, is_retry: false, sources: BTreeMap::new(), wants: Vec::new(), layouts: Vec::new() }
     }
 
     async fn add(&mut self, range: &FileRange, located: StepResult, reader: Option<&Driver>) -> Result<()> {
@@ -235,7 +236,7 @@ impl Plan {
             }
             let source = match (self.sources.entry(block.id), own) {
                 (Entry::Occupied(known), _) => known.into_mut(),
-                (Entry::Vacant(new), Some(blocks)) => new.insert(blocks.source(block.id.index).await?),
+                (Entry::Vacant(new), Some(blocks)) => new.insert(blocks.source(block.id.index, self.is_retry).await?),
                 (Entry::Vacant(new), None) => {
                     let permit = ReadPermit::Reader(Vec::new());
                     let datanodes = [&block.datanodes[..], &block.unlisted].concat();

@@ -265,9 +265,12 @@ pub async fn restore(
     let cluster = &tickets.cluster;
     let Receipt { bytes, checksum, .. } = old.first().ok_or_else(unexpected)?.claim;
     let (deadline, mut tries) = (cluster.deadline(), 0);
-    let holders: Vec<NodeName> = old.iter().map(|receipt| receipt.claim.datanode).collect();
+    let mut holders: Vec<NodeName> = old.iter().map(|receipt| receipt.claim.datanode).collect();
     loop {
         cluster.datanodes.refresh(deadline).await?;
+        if data.is_none() {
+            cluster.add_holders(id, &mut holders).await?;
+        }
         let ticket = tickets.get_new(id.index, copies, deadline).await?;
         let signed = sign_again(holders.iter().filter_map(|&name| cluster.datanodes.peer(name)), &ticket).await;
         let any_new = signed.iter().any(|receipt| !old.contains(receipt));

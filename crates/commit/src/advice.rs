@@ -6,7 +6,7 @@ use std::time::Duration;
 use pactfs_types::NodeName;
 
 use crate::message::{DiskReport, Fitness};
-use crate::{MEMBERS_MIN, Namenode, View};
+use crate::{MEMBERS_MIN, Namenode, Process, View};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Status {
@@ -14,6 +14,8 @@ pub struct Status {
     pub members: Vec<NodeName>,
     pub arbiter: Option<NodeName>,
     pub writable: bool,
+    /// This is the coordinator, and its view would stand the loss of any one of its processes.
+    pub is_steady: bool,
     /// Prepared and not yet decided, as far as this namenode knows.
     pub in_doubt_batches: u64,
     /// What is missing and what to do about it, a sentence each.
@@ -31,6 +33,7 @@ impl Namenode {
             members: view.map(View::member_names).unwrap_or_default(),
             arbiter: view.and_then(|view| view.arbiter).filter(|it| self.hears(it.name)).map(|it| it.name),
             writable: writable.is_some(),
+            is_steady: self.is_steady(),
             in_doubt_batches: match &self.coordinator {
                 Some(coordinator) => coordinator.in_doubt_batches(),
                 None => log.length().0 - log.decided().0,
@@ -42,6 +45,14 @@ impl Namenode {
     /// For how long each member has owed this coordinator a vote, as sampled at each tick of the reign.
     pub fn votes_awaited(&self) -> BTreeMap<NodeName, Duration> {
         self.coordinator.as_ref().map(|coordinator| coordinator.votes_awaited()).unwrap_or_default()
+    }
+
+    fn is_steady(&self) -> bool {
+        let (Some(view), Some(coordinator)) = (self.serving(), &self.coordinator) else { return false };
+        let is_present = |&process: &Process| process == self.cx.me || self.detector.absence_of(process).is_none();
+        coordinator.is_view_known_to_all()
+            && view.arbiter.as_ref().is_some_and(is_present)
+            && view.members.iter().all(is_present)
     }
 
     fn disk_of(&self, name: NodeName) -> Option<DiskReport> {

@@ -172,6 +172,10 @@ impl Coordinator {
         self.has_heard_no |= epoch == self.view.epoch;
     }
 
+    pub fn is_view_known_to_all(&self) -> bool {
+        self.unaware.is_empty()
+    }
+
     pub fn hear_active_acknowledged(&mut self, from: NodeName, epoch: Epoch) {
         self.unaware.retain(|name| *name != from || epoch != self.view.epoch);
     }

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pactfs_types::keeper::{Check, Checked, ITEMS_MAX, News, Orders, Verdict};
-use pactfs_types::{BlockId, CopyId, TxnId};
+use pactfs_types::{BlockId, CopyId};
 
 use crate::store::{BlockStore, Condition};
 
@@ -16,8 +16,6 @@ pub struct Outbox {
     new: BTreeSet<CopyId>,
     /// Copies whose transaction was open at their last verdict.
     waiting: BTreeSet<CopyId>,
-    /// Transactions that the coordinator may not know we are waiting for.
-    awaited: BTreeSet<TxnId>,
     /// Ordered deleted. Each is news once the store no longer has it.
     deleting: BTreeSet<CopyId>,
     missing: BTreeSet<CopyId>,
@@ -41,7 +39,6 @@ impl Outbox {
             store,
             new: BTreeSet::new(),
             waiting: BTreeSet::new(),
-            awaited: BTreeSet::new(),
             deleting: BTreeSet::new(),
             missing: BTreeSet::new(),
             corrupt: BTreeSet::new(),
@@ -53,6 +50,8 @@ impl Outbox {
 
     pub fn news(&mut self) -> News {
         self.take_store_events();
+        let queued = [self.new.len(), self.missing.len(), self.corrupt.len(), self.unfetched.len()];
+        let has_more = queued.iter().any(|items| *items > ITEMS_MAX);
         let (mut stored, mut dropped) = (Vec::new(), Vec::new());
         for &copy in self.new.iter().take(ITEMS_MAX) {
             match self.store.held(copy.block).filter(|held| held.stored.copy == copy) {
@@ -67,24 +66,23 @@ impl Outbox {
         let deleted = self.deleting.iter().filter(|copy| self.store.condition(**copy).is_none());
         News {
             stored,
-            waiting: first_items(&self.awaited),
             deleted: first_items(deleted),
             missing: first_items(&self.missing),
             corrupt: first_items(&self.corrupt),
             unfetched: first_items(&self.unfetched),
             checked: self.checked.filter(|_| self.missing.len().max(self.corrupt.len()) <= ITEMS_MAX),
+            has_more,
         }
     }
 
     /// The report was off cue, perhaps because the coordinator is new.
     pub fn unheard(&mut self) {
-        self.awaited.extend(self.waiting.iter().map(|copy| copy.block.txn));
+        self.new.append(&mut self.waiting);
         self.corrupt.extend(self.rotten.iter().filter(|copy| self.store.condition(**copy) == Some(Condition::Corrupt)));
     }
 
     /// Drops the news that was heard, and carries out the verdicts and deletions that answered it.
     pub fn heard(&mut self, news: &News, orders: &Orders) {
-        remove_all(&mut self.awaited, &news.waiting);
         remove_all(&mut self.deleting, &news.deleted);
         remove_all(&mut self.missing, &news.missing);
         remove_all(&mut self.corrupt, &news.corrupt);
@@ -111,13 +109,6 @@ impl Outbox {
             self.store.doom(copy);
             self.deleting.insert(copy);
         }
-    }
-
-    /// Whether more was queued than `news` had room for.
-    pub fn overflowed(&self, news: &News) -> bool {
-        let lengths =
-            [self.new.len(), self.awaited.len(), self.missing.len(), self.corrupt.len(), self.unfetched.len()];
-        news.deleted.len() == ITEMS_MAX || lengths.iter().any(|length| *length > ITEMS_MAX)
     }
 
     /// Makes new the kept copies in the range of `check` that it does not list, and returns their size.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use pactfs_host::{Disk, Host, Task};
 use pactfs_net::{CoordinatorLink, LinkError};
 use pactfs_types::coordinator::{Request, Response};
-use pactfs_types::keeper::{Check, Checked, Cue, Fetch, Location, News, Orders, Report};
+use pactfs_types::keeper::{Check, Checked, Cue, Fetch, ITEMS_MAX, Location, News, Orders, Report};
 use pactfs_types::{BlockId, FilesystemId, Incarnation};
 use tokio::sync::mpsc;
 
@@ -80,7 +80,7 @@ impl Reporting {
     /// Sends one report, obeys its answer, and returns how long to rest.
     async fn report(&mut self) -> Duration {
         let (node, news) = (&self.node, self.outbox.news());
-        let (overflowed, usage) = (self.outbox.overflowed(&news), node.store.usage());
+        let (overflowed, usage) = (news.has_more || news.deleted.len() == ITEMS_MAX, node.store.usage());
         let report = Report {
             cue: self.cue,
             filesystem: node.filesystem,

@@ -11,24 +11,23 @@ use crate::shared::Shared;
 
 impl Shared {
     pub async fn serve(self: &Arc<Self>, from: &Identity, request: Request) -> Result<Response, Refusal> {
-        Ok(match request {
-            Request::Space => Response::Space(self.space()),
+        let response = match request {
+            Request::Space => {
+                self.registry.read().require_all_heard()?;
+                Response::Space(self.space())
+            }
+            Request::Holders(block) => Response::Holders(self.holders(block)?),
             _ if from.role != Role::Admin => return Err(Error::denied("only an administrator may do this").into()),
             Request::Fsck { id } => Response::Fsck(self.fsck(id).await?),
-            Request::Drain(name) => {
-                self.set_draining(name, true).await?;
-                self.draining(name)
-            }
-            Request::Undrain(name) => {
-                self.set_draining(name, false).await?;
-                Response::Done
-            }
-            Request::Forget { datanode, force } if self.forget_page(datanode, force).await? => Response::Done,
-            Request::Forget { datanode, .. } => self.draining(datanode),
-            Request::Rebalance { within_percent } => {
-                Response::Rebalancing { bytes_to_move: self.rebalance(within_percent) }
-            }
-        })
+            Request::Survey { only, so_far } => self.survey(only, so_far).await?,
+            Request::Drain(name) => self.set_draining(name, true).await.map(|()| Response::Done)?,
+            Request::Undrain(name) => self.set_draining(name, false).await.map(|()| Response::Done)?,
+            Request::Forget { datanode, force } => self.forget_page(datanode, force).await?,
+            Request::Rebalance { within_percent } => self.rebalance(within_percent)?,
+        };
+        // What a deposed coordinator knows may be hours old.
+        self.coordinator.confirm().await?;
+        Ok(response)
     }
 
     pub fn space(&self) -> Space {
@@ -70,11 +69,5 @@ impl Shared {
             Ok(())
         });
         Ok(change.await??)
-    }
-
-    fn draining(&self, name: NodeName) -> Response {
-        let copies_left = self.view().copies_on(name, None).next().is_some();
-        let used_bytes = self.registry.read().get(name).map_or(0, |datanode| datanode.gauges.used_bytes);
-        Response::Draining { copies_left, used_bytes }
     }
 }

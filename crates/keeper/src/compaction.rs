@@ -12,9 +12,9 @@ use std::sync::Arc;
 
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use pactfs_namespace::{Draft, Fragmented, Key, Run, Table, View};
-use pactfs_types::keeper::{Fetch, SourceRange, StoredCopy};
+use pactfs_types::keeper::{Fetch, SourceRange};
 use pactfs_types::ticket::Receipt;
-use pactfs_types::{BlockId, Incarnation, NodeName, Position, SessionId, TxnId};
+use pactfs_types::{BlockId, NodeName, Position, SessionId, TxnId};
 
 use crate::fetches::addresses;
 use crate::placement::{self, Wish};
@@ -42,19 +42,19 @@ impl Gatherings {
         Self { next_seq: view.get(&Key::new(Table::Gatherings)).unwrap_or(FIRST_SEQ), open: BTreeMap::new() }
     }
 
-    /// `None` for a client's transaction.
-    pub fn has_ended(&self, txn: TxnId) -> Option<bool> {
-        (txn.session == OWN_SESSION).then(|| txn.seq < self.next_seq && !self.open.contains_key(&txn.seq))
+    pub fn owns(txn: TxnId) -> bool {
+        txn.session == OWN_SESSION
     }
 
-    /// A datanode's report is as good as its receipt.
-    pub fn note(&mut self, datanode: NodeName, incarnation: Incarnation, stored: &[StoredCopy]) {
-        for &StoredCopy { copy, bytes, checksum } in stored.iter().filter(|it| it.copy.block.txn.session == OWN_SESSION)
-        {
-            if let Some(receipts) = self.open.get_mut(&copy.block.txn.seq) {
-                receipts.retain(|receipt| receipt.datanode != datanode);
-                receipts.push(Receipt { copy, bytes, checksum, datanode, incarnation });
-            }
+    /// `None` for a client's transaction.
+    pub fn has_ended(&self, txn: TxnId) -> Option<bool> {
+        Self::owns(txn).then(|| txn.seq < self.next_seq && !self.open.contains_key(&txn.seq))
+    }
+
+    pub fn note(&mut self, receipt: Receipt) {
+        if let Some(receipts) = self.open.get_mut(&receipt.copy.block.txn.seq) {
+            receipts.retain(|earlier| earlier.datanode != receipt.datanode);
+            receipts.push(receipt);
         }
     }
 

@@ -12,7 +12,8 @@ use std::sync::Arc;
 use pactfs_host::Instant;
 use pactfs_namespace::{Draft, View};
 use pactfs_types::coordinator::Refusal;
-use pactfs_types::{BlockId, CopyId, NodeName};
+use pactfs_types::keeper::Response;
+use pactfs_types::{BlockId, CopyId, Error, NodeName};
 
 use crate::registry::{Datanode, Presence};
 use crate::repair::{Cursor, Relief, TopUp};
@@ -104,7 +105,7 @@ impl Shared {
                 cursor.step(&blocks, page, |_| TopUp::Ordered(0));
                 copies.retain(|&copy| self.is_held_elsewhere(self.view(), name, copy));
                 let stranded = copies.len();
-                let drop = move |shared: &Self, draft: &mut Draft| shared.drop_written_off(draft, name, &copies, false);
+                let drop = move |shared: &Self, draft: &mut Draft| shared.drop_written_off(draft, name, &copies);
                 if stranded > 0
                     && let Ok(kept) = self.sequence(drop).await
                 {
@@ -140,14 +141,14 @@ impl Shared {
         intact.iter().any(|&other| other != name && registry.is(other, |it| it.presence == Presence::Reporting))
     }
 
-    /// Returns how many of `copies` were kept because they are their blocks' last, as none is with `even_last`.
-    fn drop_written_off(&self, draft: &mut Draft, name: NodeName, copies: &[CopyId], even_last: bool) -> usize {
+    /// Returns how many of `copies` were kept because they are their blocks' last.
+    fn drop_written_off(&self, draft: &mut Draft, name: NodeName, copies: &[CopyId]) -> usize {
         if !self.registry.read().is(name, |datanode| datanode.row.written_off) {
             return 0;
         }
         let mut kept = 0;
         for &copy in copies {
-            if even_last || self.is_held_elsewhere(draft.view(), name, copy) {
+            if self.is_held_elsewhere(draft.view(), name, copy) {
                 draft.drop_copy(name, copy);
             } else {
                 kept += 1;
@@ -156,41 +157,69 @@ impl Shared {
         kept
     }
 
-    /// One page of the work of forgetting a datanode. Returns whether it is forgotten.
-    pub async fn forget_page(self: &Arc<Self>, name: NodeName, force: bool) -> Result<bool, Refusal> {
-        let forgotten = self.sequence(move |shared, draft| {
-            {
-                let mut registry = shared.registry.write();
-                match registry.get(name) {
-                    None => return Ok(true),
-                    Some(datanode) if datanode.is_live() => {
-                        return Err(format!("{name} is still reporting; drain it, stop it, wait 2 s, and forget it"));
-                    }
-                    Some(_) => registry.edit_row(draft, name, |row| row.written_off = true),
-                }
-            }
-            let copies: Vec<_> = draft.view().copies_on(name, None).take(shared.config.page).collect();
-            if shared.drop_written_off(draft, name, &copies, force) > 0 {
-                return Err(format!(
-                    "{name} holds the last copy of some blocks; bring it back and drain it, or give them up with --force"
-                ));
-            }
-            let doomed: Vec<_> = draft.view().doomed_on(name, None).take(shared.config.page).collect();
-            doomed.iter().for_each(|&copy| draft.clear_doomed(name, copy));
-            let is_empty = copies.is_empty() && doomed.is_empty();
-            if is_empty {
-                tracing::info!(datanode = %name, "datanode is forgotten");
-                shared.registry.write().remove_row(draft, name);
-            }
-            Ok(is_empty)
-        });
-        forgotten.await?.map_err(|why| pactfs_types::Error::invalid(why).into())
+    /// One page of the work of forgetting a datanode.
+    pub async fn forget_page(self: &Arc<Self>, name: NodeName, force: bool) -> Result<Response, Refusal> {
+        Ok(self.sequence(move |shared, draft| shared.forget(draft, name, force)).await??)
     }
 
-    /// Keeps a rebalance going, and returns the bytes that are still out of place.
-    pub fn rebalance(&self, within_percent: u8) -> u64 {
+    fn forget(&self, draft: &mut Draft, name: NodeName, force: bool) -> Result<Response, Error> {
+        {
+            let mut registry = self.registry.write();
+            let Some(datanode) = registry.get(name) else { return Ok(Response::Done) };
+            match datanode.presence {
+                Presence::Down => registry.edit_row(draft, name, |row| row.written_off = true),
+                Presence::Presumed => return Ok(Response::Waiting(format!("{name} may still be running"))),
+                Presence::Reporting => {
+                    let why = format!("{name} is still reporting; drain it, stop it, wait 2 s, and forget it");
+                    return Err(Error::invalid(why));
+                }
+            }
+        }
+        let copies: Vec<_> = draft.view().copies_on(name, None).take(self.config.page).collect();
+        for &copy in &copies {
+            if !force && let Some(doubt) = self.doubt_about_others(draft.view(), name, copy)? {
+                return Ok(Response::Waiting(doubt));
+            }
+            draft.drop_copy(name, copy);
+        }
+        let doomed: Vec<_> = draft.view().doomed_on(name, None).take(self.config.page).collect();
+        doomed.iter().for_each(|&copy| draft.clear_doomed(name, copy));
+        if !(copies.is_empty() && doomed.is_empty()) {
+            return Ok(Response::Waiting(format!("the copies on {name} are being given up")));
+        }
+        tracing::info!(datanode = %name, "datanode is forgotten");
+        self.registry.write().remove_row(draft, name);
+        Ok(Response::Done)
+    }
+
+    /// `None` if another datanode surely has the block, or else what must be learnt first. Fails if waiting cannot help.
+    fn doubt_about_others(&self, view: View, name: NodeName, copy: CopyId) -> Result<Option<String>, Error> {
+        let Some(block) = view.block(copy.block) else { return Ok(None) };
+        let intact = self.bad_copies.lock().intact(copy.block, &block.copies);
+        let registry = self.registry.read();
+        let others = || intact.iter().filter(|&&other| other != name).filter_map(|&other| registry.get(other));
+        if others().any(Datanode::is_accounted_for) {
+            return Ok(None);
+        }
+        // One that has come back may have a copy that the rows no longer list.
+        if let Some(doubt) = registry.all().filter(|it| it.is_live()).find_map(Datanode::doubt) {
+            return Ok(Some(doubt));
+        }
+        Err(Error::invalid(match others().next().map(|other| other.name) {
+            Some(other) => {
+                format!("some blocks are only on {name} and on others that are down, such as {other}; start one")
+            }
+            None => format!(
+                "{name} holds the last copy of some blocks; bring it back and drain it, or give them up with --force"
+            ),
+        }))
+    }
+
+    /// Keeps a rebalance going, and says how much is still out of place.
+    pub fn rebalance(&self, within_percent: u8) -> Result<Response, Refusal> {
         let (now, heartbeat) = (self.host.now(), self.config.heartbeat);
         let registry = self.registry.read();
+        registry.require_all_heard()?;
         let serving = || registry.all().filter(|it| it.presence == Presence::Reporting && it.is_in_service());
         let used_bytes: f64 = serving().map(|it| it.gauges.used_bytes as f64).sum();
         let mean_fullness = used_bytes / serving().map(|it| it.gauges.capacity_bytes()).sum::<f64>().max(1.0);
@@ -212,6 +241,11 @@ impl Shared {
             rebalance.next_round = now + heartbeat * REBALANCE_SETTLING_HEARTBEATS;
             (rebalance.mean_fullness, rebalance.bytes_to_shed) = (mean_fullness, excesses);
         }
-        bytes_to_move
+        if bytes_to_move > 0 {
+            return Ok(Response::Rebalancing { bytes_to_move });
+        }
+        // The others may look balanced only because the emptiest is away.
+        let mut expected = registry.all().filter(|it| !it.row.written_off && !it.row.draining);
+        Ok(expected.find_map(Datanode::doubt).map_or(Response::Done, Response::Waiting))
     }
 }

@@ -147,7 +147,8 @@ impl Shared {
                     datanodes_unread: down.iter().map(|datanode| datanode.name).collect(),
                     ..Fsck::default()
                 });
-                if live.iter().all(|datanode| !inventories[&datanode.name].reading) {
+                // One that was read, and has restarted since, may have come back empty.
+                if live.iter().all(|datanode| !inventories[&datanode.name].reading && datanode.is_accounted_for()) {
                     return live.iter().map(|datanode| datanode.name).collect();
                 }
             }

@@ -12,6 +12,8 @@
 //!   have been inventoried since they started.
 //! - **All that safety rests on is in rows.** The rest (who is live, cursors, fetches in flight) is lost with the
 //!   reign, and costs the next keeper only time.
+//! - **An operator is never told that all is well on incomplete knowledge**: a new reign, or a datanode that has restarted,
+//!   makes an answer wait or say "unknown".
 //! - **Every step is bounded**: by a page of rows, a report's lists, or the number of datanodes.
 //!
 //! | module | owns |
@@ -21,7 +23,8 @@
 //! | `reports`, `verdicts`, `watches` | the dialogue with each datanode; what becomes of each copy that it reports |
 //! | `inventory`, `fsck` | comparing disks with rows |
 //! | `fetches`, `repair`, `evacuation`, `compaction` | making new copies, and the reasons to |
-//! | `admin`, `census` | administrators' requests; the figures of `pactfs status` |
+//! | `uncommitted` | where the blocks of open transactions are, so that those are repaired too |
+//! | `admin`, `census`, `survey` | administrators' requests; the figures of `pactfs status`; whether a disk may be taken |
 
 mod admin;
 mod census;
@@ -37,6 +40,8 @@ mod registry;
 mod repair;
 mod reports;
 mod shared;
+mod survey;
+mod uncommitted;
 mod verdicts;
 mod watches;
 
@@ -65,6 +70,8 @@ pub trait Coordinator: Send + Sync + 'static {
     /// Queues `change` for the sequencer, behind those of earlier calls. The future resolves once its batch is decided
     /// or, if it wrote nothing, once earlier batches are and this is confirmed to be the coordinator still.
     fn sequence(&self, change: Change) -> BoxFuture<'static, Result<(), Refusal>>;
+    /// Resolves once it is known that no later coordinator had taken over. Concurrent callers share the cost.
+    fn confirm(&self) -> BoxFuture<'static, Result<(), Refusal>>;
     /// Whether decided rows show that `txn` can never commit anything more. It is also called inside the sequencer.
     fn has_ended(&self, txn: TxnId) -> bool;
     /// The oldest snapshot of any transaction that may still commit. One that is too new can cause a needless conflict,
@@ -172,7 +179,7 @@ impl Keeper {
 
     /// A hint that [`Coordinator::has_ended`] now holds. Without it the keeper finds out a few seconds later.
     pub fn transaction_ended(&self, txn: TxnId) {
-        self.shared.watches.lock().end(txn);
+        self.shared.end(txn);
     }
 
     /// Tells every datanode that an aborted transaction's write tickets are void.

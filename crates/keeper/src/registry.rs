@@ -11,6 +11,7 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 use pactfs_namespace::{Draft, Key, Table, View};
+use pactfs_types::coordinator::Refusal;
 use pactfs_types::datanode::DatanodeInfo;
 use pactfs_types::keeper::{Location, Report};
 use pactfs_types::{Incarnation, NodeName};
@@ -41,6 +42,9 @@ pub enum Presence {
     Reporting,
     Down,
 }
+
+/// A logical clock, which each survey advances in order to tell what came before it from what came after.
+pub type Mark = u64;
 
 /// A host and its rack, in a form that is quick to compare.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,6 +98,8 @@ pub struct Datanode {
     pub site: Site,
     pub presence: Presence,
     pub gauges: Gauges,
+    /// Since this mark it has written a report that left nothing untold. `None` until this process has, in this reign.
+    pub told_all_in: Option<Mark>,
     silent_for: Duration,
     /// It has one report in flight at a time, so while that waits for the sequencer the silence is ours.
     report_in_hand: bool,
@@ -114,6 +120,22 @@ impl Datanode {
         self.presence == Presence::Reporting && self.row.inventoried && !self.row.written_off
     }
 
+    /// Whether the keeper knows of every copy that it has gained or lost, as of its last report.
+    pub fn is_accounted_for(&self) -> bool {
+        self.is_trusted() && self.told_all_in.is_some()
+    }
+
+    /// Why it is not accounted for, in words for an operator.
+    pub fn doubt(&self) -> Option<String> {
+        let why = match self.presence {
+            _ if self.is_accounted_for() => return None,
+            Presence::Down => "is down",
+            Presence::Presumed => "has yet to report to the new coordinator",
+            Presence::Reporting => "is having its copies checked",
+        };
+        Some(format!("{} {why}", self.name))
+    }
+
     /// Whether it has been down for the whole grace, and is yet to be written off.
     pub fn is_overdue(&self, config: &Config) -> bool {
         !self.is_live() && !self.row.written_off && self.silent_for >= config.grace
@@ -132,14 +154,22 @@ pub struct Registry {
     takers: Vec<usize>,
     taker_racks: usize,
     taker_hosts: usize,
+    mark: Mark,
 }
 
 impl Registry {
     pub fn load(view: View, block_bytes: u32) -> Self {
         let rows = view.scan(Key::new(Table::Datanode).all());
         let datanodes = rows.map(|(key, row)| Self::inherit(key.parts().take(), row)).collect();
-        let mut registry =
-            Self { block_bytes, datanodes, by_name: BTreeMap::new(), takers: vec![], taker_racks: 0, taker_hosts: 0 };
+        let mut registry = Self {
+            block_bytes,
+            datanodes,
+            by_name: BTreeMap::new(),
+            takers: vec![],
+            taker_racks: 0,
+            taker_hosts: 0,
+            mark: 0,
+        };
         registry.reindex();
         registry
     }
@@ -151,6 +181,7 @@ impl Registry {
             presence: if row.written_off { Presence::Down } else { Presence::Presumed },
             row,
             gauges: Gauges::UNKNOWN,
+            told_all_in: None,
             silent_for: Duration::ZERO,
             report_in_hand: false,
         }
@@ -196,6 +227,21 @@ impl Registry {
         self.by_name.values().map(|&index| &self.datanodes[index])
     }
 
+    /// Refuses for the moment in which a new coordinator has neither heard a datanode nor found it silent.
+    pub fn require_all_heard(&self) -> Result<(), Refusal> {
+        let presumed = self.all().find(|datanode| datanode.presence == Presence::Presumed);
+        presumed.and_then(Datanode::doubt).map_or(Ok(()), |why| Err(Refusal::Busy(why)))
+    }
+
+    pub fn mark(&self) -> Mark {
+        self.mark
+    }
+
+    pub fn new_mark(&mut self) -> Mark {
+        self.mark += 1;
+        self.mark
+    }
+
     /// Whether it takes copies, or will if it returns within its grace as it was last heard of.
     pub fn would_take_copies(&self, datanode: &Datanode) -> bool {
         !datanode.row.draining && !datanode.row.written_off && datanode.gauges.free_bytes >= self.block_bytes.into()
@@ -217,7 +263,10 @@ impl Registry {
 
     fn set_row(&mut self, name: NodeName, row: DatanodeRow) {
         if self.by_name.contains_key(&name) {
-            self.update(name, |datanode| (datanode.site, datanode.row) = (Self::site(&row.location), row));
+            self.update(name, |datanode| {
+                datanode.told_all_in.take_if(|_| !row.inventoried);
+                (datanode.site, datanode.row) = (Self::site(&row.location), row);
+            });
         } else {
             self.datanodes.push(Self::inherit(name, row));
             self.reindex();
@@ -243,6 +292,11 @@ impl Registry {
             }
             (datanode.presence, datanode.gauges, datanode.silent_for) = (Presence::Reporting, gauges, Duration::ZERO);
         });
+    }
+
+    /// All news is in from a report that was written in `mark` or later. That counts only after its inventory.
+    pub fn told_all(&mut self, name: NodeName, mark: Mark) {
+        self.update(name, |datanode| datanode.told_all_in = datanode.row.inventoried.then_some(mark));
     }
 
     pub fn set_report_in_hand(&mut self, name: NodeName, in_hand: bool) {

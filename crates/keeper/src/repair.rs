@@ -8,9 +8,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use pactfs_host::Instant;
+use pactfs_namespace::Block;
 use pactfs_types::config::COPIES_MIN;
 use pactfs_types::keeper::{Fetch, SourceRange};
 use pactfs_types::{BlockId, NodeName, Position};
+use smallvec::SmallVec;
 
 use crate::fetches::addresses;
 use crate::placement::{Distance, Sites, draw};
@@ -28,6 +30,17 @@ pub struct Relief {
     pub of: NodeName,
     /// Only datanodes that are less full than this take the copy.
     pub fullness_max: f64,
+}
+
+/// A block that may be short of copies.
+pub struct Need {
+    pub id: BlockId,
+    pub bytes: u32,
+    pub checksum: u32,
+    pub wanted: u8,
+    /// The datanodes that have a copy, and those whose copy is not known to be corrupt.
+    pub holders: SmallVec<[NodeName; 4]>,
+    pub intact: SmallVec<[NodeName; 4]>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,7 +99,7 @@ struct Calendar {
 impl Shared {
     pub async fn repair(self: Arc<Self>) {
         let (mut endangered, mut short, mut surplus) = (Cursor::default(), Cursor::default(), Cursor::default());
-        let mut calendar = Calendar::default();
+        let (mut uncommitted, mut calendar) = (Cursor::default(), Calendar::default());
         for tick in (0..REST_TICKS).cycle() {
             self.tick().await;
             let now = self.host.now();
@@ -105,6 +118,9 @@ impl Shared {
             self.top_up_short(&mut endangered, 1..COPIES_MIN, Position::NEWEST);
             if short.is_due() && !endangered.is_held_up {
                 self.top_up_short(&mut short, COPIES_MIN..u8::MAX, calendar.settled);
+            }
+            if uncommitted.is_due() && !endangered.is_held_up {
+                self.repair_uncommitted(&mut uncommitted);
             }
             if surplus.is_due() {
                 let blocks: Vec<_> = self.view().surplus_blocks(surplus.after).take(self.config.page).collect();
@@ -134,8 +150,13 @@ impl Shared {
     /// Orders the fetches that give a block all its copies, not counting those on datanodes that are being emptied.
     pub fn top_up(&self, id: BlockId, relief: Option<Relief>) -> TopUp {
         let Some(block) = self.view().block(id) else { return TopUp::Ordered(0) };
-        let (now, rng) = (self.host.now(), &mut self.rng());
-        let intact = self.bad_copies.lock().intact(id, &block.copies);
+        let Block { bytes, checksum, wanted, ref copies, .. } = block;
+        let (holders, intact) = (copies.iter().map(|copy| copy.0).collect(), self.bad_copies.lock().intact(id, copies));
+        self.order_copies(Need { id, bytes, checksum, wanted, holders, intact }, relief)
+    }
+
+    pub fn order_copies(&self, block: Need, relief: Option<Relief>) -> TopUp {
+        let (id, intact, now, rng) = (block.id, &block.intact, self.host.now(), &mut self.rng());
         let registry = self.registry.read();
         let mut fetches = self.fetches.lock();
         if fetches.is_resting(id) || !intact.iter().any(|&name| registry.is(name, Datanode::is_live)) {
@@ -153,7 +174,7 @@ impl Shared {
             let suits = |it: &Datanode, least| {
                 Distance::from(&sites, it.site) >= least
                     && relief.is_none_or(|relief| it.gauges.fullness() < relief.fullness_max)
-                    && block.copies.iter().all(|(holder, _)| *holder != it.name)
+                    && !block.holders.contains(&it.name)
                     && !fetches.targets(id).contains(&it.name)
             };
             let Some(least) = Distance::FARTHEST_FIRST
@@ -165,7 +186,7 @@ impl Shared {
             };
             let has_room = |it: &Datanode| suits(it, least) && fetches.has_room(it, now, &self.config);
             let Some(target) = draw(registry.takers(), has_room, rng) else { return TopUp::Busy };
-            let sources = vec![self.source(target.name, id, block.bytes, addresses(&registry, &intact, rng))];
+            let sources = vec![self.source(target.name, id, block.bytes, addresses(&registry, intact, rng))];
             let ranges = vec![SourceRange { source: 0, offset: 0, bytes: block.bytes }];
             let fetch = Fetch { block: id, checksum: Some(block.checksum), sources, ranges };
             fetches.start(target.name, fetch, relieving, now, &self.config);

@@ -6,15 +6,19 @@
 //! as new as every order that the datanode will ever obey, and no row has to remember deleted copies.
 //!
 //! A report with no news does not go through the sequencer and, if no batch has been applied since the last, reads no row.
+//! But it is answered only once the reign is confirmed. A deposed coordinator keeps its datanodes waiting, which is what
+//! makes them look for its successor.
 
 use std::sync::Arc;
 
 use pactfs_namespace::Draft;
 use pactfs_types::coordinator::Refusal;
-use pactfs_types::keeper::{Cue, ITEMS_MAX, Location, News, Orders, Report, Verdict};
+use pactfs_types::keeper::{Cue, ITEMS_MAX, Location, News, Orders, Report, StoredCopy, Verdict};
+use pactfs_types::ticket::Receipt;
 use pactfs_types::{CopyId, Error, Identity, Incarnation, NodeName, Position, Role};
 
-use crate::registry::{DatanodeRow, Gauges};
+use crate::compaction::Gatherings;
+use crate::registry::{DatanodeRow, Gauges, Mark};
 use crate::shared::Shared;
 
 const LOCATION_BYTES_MAX: usize = 1024;
@@ -23,6 +27,8 @@ const LOCATION_BYTES_MAX: usize = 1024;
 #[derive(Default)]
 pub struct Dialogue {
     cue: u64,
+    /// The mark at which `cue` was drawn. A report that quotes it was written later.
+    cued_in: Mark,
     /// The registry may show this datanode's row before it is decided, if the report that changed it was abandoned.
     row_in_doubt: bool,
     revocations_told: u64,
@@ -63,6 +69,7 @@ impl Shared {
             return Ok(self.no_orders(&dialogue));
         }
         dialogue.cue += 1;
+        let written_in = std::mem::replace(&mut dialogue.cued_in, self.registry.read().mark());
         self.hangups.lock().remove(&name);
 
         let gauges = Gauges::of(&report);
@@ -71,8 +78,12 @@ impl Shared {
         let _in_hand = InHand::take(self, name);
         self.hangups.lock().insert(name, Box::new(has_hung_up));
 
-        let is_idle = news.stored.is_empty() && news.deleted.is_empty();
+        let (is_idle, has_more) = (news.stored.is_empty() && news.deleted.is_empty(), news.has_more);
         let verdicts = self.hear(name, incarnation, news).await?;
+        if !has_more {
+            self.registry.write().told_all(name, written_in);
+        }
+        self.coordinator.confirm().await?;
         Ok(self.orders(&mut dialogue, name, verdicts, is_idle).await)
     }
 
@@ -87,8 +98,8 @@ impl Shared {
                  restore the namenodes' disks, or start the datanode on an empty folder"
             )));
         }
-        let (News { stored, waiting, deleted, missing, corrupt, unfetched, .. }, at) = (&report.news, &report.location);
-        let lists = [stored.len(), waiting.len(), deleted.len(), missing.len(), corrupt.len(), unfetched.len()];
+        let (News { stored, deleted, missing, corrupt, unfetched, .. }, at) = (&report.news, &report.location);
+        let lists = [stored.len(), deleted.len(), missing.len(), corrupt.len(), unfetched.len()];
         let location_bytes = at.addr.len() + at.host.len() + at.rack.len();
         if lists.iter().any(|&items| items > ITEMS_MAX) || location_bytes > LOCATION_BYTES_MAX {
             return Err(Error::invalid("the report is too long"));
@@ -150,8 +161,7 @@ impl Shared {
         };
 
         let open = news.stored.iter().zip(&verdicts).filter(|(_, verdict)| **verdict == Verdict::Open);
-        self.watch(name, open.map(|(stored, _)| stored.copy.block.txn).chain(news.waiting.iter().copied()).collect());
-        self.gatherings.lock().note(name, incarnation, &news.stored);
+        self.note_open(name, incarnation, open.map(|(&stored, _)| stored).collect());
         {
             let (mut fetches, now) = (self.fetches.lock(), self.host.now());
             news.stored.iter().for_each(|stored| _ = fetches.end(stored.copy.block, name));
@@ -161,6 +171,21 @@ impl Shared {
             self.note_checked(name, checked).await?;
         }
         Ok(verdicts)
+    }
+
+    /// Notes copies that are told to wait for their transactions. A datanode's report is as good as its receipt.
+    fn note_open(&self, datanode: NodeName, incarnation: Incarnation, open: Vec<StoredCopy>) {
+        let (now, mark) = (self.host.now(), self.registry.read().mark());
+        for &StoredCopy { copy, bytes, checksum } in &open {
+            let receipt = Receipt { copy, bytes, checksum, datanode, incarnation };
+            if Gatherings::owns(copy.block.txn) {
+                self.gatherings.lock().note(receipt);
+            } else {
+                self.uncommitted.lock().note(receipt, now, mark);
+            }
+        }
+        // Last, since it forgets what was just noted if the transaction has ended meanwhile.
+        self.watch(datanode, open.iter().map(|stored| stored.copy.block.txn).collect());
     }
 
     fn record(&self, draft: &mut Draft, name: NodeName, news: &News, harmless: &[Option<Verdict>]) -> Vec<Verdict> {

@@ -27,6 +27,7 @@ use crate::inventory::{Inventory, SLICE_READERS};
 use crate::receipts::BadCopies;
 use crate::registry::Registry;
 use crate::reports::Dialogue;
+use crate::uncommitted::Uncommitted;
 use crate::watches::Watches;
 use crate::{Config, Coordinator, Setup};
 
@@ -49,6 +50,7 @@ pub struct Shared {
     pub slice_readers: Semaphore,
     pub bad_copies: Mutex<BadCopies>,
     pub watches: Mutex<Watches>,
+    pub uncommitted: Mutex<Uncommitted>,
     pub fetches: Mutex<Fetches>,
     pub gatherings: Mutex<Gatherings>,
     pub rebalance: Mutex<Rebalance>,
@@ -69,6 +71,7 @@ impl Shared {
             inventories: Mutex::default(),
             slice_readers: Semaphore::new(SLICE_READERS),
             watches: Mutex::default(),
+            uncommitted: Mutex::default(),
             fetches: Mutex::default(),
             rebalance: Mutex::default(),
             stranded: Mutex::default(),

@@ -2,7 +2,7 @@
 //!
 //! A transaction may stay open for hours, with copies on hundreds of datanodes. Rather than have each ask again and
 //! again, the keeper notes who was told to wait, and tells them once. None of this is durable, and none need be: a
-//! datanode that has missed any orders, or meets a new coordinator, says again what it is waiting for.
+//! datanode that has missed any orders, or meets a new coordinator, reports its waiting copies again.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
@@ -60,9 +60,15 @@ impl Shared {
             self.watches.lock().waiting.entry(txn).or_default().insert(datanode);
             // Asked after noting the datanode, or the hint of the end could pass between the two.
             if self.has_ended(txn) {
-                self.watches.lock().end(txn);
+                self.end(txn);
             }
         }
+    }
+
+    /// Called once [`Self::has_ended`] holds.
+    pub fn end(&self, txn: TxnId) {
+        self.watches.lock().end(txn);
+        self.uncommitted.lock().end(txn);
     }
 
     /// Finds the ends of which no hint came, as when a session expires, and drops what was kept until then.
@@ -75,7 +81,7 @@ impl Shared {
                 let watches = self.watches.lock();
                 go_round(&mut after_txn, page, |rest| watches.waiting.range(rest).map(|(&txn, _)| txn))
             };
-            txns.into_iter().filter(|&txn| self.has_ended(txn)).for_each(|txn| self.watches.lock().end(txn));
+            txns.into_iter().filter(|&txn| self.has_ended(txn)).for_each(|txn| self.end(txn));
 
             let (mut lost, mut rotten) = {
                 let bad_copies = self.bad_copies.lock();

@@ -80,6 +80,7 @@ impl Coordinator {
             let for_keeper = ForKeeper {
                 coordinator: coordinator.clone(),
                 pipeline: pipeline.clone(),
+                leadership: leadership.clone(),
                 host: host.clone(),
                 took_over,
             };
@@ -216,6 +217,13 @@ impl Coordinator {
         status.datanodes_live = census.live;
         status.datanodes_dead = census.dead;
         status.under_replicated_blocks = census.under_replicated_blocks;
+        if census.unchecked > 0 {
+            status.advice.push(format!(
+                "The copies on {} of the datanodes are still being checked, so more blocks may be short. Take no disk \
+                 away before `pactfs admin wait-safe` returns.",
+                census.unchecked
+            ));
+        }
         *status.batching = self.pipeline.figures();
         status.commits = Some(Box::new(self.commits.lock().clone()));
     }
@@ -272,6 +280,7 @@ pub(crate) fn forgotten(txn: TxnId) -> Error {
 struct ForKeeper {
     coordinator: Weak<Coordinator>,
     pipeline: Pipeline,
+    leadership: Leadership,
     host: Host,
     took_over: Instant,
 }
@@ -280,6 +289,11 @@ impl pactfs_keeper::Coordinator for ForKeeper {
     fn sequence(&self, change: Box<dyn FnOnce(&mut Draft) + Send>) -> BoxFuture<'static, Result<(), Refusal>> {
         let submitted = self.pipeline.submit(change);
         Box::pin(async move { Ok(submitted.await?) })
+    }
+
+    fn confirm(&self) -> BoxFuture<'static, Result<(), Refusal>> {
+        let leadership = self.leadership.clone();
+        Box::pin(async move { Ok(leadership.confirm().await?) })
     }
 
     fn has_ended(&self, txn: TxnId) -> bool {

@@ -11,6 +11,7 @@ mod config;
 mod coordinator;
 mod departure;
 mod execute;
+mod health;
 mod ledger;
 mod pins;
 mod pipeline;
@@ -30,7 +31,7 @@ use pactfs_net::{Call, Reply, serve};
 use pactfs_replica::Replica;
 use pactfs_store::Store;
 use pactfs_types::coordinator::{self as protocol, Refusal, Request, Response, Status};
-use pactfs_types::keeper::Space;
+use pactfs_types::keeper::{self, Space};
 use pactfs_types::ticket::Key;
 use pactfs_types::{Error, Identity, NodeName, Reign, Role};
 use parking_lot::RwLock;
@@ -135,7 +136,10 @@ impl Node {
                 let reign = self.host.timeout(wait, self.reign_after(after)).await;
                 reign.map(Response::Reigning).map_err(|_| Refusal::NotCoordinator)
             }
-            Request::Status => Ok(Response::Status(self.status())),
+            Request::Status => Ok(Response::Status(self.confirmed_status().await)),
+            Request::Keeper(keeper::Request::Survey { only: None, so_far }) => {
+                Box::pin(self.survey(&call.peer, so_far)).await.map(Response::Keeper)
+            }
             Request::DeclareLost { namenode } => {
                 require_admin(&call.peer)?;
                 self.replica.declare_lost(namenode)?;
@@ -168,6 +172,7 @@ impl Node {
             members: replica.members,
             arbiter: replica.arbiter,
             writable: false,
+            is_confirmed: false,
             advice: replica.advice,
             layout: self.config.layout,
             reign: Reign::default(),
@@ -178,7 +183,7 @@ impl Node {
             open_transactions: 0,
             datanodes_live: 0,
             datanodes_dead: 0,
-            under_replicated_blocks: 0,
+            under_replicated_blocks: None,
             commits: None,
         };
         if let Some(coordinator) = self.coordinator() {

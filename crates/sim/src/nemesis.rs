@@ -2,6 +2,9 @@
 //!
 //! They combine freely, with one exception that the design makes: the storage of only one namenode and one datanode is
 //! lost at a time, until the cluster has recovered from that.
+//!
+//! Some runs go on to a spell of maintenance, in which the cluster's own word decides when it has recovered: an operator
+//! replaces a disk whenever he is told that it is safe, while the other faults go on and the load comes and goes.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,7 +20,7 @@ use pactfs_types::{NodeName, Role, keeper};
 use parking_lot::Mutex;
 
 use crate::machine::{Cut, Fate, Image, Weather};
-use crate::operator::{fsck, is_clean};
+use crate::operator::{fsck, is_clean, replace_disk, wait_safe};
 use crate::wiretap::{Censor, Moment};
 use crate::world::{Machine, World};
 
@@ -130,7 +133,7 @@ impl Nemesis {
 
     /// Makes trouble for as long as the run is to have it, and then mends everything.
     pub async fn run(mut self) {
-        let World { dice, host, knobs, fabric, machines, wiretap, .. } = &*self.world;
+        let World { dice, host, knobs, fabric, wiretap, .. } = &*self.world;
         fabric.set_weather(self.weather);
         wiretap.lock().sabotage_percent = dice.pick(&[0, 0, 5, 15]);
         if dice.percent(30) {
@@ -139,6 +142,21 @@ impl Nemesis {
         } else {
             _ = host.timeout(knobs.trouble, futures::future::join(self.strike_forever(), self.watch_recovery())).await;
         }
+        self.heal();
+        let has_hidden_losses = wiretap.lock().has_a_datanode_rotted || self.losses.lock().namenode == Some(usize::MAX);
+        if dice.percent(40) && !has_hidden_losses {
+            *self.losses.lock() = Losses { namenode: Some(usize::MAX), datanode: true };
+            fabric.set_weather(self.weather);
+            let maintenance =
+                futures::future::join3(self.strike_now_and_then(), self.maintain(), self.idle_now_and_then());
+            _ = host.timeout(knobs.trouble * 2, maintenance).await;
+            self.world.is_idle.store(false, Relaxed);
+            self.heal();
+        }
+    }
+
+    fn heal(&self) {
+        let World { knobs, fabric, machines, wiretap, .. } = &*self.world;
         tracing::info!("healing");
         fabric.set_weather(knobs.calm);
         wiretap.lock().sabotage_percent = 0;
@@ -148,6 +166,31 @@ impl Nemesis {
             machine.disk().put_out_fuse();
             machine.process().inspect(|process| process.resume());
             self.world.start(machine.name);
+        }
+    }
+
+    async fn maintain(&self) {
+        let World { dice, .. } = &*self.world;
+        loop {
+            wait_safe(&self.world, &self.operator, &Mutex::default()).await;
+            let role = dice.pick(&[Role::Datanode, Role::Datanode, Role::Datanode, Role::Namenode, Role::Arbiter]);
+            replace_disk(&self.world, dice.pick(&Vec::from_iter(self.world.all(role)))).await;
+        }
+    }
+
+    async fn idle_now_and_then(&self) {
+        loop {
+            self.world.is_idle.store(self.world.dice.percent(40), Relaxed);
+            self.world.host.sleep(self.world.dice.millis(1000..=8000)).await;
+        }
+    }
+
+    /// With calms between the faults, or it would never be safe to take a disk.
+    async fn strike_now_and_then(&self) {
+        loop {
+            let parties = self.aim(4000).await;
+            self.strike(self.world.dice.pick(&self.faults), parties).await;
+            self.world.host.sleep(self.world.dice.millis(1..=5000)).await;
         }
     }
 

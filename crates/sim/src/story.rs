@@ -8,12 +8,14 @@ use pactfs_client::{Client, TO_THE_END};
 use pactfs_types::coordinator::{Outcome, Request};
 use pactfs_types::op::WriteAt;
 use pactfs_types::{ErrorKind, FsPath, NodeName, Role, keeper};
+use parking_lot::Mutex;
 
 use crate::check::serial;
 use crate::history::{ORDER_FILE, Recorder};
+use crate::machine::Cut;
 use crate::model::{Answer, Data, Edit, Question};
 use crate::nemesis::Nemesis;
-use crate::operator::{fsck, is_clean};
+use crate::operator::{fsck, is_clean, replace_disk, wait_safe};
 use crate::workload::{FILES, FOLDERS};
 use crate::world::World;
 
@@ -40,10 +42,16 @@ pub async fn tell(world: Arc<World>) -> Checked {
     if world.dice.percent(25) {
         story.drill().await?;
     }
+    if world.dice.percent(15) {
+        story.depose_while_idle().await?;
+    }
     let order = story.within(RESUME_TIME, "everything can be read", || story.read_everything()).await?;
     serial::check(&world.history.records(), &order)?;
     order.chunks(4).for_each(|_| world.count("commits"));
 
+    if world.dice.percent(15) {
+        story.replace_every_disk().await?;
+    }
     user.close().await;
     story.within(REST_TIME, "the blocks come to rest", || async { world.check_blocks_at_rest() }).await?;
     story.within(REST_TIME, "fsck finds nothing amiss", || story.is_sound()).await?;
@@ -151,6 +159,61 @@ impl Story {
         host.timeout(RESUME_TIME, txn.commit(Vec::new())).await.map_err(|_| "a commit hangs")?.map_err(complain)?;
         self.world.count("drills");
         dead.into_iter().for_each(|name| self.world.start(name));
+        Ok(())
+    }
+
+    /// The coordinator of an idle cluster is cut off from its peers alone. Datanodes, which can still reach it and have
+    /// no news for it, must find its successor.
+    async fn depose_while_idle(&self) -> Checked {
+        let World { dice, fabric, host, wiretap, .. } = &*self.world;
+        self.await_steady_view().await?;
+        host.sleep(dice.millis(1..=5000)).await;
+        let old = wiretap.lock().view.as_ref().expect("a view is active").coordinator;
+        tracing::info!(victim = %old, "DRILL: deposing it");
+        let peers = self.world.all(Role::Namenode).chain(self.world.all(Role::Arbiter));
+        let peers: Vec<_> = peers.map(|it| it.name).filter(|name| *name != old).collect();
+        let ways = [(vec![old], peers.clone()), (peers, vec![old])];
+        let severed = ways.map(|(from, to)| fabric.sever(Cut { from, to, loses_frames: false }));
+        let have_followed = || async {
+            let status = self.operator.status().await.map_err(|error| error.to_string())?;
+            let all_report = status.datanodes_live as usize == self.world.all(Role::Datanode).count();
+            if status.from != old && status.writable && all_report { Ok(()) } else { Err(format!("{status:?}")) }
+        };
+        self.within(RESUME_TIME, "the datanodes follow the new coordinator", have_followed).await?;
+        drop(severed);
+        self.world.count("coordinators deposed while idle");
+        self.within(RESUME_TIME, "every namenode is a member", || self.has_full_view()).await
+    }
+
+    /// An open transaction keeps its blocks while an operator replaces every datanode's disk, and some namenodes'.
+    async fn replace_every_disk(&self) -> Checked {
+        let World { dice, history, host, .. } = &*self.world;
+        self.within(REST_TIME, "fsck finds nothing amiss", || async {
+            fsck(&self.world, &self.operator).await.and_then(|it| is_clean(&it).then_some(()).ok_or(format!("{it:?}")))
+        })
+        .await?;
+        let complain = |error| format!("an open transaction did not survive the replacement of disks: {error}");
+        let txn = Recorder::begin(history, &self.user, None).await.map_err(complain)?;
+        let file: FsPath = FILES[0].parse().expect("it is a path");
+        let edit = Edit::Write { file: file.clone(), at: WriteAt::End, data: Data(vec![7; 70_000].into()) };
+        _ = txn.change(vec![edit]).await.map_err(complain)?;
+        txn.flush().await.map_err(complain)?;
+
+        let mut machines: Vec<_> = self.world.all(Role::Datanode).collect();
+        for namenode in self.world.all(Role::Namenode).filter(|_| dice.percent(30)) {
+            machines.insert(dice.below(machines.len()), namenode);
+        }
+        for machine in machines {
+            let why = Mutex::default();
+            let waiting = host.timeout(REST_TIME, wait_safe(&self.world, &self.operator, &why)).await;
+            waiting.map_err(|_| format!("it never became safe to take a disk: {}", why.lock()))?;
+            replace_disk(&self.world, machine).await;
+        }
+        if dice.percent(50) {
+            _ = txn.ask(Question::Read { file, offset: 0, length: TO_THE_END }).await.map_err(complain)?;
+        }
+        host.timeout(RESUME_TIME, txn.commit(Vec::new())).await.map_err(|_| "a commit hangs")?.map_err(complain)?;
+        self.world.count("open transactions that outlived every disk");
         Ok(())
     }
 

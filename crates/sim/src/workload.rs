@@ -50,7 +50,7 @@ impl User<'_> {
             };
             if let Err(error) = result {
                 self.world.count(format!("errors: {}", error.kind.name()));
-                // Nobody makes the copies of an open transaction's blocks again, so two losses can take both.
+                // The nemesis does not wait for an open transaction's blocks to be repaired, so two losses can take both copies.
                 let may_be_own_block = self.world.counted(DATANODE_LOSSES) >= 2;
                 if error.kind == ErrorKind::Corrupt && !may_be_own_block {
                     self.world.fail(format!("a reader was told: {error}"));
@@ -58,6 +58,13 @@ impl User<'_> {
             }
             let rest_ms = if dice.percent(30) { 1 } else { dice.within(1..=knobs.rest_ms) };
             self.host.sleep(std::time::Duration::from_millis(rest_ms)).await;
+            self.sit_out_idle_spell().await;
+        }
+    }
+
+    async fn sit_out_idle_spell(&self) {
+        while self.world.is_idle.load(Relaxed) {
+            self.host.sleep(self.world.dice.millis(100..=500)).await;
         }
     }
 
@@ -67,6 +74,7 @@ impl User<'_> {
         while !self.world.is_winding_down.load(Relaxed) {
             _ = Recorder::query(&self.world.history, &self.client, None).ask(Question::Size(ORDER_FILE.clone())).await;
             self.host.sleep(self.world.dice.millis(100..=1500)).await;
+            self.sit_out_idle_spell().await;
         }
     }
 

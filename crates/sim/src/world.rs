@@ -41,6 +41,8 @@ pub struct World {
     pub snapshots: Mutex<Snapshots>,
     /// Clients begin no transaction after this is set.
     pub is_winding_down: AtomicBool,
+    /// Nor while this is.
+    pub is_idle: AtomicBool,
     /// The store that has applied the most, though its process may be dead and its disk gone.
     furthest: Mutex<Store>,
     tally: Mutex<Tally>,
@@ -109,6 +111,7 @@ impl World {
                 history: History::default(),
                 snapshots: Mutex::default(),
                 is_winding_down: false.into(),
+                is_idle: false.into(),
                 furthest: Mutex::new(Store::in_memory()),
                 tally: Mutex::default(),
                 seed,

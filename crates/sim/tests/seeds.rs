@@ -18,7 +18,19 @@ fn every_promise_holds_under_every_kind_of_fault() {
 
     // A simulator that has stopped reaching these would pass for nothing.
     let aims = ["faults aimed at Prepare", "faults aimed at Install", "faults: empty disks", "faults: old disks"];
-    for what in aims.into_iter().chain(["commits", "copies deleted", "drills", "errors: conflict", "errors: unknown"]) {
+    let maintenance = [
+        "disks replaced of a datanode",
+        "disks replaced of a namenode",
+        "coordinators deposed while idle",
+        "open transactions that outlived every disk",
+    ];
+    for what in aims.into_iter().chain(maintenance).chain([
+        "commits",
+        "copies deleted",
+        "drills",
+        "errors: conflict",
+        "errors: unknown",
+    ]) {
         assert!(tally.get(what).is_some_and(|count| *count >= 5), "too few {what}: {tally:#?}");
     }
 }

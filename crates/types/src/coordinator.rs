@@ -232,6 +232,8 @@ pub struct Status {
     pub members: Vec<NodeName>,
     pub arbiter: Option<NodeName>,
     pub writable: bool,
+    /// `from` is the coordinator, and has just made sure that it has no successor.
+    pub is_confirmed: bool,
     /// What is missing and what to do about it, a sentence each.
     pub advice: Vec<String>,
     pub layout: Layout,
@@ -243,8 +245,9 @@ pub struct Status {
     pub open_transactions: u64,
     pub datanodes_live: u32,
     pub datanodes_dead: u32,
-    /// Copies on dead datanodes do not count.
-    pub under_replicated_blocks: u64,
+    /// Copies on dead datanodes do not count. Zero is given only when it is certain: if no block is known to be short,
+    /// but some datanode's copies are not accounted for, there is no figure.
+    pub under_replicated_blocks: Option<u64>,
     /// None unless `from` is serving as coordinator.
     pub commits: Option<Box<Commits>>,
 }

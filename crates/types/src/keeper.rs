@@ -27,7 +27,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::ticket::{ReadTicket, Signed};
-use crate::{BlockId, CopyId, FilesystemId, Incarnation, NodeName, Reign, TxnId};
+use crate::{BlockId, CopyId, FilesystemId, Incarnation, NodeName, Position, Reign, TxnId};
 
 /// The most items in any one list of a report or of orders.
 pub const ITEMS_MAX: usize = 4096;
@@ -70,8 +70,6 @@ pub struct Location {
 pub struct News {
     /// New copies, durable and still held as the report is written. Each gets a [`Verdict`].
     pub stored: Vec<StoredCopy>,
-    /// Transactions that copies are waiting for, after orders that were not [`Orders::heard`].
-    pub waiting: Vec<TxnId>,
     /// Copies of [`Orders::delete`] that are now durably gone, or were never there.
     pub deleted: Vec<CopyId>,
     /// Copies that a [`Check`] listed and the datanode does not hold, or that have vanished from its disk.
@@ -82,6 +80,8 @@ pub struct News {
     pub unfetched: Vec<BlockId>,
     /// Sent with, or after, the last of the `missing` and `corrupt` copies that the check found.
     pub checked: Option<Checked>,
+    /// Some list was cut short, and the next report follows at once.
+    pub has_more: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,8 +100,8 @@ pub struct Orders {
     /// The clock by which this reign's tickets expire.
     pub now_ms: u64,
     /// If not, the report was off cue, as the first to each coordinator is, and nothing below is set. The
-    /// datanode queues all transactions that its copies wait for as [`News::waiting`] and all copies that it knows are
-    /// corrupt, keeps the report's news for the next one, and sends that at once.
+    /// datanode makes its waiting copies new again, queues all copies that it knows are corrupt, keeps the report's news
+    /// for the next one, and sends that at once.
     pub heard: bool,
     pub pause_ms: u32,
     /// One for each of [`News::stored`], in order.
@@ -206,23 +206,28 @@ pub struct Checked {
     pub unlisted_bytes: u64,
 }
 
-/// Anyone may ask for `Space`. The others are for administrators.
+/// Anyone may ask for `Space` and `Holders`. The others are for administrators.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
     /// Answered by `Space`.
     Space,
+    /// Where else a block of an open transaction may be, since drain and repair copy those too. Answered by `Holders`.
+    Holders(BlockId),
+    /// Whether every loss from before the first of these requests has been made up for, so that any one machine may be
+    /// taken away; or with `only`, whether that draining datanode may. Answered by `Surveying` until so, and then by `Done`.
+    Survey { only: Option<NodeName>, so_far: Option<Survey> },
     /// Starts the fsck `id`, which the caller draws at random, unless it has been started, and waits a moment for
     /// it to end. Answered by `Fsck`; ask again until that is `finished`. A new coordinator starts it over.
     Fsck { id: u64 },
-    /// Moves all copies off a datanode, which gets no new ones. Answered by `Draining`; ask again to watch.
+    /// Moves all copies off a datanode, which gets no new ones. Answered by `Done` at once; watch it with `Survey`.
     Drain(NodeName),
     /// Takes a draining datanode back into service. Answered by `Done`.
     Undrain(NodeName),
     /// Forgets a datanode that is stopped, and gives up its copies without waiting for the grace; the last copy of a
-    /// block only with `force`. Answered by `Draining` until it is forgotten, and then by `Done`.
+    /// block only with `force`. Answered by `Waiting` until it is forgotten, and then by `Done`.
     Forget { datanode: NodeName, force: bool },
     /// Moves copies from the fullest datanodes until none is more than `within_percent` of its disk above the
-    /// mean. The moving stops soon after the asking does. Answered by `Rebalancing`.
+    /// mean. The moving stops soon after the asking does. Answered by `Rebalancing` or `Waiting`, and in the end by `Done`.
     Rebalance { within_percent: u8 },
 }
 
@@ -231,15 +236,34 @@ pub enum Response {
     Done,
     Space(Space),
     Fsck(Fsck),
-    /// Whether rows still list copies on the datanode, and how many bytes it last said it holds.
-    Draining {
-        copies_left: bool,
-        used_bytes: u64,
+    Holders(Vec<NodeName>),
+    /// What is not safe yet, and what to send with the next request.
+    Surveying {
+        hazard: String,
+        so_far: Option<Survey>,
     },
-    /// Zero once the cluster is balanced.
+    /// Why the work is not done yet. Ask again.
+    Waiting(String),
     Rebalancing {
         bytes_to_move: u64,
     },
+}
+
+/// How far a survey has got. Only the coordinator that wrote it reads it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Survey {
+    pub reign: Reign,
+    pub began: u64,
+    pub horizon: Option<Horizon>,
+}
+
+/// The moment by which every loss was known, and how many of the blocks from before it have been found safe.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Horizon {
+    pub mark: u64,
+    pub position: Position,
+    pub uncommitted_after: Option<BlockId>,
+    pub short_after: Option<(u8, BlockId)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

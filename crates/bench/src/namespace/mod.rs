@@ -108,10 +108,10 @@ pub(crate) async fn run(testbed: &Testbed, options: Options) -> Result<Report> {
                     report = report.with("disk_bytes_per_file_after", recoveries.disk_bytes()? / files as u64);
                 }
                 drop(phantoms.pop());
-                until(&admin, |status| status.under_replicated_blocks > 0).await?;
+                until(&admin, |status| status.under_replicated_blocks > Some(0)).await?;
                 writer.take_longest_stall_s();
                 // This includes the grace.
-                let repair = until(&admin, |status| status.under_replicated_blocks == 0);
+                let repair = until(&admin, |status| status.under_replicated_blocks == Some(0));
                 let (repair_s, load_per_s) = traffic.time(repair).await?;
                 let report = report.with("dead_datanode_s", repair_s).with("repair_load_per_s", load_per_s);
                 Ok(report.with("repair_stall_s", writer.take_longest_stall_s()))

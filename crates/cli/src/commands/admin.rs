@@ -2,7 +2,7 @@
 //!
 //! The coordinator checks who is asking; nothing here does.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use clap::Subcommand;
@@ -16,6 +16,8 @@ use crate::{output, units};
 
 pub const UNEXPECTED: &str = "the coordinator's answer makes no sense; is it running another version of pactfs?";
 const WATCH_PAUSE: Duration = Duration::from_millis(200);
+/// How often a script's log is told what a command waits for.
+const LOG_PAUSE: Duration = Duration::from_secs(10);
 
 /// Look after namenodes and datanodes. For administrators
 #[derive(Subcommand)]
@@ -31,6 +33,9 @@ pub enum Admin {
         #[arg(long, conflicts_with = "namenode")]
         withdraw: bool,
     },
+    /// Wait until it is safe to take away any one disk or machine: a datanode's, a namenode's or an arbiter's
+    #[command(after_help = "Example:\n  systemctl start pactfs-datanode@dn7 && pactfs admin wait-safe")]
+    WaitSafe,
     /// Move all copies off a datanode, and wait until that is done. It goes on if you stop waiting
     #[command(after_help = "Example:\n  pactfs admin drain dn7")]
     Drain { datanode: NodeName },
@@ -58,9 +63,14 @@ impl Admin {
     pub async fn run(self, context: &Context, client: &Client) -> Result<()> {
         let (request, done) = match self {
             Self::DeclareLost { namenode, .. } => return declare_lost(context, client, namenode).await,
-            Self::Drain { datanode } => (
-                keeper::Request::Drain(datanode),
-                format!("{datanode} is drained; stop it, then `pactfs admin forget {datanode}`"),
+            Self::Drain { datanode } => {
+                ask_keeper(client, keeper::Request::Drain(datanode)).await?;
+                let done = format!("{datanode} is drained; stop it, then `pactfs admin forget {datanode}`");
+                (keeper::Request::Survey { only: Some(datanode), so_far: None }, done)
+            }
+            Self::WaitSafe => (
+                keeper::Request::Survey { only: None, so_far: None },
+                "it is safe to take one disk or machine".to_owned(),
             ),
             Self::Undrain { datanode } => {
                 (keeper::Request::Undrain(datanode), format!("{datanode} is back in service"))
@@ -77,19 +87,26 @@ impl Admin {
     }
 }
 
-/// Repeats `request` until the keeper says that its work is done.
-async fn see_through(client: &Client, request: keeper::Request) -> Result<()> {
-    let progress = output::progress(None, "{spinner} {msg} to go");
-    let is_drain = matches!(request, keeper::Request::Drain(_));
+/// Repeats `request` until the keeper says that its work is done, and shows what it waits for.
+async fn see_through(client: &Client, mut request: keeper::Request) -> Result<()> {
+    let (progress, mut logged_at) = (output::progress(None, "{spinner} {msg}"), Instant::now());
     loop {
-        let bytes_left = match ask_keeper(client, request.clone()).await? {
-            keeper::Response::Done | keeper::Response::Rebalancing { bytes_to_move: 0 } => return Ok(()),
-            keeper::Response::Draining { copies_left: false, .. } if is_drain => return Ok(()),
-            keeper::Response::Draining { used_bytes, .. } => used_bytes,
-            keeper::Response::Rebalancing { bytes_to_move } => bytes_to_move,
+        let why = match ask_keeper(client, request.clone()).await? {
+            keeper::Response::Done => return Ok(()),
+            keeper::Response::Waiting(why) => why,
+            keeper::Response::Rebalancing { bytes_to_move } => format!("{} to go", units::size(bytes_to_move)),
+            keeper::Response::Surveying { hazard, so_far } => {
+                let keeper::Request::Survey { only, .. } = request else { bail!(UNEXPECTED) };
+                request = keeper::Request::Survey { only, so_far };
+                hazard
+            }
             _ => bail!(UNEXPECTED),
         };
-        progress.set_message(units::size(bytes_left));
+        if progress.is_hidden() && logged_at.elapsed() >= LOG_PAUSE {
+            logged_at = Instant::now();
+            eprintln!("still waiting: {why}");
+        }
+        progress.set_message(why);
         tokio::time::sleep(WATCH_PAUSE).await;
     }
 }

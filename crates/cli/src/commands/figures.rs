@@ -28,7 +28,9 @@ impl Measured for Namenode {
         metrics.gauge("pactfs_open_transactions", "Open transactions.", status.open_transactions);
         metrics.gauge("pactfs_datanodes_live", "Datanodes that report.", status.datanodes_live);
         metrics.gauge("pactfs_datanodes_dead", "Datanodes that do not.", status.datanodes_dead);
-        metrics.gauge("pactfs_under_replicated_blocks", "Blocks short of copies.", status.under_replicated_blocks);
+        if let Some(blocks) = status.under_replicated_blocks {
+            metrics.gauge("pactfs_under_replicated_blocks", "Blocks short of copies.", blocks);
+        }
         metrics.gauge("pactfs_files", "Files.", space.files);
         metrics.gauge("pactfs_blocks", "Blocks.", space.blocks);
         metrics.gauge("pactfs_live_bytes", "In present files, each block counted once.", space.live_bytes);

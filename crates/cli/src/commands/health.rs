@@ -89,6 +89,7 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
     context.report(&report, || {
         // Zeros would tell an operator that the datanodes are gone too.
         let if_known = |figures| status.coordinator.map_or("unknown without a coordinator".to_owned(), |_| figures);
+        let short = status.under_replicated_blocks;
         let rows = [
             row!["writable", if status.writable { "yes" } else { "NO" }],
             row!["coordinator", or_dash(status.coordinator)],
@@ -99,7 +100,10 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
                 if_known(format!("{} open, {} batches in doubt", status.open_transactions, status.in_doubt_batches))
             ],
             row!["datanodes", if_known(format!("{} live, {} dead", status.datanodes_live, status.datanodes_dead))],
-            row!["blocks", if_known(format!("{} under-replicated", status.under_replicated_blocks))],
+            row![
+                "blocks",
+                if_known(short.map_or("not all counted yet".to_owned(), |it| format!("{it} under-replicated")))
+            ],
             row!["scheduler", or_dash(scheduler)],
             row!["workers", format!("{} live, {busy_slots} of {slots} slots busy, {jobs} jobs", workers.len())],
             row!["dashboard", or_dash(dashboard.map(|url| format!("{url}; `pactfs dashboard` lets you in")))],

@@ -9,6 +9,7 @@ mod jobs;
 mod library;
 mod limits;
 mod local_cluster;
+mod maintenance;
 mod mount;
 mod operations;
 mod run;

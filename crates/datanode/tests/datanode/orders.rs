@@ -60,9 +60,11 @@ async fn a_copy_waits_for_its_transaction_through_a_failover_and_is_then_reclaim
     let (node, block) = (Cluster::new().ready_node("dn1").await, Block::new(1, 9000));
     let copy = put_judged(&node, &block, Verdict::Open).await;
     let news = node.answer(|_| Orders { heard: false, ..orders() }).await.news;
-    assert!(news.stored.is_empty() && news.waiting.is_empty());
+    assert!(news.stored.is_empty());
 
-    node.hear(|news| news.waiting == [block.id.txn], Orders { ended: vec![block.id.txn], ..orders() }).await;
+    node.hear(tells_of(&block), verdict(Verdict::Open)).await;
+    let news = node.answer(|_| Orders { ended: vec![block.id.txn], ..orders() }).await.news;
+    assert!(news.stored.is_empty());
     node.hear(tells_of(&block), verdict(Verdict::Delete)).await;
     eventually("the copy is gone", || node.datanode.store().condition(copy).is_none()).await;
     eventually("only the label is left", || node.disk.pages_in_use() == 1).await;

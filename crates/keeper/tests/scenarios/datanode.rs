@@ -101,7 +101,8 @@ impl Datanode {
     pub fn obey(&mut self, report: &Report, orders: &Orders) {
         self.cue = Some(orders.cue);
         if !orders.heard {
-            self.news.waiting = self.in_state(State::Waiting).map(|copy| copy.block.txn).collect();
+            let waiting = self.copies.values_mut().filter(|(_, state)| *state == State::Waiting);
+            waiting.for_each(|(_, state)| *state = State::New);
             return;
         }
         self.news = News::default();

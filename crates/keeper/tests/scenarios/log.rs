@@ -83,6 +83,10 @@ impl Coordinator for Log {
         Box::pin(async { decided.await.map_err(|_| Refusal::NotCoordinator) })
     }
 
+    fn confirm(&self) -> BoxFuture<'static, Result<(), Refusal>> {
+        Box::pin(std::future::ready(if self.state.lock().deposed { Err(Refusal::NotCoordinator) } else { Ok(()) }))
+    }
+
     fn has_ended(&self, txn: TxnId) -> bool {
         let mut state = self.state.lock();
         match state.fuse.take() {

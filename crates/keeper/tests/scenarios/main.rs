@@ -2,6 +2,7 @@
 
 mod datanode;
 mod log;
+mod operators;
 mod rig;
 
 use std::time::Duration;
@@ -163,15 +164,15 @@ async fn blocks_count_as_under_replicated_from_the_moment_that_their_datanode_is
     rig.committed_blocks(6, "b c d").await;
     let short = |rig: &Rig| rig.keeper.census().under_replicated_blocks;
     rig.stop("a").await;
-    assert!(short(&rig) > 0, "though there are more than a page of them");
-    rig.until("all are counted", |rig| short(rig) == 11).await;
+    assert!(short(&rig) > Some(0), "though there are more than a page of them");
+    rig.until("all are counted", |rig| short(rig) == Some(11)).await;
     rig.stop("b").await;
     rig.rounds(20).await;
-    assert_eq!(short(&rig), 17, "each is counted once");
+    assert_eq!(short(&rig), Some(17), "each is counted once");
     rig.restart("a");
     rig.restart("b");
-    rig.until("both are back", |rig| rig.keeper.census().dead == 0).await;
-    assert_eq!((short(&rig), rig.fetched.len()), (0, 0));
+    rig.until("both are back", |rig| rig.keeper.census().dead == 0 && rig.keeper.census().unchecked == 0).await;
+    assert_eq!((short(&rig), rig.fetched.len()), (Some(0), 0));
 }
 
 #[tokio::test]
@@ -182,7 +183,7 @@ async fn no_block_is_under_replicated_only_once_a_dead_datanodes_last_copy_is_re
     rig.fail_over();
     rig.rounds(3).await;
     rig.stop("a").await;
-    rig.until("it says that all is repaired", |rig| rig.keeper.census().under_replicated_blocks == 0).await;
+    rig.until("it says that all is repaired", |rig| rig.keeper.census().under_replicated_blocks == Some(0)).await;
     assert!(blocks.iter().all(|&block| rig.listed(block) == "b c d"));
 }
 
@@ -276,7 +277,7 @@ async fn the_most_endangered_block_is_repaired_first() {
     for _ in 0..2 {
         rig.pause().await;
     }
-    rig.until("all is repaired", |rig| rig.keeper.census().under_replicated_blocks == 0).await;
+    rig.until("all is repaired", |rig| rig.keeper.census().under_replicated_blocks == Some(0)).await;
     assert_eq!(rig.fetched[0], endangered);
 }
 

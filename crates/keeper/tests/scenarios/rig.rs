@@ -221,12 +221,21 @@ impl Rig {
         self.keeper.serve(&Identity::new(Role::Admin, "admin"), request).await
     }
 
+    /// Asks once, and returns the answer if it says that the work is done. Otherwise `request` is the one to send next.
+    pub fn ask_again(&self, request: &mut Request) -> Option<Response> {
+        match (self.ask(request.clone()).now_or_never()?, request) {
+            (Ok(Response::Surveying { so_far: further, .. }), Request::Survey { so_far, .. }) => *so_far = further,
+            (Ok(Response::Waiting(_) | Response::Rebalancing { .. }) | Err(Refusal::Busy(_)), _) => {}
+            (done, _) => return Some(done.unwrap()),
+        }
+        None
+    }
+
     /// Asks again and again, until the answer says that the work is done.
-    pub async fn ask_until(&mut self, request: Request) -> Response {
+    pub async fn ask_until(&mut self, mut request: Request) -> Response {
         for _ in 0..ROUNDS_MAX {
-            match self.ask(request.clone()).now_or_never().map(Result::unwrap) {
-                None | Some(Response::Draining { .. } | Response::Rebalancing { bytes_to_move: 1.. }) => {}
-                Some(done) => return done,
+            if let Some(done) = self.ask_again(&mut request) {
+                return done;
             }
             self.rounds(1).await;
         }

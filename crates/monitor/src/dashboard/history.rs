@@ -64,7 +64,7 @@ impl History {
             sample.writable = now.writable;
             sample.open_transactions = Some(now.open_transactions);
             sample.in_doubt_batches = Some(now.in_doubt_batches);
-            sample.under_replicated_blocks = Some(now.under_replicated_blocks);
+            sample.under_replicated_blocks = now.under_replicated_blocks;
             if let Some((before_ms, before)) = self.reigning.replace((at_ms, now.clone())) {
                 let counted = |status: &Status| *status.commits.clone().unwrap_or_default();
                 let new = if now.reign == before.reign { counted(now).since(&counted(&before)) } else { counted(now) };
