@@ -21,8 +21,9 @@ part: in the profile the kernel had more than the programs, most of it page faul
 
 Static linking was faster than the dynamic build beside it, by half a millisecond. We did not keep it. It would take away the system's
 name-service plug-ins and its security updates of libc, and it would silently switch off the fault check's clock jumps, which
-use `LD_PRELOAD`. It was only ever a build flag, and was not committed. The fixed address that we did keep gives up the
-randomisation of the program's own image; stack, heap and libraries are still randomised.
+use `LD_PRELOAD`. It was only ever a build flag, and was not committed. We did keep the fixed address for a time, and have
+since taken it out. It gave up the randomisation of the program's own image in every server, root workers included, and no test looked.
+Tasks' short commands now start a [courier](courier.md) instead. What the others lose has not been measured again.
 
 Two wrong guesses. We expected the area to save a hundred faults against mimalloc's pages, but describing all 40 commands to clap
 took 400 KiB of it, so it saved about 35 until the file commands got their own parser. And faulting it in at once saved nothing: the

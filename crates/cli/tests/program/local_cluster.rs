@@ -1,12 +1,21 @@
 //! `pactfs cluster` and `pactfs init`.
 
+use std::io::Read;
 use std::net::TcpListener;
 use std::process::{Child, Stdio};
 
 use pactfs_cluster::Settings;
 use serde_json::json;
 
-use crate::support::{Cluster, eventually, small};
+use crate::support::{Cluster, PROGRAM, eventually, small};
+
+#[test]
+fn every_server_is_loaded_at_a_random_address() {
+    const POSITION_INDEPENDENT: u16 = 3;
+    let mut header = [0; 18];
+    std::fs::File::open(PROGRAM).unwrap().read_exact(&mut header).unwrap();
+    assert_eq!(u16::from_ne_bytes([header[16], header[17]]), POSITION_INDEPENDENT, "the type in the ELF header");
+}
 
 #[test]
 fn a_cluster_restarts_with_its_data_settings_and_ports() {
