@@ -41,6 +41,8 @@ pub struct Connection {
     pub peer: Arc<Identity>,
     pub sender: Arc<dyn FrameSender>,
     pub receiver: Box<dyn FrameReceiver>,
+    /// Whether it closes by itself when the network is cut. If so, silence on it means only that the peer is slow.
+    pub detects_cuts: bool,
 }
 
 pub trait FrameSender: Send + Sync + 'static {

@@ -21,6 +21,8 @@ const DIAL_TIME_MAX: Duration = Duration::from_secs(5);
 /// may wait minutes before it tries again. Dialing does not count: a peer that is slow to shake hands would only be given
 /// more hands to shake.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
+/// The same for a connection that detects cuts itself. This is left for what it cannot see, such as a broken relay.
+const SLOW_SILENCE_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {
@@ -71,6 +73,7 @@ struct Calls {
     /// When the first call that has met only silence since was made, and `answered` at that time.
     silent_since: Option<(pactfs_host::Instant, u64)>,
     connected_at: Option<pactfs_host::Instant>,
+    detects_cuts: bool,
     closed: bool,
 }
 
@@ -168,8 +171,9 @@ impl Dialer {
     fn hang_up_if_silent(&self, line: &Arc<Line>) {
         let calls = line.calls.lock();
         let silent = calls.silent_since.filter(|&(_, answered)| answered == calls.answered).zip(calls.connected_at);
+        let silence_max = if calls.detects_cuts { SLOW_SILENCE_MAX } else { SILENCE_MAX };
         drop(calls);
-        if silent.is_some_and(|((since, _), connected_at)| self.host.now() - since.max(connected_at) >= SILENCE_MAX) {
+        if silent.is_some_and(|((since, _), connected_at)| self.host.now() - since.max(connected_at) >= silence_max) {
             self.hang_up(line);
         }
     }
@@ -194,7 +198,7 @@ impl Dialer {
             };
             match connected {
                 Ok(connection) => {
-                    served.calls.lock().connected_at = Some(host.now());
+                    served.connected(host.now(), &connection);
                     _ = report.send(Ok(connection.sender.clone()));
                     served.deliver_answers(&host, connection).await;
                 }
@@ -210,6 +214,11 @@ impl Dialer {
 }
 
 impl Line {
+    fn connected(&self, now: pactfs_host::Instant, connection: &Connection) {
+        let mut calls = self.calls.lock();
+        (calls.connected_at, calls.detects_cuts) = (Some(now), connection.detects_cuts);
+    }
+
     async fn deliver_answers(&self, host: &Host, mut connection: Connection) {
         let (mut idle_check, mut made_before) = (host.sleep(IDLE_TIME), 0);
         loop {

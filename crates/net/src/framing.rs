@@ -39,7 +39,7 @@ pub(crate) fn connection(stream: impl AsyncRead + AsyncWrite + Send + 'static, p
         outbox: outbox.clone(),
         writing: writing.abort_handle(),
     };
-    Connection { peer: Arc::new(peer), sender: outbox, receiver: Box::new(receiver) }
+    Connection { peer: Arc::new(peer), sender: outbox, receiver: Box::new(receiver), detects_cuts: false }
 }
 
 #[derive(Default)]

@@ -5,6 +5,7 @@
 
 mod channel;
 mod credentials;
+mod cut;
 mod framing;
 mod link;
 mod pass;

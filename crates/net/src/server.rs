@@ -102,7 +102,7 @@ where
     H: Fn(Call<P>) -> F,
     F: Future<Output = Reply<P>> + Send + 'static,
 {
-    let Connection { peer, sender, mut receiver } = connection;
+    let Connection { peer, sender, mut receiver, .. } = connection;
     let values_max = if matches!(peer.role, Role::User | Role::Admin) { wire::USER_VALUES_MAX } else { usize::MAX };
     let (mut begun, mut outstanding_bytes) = (Begun { host, calls: FuturesUnordered::new() }, 0);
     loop {

@@ -13,11 +13,14 @@ use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
+use crate::cut::CutDetector;
+
 const READ_BYTES: usize = 128 << 10;
 
 pub(crate) struct Socket {
     stream: TcpStream,
     unread: BytesMut,
+    cut_detector: Option<CutDetector>,
 }
 
 impl Socket {
@@ -26,19 +29,38 @@ impl Socket {
         // Only to free, in the end, the sockets of machines that vanished. Nothing waits for this.
         sockopt::set_socket_keepalive(&stream, true)?;
         sockopt::set_tcp_keepidle(&stream, Duration::from_secs(60))?;
-        Ok(Self { stream, unread: BytesMut::new() })
+        Ok(Self { stream, unread: BytesMut::new(), cut_detector: None })
+    }
+
+    /// From now on, a read that waits fails if the network to the peer is cut.
+    pub fn detect_cuts(&mut self) -> io::Result<()> {
+        self.cut_detector = Some(CutDetector::new(&self.stream)?);
+        Ok(())
+    }
+
+    pub fn detects_cuts(&self) -> bool {
+        self.cut_detector.is_some()
+    }
+
+    fn poll_fill(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.stream.poll_read_ready(cx))?;
+        let mut buffer = BytesMut::with_capacity(READ_BYTES);
+        ready!(pin!(self.stream.read_buf(&mut buffer)).poll(cx))?;
+        self.unread = buffer;
+        Poll::Ready(Ok(()))
     }
 }
 
 impl AsyncRead for Socket {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, out: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        let Self { stream, unread } = self.get_mut();
-        if unread.is_empty() {
-            ready!(stream.poll_read_ready(cx))?;
-            let mut buffer = BytesMut::with_capacity(READ_BYTES);
-            ready!(pin!(stream.read_buf(&mut buffer)).poll(cx))?;
-            *unread = buffer;
+        let this = self.get_mut();
+        if this.unread.is_empty() && this.poll_fill(cx)?.is_pending() {
+            return this
+                .cut_detector
+                .as_mut()
+                .map_or(Poll::Pending, |detector| detector.poll(&this.stream, cx).map(Err));
         }
+        let unread = &mut this.unread;
         let bytes = unread.len().min(out.remaining());
         out.put_slice(&unread[..bytes]);
         unread.advance(bytes);

@@ -44,6 +44,7 @@ pub struct TlsNetwork {
     acceptor: TlsAcceptor,
     runtime: Handle,
     visitors: Option<mpsc::Sender<Visitor>>,
+    detects_cuts: bool,
 }
 
 impl TlsNetwork {
@@ -60,7 +61,14 @@ impl TlsNetwork {
             acceptor: Arc::new(server).into(),
             runtime,
             visitors: None,
+            detects_cuts: true,
         })
+    }
+
+    /// A network that keeps the connections it dials through a cut, however long TCP then takes to recover. It is for
+    /// those whose closing tells the peer that this process has died.
+    pub fn outwaiting_cuts(self) -> Self {
+        Self { detects_cuts: false, ..self }
     }
 
     /// Those who come for HTTP to any port that this network listens on from now on. Otherwise they are hung up on.
@@ -74,7 +82,7 @@ impl TlsNetwork {
     pub async fn tunnel_to(&self, addr: &str, role: Role) -> io::Result<impl Stream + use<>> {
         let mut config = ClientConfig::clone(self.connector.config());
         config.alpn_protocols = vec![TUNNEL.to_vec()];
-        let stream = timeout(HANDSHAKE_TIME_MAX, dial(Arc::new(config).into(), addr)).await??;
+        let stream = timeout(HANDSHAKE_TIME_MAX, dial(Arc::new(config).into(), addr, self.detects_cuts)).await??;
         if peer_of(&stream)?.role != role {
             return Err(io::Error::other(format!("{addr} is not a {}", role.name())));
         }
@@ -114,9 +122,10 @@ impl Network for TlsNetwork {
     }
 
     fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Connection>> {
-        let (connector, addr) = (self.connector.clone(), addr.to_owned());
-        let dialing =
-            self.runtime.spawn(async move { established(timeout(HANDSHAKE_TIME_MAX, dial(connector, &addr)).await??) });
+        let (connector, addr, detects_cuts) = (self.connector.clone(), addr.to_owned(), self.detects_cuts);
+        let dialing = self.runtime.spawn(async move {
+            established(timeout(HANDSHAKE_TIME_MAX, dial(connector, &addr, detects_cuts)).await??)
+        });
         Box::pin(async move { dialing.await? })
     }
 
@@ -220,8 +229,11 @@ async fn greet(socket: TcpStream, acceptor: TlsAcceptor) -> io::Result<Arrival> 
     Ok(Arrival::Visitor(Visitor { stream: Box::new(stream), approach }))
 }
 
-async fn dial(connector: TlsConnector, addr: &str) -> io::Result<TlsStream<Socket>> {
-    let socket = Socket::new(TcpStream::connect(addr).await?)?;
+async fn dial(connector: TlsConnector, addr: &str, detects_cuts: bool) -> io::Result<TlsStream<Socket>> {
+    let mut socket = Socket::new(TcpStream::connect(addr).await?)?;
+    if detects_cuts {
+        socket.detect_cuts()?;
+    }
     let name = ServerName::try_from(NODE_HOST_NAME).expect("a valid name");
     let shaken = connector.connect_with(name, socket, |tls| tls.set_buffer_limit(Some(SOCKET_WRITE_BYTES))).await;
     shaken.map(Into::into).map_err(|error| match error.get_ref().and_then(|cause| cause.downcast_ref()) {
@@ -234,8 +246,8 @@ fn established(stream: TlsStream<Socket>) -> io::Result<Connection> {
     if stream.get_ref().1.alpn_protocol() != Some(WIRE_VERSION) {
         return Err(io::Error::other(OTHER_VERSION));
     }
-    let peer = peer_of(&stream)?;
-    Ok(framing::connection(stream, peer))
+    let (peer, detects_cuts) = (peer_of(&stream)?, stream.get_ref().0.detects_cuts());
+    Ok(Connection { detects_cuts, ..framing::connection(stream, peer) })
 }
 
 fn peer_of(stream: &TlsStream<Socket>) -> io::Result<Identity> {

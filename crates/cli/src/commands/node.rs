@@ -298,7 +298,7 @@ impl Node {
         // A worker's folder is claimed for as long as the process lives.
         std::mem::forget(disk);
         let heart = Box::leak(Box::new(daemon::runtime("heartbeat", 1)?)).handle();
-        let network = Arc::new(TlsNetwork::on_tokio(&self.config.credentials, heart.clone())?);
+        let network = Arc::new(TlsNetwork::on_tokio(&self.config.credentials, heart.clone())?.outwaiting_cuts());
         let heartbeats = HeartbeatSide { host: Host::on_tokio(heart.clone()), network };
         Ok(Arc::new(Worker::start(
             Host::current(),

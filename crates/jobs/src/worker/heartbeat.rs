@@ -16,7 +16,8 @@ use crate::protocol::{GIVE_UP_AFTER, Request, Scheduling};
 /// How often a standby, or a scheduler that is down, is tried. After a takeover, polls vouch for the worker meanwhile.
 const RETRY_GAP: Duration = Duration::from_secs(1);
 
-/// A host that runs nothing else, and a network whose sockets it serves.
+/// A host that runs nothing else, and a network whose sockets it serves. That network must keep its connections through
+/// a cut, since the scheduler takes their closing for our death.
 pub struct HeartbeatSide {
     pub host: Host,
     pub network: Arc<dyn Network>,

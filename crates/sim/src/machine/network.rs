@@ -209,6 +209,7 @@ impl Listener for Listening {
             let (requests, requests_in) = Pipe::new(&caller, server, service, false);
             let (answers, answers_in) = Pipe::new(server, &caller, service, true);
             let end = |peer: &Endpoint, outgoing: &Arc<Pipe>, incoming: &Arc<Pipe>, frames| Connection {
+                detects_cuts: false,
                 peer: peer.identity.clone(),
                 sender: Arc::new(Sender(outgoing.clone())),
                 receiver: Box::new(Receiver { frames, outgoing: outgoing.clone(), _incoming: incoming.clone() }),

@@ -30,8 +30,8 @@ impl Network for Lossy<TlsNetwork> {
     fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Connection>> {
         let (connecting, mentions) = (self.sound.connect(addr), self.mentions.clone());
         Box::pin(async {
-            let Connection { peer, sender, receiver } = connecting.await?;
-            Ok(Connection { peer, sender, receiver: Box::new(Lossy { sound: receiver, mentions }) })
+            let Connection { peer, sender, receiver, detects_cuts } = connecting.await?;
+            Ok(Connection { peer, sender, receiver: Box::new(Lossy { sound: receiver, mentions }), detects_cuts })
         })
     }
 
