@@ -45,3 +45,11 @@ crate's program for another to carry, so it is compiled by itself and can depend
 And the worker now parses what tasks type. We had thought that harmless, and a second reader showed within minutes that it was not: a duration of 2^64 seconds made
 a library panic, so that one job could have killed every worker. The same reader found that an empty `PACTFS_TXN` made the courier call an abstract socket, which any local account could
 have opened. Both are mended. Another panic in parsing would still stop a worker.
+
+## One budget for a task's connections
+
+Each connection to a transaction's socket was bounded, but their sum was not: a task of 10 MB could make its worker hold 64 MiB for each of 1,024.
+Our hostile test sent one bad frame at a time. Now all of a transaction's participants share [one budget](../crates/client/src/join/budget.rs),
+which also covers answers that nobody reads, couriers' commands, and the log of requests. Requests and answers wait for room. A courier's command cannot, since
+the commands that hold the room may be in its own pipeline, so it falls back to the whole program. The budget is for each task, not for the worker: a shared
+one would let a task that stalls halfway through a frame hold up other users' tasks.

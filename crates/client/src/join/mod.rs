@@ -9,6 +9,7 @@
 //!
 //! This module alone uses tokio's I/O directly. The simulator never reaches it.
 
+mod budget;
 mod courier;
 mod participant;
 mod protocol;

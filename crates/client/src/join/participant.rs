@@ -133,7 +133,8 @@ impl Line {
             None => Connection::new(UnixStream::connect(&ShortPath::of(&self.socket)?.path).await?)?,
         };
         connection.send(request, body).await?;
-        let answer = connection.receive(usize::MAX, ROUND_BYTES_MAX as usize).await?;
+        let size = connection.receive_prefix(ROUND_BYTES_MAX as usize).await?;
+        let answer = connection.receive_rest(size, usize::MAX).await?;
         self.idle.lock().push(connection);
         Ok(answer)
     }

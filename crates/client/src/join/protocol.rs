@@ -26,6 +26,8 @@ const PREFIX_BYTES: usize = 12;
 const MESSAGE_BYTES_MAX: usize = 64 << 20;
 /// Most frames arrive in one read of this size.
 const READ_BYTES_MIN: usize = 8 << 10;
+/// A buffer that has held more is let go, or an idle connection would keep the memory of its largest frame.
+const KEPT_BYTES_MAX: usize = 64 << 10;
 /// The kernel's limit.
 const PARTS_AT_ONCE_MAX: usize = 1024;
 
@@ -69,6 +71,13 @@ pub struct Description {
     pub block_bytes: u32,
 }
 
+/// What a frame's prefix announces.
+#[derive(Clone, Copy)]
+pub struct FrameSize {
+    pub message_bytes: usize,
+    pub body_bytes: usize,
+}
+
 pub struct Connection {
     /// Watched only for reading. Were it watched for room too, the kernel would wake us each time that the other side
     /// read what we had sent, which is as often again as we have anything to do.
@@ -109,11 +118,7 @@ impl Connection {
         watch(self.socket.get_ref().try_clone()?, Interest::WRITABLE)?.writable().await.map(drop)
     }
 
-    pub async fn receive<T: DeserializeOwned>(
-        &mut self,
-        values_max: usize,
-        body_bytes_max: usize,
-    ) -> io::Result<(T, Bytes)> {
+    pub async fn receive_prefix(&mut self, body_bytes_max: usize) -> io::Result<FrameSize> {
         let mut prefix = self.read(PREFIX_BYTES).await?;
         if prefix.get_u32_le() != VERSION {
             return Err(io::Error::other("the other process runs another version of pactfs"));
@@ -122,6 +127,15 @@ impl Connection {
         if message_bytes > MESSAGE_BYTES_MAX || body_bytes > body_bytes_max {
             return Err(io::Error::other("a frame is too large"));
         }
+        Ok(FrameSize { message_bytes, body_bytes })
+    }
+
+    pub async fn receive_rest<T: DeserializeOwned>(
+        &mut self,
+        size: FrameSize,
+        values_max: usize,
+    ) -> io::Result<(T, Bytes)> {
+        let FrameSize { message_bytes, body_bytes } = size;
         let mut body = self.read(message_bytes + body_bytes).await?;
         let (message, _) = wire::decode_within(&body.split_to(message_bytes), values_max).map_err(io::Error::other)?;
         Ok((message, body))
@@ -129,7 +143,11 @@ impl Connection {
 
     pub async fn read(&mut self, bytes: usize) -> io::Result<Bytes> {
         self.peek(bytes).await?;
-        Ok(self.buffer.split_to(bytes).freeze())
+        let taken = self.buffer.split_to(bytes).freeze();
+        if bytes > KEPT_BYTES_MAX {
+            self.buffer = BytesMut::from(&self.buffer[..]);
+        }
+        Ok(taken)
     }
 
     pub async fn peek(&mut self, bytes: usize) -> io::Result<&[u8]> {

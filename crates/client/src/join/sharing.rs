@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::task::JoinSet;
 
+use super::budget::Budget;
 use super::protocol::{Action, Connection, Description, Request, Response, ShortPath, take};
 use super::{Commands, Courier, Participant};
 use crate::backend::{Backend, Edit};
@@ -40,7 +41,13 @@ impl Sharing {
         let listener = ShortPath::of(socket)
             .and_then(|short| UnixListener::bind(&short.path))
             .map_err(|error| Error::invalid(format!("cannot make the socket {}: {error}", socket.display())))?;
-        let shared = Arc::new(Shared { txn, commands, snapshots: Mutex::default(), activity: Mutex::default() });
+        let shared = Arc::new(Shared {
+            txn,
+            commands,
+            budget: Budget::new(),
+            snapshots: Mutex::default(),
+            activity: Mutex::default(),
+        });
         Ok(Self {
             socket: socket.to_owned(),
             _serving: Host::current().spawn(accept(listener, shared.clone())),
@@ -96,6 +103,7 @@ async fn accept(listener: UnixListener, shared: Arc<Shared>) {
 pub(super) struct Shared {
     txn: Transaction,
     commands: Option<Commands>,
+    budget: Budget,
     /// A transaction for each named snapshot being read, so that a name cannot change its meaning in mid-file.
     snapshots: Mutex<BTreeMap<String, Transaction>>,
     activity: Mutex<Activity>,
@@ -135,15 +143,22 @@ impl Shared {
     async fn serve(self: Arc<Self>, stream: UnixStream) -> io::Result<()> {
         let mut connection = Connection::new(stream)?;
         if Courier::is_on(&mut connection).await? {
-            if let Some(commands) = &self.commands {
+            let courier = Courier::greet(connection).await?;
+            // Without room, the command is left to the whole program, in the task's own memory.
+            if let Some(commands) = &self.commands
+                && let Some(_room) = self.budget.room_for_command(self.describe().block_bytes)
+            {
                 let files = Files(Backend::Joined(Participant::within(self.clone())));
-                commands(Courier::greet(connection).await?, files).await;
+                commands(courier, files).await;
             }
             return Ok(());
         }
         let body_bytes_max = HELD_BYTES_MAX.max(self.describe().block_bytes as usize);
         loop {
-            let (request, body) = connection.receive(wire::USER_VALUES_MAX, body_bytes_max).await?;
+            let size = connection.receive_prefix(body_bytes_max).await?;
+            let _request_room = self.budget.room_for_request(size).await;
+            let (request, body): (Request, _) = connection.receive_rest(size, wire::USER_VALUES_MAX).await?;
+            let _answer_room = self.budget.room_for_answer(&request.action).await;
             match self.act(request, body).await {
                 Some(Ok((response, body))) => connection.send(&Ok::<_, Error>(response), &body).await?,
                 Some(Err(error)) => connection.send(&Err::<Response, _>(error), &[]).await?,
@@ -164,6 +179,7 @@ impl Shared {
     }
 
     async fn answer(&self, Request { at, action }: Request, mut body: Bytes) -> Result<(Response, Vec<Bytes>)> {
+        self.budget.log(&action)?;
         let txn = match at {
             Some(snapshot) => self.reading(snapshot).await?,
             None => self.txn.clone(),

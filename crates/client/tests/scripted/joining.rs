@@ -1,3 +1,6 @@
+use std::time::Duration;
+
+use futures::future::join_all;
 use pactfs_client::{Files, Sharing, Transaction};
 use pactfs_types::ErrorKind;
 use pactfs_types::op::{Answer, Op, Piece, WriteAt};
@@ -64,5 +67,23 @@ async fn a_hostile_participant_gets_no_ticket_and_cannot_spoil_the_commit() {
     }
     let located = hostile.run(vec![Op::Locate { path: path("/old"), offset: 0, length: 10 }]).await.unwrap();
     assert!(matches!(&located[..], [Answer::Located(located)] if located.blocks[0].tickets.is_empty()));
+    txn.commit().await.unwrap();
+}
+
+#[tokio::test]
+async fn all_of_a_transactions_participants_share_one_budget_of_memory() {
+    let stage = Stage::new("aaa", patient());
+    let (txn, sharing, _folder) = shared(&stage).await;
+    let send_part_of_a_huge_frame = async |_| {
+        let mut socket = UnixStream::connect(sharing.socket()).await.unwrap();
+        socket.write_all([1, 64 << 20, 0].map(u32::to_le_bytes).as_flattened()).await.unwrap();
+        let is_read = tokio::time::timeout(Duration::from_secs(1), socket.write_all(&vec![0; 4 << 20])).await.is_ok();
+        (socket, is_read)
+    };
+    let hoarders = join_all((0..24).map(send_part_of_a_huge_frame)).await;
+    assert!(hoarders.iter().filter(|(_, is_read)| *is_read).count() <= 2);
+
+    drop(hoarders);
+    Files::join(sharing.socket()).put(&path("/a"), noise(10)).await.unwrap();
     txn.commit().await.unwrap();
 }
