@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes, BytesMut};
 use futures::{StreamExt, stream};
 use pactfs_compression::StoredChunks;
 use pactfs_host::{Host, Network};
@@ -35,9 +35,11 @@ pub struct Fetcher {
 }
 
 /// At most a part's worth of one source.
+#[derive(Clone)]
 struct Piece {
     source: usize,
     range: Range<u32>,
+    zeros_after: u32,
 }
 
 impl Fetcher {
@@ -51,38 +53,56 @@ impl Fetcher {
             return held.vouch().map(drop).map_err(|refusal| refusal.to_string());
         }
         let (whole, pieces) = plan(fetch).ok_or("the order's ranges lie outside their sources, or make no block")?;
-        let read = |piece: Piece| async move {
-            self.read_anywhere(&fetch.sources[piece.source], piece.range.clone())
-                .await
-                .map(|chunks| (chunks, piece.range))
+        // A fragmented file has thousands of pieces in one chunk, which is read once for those in a row.
+        let chunks_of = |piece: &Piece| (piece.source, checksum::whole_chunks(piece.range.clone(), u32::MAX));
+        let groups = Vec::from_iter(pieces.chunk_by(|a, b| chunks_of(a) == chunks_of(b)).map(<[_]>::to_vec));
+        let read = |group: Vec<Piece>| async move {
+            let chunks = self.read_anywhere(&fetch.sources[group[0].source], group[0].range.clone()).await;
+            chunks.map(|chunks| (chunks, group))
         };
-        let mut pieces = stream::iter(pieces).map(read).buffered(PIECES_IN_FLIGHT);
-        let (mut offset, mut gathered) = (0, Vec::new());
-        while let Some(piece) = pieces.next().await {
-            let (mut chunks, range) = piece?;
-            if fetch.checksum.is_none() {
-                gathered = self.gather(gathered, chunks, range).await?;
-                if gathered.len() < whole.part_bytes(offset) as usize {
-                    continue;
+        let mut groups = stream::iter(groups).map(read).buffered(PIECES_IN_FLIGHT);
+        let (mut offset, mut gathered) = (0, BytesMut::new());
+        while let Some(group) = groups.next().await {
+            let (chunks, pieces) = group?;
+            if fetch.checksum.is_some() {
+                if self.put(whole, &chunks).await? {
+                    return Ok(());
                 }
-                let data = Bytes::from(std::mem::take(&mut gathered));
-                chunks = self.host.blocking(move || StoredChunks::compress(whole.block, offset, data)).await;
+                continue;
             }
-            let stored = async { self.store.put(Part::of(whole, &chunks)?).await };
-            if stored.await.map_err(|refusal| refusal.to_string())?.is_some() {
-                return Ok(());
+            gathered = self.gather(gathered, chunks, pieces).await?;
+            while offset < whole.bytes && gathered.len() >= whole.part_bytes(offset) as usize {
+                let data = gathered.split_to(whole.part_bytes(offset) as usize).freeze();
+                let part = self.host.blocking(move || StoredChunks::compress(whole.block, offset, data)).await;
+                if self.put(whole, &part).await? {
+                    return Ok(());
+                }
+                offset += PART_BYTES;
             }
-            offset += PART_BYTES;
         }
         Err("the sources were so slow that the first parts were thrown away".to_owned())
     }
 
-    /// Adds `range` of a block, out of the `chunks` that hold it.
-    async fn gather(&self, mut gathered: Vec<u8>, chunks: StoredChunks, range: Range<u32>) -> Result<Vec<u8>, String> {
+    /// Stores a part, and says whether the copy is now whole.
+    async fn put(&self, whole: Whole, part: &StoredChunks) -> Result<bool, String> {
+        let stored = async { self.store.put(Part::of(whole, part)?).await };
+        stored.await.map(|copy| copy.is_some()).map_err(|refusal| refusal.to_string())
+    }
+
+    /// Adds `pieces` of a block, out of the `chunks` that hold them.
+    async fn gather(
+        &self,
+        mut gathered: BytesMut,
+        chunks: StoredChunks,
+        pieces: Vec<Piece>,
+    ) -> Result<BytesMut, String> {
         let is_quick = !chunks.is_compressed() || chunks.table().len() <= 2;
         let add = move || {
             let data = chunks.decompress().ok_or("the writer of a source stored chunks that do not decompress")?;
-            gathered.extend_from_slice(&data[(range.start - chunks.range().start) as usize..][..range.len()]);
+            for Piece { range, zeros_after, .. } in pieces {
+                gathered.extend_from_slice(&data[(range.start - chunks.range().start) as usize..][..range.len()]);
+                gathered.put_bytes(0, zeros_after as usize);
+            }
             Ok(gathered)
         };
         if is_quick { add() } else { self.host.blocking(add).await }
@@ -126,21 +146,25 @@ impl Fetcher {
     }
 }
 
-/// Cuts the ranges into pieces, none of which straddles two parts of the new block.
+/// Cuts the ranges into pieces, none of which, but for its zeros, straddles two parts of the new block.
 fn plan(fetch: &Fetch) -> Option<(Whole, Vec<Piece>)> {
     let (mut pieces, mut bytes) = (Vec::new(), 0);
     for range in &fetch.ranges {
         let source = range.source as usize;
         let (mut start, end) = (range.offset, range.offset.checked_add(range.bytes)?);
         let block_bytes = fetch.sources.get(source)?.block_bytes;
-        if end > block_bytes || block_bytes > BLOCK_BYTES_MAX || range.bytes > BLOCK_BYTES_MAX - bytes {
+        if end > block_bytes
+            || block_bytes > BLOCK_BYTES_MAX
+            || range.bytes.checked_add(range.zeros_after)? > BLOCK_BYTES_MAX - bytes
+        {
             return None;
         }
         while start < end {
             let length = (end - start).min(PART_BYTES - bytes % PART_BYTES);
-            pieces.push(Piece { source, range: start..start + length });
+            let zeros_after = if start + length == end { range.zeros_after } else { 0 };
+            pieces.push(Piece { source, range: start..start + length, zeros_after });
             start += length;
-            bytes += length;
+            bytes += length + zeros_after;
         }
     }
     (bytes > 0).then_some((Whole { block: fetch.block, bytes, checksum: fetch.checksum }, pieces))

@@ -89,11 +89,14 @@ impl Shared {
 
     /// A file with a run that could not be rewritten stays in the queue.
     async fn compact_file(self: &Arc<Self>, fragmented: Fragmented) {
+        let shared = self.clone();
+        let holes = self.host.blocking(move || shared.view().holes_policy(fragmented.file)).await;
         let (mut next, mut rewrites, mut all_rewritten) = (Some(0), FuturesUnordered::new(), true);
         while next.is_some() || !rewrites.is_empty() {
             if let Some(from) = next.filter(|_| rewrites.len() < RUNS_AT_ONCE) {
                 let shared = self.clone();
-                let plan = move || shared.view().plan_compaction(fragmented.file, from, shared.layout.block_bytes);
+                let plan =
+                    move || shared.view().plan_compaction(fragmented.file, from, shared.layout.block_bytes, holes);
                 let plan = self.host.blocking(plan).await;
                 next = plan.next;
                 rewrites.extend(plan.run.map(|run| self.rewrite(run)));
@@ -144,7 +147,7 @@ impl Shared {
     /// `None` if some fragment is gone, or out of reach.
     fn gathering_order(&self, block: BlockId, run: &Run, target: NodeName) -> Option<Fetch> {
         let (mut sources, mut ranges, mut indexes, rng) = (Vec::new(), Vec::new(), BTreeMap::new(), &mut self.rng());
-        for extent in run.extents() {
+        for (extent, zeros_after) in run.extents().zip(run.zeros_after()) {
             let source = *indexes.entry(extent.block).or_insert(sources.len() as u32);
             if source as usize == sources.len() {
                 let row = self.view().block(extent.block)?;
@@ -152,7 +155,7 @@ impl Shared {
                 let addrs = Some(addresses(&self.registry.read(), &intact, rng)).filter(|addrs| !addrs.is_empty())?;
                 sources.push(self.source(target, extent.block, row.bytes, addrs));
             }
-            ranges.push(SourceRange { source, offset: extent.block_offset, bytes: extent.bytes });
+            ranges.push(SourceRange { source, offset: extent.block_offset, bytes: extent.bytes, zeros_after });
         }
         Some(Fetch { block, checksum: None, sources, ranges })
     }

@@ -187,7 +187,7 @@ impl Shared {
             let has_room = |it: &Datanode| suits(it, least) && fetches.has_room(it, now, &self.config);
             let Some(target) = draw(registry.takers(), has_room, rng) else { return TopUp::Busy };
             let sources = vec![self.source(target.name, id, block.bytes, addresses(&registry, intact, rng))];
-            let ranges = vec![SourceRange { source: 0, offset: 0, bytes: block.bytes }];
+            let ranges = vec![SourceRange { source: 0, offset: 0, bytes: block.bytes, zeros_after: 0 }];
             let fetch = Fetch { block: id, checksum: Some(block.checksum), sources, ranges };
             fetches.start(target.name, fetch, relieving, now, &self.config);
             sites.push(target.site);

@@ -3,6 +3,9 @@
 //! The keeper reads a [`Run`]'s bytes and stores them end to end as one new block, taking as long as it likes. The swap
 //! happens only if every extent is still as planned, so it cannot undo a write; and the new extents keep the logical
 //! versions of the old, so it cannot make a reader conflict.
+//!
+//! Extents cannot be joined across a hole, so a sparse file could gain more than one commit may copy or replace. In such
+//! a file alone, small holes are filled with zeros. Those count as newly written, since validation counts stored bytes.
 
 use pactfs_types::config::{BLOCK_BYTES_MIN, COPIES_MIN};
 use pactfs_types::{BlockId, InodeId, Position, TxnId};
@@ -19,6 +22,19 @@ const RUN_EXTENTS_MAX: usize = 2048;
 const PLAN_EXTENTS_MAX: usize = 4096;
 /// Fewer pieces than this are cheap enough to read as they are.
 const PIECES_MIN: u32 = 8;
+
+/// A third of what one transaction can copy.
+const EXTENTS_BEFORE_FILLING: usize = 32 << 10;
+/// Local filesystems keep no smaller holes either.
+const FILLED_HOLE_BYTES_MAX: u64 = 4 << 10;
+
+/// What compaction does with a file's small holes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holes {
+    Keep,
+    /// An open transaction that has read near one may lose a needless conflict, if somebody else changes the file.
+    Fill,
+}
 
 /// A file that has gained many small extents, or that uses little of some block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +58,8 @@ pub struct Plan {
 pub struct Run {
     file: InodeId,
     rows: Vec<ExtentRow>,
+    /// For each row, the size of the hole after it if that is to be filled.
+    zeros_after: Vec<u32>,
     bytes: u32,
     /// How many separate ranges of blocks the bytes lie in.
     pieces: u32,
@@ -53,9 +71,13 @@ impl Run {
         self.file
     }
 
-    /// The new block holds the bytes of these, end to end.
+    /// The new block holds the bytes of these, each followed by its [`Self::zeros_after`].
     pub fn extents(&self) -> impl Iterator<Item = Extent> {
         self.rows.iter().map(|row| row.extent)
+    }
+
+    pub fn zeros_after(&self) -> impl Iterator<Item = u32> {
+        self.zeros_after.iter().copied()
     }
 
     pub fn bytes(&self) -> u32 {
@@ -67,12 +89,24 @@ impl Run {
     }
 
     fn new(file: InodeId) -> Self {
-        Self { file, rows: Vec::new(), bytes: 0, pieces: 0, frees_a_sparse_block: false }
+        Self { file, rows: Vec::new(), zeros_after: Vec::new(), bytes: 0, pieces: 0, frees_a_sparse_block: false }
     }
 
-    fn push(&mut self, row: ExtentRow, sparse: bool) {
-        self.pieces += u32::from(!self.rows.last().is_some_and(|last| last.extent.is_stored_before(&row.extent)));
-        self.bytes += row.extent.bytes;
+    /// The size of the hole between the run and `next`, if it is to be filled.
+    fn zeros_before(&self, next: &Extent, holes: Holes) -> u32 {
+        let hole = self.rows.last().map_or(0, |last| next.offset - last.extent.end());
+        if holes == Holes::Fill && hole <= FILLED_HOLE_BYTES_MAX { hole as u32 } else { 0 }
+    }
+
+    fn push(&mut self, row: ExtentRow, sparse: bool, holes: Holes) {
+        let zeros = self.zeros_before(&row.extent, holes);
+        let follows = zeros == 0 && self.rows.last().is_some_and(|last| last.extent.is_stored_before(&row.extent));
+        self.pieces += u32::from(!follows);
+        self.bytes += zeros + row.extent.bytes;
+        if let Some(after_last) = self.zeros_after.last_mut() {
+            *after_last = zeros;
+        }
+        self.zeros_after.push(0);
         self.frees_a_sparse_block |= sparse;
         self.rows.push(row);
     }
@@ -93,13 +127,19 @@ impl<'a> View<'a> {
         queue.map(|(key, queued)| Fragmented { file: key.parts().take(), queued })
     }
 
+    /// Holes are filled only in a file with so many extents that it is on its way to being stuck.
+    pub fn holes_policy(self, file: InodeId) -> Holes {
+        self.stored_extents(file, 0..u64::MAX).nth(EXTENTS_BEFORE_FILLING).map_or(Holes::Keep, |_| Holes::Fill)
+    }
+
     /// Looks at a bounded stretch of a file, from offset `from`, for a run of at most about `block_bytes`.
-    pub fn plan_compaction(self, file: InodeId, from: u64, block_bytes: u32) -> Plan {
+    pub fn plan_compaction(self, file: InodeId, from: u64, block_bytes: u32, holes: Holes) -> Plan {
         let mut run = Run::new(file);
         for (seen, StoredExtent { row, .. }) in self.stored_extents(file, from..u64::MAX).enumerate() {
             let sparse = self.block(row.extent.block).is_some_and(|block| block.is_sparse());
             let is_fine = !sparse && row.extent.bytes >= block_bytes / 2;
-            let is_full = run.bytes + row.extent.bytes > block_bytes || run.rows.len() == RUN_EXTENTS_MAX;
+            let added = run.zeros_before(&row.extent, holes) + row.extent.bytes;
+            let is_full = run.bytes + added > block_bytes || run.rows.len() == RUN_EXTENTS_MAX;
             if is_fine || is_full {
                 if run.is_worth_rewriting() || seen >= PLAN_EXTENTS_MAX {
                     return Plan { run: Some(run).filter(Run::is_worth_rewriting), next: Some(row.extent.offset) };
@@ -107,7 +147,7 @@ impl<'a> View<'a> {
                 run = Run::new(file);
             }
             if !is_fine {
-                run.push(row, sparse);
+                run.push(row, sparse, holes);
             }
         }
         Plan { run: Some(run).filter(Run::is_worth_rewriting), next: None }
@@ -142,10 +182,15 @@ impl Draft {
         if block.bytes != run.bytes || block.copies.len() < COPIES_MIN.into() || self.view().block(id).is_some() {
             return false;
         }
+        let mut filled = run.extents().zip(run.zeros_after()).map(|(it, zeros)| it.end()..it.end() + u64::from(zeros));
+        if filled.any(|hole| !hole.is_empty() && self.view().stored_extents(file, hole).next().is_some()) {
+            return false;
+        }
         let mut new: Vec<ExtentRow> = Vec::new();
         let mut block_offset = 0;
-        for row in &run.rows {
-            let row = ExtentRow { extent: Extent { block: id, block_offset, ..row.extent }, ..*row };
+        for (row, zeros) in run.rows.iter().zip(run.zeros_after()) {
+            let extent = Extent { block: id, block_offset, bytes: row.extent.bytes + zeros, ..row.extent };
+            let row = ExtentRow { extent, version: if zeros > 0 { self.position() } else { row.version }, ..*row };
             block_offset += row.extent.bytes;
             let class = |row: &ExtentRow| (row.copies, row.version.max(oldest_snapshot));
             if let Some(last) = new.last_mut()

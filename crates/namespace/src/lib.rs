@@ -26,7 +26,7 @@ mod view;
 pub use audit::{ExtentAudit, ExtentCursor, recount};
 pub use blocks::{Adoption, Block, Copies, NewBlock};
 pub use commit::COMMIT_BYTES_MAX;
-pub use compaction::{Fragmented, Plan, Run};
+pub use compaction::{Fragmented, Holes, Plan, Run};
 pub use extents::Extent;
 pub use key::{Key, KeyPart, Parts, Table};
 pub use latest::Lookout;

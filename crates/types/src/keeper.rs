@@ -178,6 +178,8 @@ pub struct SourceRange {
     pub source: u32,
     pub offset: u32,
     pub bytes: u32,
+    /// So many zeros follow in the new block, where compaction fills a hole.
+    pub zeros_after: u32,
 }
 
 /// One slice of an inventory: all the copies that the rows list on this datanode, of blocks in a range of ids.

@@ -5,9 +5,13 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use pactfs_client::{Client, Options};
+use pactfs_cluster::Settings;
+use pactfs_types::config::Layout;
+use pactfs_types::op::WriteAt;
 use serde_json::Value;
 
-use crate::support::{Cluster, eventually, finish, random_bytes};
+use crate::support::{Cluster, eventually, finish, random_bytes, small};
 
 const BLOCK_BYTES: usize = 64 << 10;
 
@@ -164,4 +168,27 @@ fn a_fragmented_file_is_compacted_and_a_snapshot_keeps_its_old_blocks() {
     eventually("the old blocks are freed", || cluster.json("df")["pinned_bytes"] == 0);
     wait_until_whole(&cluster);
     assert!(cluster.cat("/file") == after);
+}
+
+/// Its extents could not be joined across the holes, so it grew until no commit could copy or truncate it.
+#[test]
+fn a_sparse_file_of_many_patches_is_compacted_until_it_can_be_copied() {
+    const PATCHES: usize = 100_000;
+    let cluster = Cluster::with(Settings { layout: Layout { block_bytes: 4 << 20, copies: 2 }, ..small() });
+    let (mut expected, file) = (vec![0; PATCHES * 700], "/depth".parse().unwrap());
+    cluster.put("/depth", b"");
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(&cluster.client_config().unwrap(), Options::default()).unwrap();
+        for first in (0..PATCHES).step_by(10_000) {
+            let mut change = client.change().await.unwrap();
+            for patch in first..first + 10_000 {
+                let (offset, bytes) = (patch * 700 + 696, (patch as u32).to_le_bytes());
+                expected[offset..][..4].copy_from_slice(&bytes);
+                change.write(&file, WriteAt::Offset(offset as u64), bytes.to_vec().into()).await.unwrap();
+            }
+            change.apply().await.unwrap();
+        }
+    });
+    eventually("the file can be copied", || cluster.try_sh("sleep 0.5; pactfs cp /depth /copy").code == Some(0));
+    assert!(cluster.cat("/copy") == expected);
 }

@@ -43,7 +43,7 @@ fn source(block: &Block, fetcher: &Node, addrs: &[&str]) -> Source {
 }
 
 fn repair(block: &Block, fetcher: &Node, addrs: &[&str]) -> Fetch {
-    let ranges = vec![SourceRange { source: 0, offset: 0, bytes: block.data.len() as u32 }];
+    let ranges = vec![SourceRange { source: 0, offset: 0, bytes: block.data.len() as u32, zeros_after: 0 }];
     Fetch { block: block.id, checksum: block.whole().checksum, sources: vec![source(block, fetcher, addrs)], ranges }
 }
 
@@ -171,7 +171,13 @@ async fn a_fetch_with_the_wrong_checksum_or_impossible_ranges_stores_nothing() {
     let good = repair(&block, &node, &[&holder.addr]);
     assert!(!run_fetch(&node, Fetch { checksum: Some(0), ..good.clone() }).await);
     for (source, offset, bytes) in [(1, 0, 9000), (0, 1, 9000), (0, u32::MAX, 2), (0, 0, 0)] {
-        assert!(!run_fetch(&node, Fetch { ranges: vec![SourceRange { source, offset, bytes }], ..good.clone() }).await);
+        assert!(
+            !run_fetch(
+                &node,
+                Fetch { ranges: vec![SourceRange { source, offset, bytes, zeros_after: 0 }], ..good.clone() }
+            )
+            .await
+        );
     }
     assert_eq!(node.datanode.store().last_block(), None);
 }
@@ -206,7 +212,7 @@ async fn compaction_gathers_unaligned_ranges_from_here_and_elsewhere() {
         block: gathered.id,
         checksum: None,
         sources: vec![source(&far, &node, &[&holder.addr]), source(&near, &node, &[&node.addr])],
-        ranges: ranges.map(|(source, offset, bytes)| SourceRange { source, offset, bytes }).into(),
+        ranges: ranges.map(|(source, offset, bytes)| SourceRange { source, offset, bytes, zeros_after: 0 }).into(),
     };
     assert!(run_fetch(&node, fetch).await);
     assert_eq!(node.get(&gathered).await, Ok(()));

@@ -1,6 +1,6 @@
 //! When blocks are kept and when they are freed, their copies, and compaction.
 
-use pactfs_namespace::{Adoption, Block, Key, NewBlock, Run, Table};
+use pactfs_namespace::{Adoption, Block, Holes, Key, NewBlock, Run, Table};
 use pactfs_types::{BlockId, CopyId, Position};
 
 use crate::harness::{BLOCK_BYTES, copies, datanode};
@@ -112,7 +112,7 @@ fn fragmented() -> (Script, Run) {
         script.play("now append /f ab");
     }
     let queued = script.fs.view().fragmented_files(None).next().unwrap();
-    let plan = script.fs.view().plan_compaction(queued.file, 0, BLOCK_BYTES);
+    let plan = script.fs.view().plan_compaction(queued.file, 0, BLOCK_BYTES, Holes::Keep);
     assert_eq!(plan.next, None);
     (script, plan.run.unwrap())
 }
@@ -124,7 +124,7 @@ fn compaction_leaves_one_extent_and_nothing_more_to_do() {
     assert!(!script.fs.compact(&run, script.fs.store.applied()));
     assert_eq!(only_block(&mut script).1.live_references(), 1);
     let fs = &mut script.play("now read /f 75 9 => babab").fs;
-    assert!(fs.view().plan_compaction(run.file(), 0, BLOCK_BYTES).run.is_none());
+    assert!(fs.view().plan_compaction(run.file(), 0, BLOCK_BYTES, Holes::Keep).run.is_none());
     let queued = fs.view().fragmented_files(None).next().unwrap();
     fs.draft().dequeue_fragmented(&queued);
     assert_eq!(fs.draft().view().fragmented_files(None).next(), None);
@@ -141,7 +141,7 @@ fn compaction_does_not_undo_a_write() {
 fn compaction_conflicts_with_no_one_and_hides_no_conflict() {
     let (mut script, run) = fragmented();
     script.play("a read /f 0 10; write /f 0 A \n b read /f 20 2; create /b \n now write /f 20 X");
-    let run = script.fs.view().plan_compaction(run.file(), 0, BLOCK_BYTES).run.unwrap();
+    let run = script.fs.view().plan_compaction(run.file(), 0, BLOCK_BYTES, Holes::Keep).run.unwrap();
     let oldest = script.snapshots()[0];
     assert!(script.fs.compact(&run, oldest));
     script.tidy().play("a commit \n b commit => conflict \n now read /f 0 3 => Aba");
@@ -151,9 +151,36 @@ fn compaction_conflicts_with_no_one_and_hides_no_conflict() {
 fn compaction_hides_no_conflict_even_if_it_is_told_that_no_transaction_is_open() {
     let (mut script, run) = fragmented();
     script.play("a read /f 20 2; create /a \n now write /f 20 XY");
-    let run = script.fs.view().plan_compaction(run.file(), 0, BLOCK_BYTES).run.unwrap();
+    let run = script.fs.view().plan_compaction(run.file(), 0, BLOCK_BYTES, Holes::Keep).run.unwrap();
     assert!(script.fs.compact(&run, Position::NEWEST));
     script.play("a commit => conflict");
+}
+
+/// Ten bytes, with a hole of one byte between each and the next.
+fn sparse() -> (Script, Run) {
+    let mut script = Script::new();
+    script.play("now create /f");
+    for nth in 0..10 {
+        script.play(&format!("now write /f {} x", 2 * nth));
+    }
+    let file = script.fs.inode("/f");
+    assert_eq!(script.fs.view().holes_policy(file), Holes::Keep);
+    let run = script.fs.view().plan_compaction(file, 0, BLOCK_BYTES, Holes::Fill).run.unwrap();
+    (script, run)
+}
+
+#[test]
+fn filling_holes_does_not_undo_a_write_into_one() {
+    let (mut script, run) = sparse();
+    assert!(!script.play("now write /f 3 Y").fs.compact(&run, Position::NEWEST));
+    script.play("now read /f 2 3 => xYx");
+}
+
+#[test]
+fn filled_holes_do_not_make_up_for_bytes_that_a_truncate_removed() {
+    let (mut script, run) = sparse();
+    assert!(script.play("a read /f 0 3; create /a").fs.compact(&run, Position::NEWEST));
+    assert_eq!(only_block(script.play("now truncate /f 2; truncate /f 19 \n a commit => conflict")).1.bytes, 19);
 }
 
 #[test]
@@ -177,7 +204,7 @@ fn a_file_that_uses_little_of_a_block_gives_the_rest_back() {
     let mut script = Script::new();
     let fs = &mut script.play(&format!("now put /f {} \n now truncate /f 10", "x".repeat(100_000))).fs;
     let queued = fs.view().fragmented_files(None).next().unwrap();
-    let run = fs.view().plan_compaction(queued.file, 0, BLOCK_BYTES).run.unwrap();
+    let run = fs.view().plan_compaction(queued.file, 0, BLOCK_BYTES, Holes::Keep).run.unwrap();
     assert!(fs.compact(&run, Position::NEWEST));
     assert_eq!(space(&mut script), (10, 0, 300_000));
 }

@@ -231,8 +231,10 @@ impl Filesystem {
     /// Plays the keeper: stores a run's bytes as one block, and asks for the swap.
     pub fn compact(&mut self, run: &Run, oldest_snapshot: Position) -> bool {
         let txn = self.next_id();
-        let bytes = run.extents().flat_map(|e| &self.stored[&e.block][e.block_offset as usize..][..e.bytes as usize]);
-        self.stored.insert(BlockId { txn, index: 0 }, bytes.copied().collect());
+        let bytes = run.extents().zip(run.zeros_after()).flat_map(|(e, zeros)| {
+            [&self.stored[&e.block][e.block_offset as usize..][..e.bytes as usize], &vec![0; zeros as usize]].concat()
+        });
+        self.stored.insert(BlockId { txn, index: 0 }, bytes.collect());
         let block = NewBlock { index: 0, bytes: run.bytes(), checksum: 0, copies: copies(run.copies_wanted().into()) };
         self.draft().compact(run, txn, &block, oldest_snapshot)
     }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use pactfs_namespace::{Counters, Key, Run, Table, Transaction};
+use pactfs_namespace::{Counters, Holes, Key, Run, Table, Transaction};
 use pactfs_store::Superseded;
 use pactfs_types::op::{Detail, Kind, Op, WriteAt};
 use pactfs_types::{ErrorKind, Position};
@@ -193,7 +193,8 @@ impl World {
         }
         let path = self.path();
         let file = self.fs.stat(&path).ok();
-        self.planned = file.and_then(|file| self.fs.view().plan_compaction(file.inode, 0, BLOCK_BYTES).run);
+        self.planned =
+            file.and_then(|file| self.fs.view().plan_compaction(file.inode, 0, BLOCK_BYTES, Holes::Keep).run);
     }
 
     fn act(&mut self) {
@@ -330,7 +331,7 @@ fn a_read_conflicts_exactly_if_it_would_now_read_differently() {
             readers.push((reader, read, seen));
 
             let file = fs.inode("/f");
-            if let Some(run) = fs.view().plan_compaction(file, 0, BLOCK_BYTES).run {
+            if let Some(run) = fs.view().plan_compaction(file, 0, BLOCK_BYTES, Holes::Keep).run {
                 assert!(fs.compact(&run, readers[0].0.snapshot()));
             }
             if readers.len() > 5 {
