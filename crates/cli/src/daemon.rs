@@ -34,15 +34,6 @@ pub fn start_logging(filter: &str, json: bool) -> Result<()> {
     Ok(())
 }
 
-/// A build that unwinds would otherwise lose one task, and go on as a node that looks alive.
-pub fn stop_on_panic() {
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        std::process::abort();
-    }));
-}
-
 pub fn raise_open_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {

@@ -10,6 +10,8 @@ mod context;
 mod daemon;
 mod math;
 mod output;
+mod panics;
+mod replay;
 mod units;
 mod walk;
 
@@ -65,6 +67,7 @@ const FAILED: u8 = 1;
 const OUTCOME_UNKNOWN: u8 = 3;
 
 fn main() {
+    panics::make_fatal();
     pactfs_jobs::become_warden_if_asked();
     let Arguments { command, context } = arguments();
     let status = command.run(&context).map_or_else(complain, |()| 0);

@@ -3,7 +3,8 @@
 //! They run in the worker, which may be root. So they must reach stdin, stdout and local files only through the
 //! courier, and never block. Any other command, and any mistake in the arguments, is left to the whole program.
 //!
-//! Nor may they panic. The program does not unwind, so nothing can catch that, and it would stop the worker.
+//! Nor may they panic, which would stop the worker. Parsing calls the most code that is not ours, and shares nothing, so
+//! a panic there is contained, and left to the whole program like any other mistake.
 
 use std::io;
 
@@ -15,7 +16,7 @@ use pactfs_client::{Courier, Files};
 
 use super::FileCommand;
 use super::get::Sink;
-use crate::{FileArguments, failure, output};
+use crate::{FileArguments, failure, output, panics};
 
 pub fn run(mut courier: Courier, files: Files) -> BoxFuture<'static, ()> {
     let running = async move {
@@ -30,7 +31,8 @@ pub fn run(mut courier: Courier, files: Files) -> BoxFuture<'static, ()> {
 }
 
 async fn try_to_run(courier: &mut Courier, files: &Files) -> Option<Result<()>> {
-    let FileArguments { command, context } = FileArguments::try_parse_from(courier.arguments()).ok()?;
+    let arguments = Vec::from_iter(courier.arguments());
+    let FileArguments { command, context } = panics::contain(|| FileArguments::try_parse_from(arguments))?.ok()?;
     Some(match command {
         FileCommand::Edit(edit) => edit.run(files).await,
         FileCommand::Put(put) => put.run_for(files, courier).await,

@@ -129,6 +129,15 @@ pub struct WorkerFlags {
     /// On a shared cluster: unused user ids, under which tasks run apart from the node and each other. Needs root
     #[arg(long, value_name = "FIRST-LAST", value_parser = parse_accounts)]
     task_accounts: Option<Range<u32>>,
+    /// The most processes and threads that one task may have
+    #[arg(long, value_name = "N", default_value_t = WorkerConfig::TASK_PROCESSES)]
+    task_processes: u32,
+    /// The most that one task may keep in its working folder [default: half of that disk]
+    #[arg(long, value_name = "SIZE", value_parser = units::parse_size)]
+    task_scratch: Option<u64>,
+    /// The cgroup v2 that it starts in is its own, as with systemd's Delegate=, so the kernel can enforce tasks' limits
+    #[arg(long)]
+    own_cgroup: bool,
     #[command(flatten)]
     flags: Flags,
 }
@@ -144,7 +153,6 @@ impl Serve {
             Self::Worker(worker) => (Role::Worker, &worker.flags, cores().clamp(2, 4)),
         };
         daemon::start_logging(&flags.log, context.json || flags.log_format == "json")?;
-        daemon::stop_on_panic();
         daemon::raise_open_file_limit();
         let stays_small = matches!(role, Role::Datanode | Role::Worker);
         if stays_small {
@@ -295,6 +303,8 @@ impl Node {
         let mut config = WorkerConfig::new(self.config.name, roster, folder, slots, host, addr);
         config.memory_bytes = flags.memory.unwrap_or(config.memory_bytes);
         config.task_accounts.clone_from(&flags.task_accounts);
+        (config.task_processes, config.task_scratch_bytes) = (flags.task_processes, flags.task_scratch);
+        config.owns_cgroup = flags.own_cgroup;
         // A worker's folder is claimed for as long as the process lives.
         std::mem::forget(disk);
         let heart = Box::leak(Box::new(daemon::runtime("heartbeat", 1)?)).handle();

@@ -1,32 +1,42 @@
 //! `run`: any command as one transaction. This process owns it, and the command's processes join through a socket.
+//!
+//! A command that exits 0 has ended when its [`Descendants`] have, and only then does the transaction commit.
 
 use std::ffi::OsString;
+use std::io;
+use std::os::fd::AsFd;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
-use std::process::ExitStatus;
+use std::process::{Command, ExitStatus};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use clap::Args;
 use pactfs_client::{CLUSTER_VARIABLE, Files, TRANSACTION_VARIABLE, Transaction};
+use pactfs_jobs::{Descendants, WAITING_NAME};
 use pactfs_mount::{Mount, Scope};
 use pactfs_types::{Error, ErrorKind};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
-use tokio::process::{Child, Command};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::mount;
 use crate::context::{Context, Threads, block_on, joined_socket};
 use crate::output;
+use crate::replay::Stdin;
 
 const MOUNT_VARIABLE: &str = "PACTFS_MOUNT";
+/// After this long, the user is told why we have not exited though the command has.
+const SILENT_WAIT_MAX: Duration = Duration::from_secs(5);
+const REPLAY_FAILED: &str =
+    "cannot keep stdin for a retry, so nothing changed; give a file as stdin, or free some of $TMPDIR";
 
 #[derive(Args)]
 #[command(after_help = "Example:\n  pactfs run -- sh -c 'pactfs mv /live /old && pactfs mv /new /live'\n  \
 pactfs run --mount -- sh -c 'cd $PACTFS_MOUNT/sample && samtools sort -o sorted.bam raw.bam && rm raw.bam'")]
 pub struct Run {
-    /// How many more times to run it after a conflict
+    /// How many more times to run it after a conflict. Each try gets the same stdin
     #[arg(long, value_name = "N", default_value_t = 0)]
     retries: u32,
     /// Show the command its transaction as a folder, $PACTFS_MOUNT. Within a transaction, mount that one
@@ -54,27 +64,47 @@ impl Run {
             let mut terminate = signal(SignalKind::terminate())?;
             let mut stop_asked = async || tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} };
             let mut retries_left = self.retries;
+            let mut stdin =
+                if self.retries > 0 { Stdin::repeatable().context(REPLAY_FAILED)? } else { Stdin::Inherited };
             let mut txn = client.begin().await?;
             loop {
-                let tried = txn.id();
-                match self.attempt(context, txn.with_snapshot().await?, stop_asked()).await {
+                let (tried, mut running) = (txn.id(), None);
+                match self.attempt(context, txn.with_snapshot().await?, &mut stdin, &mut running, stop_asked()).await {
                     Err(error) if retries_left > 0 && is_conflict(&error) => {
                         output::note(format!("pactfs: {error}; retrying"))
                     }
                     result => return result,
                 }
+                running.iter_mut().for_each(|running| running.descendants.kill_all());
+                stdin.stop().context(REPLAY_FAILED)?;
                 retries_left -= 1;
                 // Rivals that collided once would otherwise keep in step.
                 let pause_ms_max = 10 << (self.retries - retries_left).min(6);
-                tokio::time::sleep(std::time::Duration::from_millis(rand::random_range(0..pause_ms_max))).await;
+                tokio::time::sleep(Duration::from_millis(rand::random_range(0..pause_ms_max))).await;
                 txn = client.begin_again(tried).await?;
             }
         })
     }
 
-    async fn attempt(&self, context: &Context, txn: Transaction, stop_asked: impl Future<Output = ()>) -> Result<()> {
-        let failure = match self.supervise(context, &txn, stop_asked).await {
-            Ok(status) if status.success() => return Ok(txn.commit().await?),
+    /// It leaves the command in `running`, so that a retry can kill what remains of it.
+    async fn attempt(
+        &self,
+        context: &Context,
+        txn: Transaction,
+        stdin: &mut Stdin,
+        running: &mut Option<Running>,
+        stop_asked: impl Future<Output = ()>,
+    ) -> Result<()> {
+        let mut command = self.command();
+        command.stdin(stdin.start().context(REPLAY_FAILED)?).env("PATH", path_with_this_program()?);
+        if let Some(cluster) = &context.cluster {
+            command.env(CLUSTER_VARIABLE, std::path::absolute(cluster)?);
+        }
+        let failure = match self.supervise(command, &txn, running, stop_asked).await {
+            Ok(status) if status.success() => {
+                stdin.stop().context(REPLAY_FAILED)?;
+                return Ok(txn.commit().await?);
+            }
             Ok(status) => anyhow!("the command failed ({status}), so transaction {} changed nothing", txn.id()),
             Err(error) => error,
         };
@@ -83,30 +113,27 @@ impl Run {
         Err(failure)
     }
 
-    /// Runs the command to its end. Whatever it leaves running loses the transaction when this returns.
+    /// Runs the command to its end. Whatever a failure leaves running loses the transaction when this returns.
     async fn supervise(
         &self,
-        context: &Context,
+        mut command: Command,
         txn: &Transaction,
+        running: &mut Option<Running>,
         stop_asked: impl Future<Output = ()>,
     ) -> Result<ExitStatus> {
         let folder = private_folder()?;
         let socket = folder.path().join("txn");
         let _sharing = txn.share(&socket)?;
-
-        let mut command = self.command();
-        command.env(TRANSACTION_VARIABLE, &socket).env("PATH", path_with_this_program()?);
-        if let Some(cluster) = &context.cluster {
-            command.env(CLUSTER_VARIABLE, std::path::absolute(cluster)?);
-        }
-        let (mut child, mounted) = self.spawn(command, txn.files()).await?;
+        command.env(TRANSACTION_VARIABLE, &socket);
+        let (started, mounted) = self.spawn(command, txn.files()).await?;
+        let running = running.insert(started);
         let ended = tokio::select! {
             biased;
             ended = txn.ended() => ended.map_err(anyhow::Error::from),
             () = stop_asked => Err(anyhow!("stopped by a signal, so transaction {} changed nothing", txn.id())),
-            status = child.wait() => return Mounted::finish(mounted, status?).await,
+            status = running.wait() => return Mounted::finish(mounted, status?).await,
         };
-        if let Some(pid) = child.id().and_then(|pid| Pid::from_raw(pid as i32)) {
+        if let Some(pid) = running.command {
             _ = kill_process(pid, Signal::TERM);
         }
         ended?;
@@ -116,8 +143,8 @@ impl Run {
     /// Only adds a mount to another process's transaction, and so exits as the command does. What the command changed
     /// stays in that transaction even if it fails.
     async fn mount_joined(&self, socket: PathBuf) -> Result<()> {
-        let (mut child, mounted) = self.spawn(self.command(), Files::join(socket)).await?;
-        let status = Mounted::finish(mounted, child.wait().await?).await?;
+        let (mut running, mounted) = self.spawn(self.command(), Files::join(socket)).await?;
+        let status = Mounted::finish(mounted, running.wait().await?).await?;
         std::process::exit(status.code().unwrap_or_else(|| 128 + status.signal().unwrap_or(0)))
     }
 
@@ -127,17 +154,59 @@ impl Run {
         command
     }
 
-    async fn spawn(&self, mut command: Command, txn: Files) -> Result<(Child, Option<Mounted>)> {
-        let mut mounted = None;
+    async fn spawn(&self, mut command: Command, txn: Files) -> Result<(Running, Option<Mounted>)> {
+        let (mut mounted, mut real_dir) = (None, None);
         if self.mount {
             let (dir, _temporary) = match &self.mount_at {
                 Some(dir) => (std::path::absolute(dir)?, None),
                 None => private_folder().map(|folder| (folder.path().to_owned(), Some(EmptyFolder(folder.keep()))))?,
             };
+            real_dir = dir.canonicalize().ok();
             mounted = Some(Mounted { mount: mount::start(Scope::Transaction(txn), &dir).await?, _temporary });
             command.env(MOUNT_VARIABLE, dir);
         }
-        Ok((command.spawn().with_context(|| format!("cannot run {}", self.command[0].display()))?, mounted))
+        let (stdin, stdout, stderr) = (io::stdin(), io::stdout(), io::stderr());
+        let descendants = Descendants::adopt([stdin.as_fd(), stdout.as_fd(), stderr.as_fd()], real_dir.as_deref())?;
+        let child = command.spawn().with_context(|| format!("cannot run {}", self.command[0].display()))?;
+        Ok((Running { command: Some(Pid::from_child(&child)), descendants }, mounted))
+    }
+}
+
+struct Running {
+    /// Until it has exited.
+    command: Option<Pid>,
+    descendants: Descendants,
+}
+
+impl Running {
+    async fn wait(&mut self) -> Result<ExitStatus> {
+        let mut exits = signal(SignalKind::child())?;
+        let status = loop {
+            match self.descendants.reap(self.command.expect("it is waited for once")) {
+                Some(status) => break status,
+                None => _ = exits.recv().await,
+            }
+        };
+        self.command = None;
+        if status.success() {
+            self.wait_for_descendants().await?;
+        }
+        Ok(status)
+    }
+
+    async fn wait_for_descendants(&mut self) -> Result<()> {
+        // `ps` shows this name, and so a task's warden can tell `job status`.
+        _ = rustix::thread::set_name(WAITING_NAME);
+        let mut silent_since = Some(Instant::now());
+        loop {
+            if let Some(finished) = self.descendants.try_finish() {
+                return finished.map_err(|why| anyhow!("the command {why}"));
+            }
+            if silent_since.take_if(|since| since.elapsed() > SILENT_WAIT_MAX).is_some() {
+                output::note(format!("pactfs: the command has exited; waiting for {}", self.descendants.awaited()));
+            }
+            tokio::time::sleep(self.descendants.pause()).await;
+        }
     }
 }
 
@@ -165,7 +234,7 @@ impl Drop for EmptyFolder {
     }
 }
 
-fn private_folder() -> std::io::Result<TempDir> {
+fn private_folder() -> io::Result<TempDir> {
     tempfile::Builder::new().prefix("pactfs-run-").permissions(PermissionsExt::from_mode(0o700)).tempdir()
 }
 

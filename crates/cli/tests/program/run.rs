@@ -92,3 +92,43 @@ fn a_snapshot_that_cannot_be_reached_ends_the_transaction_as_any_other_read_woul
     done.failed(1, "no copy");
     assert_eq!(cluster.sh("pactfs ls /"), "file\n");
 }
+
+#[test]
+fn a_command_ends_when_all_its_descendants_have_but_for_daemons() {
+    let cluster = Cluster::new();
+    // The second `>(...)` is a child of `pactfs run` too, and ends only after it.
+    cluster.sh("(exec pactfs run -- bash -c 'echo late > >(sleep 0.3; pactfs put - /late)' > >(cat))");
+    assert_eq!(cluster.cat("/late"), b"late\n");
+
+    let with_daemon = |redirection| {
+        let script = format!("setsid sleep 100 {redirection} & echo $! > daemon; pactfs mkdir /made");
+        let done = cluster.try_sh(&format!("pactfs run -- bash -c '{script}' &> said || ! cat said >&2"));
+        cluster.sh("test ! -e /proc/$(cat daemon)");
+        done
+    };
+    with_daemon("").failed(1, "held its stdout");
+    with_daemon("> /dev/null").succeeded();
+    cluster
+        .try_sh("pactfs run -- bash -c 'sleep 100 &> /dev/null & echo $! > left; exit 3'")
+        .failed(1, "changed nothing");
+    cluster.sh("kill $(cat left)");
+}
+
+#[test]
+fn each_retry_gets_the_same_stdin_and_takes_no_more_of_it_than_it_reads() {
+    let cluster = Cluster::new();
+    cluster.put("/version", b"1");
+    let expected = cluster.sh("seq 100000 | tee numbers");
+    // The first try reads a part and loses, the second reads all and loses, and the third commits.
+    cluster.sh("cat > script <<'END'
+        pactfs cat /version
+        if mkdir first; then head -c 100000 | pactfs put - /table; else pactfs put - /table; fi
+        if [ ! -e second ]; then [ -e lost ] && touch second; touch lost; date +%N | PACTFS_TXN= pactfs put - /version; fi
+END");
+    for run in ["cat numbers | pactfs run --retries 2 bash script", "pactfs run --retries 2 bash script < numbers"] {
+        cluster.sh(&format!("rm -rf first second lost; {run}"));
+        assert!(cluster.cat("/table") == expected.as_bytes(), "{run}");
+    }
+    let shared = "seq 3 | { pactfs run --retries 1 true; pactfs run --retries 1 sh -c 'read line'; cat; }";
+    assert_eq!(cluster.sh(shared), "2\n3\n");
+}

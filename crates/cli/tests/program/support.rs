@@ -219,6 +219,12 @@ pub fn peak_memory_mib(pid: u32) -> Option<u64> {
     Some(status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse::<u64>().ok()? >> 10)
 }
 
+/// If not, it says that the test is skipped.
+pub fn can_mount() -> bool {
+    let device = std::fs::File::options().read(true).write(true).open("/dev/fuse");
+    device.inspect_err(|error| _ = writeln!(std::io::stderr(), "SKIPPED: /dev/fuse cannot be opened: {error}")).is_ok()
+}
+
 pub fn base64(data: impl AsRef<[u8]>) -> String {
     BASE64_STANDARD.encode(data)
 }

@@ -11,7 +11,6 @@ use std::io::PipeReader;
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::chown;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
@@ -22,11 +21,13 @@ use pactfs_types::{ErrorKind, FsPath, TaskLabel};
 use parking_lot::Mutex;
 use tokio::sync::SemaphorePermit;
 
+use super::launch::Launch;
+use super::meter::{Excess, Limits};
 use super::premises::AttemptFolder;
 use super::setback::{Fallible, Setback};
 use super::streams::{Feed, SplitSource, StderrTail, on_thread, store_all, wide_pipe};
 use super::timeout::Timeout;
-use super::warden::{Exit, Launch};
+use super::warden::{Exit, Sighting};
 use super::{LocalJob, Shop, shell};
 use crate::job::Win;
 use crate::protocol::{Assignment, Ending, Input, Progress, Recomputation, Usage, Verdict};
@@ -44,7 +45,7 @@ pub(super) struct Attempt {
     job: Arc<LocalJob>,
     assignment: Assignment,
     started: Mutex<Option<Instant>>,
-    cpu_ms: AtomicU64,
+    usage: Mutex<Usage>,
     stderr: StderrTail,
     timeout: Timeout,
 }
@@ -84,7 +85,7 @@ impl Attempt {
             job,
             assignment,
             started: Mutex::new(None),
-            cpu_ms: AtomicU64::new(0),
+            usage: Mutex::default(),
             stderr: StderrTail::default(),
             timeout: Timeout::default(),
         }
@@ -98,8 +99,8 @@ impl Attempt {
             () = stop => Some(Verdict::Stopped),
         };
         self.report(verdict.map_or(Progress::Returned, |verdict| {
-            let (duration, cpu_ms, stderr) = (self.elapsed(), self.cpu_ms.load(Ordering::Relaxed), self.stderr.text());
-            Progress::Ended(Arc::new(Ending { verdict, duration, usage: Usage { cpu_ms, ..Usage::default() }, stderr }))
+            let (duration, usage, stderr) = (self.elapsed(), *self.usage.lock(), self.stderr.text());
+            Progress::Ended(Arc::new(Ending { verdict, duration, usage, stderr }))
         }));
     }
 
@@ -114,11 +115,14 @@ impl Attempt {
             Err(Setback::Starved(starved)) => return Some(Verdict::Starved(starved)),
             Err(Setback::CutShort(why)) => return Some(Verdict::CutShort(brief(why))),
             Err(Setback::Interrupted(why)) => return Some(Verdict::Interrupted(brief(why))),
-            Err(Setback::Conflicted(why) | Setback::Failed(why)) if self.assignment.recomputation.is_some() => {
+            Err(Setback::Conflicted(why) | Setback::Failed(why) | Setback::OutOfMemory(why))
+                if self.assignment.recomputation.is_some() =>
+            {
                 return Some(Verdict::Mismatched(brief(why)));
             }
             Err(Setback::Conflicted(why)) => Verdict::Conflicted(brief(why)),
             Err(Setback::Failed(why)) => Verdict::Failed(brief(why)),
+            Err(Setback::OutOfMemory(why)) => Verdict::OutOfMemory(brief(why)),
         };
         // A loser may well fail, on finding the winner's files where it meant to put its own.
         self.report(Progress::Committing);
@@ -274,17 +278,27 @@ impl Attempt {
     ) -> Fallible<(u64, T)> {
         let ((stdout, stdout_end), (stderr, stderr_end)) = (wide_pipe()?, std::io::pipe()?);
         let streams = [feed.stdin, stdout_end.into(), stderr_end.into()];
-        // A command that waits for the filesystem is not at fault, and its duplicate would wait too.
-        let asleep = |asleep| self.report(Progress::Running { asleep: asleep && !setting.sharing.is_busy() });
-        let command = async { Ok(self.shop.wardens.run(self.launch(setting, program), streams, asleep).await?) };
+        let earlier = *self.usage.lock();
+        let note_usage = |Usage { cpu_ms, peak_memory_bytes }| {
+            let peak_memory_bytes = peak_memory_bytes.max(earlier.peak_memory_bytes);
+            *self.usage.lock() = Usage { cpu_ms: earlier.cpu_ms + cpu_ms, peak_memory_bytes };
+        };
+        let seen = |Sighting { asleep, usage, .. }| {
+            note_usage(usage);
+            // A command that waits for the filesystem is not at fault, and its duplicate would wait too.
+            self.report(Progress::Running { asleep: asleep && !setting.sharing.is_busy() });
+        };
+        let command = async { Ok(self.shop.wardens.run(self.launch(setting, program), streams, seen).await?) };
         // A feed that fails looks to the command like the end of its input, so the exit alone proves nothing.
-        let ((exit, cpu_ms), fed, printed, ()) =
+        let ((exit, usage), fed, printed, ()) =
             tokio::try_join!(command, feed.feeding, take_stdout(stdout), self.stderr.follow(stderr))?;
-        self.cpu_ms.fetch_add(cpu_ms, Ordering::Relaxed);
+        note_usage(usage);
         match exit {
             Exit::Code(0) => Ok((fed, printed)),
             Exit::Code(code) => Err(Setback::Failed(format!("exited with status {code}"))),
             Exit::Signal(signal) => Err(Setback::Failed(format!("was killed by signal {signal}"))),
+            Exit::Excess(Excess::Memory(why)) => Err(Setback::OutOfMemory(why)),
+            Exit::Excess(Excess::Other(why)) => Err(Setback::Failed(why)),
             Exit::NotStarted(why) => Err(std::io::Error::other(format!("cannot start bash: {why}")).into()),
         }
     }
@@ -307,6 +321,9 @@ impl Attempt {
             set("PACTFS_LINE", OsString::from_vec(line.to_vec()));
         }
         if setting.account.is_some() {
+            // The account has no name that a program could look up.
+            set("USER", self.job.job.user.name.clone().into());
+            set("LOGNAME", self.job.job.user.name.clone().into());
             set("HOME", folder.into());
             set("TMPDIR", folder.into());
         }
@@ -329,9 +346,15 @@ impl Attempt {
             plain_words,
             program: words.remove(0),
             arguments: words,
+            is_wrapped: program.mount,
             environment,
             folder: folder.into(),
-            account: setting.account,
+            account: setting.account.map(|id| premises.account(id)),
+            limits: Limits {
+                memory_bytes: Some(attempt.allowance.memory_bytes).filter(|&bytes| bytes > 0),
+                ..premises.limits
+            },
+            cgroups: premises.cgroups.clone().map(Into::into),
         }
     }
 

@@ -8,20 +8,28 @@
 //! | `attempt`, with `streams`, `timeout` and `setback` | one attempt, from its input to its commit |
 //! | `heartbeat` | showing that it lives, however busy it is |
 //! | `holdings` | what the scheduler must be told |
-//! | `premises`, with `program` | local folders, and the accounts that keep users apart |
-//! | `warden`, `process`, `shell`, `strays` | starting processes, and making sure that they end |
+//! | `premises`, with `program` and `trees` | local folders, and the accounts that keep users apart |
+//! | `warden`, with `process`, `launch` and `shell` | starting a command's processes |
+//! | `descendants`, `strays` | when they have ended, and making sure that they do |
+//! | `meter`, with `cgroup` and `procfs` | what they use, and their limits |
 
 mod attempt;
+mod cgroup;
+mod descendants;
 mod heartbeat;
 mod holdings;
+mod launch;
+mod meter;
 mod premises;
 mod process;
+mod procfs;
 mod program;
 mod setback;
 mod shell;
 mod strays;
 mod streams;
 mod timeout;
+mod trees;
 mod warden;
 
 use std::io;
@@ -44,12 +52,13 @@ use crate::protocol::{Application, Enrol, Enrolment, Order, Request, Response, S
 use crate::shuffle::Depot;
 use crate::{Resources, WorkerStatus};
 use attempt::Attempt;
+pub use descendants::Descendants;
 pub use heartbeat::HeartbeatSide;
 use holdings::Holdings;
 use premises::{JobFolder, Premises};
 use process::Wardens;
 use setback::Fallible;
-pub use warden::become_warden_if_asked;
+pub use warden::{WAITING_NAME, become_warden_if_asked};
 
 /// A submitter's session is kept for this long after their last job here, since opening one costs a commit.
 const SESSION_KEPT: Duration = Duration::from_secs(30);
@@ -69,6 +78,12 @@ pub struct WorkerConfig {
     /// On a shared cluster: user and group ids that nothing else on this machine uses, other workers included. Each
     /// submitter's tasks run under one of their own. The worker must then run as root.
     pub task_accounts: Option<Range<u32>>,
+    /// The most processes and threads that one task may have.
+    pub task_processes: u32,
+    /// The most that one task may keep in its working folder. By default, half of that disk.
+    pub task_scratch_bytes: Option<u64>,
+    /// Whether the cgroup that it starts in has been delegated to it.
+    pub owns_cgroup: bool,
     /// The memory that one sort or merge may use before it turns to the disk.
     pub sort_bytes: usize,
     /// The memory for maps' runs that wait for their reduces. Further ones go to the disk.
@@ -76,6 +91,8 @@ pub struct WorkerConfig {
 }
 
 impl WorkerConfig {
+    pub const TASK_PROCESSES: u32 = 4096;
+
     pub fn new(name: NodeName, roster: Roster, folder: PathBuf, slots: u32, host: String, addr: String) -> Self {
         let shelf_bytes = slots.min(16) as usize * (32 << 20);
         let memory_bytes = pactfs_host::memory_bytes();
@@ -88,6 +105,9 @@ impl WorkerConfig {
             host,
             addr,
             task_accounts: None,
+            task_processes: Self::TASK_PROCESSES,
+            task_scratch_bytes: None,
+            owns_cgroup: false,
             sort_bytes: 64 << 20,
             shelf_bytes,
         }

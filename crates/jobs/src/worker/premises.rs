@@ -6,7 +6,7 @@
 //! FOLDER/runs/            maps' output that does not fit in memory: see `shuffle`
 //! FOLDER/jobs/N/          one job; only its account may enter
 //!     files/              what it ships
-//!     ATTEMPT/            a working folder, with hard links to those files
+//!     ATTEMPT/            a working folder, with its own copies of those files
 //!     ATTEMPT.txn         the socket of that attempt's transaction
 //!     ATTEMPT.mount/      where it is mounted, if the job asks for that
 //! ```
@@ -18,7 +18,7 @@ use std::ffi::OsString;
 use std::fs::{self, DirBuilder, Permissions};
 use std::io::{self, Write};
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt, chown};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt, chown, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -27,8 +27,10 @@ use pactfs_host::Host;
 use pactfs_types::{Error, check_name};
 use parking_lot::Mutex;
 
+use super::launch::Account;
+use super::meter::Limits;
 use super::program::{OwnProgram, closed_to_others};
-use super::{WorkerConfig, strays};
+use super::{WorkerConfig, cgroup, strays, trees};
 use crate::job::AttemptId;
 use crate::submission::Bundle;
 
@@ -41,6 +43,11 @@ pub(super) struct Premises {
     pub bash: PathBuf,
     pub pactfs: OwnProgram,
     pub environment: Vec<(OsString, OsString)>,
+    /// Those that every task has.
+    pub limits: Limits,
+    /// The cgroup below which commands get theirs.
+    pub cgroups: Option<PathBuf>,
+    slots: u32,
     /// The ids to use, and who has the first few.
     accounts: Option<(Range<u32>, Mutex<Vec<String>>)>,
     job_folders_made: AtomicU64,
@@ -72,7 +79,7 @@ impl Premises {
         let folder = config.folder.canonicalize()?;
         strays::kill_leftovers(&folder.join("jobs"));
         for name in ["bin", "jobs"] {
-            _ = fs::remove_dir_all(folder.join(name));
+            _ = trees::remove(&folder.join(name));
             fs::create_dir_all(folder.join(name))?;
             fs::set_permissions(folder.join(name), Permissions::from_mode(0o711))?;
         }
@@ -91,8 +98,15 @@ impl Premises {
         environment.push(("PATH".into(), task_path.map_err(io::Error::other)?));
 
         let accounts = config.task_accounts.clone().map(|ids| load_accounts(&folder, ids)).transpose()?;
+        let disk = rustix::fs::statvfs(&folder)?;
+        let half_of_disk = Some(disk.f_blocks * disk.f_frsize / 2).filter(|&bytes| bytes > 0);
+        let scratch_bytes = config.task_scratch_bytes.or(half_of_disk).unwrap_or(u64::MAX);
+        let without = |error: &io::Error| tracing::warn!(%error, "tasks get no cgroups, and are watched instead");
         Ok(Self {
             host: host.clone(),
+            limits: Limits { memory_bytes: None, processes: config.task_processes, scratch_bytes },
+            cgroups: config.owns_cgroup.then(cgroup::take_own).and_then(|own| own.inspect_err(without).ok()),
+            slots: config.slots,
             folder,
             bash,
             pactfs,
@@ -100,6 +114,11 @@ impl Premises {
             accounts,
             job_folders_made: AtomicU64::new(0),
         })
+    }
+
+    pub fn account(&self, id: u32) -> Account {
+        // One more, so that a single task meets its own limit first, and is told so.
+        Account { id, processes_max: u64::from(self.limits.processes) * (u64::from(self.slots) + 1) }
     }
 
     /// For sorts and merges that do not fit in memory.
@@ -115,12 +134,11 @@ impl Premises {
         for (name, file) in &bundle {
             // The submitter wrote these names.
             name.split('/').try_for_each(check_name).map_err(io::Error::other)?;
-            let (path, mode) = (folder.path.join("files").join(name), if file.executable { 0o555 } else { 0o444 });
+            let (path, mode) = (folder.path.join("files").join(name), if file.executable { 0o500 } else { 0o400 });
             let created = DirBuilder::new().recursive(true).mode(0o700).create(path.parent().expect("just joined"));
             let created =
                 created.and_then(|()| fs::File::options().write(true).create_new(true).mode(mode).open(&path));
             created.map_err(|why| blame_name(name, why))?.write_all(&file.content)?;
-            chown(&path, account, account)?;
         }
         if account.is_some() {
             chown(&folder.path, None, account)?;
@@ -187,7 +205,7 @@ impl JobFolder {
                     subfolders.push(subfolder);
                 }
             }
-            fs::hard_link(self.folder.path.join("files").join(name), folder.path.join(name))?;
+            copy_shipped(&self.folder.path.join("files").join(name), &folder.path.join(name), self.account)?;
         }
         let beside = |suffix| self.folder.path.join(format!("{attempt}.{suffix}"));
         let mount = mounts.then(|| Scratch::create(&self.folder.host, beside("mount"))).transpose()?;
@@ -197,6 +215,23 @@ impl JobFolder {
         }
         Ok(AttemptFolder { socket: beside("txn"), folder, mount })
     }
+}
+
+/// A link would let one attempt change what the next one gets, and `gunzip` refuses a file that has one.
+fn copy_shipped(from: &Path, to: &Path, account: Option<u32>) -> io::Result<()> {
+    let (mut original, mut copy) = (fs::File::open(from)?, fs::File::create_new(to)?);
+    let is_executable = original.metadata()?.permissions().mode() & 0o100 != 0;
+    io::copy(&mut original, &mut copy)?;
+    copy.set_permissions(Permissions::from_mode(if is_executable { 0o755 } else { 0o644 }))?;
+    fchown(&copy, account, account)?;
+    if is_executable {
+        // It cannot be run while it is open for writing, as it is in any warden that another thread is just starting.
+        // The first lock lasts until all of those have closed it.
+        copy.lock()?;
+        drop(copy);
+        fs::File::open(to)?.lock_shared()?;
+    }
+    Ok(())
 }
 
 impl Scratch {
@@ -210,11 +245,10 @@ impl Drop for Scratch {
     fn drop(&mut self) {
         let path = std::mem::take(&mut self.path);
         drop(self.host.blocking(move || {
-            let remove = || fs::remove_dir_all(&path).or_else(|error| if path.exists() { Err(error) } else { Ok(()) });
             // The processes of a stopped attempt may write for a moment longer.
-            let removed = remove().or_else(|_| {
+            let removed = trees::remove(&path).or_else(|_| {
                 std::thread::sleep(Duration::from_millis(200));
-                remove()
+                trees::remove(&path)
             });
             if let Err(error) = removed {
                 tracing::warn!(%error, folder = %path.display(), "leaving a task's folder behind");

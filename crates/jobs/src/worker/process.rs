@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use pactfs_types::wire;
 use parking_lot::Mutex;
+use rustix::fs::FileType;
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use rustix::process::{Pid, Signal, WaitOptions};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, Interest};
@@ -19,7 +20,10 @@ use tokio::net::UnixStream;
 use tokio::process::Command;
 use tokio::task::JoinHandle;
 
-use super::warden::{self, Exit, Launch, News};
+use super::launch::{Account, Launch};
+use super::procfs;
+use super::warden::{self, Exit, News, Sighting};
+use crate::protocol::Usage;
 
 /// A warden with nothing to do for this long is let go, so that an idle worker is one small process.
 const UNUSED_TIME_MAX: Duration = Duration::from_secs(10);
@@ -44,17 +48,25 @@ impl Wardens {
         Ok(Self { unused: Mutex::default(), living: Arc::default() })
     }
 
-    /// Runs a command on `streams`, which are its stdin, stdout and stderr. Returns its exit and its CPU time in
-    /// milliseconds, once all of its processes have gone. Dropping this future kills them.
-    pub async fn run(&self, launch: Launch, streams: [OwnedFd; 3], asleep: impl Fn(bool)) -> io::Result<(Exit, u64)> {
+    /// Runs a command on `streams`, which are its stdin, stdout and stderr. Returns its exit and what it used,
+    /// once all of its processes have gone. Dropping this future kills them.
+    pub async fn run(
+        &self,
+        launch: Launch,
+        streams: [OwnedFd; 3],
+        seen: impl Fn(Sighting),
+    ) -> io::Result<(Exit, Usage)> {
+        if let Some(Account { id, .. }) = launch.account {
+            give_pipes(&streams, id)?;
+        }
         let mut warden = self.take()?;
         warden.launch(launch, streams).await?;
         loop {
             match warden.news().await? {
-                News::Asleep(sleeps) => asleep(sleeps),
-                News::Ended { exit, cpu_ms } => {
+                News::Running(sighting) => seen(sighting),
+                News::Ended(exit, usage) => {
                     self.unused.lock().push((warden, Instant::now()));
-                    return Ok((exit, cpu_ms));
+                    return Ok((exit, usage));
                 }
             }
         }
@@ -79,10 +91,9 @@ impl Warden {
     fn start(living: Arc<Mutex<Vec<Pid>>>) -> io::Result<Self> {
         let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
         ours.set_nonblocking(true)?;
-        // This path still works after an upgrade has replaced the program's file. In a group of its own, the warden
-        // outlives a signal to the worker's.
+        // This path still works after an upgrade has replaced the program's file.
         let mut command = Command::new("/proc/self/exe");
-        command.arg0(warden::PROGRAM_NAME).process_group(0).stdin(OwnedFd::from(theirs)).stdout(Stdio::null());
+        command.arg0(warden::PROGRAM_NAME).stdin(OwnedFd::from(theirs)).stdout(Stdio::null());
         let socket = BufReader::with_capacity(256, UnixStream::from_std(ours)?);
         let (mut process, pid) = {
             let mut living = living.lock();
@@ -121,11 +132,21 @@ impl Warden {
     }
 }
 
+/// Opening `/dev/stdin` checks the pipe's owner, as if it were a file. `/dev/null` must stay root's.
+fn give_pipes(streams: &[OwnedFd], account: u32) -> io::Result<()> {
+    for stream in streams {
+        if FileType::from_raw_mode(rustix::fs::fstat(stream)?.st_mode) == FileType::Fifo {
+            std::os::unix::fs::fchown(stream, Some(account), Some(account))?;
+        }
+    }
+    Ok(())
+}
+
 /// Each stray's death hands its own children to us, so it takes rounds. It blocks, but never waits with the lock.
 fn kill_strays(wardens: &Mutex<Vec<Pid>>) {
     loop {
         let wardens = wardens.lock();
-        let mut strays = warden::children(rustix::process::getpid());
+        let mut strays = procfs::children(rustix::process::getpid());
         strays.retain(|child| !wardens.contains(child));
         if strays.is_empty() {
             return;

@@ -12,6 +12,7 @@ pub(super) type Fallible<T> = Result<T, Setback>;
 #[derive(Clone, Debug)]
 pub(super) enum Setback {
     Failed(String),
+    OutOfMemory(String),
     Conflicted(String),
     CutShort(String),
     Interrupted(String),

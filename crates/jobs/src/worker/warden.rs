@@ -1,69 +1,76 @@
-//! The warden: a small process that runs one command at a time for a worker, and sees to it that nothing of it is left.
+//! The warden: a small supervisor process that runs one command at a time for a worker, and leaves nothing of it.
 //!
 //! A worker cannot do this itself. After kill -9 it does nothing at all, a process group does not hold a child that
 //! calls `setsid`, and the parent-death signal does not reach grandchildren. A warden is a subreaper, so whatever its
-//! command starts stays among its descendants; it kills them all when the command exits, and when its socket
-//! closes, which the kernel sees to for a dead worker. Wardens are reused, and being small they spawn cheaply.
+//! command starts stays among its [`Descendants`]. It kills them all when the command fails or passes a limit, and when
+//! its socket closes, which the kernel sees to for a dead worker. Wardens are reused, and being small they spawn cheaply.
 //!
 //! This file is the warden's own side. It has one thread and blocks. `process.rs` is the worker's side.
 
-use std::ffi::OsString;
 use std::fs;
 use std::io::{self, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::os::unix::process::CommandExt;
-use std::process::Command;
+use std::os::unix::process::ExitStatusExt;
+use std::process::ExitStatus;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use pactfs_types::wire;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::Mode;
 use rustix::io::Errno;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
-use rustix::process::{Pid, PidfdFlags, Signal, WaitOptions, WaitStatus};
+use rustix::process::{Pid, PidfdFlags};
 use serde::{Deserialize, Serialize};
 
-use super::shell;
+use super::cgroup::Cgroup;
+use super::descendants::{Descendants, name_leaves};
+use super::launch::Launch;
+use super::meter::{Excess, Meter};
+use super::procfs;
 use super::strays::Tripwire;
+use crate::protocol::Usage;
 
 /// A process started under this name is a warden, with its worker on stdin.
 pub(super) const PROGRAM_NAME: &str = "pactfs-warden";
+/// What `pactfs run` renames itself to once its command has exited, and it waits for that command's descendants.
+pub const WAITING_NAME: &std::ffi::CStr = c"pactfs-waiting";
 /// A command is first looked at after this long, and then ever more rarely.
 const LOOK_GAP_MIN: Duration = Duration::from_millis(100);
 const LOOK_GAP_MAX: Duration = Duration::from_secs(5);
+/// One that is busy, or whose memory is limited, is looked at more often, though its worker is told no more often.
+const WATCHFUL_GAP_MIN: Duration = Duration::from_millis(25);
+const WATCHFUL_GAP_MAX: Duration = Duration::from_millis(250);
 /// Added to the niceness of a warden, and so of its commands. The worker, and a datanode beside it, then answer others
 /// and send their heartbeats however many tasks want the processor.
 const NICENESS: i32 = 5;
-/// The unit of times in `/proc`, on every Linux.
-const TICK: Duration = Duration::from_millis(10);
-
-/// All that a worker ever sends. It comes with three descriptors: stdin, stdout and stderr.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Launch {
-    /// The same command without its shell, to try first.
-    pub plain_words: Option<Vec<String>>,
-    pub program: OsString,
-    pub arguments: Vec<OsString>,
-    pub environment: Vec<(OsString, OsString)>,
-    pub folder: OsString,
-    /// The user and group id to run under, if not the worker's own.
-    pub account: Option<u32>,
-}
+/// So that a machine that runs out of memory kills a task, and not the worker or a datanode.
+const OOM_SCORE_ADJUSTMENT: &str = "500";
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum News {
-    /// Whether the command's processes have all but stopped using the CPU.
-    Asleep(bool),
+    Running(Sighting),
     /// No process of the command is left.
-    Ended { exit: Exit, cpu_ms: u64 },
+    Ended(Exit, Usage),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Sighting {
+    /// Whether the command's processes have all but stopped using the CPU.
+    pub asleep: bool,
+    pub usage: Usage,
+    /// If the command has exited 0: those of its descendants that have not.
+    pub waiting_for: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Exit {
     Code(i32),
     Signal(i32),
+    /// Whatever it exited with.
+    Excess(Excess),
     NotStarted(String),
 }
 
@@ -79,26 +86,48 @@ pub fn become_warden_if_asked() {
     if std::env::args_os().next().is_some_and(|name| name == PROGRAM_NAME) {
         // Any error means that the worker has gone, and there is nobody to tell.
         _ = serve();
-        kill_descendants();
         std::process::exit(0);
     }
 }
 
 fn serve() -> io::Result<()> {
-    rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
-    rustix::process::nice(NICENESS)?;
+    shed_inheritance()?;
     let mut worker = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     let tripwire = Tripwire::new()?;
     loop {
         let (launch, streams) = receive(&mut worker)?;
-        let cpu_before = reaped_cpu();
-        let exit = match spawn(launch, streams).inspect(|&group| tripwire.aim_at(group)) {
-            Ok(command) => watch(command, &mut worker)?,
-            Err(error) => Exit::NotStarted(error.to_string()),
+        let ended = match start(&launch, streams) {
+            Ok((command, descendants, cgroup)) => {
+                tripwire.aim_at(command);
+                let meter = Meter::new(launch.limits, launch.folder.as_ref(), cgroup.as_ref());
+                let (started, cpu_before) = (Instant::now(), reaped_cpu());
+                let (worker, launch, last_report) = (&mut worker, &launch, (started, Duration::ZERO));
+                Watch { worker, launch, command, descendants, meter, started, cpu_before, last_report }.run()?
+            }
+            Err(error) => News::Ended(Exit::NotStarted(error.to_string()), Usage::default()),
         };
-        kill_descendants();
-        worker.write_all(&frame(&News::Ended { exit, cpu_ms: (reaped_cpu() - cpu_before).as_millis() as u64 }))?;
+        worker.write_all(&frame(&ended))?;
     }
+}
+
+/// Commands start alike however their worker was started: from a terminal, under `nohup`, or with a strict umask.
+fn shed_inheritance() -> io::Result<()> {
+    // In a session of its own a warden outlives a signal to the worker's group, and no task can reach root's terminal.
+    rustix::process::setsid()?;
+    rustix::process::umask(Mode::WGRP | Mode::WOTH);
+    rustix::process::nice(NICENESS)?;
+    _ = fs::write("/proc/self/oom_score_adj", OOM_SCORE_ADJUSTMENT);
+    // SAFETY: this process has one thread and no signal handler that matters, the set is plain integers, and
+    // descriptors are only marked.
+    unsafe {
+        // `Command` resets SIGPIPE for the child, and we must go on ignoring it.
+        (1..=libc::SIGRTMAX())
+            .filter(|&signal| signal != libc::SIGPIPE)
+            .for_each(|it| _ = libc::signal(it, libc::SIG_DFL));
+        libc::sigprocmask(libc::SIG_SETMASK, &std::mem::zeroed(), std::ptr::null_mut());
+        libc::syscall(libc::SYS_close_range, 3, libc::c_uint::MAX, libc::CLOSE_RANGE_CLOEXEC);
+    }
+    Ok(())
 }
 
 fn receive(worker: &mut UnixStream) -> io::Result<(Launch, Vec<OwnedFd>)> {
@@ -119,98 +148,121 @@ fn receive(worker: &mut UnixStream) -> io::Result<(Launch, Vec<OwnedFd>)> {
     Ok((wire::decode(&encoded).map_err(io::Error::other)?, descriptors))
 }
 
-fn spawn(launch: Launch, streams: Vec<OwnedFd>) -> io::Result<Pid> {
+fn start(launch: &Launch, streams: Vec<OwnedFd>) -> io::Result<(Pid, Descendants, Option<Cgroup>)> {
     let streams = <[OwnedFd; 3]>::try_from(streams).map_err(|_| Errno::MFILE)?;
-    let plain = launch
-        .plain_words
-        .as_ref()
-        .and_then(|words| shell::plain_command(words, &launch.environment, launch.folder.as_ref()));
-    // If that fails, the shell either knows what to do, as with a script that has no `#!`, or says what is wrong.
-    plain.and_then(|command| start(command, &launch, &streams).ok()).map_or_else(
-        || {
-            let mut command = Command::new(&launch.program);
-            command.args(&launch.arguments);
-            start(command, &launch, &streams)
-        },
-        Ok,
-    )
+    let cgroup = launch.cgroups.as_ref().map(|parent| Cgroup::create(parent.as_ref(), &launch.limits)).transpose()?;
+    let descendants = Descendants::adopt(streams.each_ref(), None)?;
+    Ok((launch.spawn(&streams, cgroup.as_ref())?, descendants, cgroup))
 }
 
-fn start(mut command: Command, launch: &Launch, [stdin, stdout, stderr]: &[OwnedFd; 3]) -> io::Result<Pid> {
-    let environment = launch.environment.iter().map(|(name, value)| (name, value));
-    command.env_clear().envs(environment).env("PWD", &launch.folder).current_dir(&launch.folder);
-    // In a group of its own, a script's `kill 0` spares the warden.
-    command.stdin(stdin.try_clone()?).stdout(stdout.try_clone()?).stderr(stderr.try_clone()?).process_group(0);
-    if let Some(account) = launch.account {
-        rustix::thread::set_no_new_privs(true)?;
-        command.uid(account).gid(account);
+/// One running command.
+struct Watch<'a> {
+    worker: &'a mut UnixStream,
+    launch: &'a Launch,
+    command: Pid,
+    descendants: Descendants,
+    meter: Meter<'a>,
+    started: Instant,
+    /// That of earlier commands.
+    cpu_before: Duration,
+    /// When the worker was last told of it, and the CPU time that it had used by then.
+    last_report: (Instant, Duration),
+}
+
+impl Watch<'_> {
+    fn run(mut self) -> io::Result<News> {
+        let exit = self.await_end();
+        self.descendants.kill_all();
+        let exit = match exit? {
+            exceeded @ Exit::Excess(_) => exceeded,
+            exit => self.meter.last_look().map_or_else(Exit::Excess, |()| exit),
+        };
+        self.meter.cpu = Duration::ZERO;
+        Ok(News::Ended(exit, self.usage()))
     }
-    Ok(Pid::from_child(&command.spawn()?))
-}
 
-/// Waits for `command` to exit, telling the worker now and then whether it is asleep.
-fn watch(command: Pid, worker: &mut UnixStream) -> io::Result<Exit> {
-    let exited = rustix::process::pidfd_open(command, PidfdFlags::empty())?;
-    let (started, mut cpu_before) = (Instant::now(), Duration::ZERO);
-    loop {
-        let gap = (started.elapsed() / 4).clamp(LOOK_GAP_MIN, LOOK_GAP_MAX);
-        let mut ready = [PollFd::new(&exited, PollFlags::IN), PollFd::new(&*worker, PollFlags::IN)];
-        let limit = Timespec::try_from(gap).expect("a few seconds");
-        rustix::io::retry_on_intr(|| poll(&mut ready, Some(&limit)))?;
-        if !ready[1].revents().is_empty() {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-        // This also reaps orphans, of which a long command may leave many.
-        while let Some((pid, status)) = rustix::process::wait(WaitOptions::NOHANG)? {
-            if pid == command {
-                return Ok(exit_of(status));
+    fn await_end(&mut self) -> io::Result<Exit> {
+        let mut running = Some(rustix::process::pidfd_open(self.command, PidfdFlags::empty())?);
+        let mut next_look = self.started + self.look_gap();
+        loop {
+            let until_look = next_look.saturating_duration_since(Instant::now());
+            let pause = if running.is_some() { until_look } else { until_look.min(self.descendants.pause()) };
+            self.sleep(pause, running.as_ref())?;
+            // This also reaps orphans, of which a long command may leave many.
+            match running.as_ref().and_then(|_| self.descendants.reap(self.command)) {
+                Some(status) if status.success() => running = None,
+                Some(status) => return Ok(exit_of(status)),
+                None => {}
             }
-        }
-        let (cpu, runnable) = activity();
-        worker.write_all(&frame(&News::Asleep(!runnable && cpu.saturating_sub(cpu_before) <= gap / 10)))?;
-        cpu_before = cpu;
-    }
-}
-
-fn exit_of(status: WaitStatus) -> Exit {
-    status.exit_status().map_or_else(|| Exit::Signal(status.terminating_signal().unwrap_or(0)), Exit::Code)
-}
-
-/// Each death hands its orphans to us, so killing our own children until none is left kills every descendant. A child's
-/// id cannot be reused before we reap it, so no stranger is hit.
-fn kill_descendants() {
-    loop {
-        match rustix::process::wait(WaitOptions::NOHANG) {
-            Ok(Some(_)) | Err(Errno::INTR) => {}
-            Ok(None) => {
-                for child in children(rustix::process::getpid()) {
-                    _ = rustix::process::kill_process(child, Signal::KILL);
+            if let Some(finished) = running.is_none().then(|| self.descendants.try_finish()).flatten() {
+                return Ok(finished.map_or_else(|why| Exit::Excess(Excess::Other(why)), |()| Exit::Code(0)));
+            }
+            if Instant::now() >= next_look {
+                let wrapper = self.launch.is_wrapped.then_some(self.command);
+                if let Err(excess) = self.meter.look(|| self.descendants.all(), wrapper) {
+                    return Ok(Exit::Excess(excess));
                 }
-                std::thread::sleep(Duration::from_micros(500));
+                self.report(running.is_none())?;
+                next_look = Instant::now() + self.look_gap();
             }
-            Err(_) => return,
         }
     }
-}
 
-pub(super) fn children(parent: Pid) -> Vec<Pid> {
-    let threads = fs::read_dir(format!("/proc/{}/task", parent.as_raw_pid())).into_iter().flatten().flatten();
-    let lists: Vec<String> = threads.flat_map(|thread| fs::read_to_string(thread.path().join("children"))).collect();
-    lists.iter().flat_map(|list| list.split_whitespace()).filter_map(|pid| Pid::from_raw(pid.parse().ok()?)).collect()
-}
-
-/// The CPU time of our living descendants and of those that they have reaped, and whether any waits for a core or a disk.
-fn activity() -> (Duration, bool) {
-    let (mut unseen, mut ticks, mut runnable) = (children(rustix::process::getpid()), 0u64, false);
-    while let Some(pid) = unseen.pop() {
-        let stat = fs::read_to_string(format!("/proc/{}/stat", pid.as_raw_pid())).unwrap_or_default();
-        // The fields after the name: the state first, and the four times from the twelfth. See proc_pid_stat(5).
-        let mut fields = stat.rsplit_once(')').map_or("", |(_, fields)| fields).split_whitespace();
-        runnable |= matches!(fields.next(), Some("R" | "D"));
-        ticks += fields.skip(10).take(4).flat_map(str::parse::<u64>).sum::<u64>();
-        unseen.extend(children(pid));
+    /// It ends early if `process` exits, and fails if the worker hangs up.
+    fn sleep(&self, time: Duration, process: Option<&OwnedFd>) -> io::Result<()> {
+        let watched = [self.worker.as_fd()].into_iter().chain(process.map(AsFd::as_fd));
+        let mut ready: Vec<_> = watched.map(|file| PollFd::from_borrowed_fd(file, PollFlags::IN)).collect();
+        let limit = Timespec::try_from(time).expect("a few seconds");
+        rustix::io::retry_on_intr(|| poll(&mut ready, Some(&limit)))?;
+        if ready[0].revents().is_empty() { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
     }
-    (TICK.saturating_mul(ticks.try_into().unwrap_or(u32::MAX)), runnable)
+
+    fn report_gap(&self) -> Duration {
+        (self.started.elapsed() / 4).clamp(LOOK_GAP_MIN, LOOK_GAP_MAX)
+    }
+
+    fn look_gap(&self) -> Duration {
+        let gap = match self.launch.limits.memory_bytes {
+            Some(_) => (self.started.elapsed() / 8).clamp(WATCHFUL_GAP_MIN, WATCHFUL_GAP_MAX),
+            None if self.meter.is_runnable => self.report_gap().min(WATCHFUL_GAP_MAX),
+            None => self.report_gap(),
+        };
+        gap.max(self.meter.rest).min(LOOK_GAP_MAX)
+    }
+
+    /// Tells the worker of the last look, if it is time to.
+    fn report(&mut self, has_exited: bool) -> io::Result<()> {
+        let (reported_at, cpu_reported) = self.last_report;
+        if reported_at.elapsed() < self.report_gap() * 3 / 4 {
+            return Ok(());
+        }
+        let cpu = self.cpu();
+        let asleep = !self.meter.is_runnable && cpu.saturating_sub(cpu_reported) <= reported_at.elapsed() / 10;
+        let waiting_for = if has_exited { Some(self.descendants.awaited()) } else { self.awaited_by_wrapper() };
+        self.last_report = (Instant::now(), cpu);
+        let waiting_for = waiting_for.filter(|names| !names.is_empty());
+        self.worker.write_all(&frame(&News::Running(Sighting { asleep, usage: self.usage(), waiting_for })))
+    }
+
+    /// A wrapper must keep its mount for as long as the command's descendants last, so it does the waiting itself.
+    fn awaited_by_wrapper(&self) -> Option<String> {
+        let wrapper = self.launch.is_wrapped.then(|| procfs::stat(self.command))??;
+        let in_its_group = |child: &Pid| procfs::stat(*child).is_some_and(|child| child.group == wrapper.group);
+        (wrapper.name.as_bytes() == WAITING_NAME.to_bytes())
+            .then(|| name_leaves(procfs::children(self.command).into_iter().filter(in_its_group).collect()))
+    }
+
+    fn cpu(&self) -> Duration {
+        reaped_cpu() - self.cpu_before + self.meter.cpu
+    }
+
+    fn usage(&self) -> Usage {
+        Usage { cpu_ms: self.cpu().as_millis() as u64, peak_memory_bytes: self.meter.peak_memory_bytes }
+    }
+}
+
+fn exit_of(status: ExitStatus) -> Exit {
+    status.code().map_or_else(|| Exit::Signal(status.signal().unwrap_or(0)), Exit::Code)
 }
 
 /// The CPU time of all the descendants that have been waited for.

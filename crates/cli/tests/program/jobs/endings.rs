@@ -114,8 +114,8 @@ fn no_process_outlives_its_attempt_or_its_worker() {
         (submitter, format!("/proc/{}", wait_for("daemon", pid)))
     };
 
-    let (submitter, daemon) = start("exits", "true");
-    succeeded(submitter);
+    let (mut submitter, daemon) = start("exits", "true");
+    assert_eq!(submitter.wait().unwrap().code(), Some(1));
     assert!(!Path::new(&daemon).exists());
 
     let (mut submitter, daemon) = start("cancelled", "sleep 1000");

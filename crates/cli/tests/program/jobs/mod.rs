@@ -7,6 +7,8 @@ mod crashes;
 mod cut_links;
 mod endings;
 mod inputs;
+mod limits;
 mod lost_runs;
+mod processes;
 mod rig;
 mod rights;
