@@ -222,18 +222,22 @@ We ran that as root, by `umount -f`; the ordinary user's way, through `/sys/fs/f
 
 Three hazards were left, each a thread that stalls in the kernel, and one was covered only by a wait of a second. Our checks could not see
 them because a test cannot stall a thread there. The rule is now that **a node's size rises only when no stall could matter**, and a test can check that rule directly.
-Otherwise the node is retired, and the next lookup makes a new one. We had rejected that because it splits the file's locks. But it is needed only
-when *another* mount has written, and locks never kept that one out.
+Otherwise the node keeps its size and is retired, and the next lookup makes a new one.
 
-A write on the same mount cannot be moved to another node. For mappings it is safe, since the page is dropped before the write returns. For
-`sendfile` through the cache it is not, so on such kernels the write waits for the readers to close, or is refused. That is a real cost: a log that
-one program follows and another has sent cannot be appended to. We reasoned these alternatives away, and built none:
+**The first try (2da80b1) rested on a wrong guess.** We took Linux 7.3 to have the commit that sends past the cache, and refused
+a growing write only on older kernels. All tests passed. Then `cachestat` showed a page in the cache after a `sendfile` on this very kernel.
+With the rule on, a log that one program followed and another had copied could not have been appended to.
 
-| | why not |
+A write raises its own node's size whatever we answer. So writers that cannot read are now kept on other nodes than readers: an `open` that lands
+on the wrong one is told `ESTALE`, and the kernel's second lookup gets a node of its own. That costs two things, which is why we had shunned it. The mount
+must serve locks itself, since the kernel keeps them by node. And a write must drop the pages of the file's other nodes. What is still refused
+is a write past a padded page through a descriptor that could be sending that page.
+
+Raising a size used to take a commit and a read of the real last byte, and made a padded page if that byte began one. We now send the
+notification with an unreadable address: the kernel raises the size, and then fails to copy.
+
+| reasoned away, not built | why not |
 |---|---|
 | refuse the page, not the write | a mapping would get `SIGBUS` whenever the file was also open for writing |
-| a node for each writer | it needs locks served by the mount, and shared mappings of one file would no longer agree |
+| a node for every `open` | shared mappings of one file would no longer agree |
 | a grace period, as in RCU: wait until every runnable thread has slept or used some CPU | it refuses nothing, but scans `/proc` at each growth, and "some CPU" is slack again |
-
-This machine now runs Linux 7.3, whose `sendfile` goes past the cache. The tests reach the other rules by mapping, with `--sendfile-is-cached true`.
-**We have not run them on a kernel that needs them.** There, the races that append on the same mount beside an open sender will get `ETXTBSY`.

@@ -134,6 +134,20 @@ impl Filesystem for Dispatch {
         });
     }
 
+    fn release(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        handle: FileHandle,
+        flags: OpenFlags,
+        owner: Option<LockOwner>,
+        flushes: bool,
+        reply: ReplyEmpty,
+    ) {
+        self.transfers.note_closed(handle);
+        self.tasks.release(request, ino, handle, flags, owner, flushes, reply);
+    }
+
     as_tasks! {
         lookup(parent: INodeNo, name: &OsStr, reply: ReplyEntry);
         forget(ino: INodeNo, lookups: u64);
@@ -156,7 +170,11 @@ impl Filesystem for Dispatch {
         open(ino: INodeNo, flags: OpenFlags, kills_set_id: bool, reply: ReplyOpen);
         flush(ino: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty);
         fsync(ino: INodeNo, handle: FileHandle, data_only: bool, reply: ReplyEmpty);
-        release(ino: INodeNo, handle: FileHandle, flags: OpenFlags, owner: Option<LockOwner>, flushes: bool,
+        getlk(ino: INodeNo, handle: FileHandle, owner: LockOwner, start: u64, end: u64, kind: LockType,
+            reply: ReplyLock);
+        setlk(ino: INodeNo, handle: FileHandle, owner: LockOwner, start: u64, end: u64, kind: LockType, process: u32,
+            waits: bool, reply: ReplyEmpty);
+        flock(ino: INodeNo, handle: FileHandle, owner: LockOwner, kind: LockType, process: u32, waits: bool,
             reply: ReplyEmpty);
         opendir(ino: INodeNo, flags: OpenFlags, reply: ReplyOpen);
         readdir(ino: INodeNo, handle: FileHandle, offset: u64, reply: ReplyDirectory);

@@ -32,7 +32,7 @@ use crate::tree::{Tree, last_stat, stat_op};
 pub const STAT_TIME: Duration = Duration::from_millis(20);
 const DRAFT_AGE_MAX: Duration = Duration::from_secs(5);
 
-/// What we hold of one node. Its lock comes before the tree's lock on names.
+/// What we hold of one file, which all its nodes share. Its lock comes before the tree's lock on names.
 pub struct State {
     /// It is replaced only by one that was asked for under this lock, and so never goes back in time. It is that of
     /// `version`, if there is one.
@@ -126,12 +126,13 @@ pub struct Opening {
     pub truncates: bool,
     /// Whether the caller has had the file open since it looked it up, and so may have it even if it has gone.
     pub is_reserved: bool,
+    /// Whether the kernel will look the name up again if it is told that this node is stale.
+    pub is_first_try: bool,
 }
 
 pub struct OpenFile {
     pub node: Arc<Node>,
-    pub may_read: bool,
-    may_write: bool,
+    pub access: Access,
     opened_at: u64,
     read_ahead: Mutex<ReadAhead>,
 }
@@ -140,7 +141,7 @@ impl OpenFile {
     fn check_no_loss(&self, state: &State) -> Result<()> {
         state
             .loss
-            .filter(|&(lost_at, _)| self.may_write && lost_at > self.opened_at)
+            .filter(|&(lost_at, _)| self.access.write && lost_at > self.opened_at)
             .map_or(Ok(()), |(_, fault)| Err(fault))
     }
 }
@@ -247,7 +248,7 @@ fn same_bytes(one: &Stat, other: &Stat) -> bool {
 /// Opening and reading.
 impl Tree {
     pub async fn open(self: &Arc<Self>, node: &Arc<Node>, state: &mut State, opening: Opening) -> Result<OpenFile> {
-        let Opening { access, is_new, truncates, is_reserved } = opening;
+        let Opening { access, is_new, truncates, is_reserved, .. } = opening;
         let needed = if is_new { Access::default() } else { access };
         if !state.is_private {
             match (self.find_version(node, state, needed).await, &state.version) {
@@ -261,16 +262,10 @@ impl Tree {
         }
         if truncates {
             self.draft(node, state).await?.truncate(0);
-            node.pages.note_size(0);
+            node.pages.note_truncate(0);
         }
         state.handles += 1;
-        Ok(OpenFile {
-            node: node.clone(),
-            may_read: access.read,
-            may_write: access.write,
-            opened_at: self.tick(),
-            read_ahead: Mutex::default(),
-        })
+        Ok(OpenFile { node: node.clone(), access, opened_at: self.tick(), read_ahead: Mutex::default() })
     }
 
     pub async fn read(&self, file: &OpenFile, range: Range<u64>) -> Result<Bytes> {
@@ -301,24 +296,6 @@ impl Tree {
             self.refresh(node, state).await?;
         }
         state.version.clone().ok_or(Fault::STALE)
-    }
-
-    /// A version with all that a stat has shown.
-    pub async fn version_if_open(&self, node: &Node) -> Option<Arc<Version>> {
-        let state = &mut *self.lock(node).await.ok().filter(|state| state.handles > 0)?;
-        _ = self.settle(node, state).await;
-        if state.version.is_none() {
-            _ = self.renew_version(node, state).await;
-        }
-        state.version.clone()
-    }
-
-    /// Has the next lookup of this file make another node, which sees only what has committed.
-    pub async fn retire(&self, node: &Node) {
-        if let Ok(mut state) = self.lock(node).await {
-            _ = self.settle(node, &mut state).await;
-        }
-        self.nodes.lock().retire(node.number);
     }
 
     pub async fn renew_version(&self, node: &Node, state: &mut State) -> Result<()> {
@@ -408,11 +385,10 @@ impl Tree {
     pub async fn release(&self, file: &OpenFile) {
         let state = &mut *file.node.state.lock().await;
         state.handles -= 1;
-        if file.may_read {
-            file.node.pages.remove_reader();
-        }
         if state.handles == 0 {
             self.close(&file.node, state).await;
+        } else if file.access.write {
+            _ = self.settle(&file.node, state).await;
         }
     }
 

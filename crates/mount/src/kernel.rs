@@ -4,8 +4,8 @@
 //! a file it caches no stat either, since of two in flight it keeps the one that is answered first, which may be the
 //! older. And there reads and writes go past its pages, which would split an append and pad a growing file.
 //!
-//! In a transaction it caches a file's pages until the file is opened again or its stat changes. Locks are left to it,
-//! and so reach as far as this mount.
+//! In a transaction it caches a file's pages until the file is opened again or its stat changes. Locks are then left
+//! to it. Either way they reach as far as this mount.
 
 use std::ffi::OsStr;
 use std::io;
@@ -14,12 +14,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::asynchronous::{
-    AsyncFilesystem, AttrResponse, DirEntList, DirEntListBuilder, EntryResponse, OpenResponse, RequestContext, Result,
-    StatfsResponse,
+    AsyncFilesystem, AttrResponse, DirEntList, DirEntListBuilder, EntryResponse, LockResponse, OpenResponse,
+    RequestContext, Result, StatfsResponse,
 };
 use fuser::{
-    AccessFlags, Errno, FileHandle, FopenFlags, Forget, Generation, INodeNo, InitFlags, KernelConfig, LockOwner, Mode,
-    OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr,
+    AccessFlags, Errno, FileHandle, FopenFlags, Forget, Generation, INodeNo, InitFlags, KernelConfig, LockOwner,
+    LockType, Mode, OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr,
 };
 use nix::libc::{O_ACCMODE, O_EXCL, O_RDONLY, O_TRUNC, O_WRONLY};
 use pactfs_types::coordinator::{Request, Response};
@@ -28,11 +28,12 @@ use pactfs_types::{FsPath, NAME_BYTES_MAX, keeper};
 
 use crate::Scope;
 use crate::attributes::{Accounts, TRANSFER_BYTES, now_ns};
-use crate::fault::Fault;
+use crate::fault::{self, Fault};
 use crate::file::{Access, Opening, STAT_TIME};
 use crate::listings::Listings;
+use crate::locks::{Family, Lock};
 use crate::nodes::{Name, Node, usual_number};
-use crate::page_cache::{PageCache, Shown};
+use crate::page_cache::PageCache;
 use crate::reservations::Reservations;
 use crate::transfers::Transfers;
 use crate::tree::Tree;
@@ -82,49 +83,92 @@ impl Kernel {
         if self.tree.is_transaction() { STAT_TIME } else { Duration::ZERO }
     }
 
+    /// The stat to show `thread`, which has the node's old size if that may not grow.
+    async fn show(&self, node: &Node, stat: Stat, thread: u32) -> Stat {
+        if self.tree.is_transaction() {
+            return stat;
+        }
+        Stat { size: self.page_cache.grow(node, &stat, thread).await, ..stat }
+    }
+
+    /// Finds a node that can show all of the file.
+    async fn look_up(&self, name: &Name, thread: u32) -> fault::Result<(Arc<Node>, Stat)> {
+        loop {
+            let (node, stat) = self.reservations.look_up(&self.tree, thread, name).await?;
+            if !node.pages.is_best_left(stat.size) && self.show(&node, stat.clone(), thread).await == stat {
+                return Ok((node, stat));
+            }
+            self.tree.nodes.lock().retire(node.number);
+            self.tree.give_back(&node, Fault::STALE)?;
+        }
+    }
+
+    /// For `chmod`, `link` and the like.
+    async fn change(
+        &self,
+        node: &Node,
+        thread: u32,
+        change: impl Future<Output = fault::Result<Stat>>,
+    ) -> fault::Result<Stat> {
+        if self.tree.is_transaction() { change.await } else { self.page_cache.change(node, thread, change).await }
+    }
+
     /// Also gives the file's stat.
-    async fn open_node(&self, node: &Arc<Node>, opening: Opening) -> crate::fault::Result<(OpenResponse, Stat)> {
-        let mut flags = FopenFlags::empty();
-        flags.set(FopenFlags::FOPEN_NOFLUSH, !opening.access.write);
-        flags.set(FopenFlags::FOPEN_DIRECT_IO, !self.tree.is_transaction());
-        let (may_read, is_last_try) = (opening.access.read, opening.is_new || opening.is_reserved);
-        if may_read {
-            node.pages.add_reader().await;
+    async fn open_node(&self, node: &Arc<Node>, opening: Opening, thread: u32) -> fault::Result<(OpenResponse, Stat)> {
+        let (Opening { access, truncates, is_first_try, .. }, is_transaction) = (&opening, self.tree.is_transaction());
+        let (access, truncates, mut flags) = (*access, *truncates, FopenFlags::empty());
+        // A flush also tells us to release a process's locks.
+        flags.set(FopenFlags::FOPEN_NOFLUSH, !access.write && is_transaction);
+        flags.set(FopenFlags::FOPEN_DIRECT_IO, !is_transaction);
+        if !is_transaction && let Err(fault) = node.pages.add_handle(access, *is_first_try) {
+            self.reservations.expect_retry(&self.tree, thread, true);
+            return Err(fault);
         }
         let opened = async {
             let state = &mut *self.tree.lock(node).await?;
             Ok::<_, Fault>((state.shown(), self.tree.open(node, state, opening).await?, state.shown()))
         };
         let (told, file, stat) = opened.await.inspect_err(|_| {
-            if may_read {
-                node.pages.remove_reader();
+            if !is_transaction {
+                node.pages.remove_handle(access);
             }
         })?;
-        if self.tree.is_transaction() && told != stat {
+        if is_transaction && told != stat {
             // Or the new bytes would be cut to the old size.
             self.page_cache.doubt_stat(node);
         }
-        let stat = self.page_cache.show(&self.tree, node, stat).await.stat;
-        if node.pages.is_barred() && may_read && !is_last_try {
-            // The next lookup finds a node that can be mapped.
-            self.tree.release(&file).await;
-            return Err(Fault::STALE);
+        if truncates {
+            node.pages.note_forcing(thread);
         }
-        Ok((OpenResponse::new(self.transfers.add(file), flags), stat))
+        Ok((OpenResponse::new(self.transfers.add(file), flags), self.show(node, stat, thread).await))
     }
 
     /// Opens what has a name. Fails as existing if that is no file.
-    async fn open_name(&self, name: &Name, flags: OpenFlags) -> crate::fault::Result<(EntryResponse, OpenResponse)> {
+    async fn open_name(
+        &self,
+        name: &Name,
+        flags: OpenFlags,
+        thread: u32,
+    ) -> fault::Result<(EntryResponse, OpenResponse)> {
         loop {
-            let (node, stat) = self.tree.look_up(name).await?;
+            let (node, stat) = self.look_up(name, thread).await?;
             let opened = match stat.kind {
-                Kind::File => self.open_node(&node, opening(flags)).await,
+                Kind::File => self.open_node(&node, opening(flags), thread).await,
                 Kind::Dir | Kind::Symlink => Err(Fault(Errno::EEXIST)),
             };
             match opened {
                 Ok((opened, stat)) => return Ok((self.entry((node, stat)), opened)),
                 Err(fault) => self.tree.give_back(&node, fault)?,
             }
+        }
+    }
+
+    async fn set_lock(&self, request: &RequestContext, lock: Lock, non_blocking: bool) -> Result<()> {
+        let file = self.transfers.file(lock.handle)?.node.inode;
+        match non_blocking {
+            true => self.transfers.locks.try_set(file, &lock).then_some(()).ok_or(Errno::EAGAIN),
+            false if self.transfers.locks.try_set(file, &lock) => Ok(()),
+            false => request.interruptible(self.transfers.locks.set(file, &lock)).await,
         }
     }
 }
@@ -143,20 +187,16 @@ impl AsyncFilesystem for Kernel {
         }
         // Before Linux 6.6 this is refused, and so is a shared mapping of a file that is read past the page cache.
         _ = config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+        if !self.tree.is_transaction() {
+            _ = config.add_capabilities(InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS);
+        }
         _ = config.set_max_write(TRANSFER_BYTES);
         _ = config.set_max_background(BACKGROUND_REQUESTS_MAX);
         Ok(())
     }
 
     async fn lookup(&self, request: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<EntryResponse> {
-        let name = Name::new(parent, name)?;
-        loop {
-            let (node, stat) = self.reservations.look_up(&self.tree, request.pid(), &name).await?;
-            match self.page_cache.show(&self.tree, &node, stat).await {
-                Shown { stat, is_retired: false } => return Ok(self.entry((node, stat))),
-                Shown { is_retired: true, .. } => self.tree.give_back(&node, Fault::STALE)?,
-            }
-        }
+        Ok(self.entry(self.look_up(&Name::new(parent, name)?, request.pid()).await?))
     }
 
     async fn forget(&self, forgets: &[Forget]) {
@@ -164,17 +204,17 @@ impl AsyncFilesystem for Kernel {
         forgets.iter().for_each(|forget| nodes.forget(forget.ino(), forget.nlookup()));
     }
 
-    async fn getattr(&self, _: &RequestContext, ino: INodeNo, _: Option<FileHandle>) -> Result<AttrResponse> {
+    async fn getattr(&self, request: &RequestContext, ino: INodeNo, _: Option<FileHandle>) -> Result<AttrResponse> {
         let node = self.tree.node(ino)?;
         let mut state = self.tree.lock(&node).await?;
         let stat = self.tree.refresh(&node, &mut state).await.map(|()| state.shown())?;
         drop(state);
-        Ok(self.attributes(ino, self.page_cache.show(&self.tree, &node, stat).await.stat))
+        Ok(self.attributes(ino, self.show(&node, stat, request.pid()).await))
     }
 
     async fn setattr(
         &self,
-        _: &RequestContext,
+        request: &RequestContext,
         ino: INodeNo,
         asked: SetAttr,
         handle: Option<FileHandle>,
@@ -182,7 +222,11 @@ impl AsyncFilesystem for Kernel {
     ) -> Result<AttrResponse> {
         let node = self.tree.node(ino)?;
         let set = self.tree.set_attributes(&node, &asked, handle.is_some(), &self.accounts);
-        match if asked.size.is_some() { set.await } else { self.page_cache.change(&self.tree, &node, set).await } {
+        let set = match asked.size {
+            Some(_) => set.await.inspect(|_| node.pages.note_forcing(request.pid())),
+            None => self.change(&node, request.pid(), set).await,
+        };
+        match set {
             Ok(stat) => Ok(self.attributes(ino, stat)),
             Err(Fault(Errno::EACCES)) if asked.size.is_none() => Err(Errno::EPERM),
             Err(fault) => Err(fault.into()),
@@ -237,18 +281,24 @@ impl AsyncFilesystem for Kernel {
         Ok(self.entry(self.tree.make(&Name::new(parent, name)?, symlink).await?))
     }
 
-    async fn link(&self, _: &RequestContext, ino: INodeNo, parent: INodeNo, name: &OsStr) -> Result<EntryResponse> {
+    async fn link(
+        &self,
+        request: &RequestContext,
+        ino: INodeNo,
+        parent: INodeNo,
+        name: &OsStr,
+    ) -> Result<EntryResponse> {
         let node = self.tree.node(ino)?;
         if self.tree.lock(&node).await?.shown().kind != Kind::File {
             return Err(Errno::EPERM);
         }
         let link = self.tree.link(&node, Name::new(parent, name)?);
-        Ok(self.entry_of(&node, &self.page_cache.change(&self.tree, &node, link).await?))
+        Ok(self.entry_of(&node, &self.change(&node, request.pid(), link).await?))
     }
 
     async fn create(
         &self,
-        _: &RequestContext,
+        request: &RequestContext,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
@@ -267,18 +317,23 @@ impl AsyncFilesystem for Kernel {
         loop {
             match self.tree.make(&name, create).await {
                 Ok((node, _)) => {
-                    match self.open_node(&node, Opening { is_new: true, truncates: false, ..opening(flags) }).await {
+                    match self
+                        .open_node(&node, Opening { is_new: true, truncates: false, ..opening(flags) }, request.pid())
+                        .await
+                    {
                         Ok((opened, stat)) => return Ok((self.entry((node, stat)), opened)),
                         Err(fault) => self.tree.give_back(&node, fault)?,
                     }
                 }
                 // Another mount made it first.
-                Err(Fault(Errno::EEXIST)) if flags.0 & O_EXCL == 0 => match self.open_name(&name, flags).await {
-                    Err(Fault(Errno::ENOENT)) => {}
-                    // It is no file. This has the kernel look again, and deal with what it finds.
-                    Err(Fault(Errno::EEXIST)) => return Err(Errno::ESTALE),
-                    opened => return Ok(opened?),
-                },
+                Err(Fault(Errno::EEXIST)) if flags.0 & O_EXCL == 0 => {
+                    match self.open_name(&name, flags, request.pid()).await {
+                        Err(Fault(Errno::ENOENT)) => {}
+                        // It is no file. This has the kernel look again, and deal with what it finds.
+                        Err(Fault(Errno::EEXIST)) => return Err(Errno::ESTALE),
+                        opened => return Ok(opened?),
+                    }
+                }
                 Err(fault) => return Err(fault.into()),
             }
         }
@@ -310,16 +365,71 @@ impl AsyncFilesystem for Kernel {
 
     async fn open(&self, request: &RequestContext, ino: INodeNo, flags: OpenFlags, _: bool) -> Result<OpenResponse> {
         let node = self.tree.node(ino)?;
-        let reservation = self.reservations.claim(request.pid(), &node);
-        let opened = self.open_node(&node, Opening { is_reserved: reservation.is_some(), ..opening(flags) }).await;
-        if matches!(opened, Err(Fault::STALE)) {
-            self.reservations.expect_retry(&self.tree, request.pid());
+        let (thread, is_first_try) = (request.pid(), !self.reservations.is_retrying(request.pid()));
+        let reservation = self.reservations.claim(thread, &node);
+        let opening = Opening { is_reserved: reservation.is_some(), is_first_try, ..opening(flags) };
+        let opened = self.open_node(&node, opening, thread).await;
+        if matches!(opened, Err(Fault::STALE)) && !self.reservations.is_retrying(thread) {
+            self.reservations.expect_retry(&self.tree, thread, false);
         }
         Ok(opened?.0)
     }
 
-    async fn flush(&self, _: &RequestContext, _: INodeNo, handle: FileHandle, _: LockOwner) -> Result<()> {
-        Ok(self.tree.sync(&*self.transfers.file(handle)?).await?)
+    async fn flush(&self, _: &RequestContext, _: INodeNo, handle: FileHandle, owner: LockOwner) -> Result<()> {
+        let file = self.transfers.file(handle)?;
+        let synced = if file.access.write { self.tree.sync(&file).await } else { Ok(()) };
+        self.transfers.locks.release(file.node.inode, |lock| lock.owner == owner);
+        Ok(synced?)
+    }
+
+    async fn getlk(
+        &self,
+        _: &RequestContext,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        start: u64,
+        end: u64,
+        kind: LockType,
+    ) -> Result<Option<LockResponse>> {
+        let asked = Lock { family: Family::Fcntl, owner, handle, process: 0, kind, bytes: start..=end };
+        let obstacle = self.transfers.locks.obstacle(self.transfers.file(handle)?.node.inode, &asked);
+        Ok(obstacle.map(|lock| LockResponse::new(*lock.bytes.start(), *lock.bytes.end(), lock.kind, lock.process)))
+    }
+
+    async fn setlk(
+        &self,
+        request: &RequestContext,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        start: u64,
+        end: u64,
+        kind: LockType,
+        process: u32,
+        non_blocking: bool,
+    ) -> Result<()> {
+        let lock = Lock { family: Family::Fcntl, owner, handle, process, kind, bytes: start..=end };
+        self.set_lock(request, lock, non_blocking).await
+    }
+
+    async fn flock(
+        &self,
+        request: &RequestContext,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        kind: LockType,
+        process: u32,
+        non_blocking: bool,
+    ) -> Result<()> {
+        let lock = Lock { family: Family::Flock, owner, handle, process, kind, bytes: 0..=u64::MAX };
+        let file = self.transfers.file(handle)?.node.inode;
+        if !self.transfers.locks.try_set(file, &lock) {
+            // As on a disk, or two who both wanted more than their shared locks would wait for each other.
+            self.transfers.locks.try_set(file, &Lock { kind: LockType::Unlock, ..lock.clone() });
+        }
+        self.set_lock(request, lock, non_blocking).await
     }
 
     async fn fsync(&self, _: &RequestContext, _: INodeNo, handle: FileHandle, _: bool) -> Result<()> {
@@ -357,7 +467,7 @@ impl AsyncFilesystem for Kernel {
     async fn statfs(&self, _: &RequestContext, _: INodeNo) -> Result<StatfsResponse> {
         let (used_bytes, free_bytes, files) = match &self.tree.scope {
             Scope::Transaction(_) => (0, NOMINAL_BYTES, 0),
-            Scope::Everyday(client, _) => {
+            Scope::Everyday(client) => {
                 let answers =
                     tokio::try_join!(client.request(&Request::Keeper(keeper::Request::Space)), client.layout());
                 let (Response::Keeper(keeper::Response::Space(space)), layout) = answers.map_err(Fault::from)? else {

@@ -9,7 +9,7 @@
 //! | `session`, `isolation`, `janitor` | mounting, and leaving nothing mounted |
 //! | `dispatch` | which thread answers a request |
 //! | `kernel`, `transfers`, `listings` | FUSE's requests, handles, and what the kernel may cache |
-//! | `page_cache` | what the kernel holds of a file that grows |
+//! | `page_cache`, `locks` | what the kernel holds of a file that grows, and the locks that its nodes share |
 //! | `tree`, `nodes` | names, and the numbers by which the kernel knows them |
 //! | `file`, `draft`, `read_ahead` | open files: what they read, and what they have yet to commit |
 //! | `reservations` | opening a file that others keep replacing |
@@ -24,6 +24,7 @@ mod isolation;
 mod janitor;
 mod kernel;
 mod listings;
+mod locks;
 mod nodes;
 mod page_cache;
 mod read_ahead;
@@ -35,13 +36,12 @@ mod tree;
 use pactfs_client::{Client, Files};
 
 pub use crate::isolation::isolate_mounts;
-pub use crate::page_cache::Sendfile;
 pub use crate::session::Mount;
 
 /// What a mount shows.
 pub enum Scope {
     /// The filesystem as it is. Each change of names commits at once, and a file's writes when it is closed.
-    Everyday(Client, Sendfile),
+    Everyday(Client),
     /// The filesystem as one transaction sees it. Committing that is up to its owner.
     Transaction(Files),
 }

@@ -5,6 +5,7 @@
 //!
 //! The kernel keeps a folder's node in one parent. Shown it in another it moves it there, but fails if some rename
 //! holds a lock, even the one that is asking. So a folder has a node for each parent in which it is found.
+//! A file can have several too: see `page_cache`.
 
 use std::collections::hash_map::Entry;
 use std::ffi::OsStr;
@@ -25,7 +26,8 @@ const NAMES_MAX: usize = 8;
 
 pub struct Node {
     pub number: INodeNo,
-    pub state: Mutex<State>,
+    pub inode: InodeId,
+    pub state: Arc<Mutex<State>>,
     pub pages: Pages,
 }
 
@@ -75,15 +77,15 @@ pub fn usual_number(inode: InodeId) -> INodeNo {
 impl Nodes {
     pub fn new(root: Stat) -> Self {
         let mut nodes = Self::default();
-        nodes.count_lookup(root, None);
+        nodes.count_lookup(root, None, false);
         nodes
     }
 
-    /// Counts one more time that the kernel is told of this file.
-    pub fn remember(&mut self, name: Name, stat: Stat) -> Arc<Node> {
+    /// Counts one more time that the kernel is told of this file. A private node is a new one, which no other lookup finds.
+    pub fn remember(&mut self, name: Name, stat: Stat, is_private: bool) -> Arc<Node> {
         let names_max = if stat.kind == Kind::File { NAMES_MAX.min(stat.links as usize) } else { 1 };
         let home = (stat.kind == Kind::Dir).then_some(name.folder);
-        let known = self.count_lookup(stat, home);
+        let known = self.count_lookup(stat, home, is_private && home.is_none());
         known.names.retain(|other| *other != name);
         known.names.insert(0, name);
         known.names.truncate(names_max);
@@ -99,23 +101,30 @@ impl Nodes {
         for other in others {
             let is_same = |own: &Name| own.name == name.name && self.inode(own.folder) == self.inode(name.folder);
             if !self.name_of(other).is_some_and(is_same) {
-                self.known.get_mut(&other)?.names = vec![name.clone()];
+                let other = self.known.get_mut(&other)?;
+                other.names.retain(|own| other.home.is_none() && *own != name);
+                other.names.insert(0, name.clone());
+                other.names.truncate(NAMES_MAX);
             }
         }
         Some(())
     }
 
-    fn count_lookup(&mut self, stat: Stat, home: Option<INodeNo>) -> &mut Known {
+    fn count_lookup(&mut self, stat: Stat, home: Option<INodeNo>, is_private: bool) -> &mut Known {
         let inode = stat.inode;
-        let number = self.find(inode, home).map(|node| node.number).unwrap_or_else(|| {
+        let found = self.find(inode, home).filter(|_| !is_private);
+        let number = found.map(|node| node.number).unwrap_or_else(|| {
             let mut candidates = (usual_number(inode).0..).map(INodeNo);
             let number = candidates.find(|number| !self.known.contains_key(number)).expect("numbers outlast memory");
             self.numbers.entry(inode).or_default().push(number);
             number
         });
+        let sibling = self.numbers[&inode].first().and_then(|first| self.known.get(first));
+        let shared = sibling.filter(|_| stat.kind == Kind::File).map(|sibling| sibling.node.state.clone());
         let known = self.known.entry(number).or_insert_with(|| {
-            let node = Arc::new(Node { number, pages: Pages::new(stat.size), state: Mutex::new(State::new(stat)) });
-            Known { node, inode, lookups: 0, home, is_retired: false, names: Vec::new() }
+            let state = shared.unwrap_or_else(|| Arc::new(Mutex::new(State::new(stat))));
+            let node = Arc::new(Node { number, inode, state, pages: Pages::default() });
+            Known { node, inode, lookups: 0, home, is_retired: is_private, names: Vec::new() }
         });
         known.lookups += 1;
         known
@@ -145,12 +154,21 @@ impl Nodes {
 
     /// The node by which the kernel knows what was found in `folder`.
     pub fn found_in(&self, folder: INodeNo, stat: &Stat) -> Option<Arc<Node>> {
-        self.find(stat.inode, (stat.kind == Kind::Dir).then_some(folder)).cloned()
+        match stat.kind {
+            Kind::Dir => self.find(stat.inode, Some(folder)).cloned(),
+            Kind::File | Kind::Symlink => self.get(*self.numbers.get(&stat.inode)?.first()?).ok(),
+        }
     }
 
     fn find(&self, inode: InodeId, home: Option<INodeNo>) -> Option<&Arc<Node>> {
         let mut nodes = self.numbers.get(&inode)?.iter().map(|number| &self.known[number]);
         nodes.find(|known| known.home == home && !known.is_retired).map(|known| &known.node)
+    }
+
+    /// The other nodes of the same file.
+    pub fn siblings(&self, node: &Node) -> Vec<Arc<Node>> {
+        let numbers = self.numbers.get(&node.inode).into_iter().flatten().filter(|&&number| number != node.number);
+        numbers.map(|number| self.known[number].node.clone()).collect()
     }
 
     pub fn all(&self) -> Vec<Arc<Node>> {
@@ -167,10 +185,13 @@ impl Nodes {
 
     /// Notes that a name has gone, and the one that it became, if any.
     pub fn rename(&mut self, number: INodeNo, old: &Name, new: Option<Name>) {
-        if let Some(known) = self.known.get_mut(&number) {
+        let Some(known) = self.known.get(&number) else { return };
+        let numbers = if known.home.is_some() { vec![number] } else { self.numbers[&known.inode].clone() };
+        for number in numbers {
+            let known = self.known.get_mut(&number).expect("every number is known");
             known.names.retain(|name| name != old);
             known.home = known.home.map(|home| new.as_ref().map_or(home, |new| new.folder));
-            known.names.splice(0..0, new);
+            known.names.splice(0..0, new.clone());
         }
         self.share_name(number);
     }

@@ -25,6 +25,8 @@ pub struct Reservations(Mutex<FxHashMap<u32, Retry>>);
 
 struct Retry {
     begun_at: u64,
+    /// Whether it needs a node of its own.
+    goes_apart: bool,
     reservation: Option<Reservation>,
 }
 
@@ -35,10 +37,10 @@ pub struct Reservation {
 }
 
 impl Reservations {
-    /// Notes that a thread's open has found its file gone.
-    pub fn expect_retry(self: &Arc<Self>, tree: &Tree, thread: u32) {
+    /// Notes that a thread's open has found its file gone, or its node in use by those whom it must keep apart from.
+    pub fn expect_retry(self: &Arc<Self>, tree: &Tree, thread: u32, goes_apart: bool) {
         let (reservations, begun_at) = (self.clone(), tree.tick());
-        self.0.lock().insert(thread, Retry { begun_at, reservation: None });
+        self.0.lock().insert(thread, Retry { begun_at, goes_apart, reservation: None });
         tokio::spawn(async move {
             tokio::time::sleep(RETRY_TIME_MAX).await;
             reservations.0.lock().retain(|_, retry| retry.begun_at != begun_at);
@@ -48,8 +50,9 @@ impl Reservations {
     /// As [`Tree::look_up`], but reserves the file if the thread is on its second try.
     pub async fn look_up(&self, tree: &Arc<Tree>, thread: u32, name: &Name) -> Result<(Arc<Node>, Stat)> {
         loop {
-            let (node, stat) = tree.look_up(name).await?;
-            if stat.kind != Kind::File || !self.0.lock().contains_key(&thread) {
+            let goes_apart = self.0.lock().get(&thread).map(|retry| retry.goes_apart);
+            let (node, stat) = tree.look_up(name, goes_apart == Some(true)).await?;
+            if stat.kind != Kind::File || goes_apart.is_none() {
                 return Ok((node, stat));
             }
             let opened = async { tree.open(&node, &mut *tree.lock(&node).await?, Opening::default()).await };
@@ -64,9 +67,13 @@ impl Reservations {
         }
     }
 
+    pub fn is_retrying(&self, thread: u32) -> bool {
+        self.0.lock().contains_key(&thread)
+    }
+
     /// Ends a thread's second try, if it is on one.
     pub fn claim(&self, thread: u32, node: &Node) -> Option<Reservation> {
-        self.0.lock().remove(&thread)?.reservation.filter(|reserved| reserved.file.node.number == node.number)
+        self.0.lock().remove(&thread)?.reservation.filter(|reserved| reserved.file.node.inode == node.inode)
     }
 }
 

@@ -7,7 +7,7 @@ use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail};
 use fuser::{Config, MountOption, Session, SessionUnmounter};
@@ -39,11 +39,10 @@ impl Mount {
     pub async fn start(scope: Scope, folder: &Path) -> Result<Self> {
         let folder = check_folder(folder).and_then(|()| Ok(folder.canonicalize()?))?;
         check_device()?;
-        let sendfile = if let Scope::Everyday(_, sendfile) = scope { Some(sendfile) } else { None };
-        let (tree, page_cache) = (Arc::new(Tree::new(scope).await?), Arc::new(PageCache::new(sendfile)));
+        let (tree, page_cache) = (Arc::new(Tree::new(scope).await?), Arc::new(PageCache::default()));
         let janitor = Janitor::to_unmount(&folder).context("cannot start sh")?;
 
-        let device = Arc::new(OnceLock::new());
+        let device = page_cache.device.clone();
         let kernel = Dispatch::new(Kernel::new(tree.clone(), page_cache.clone()), device.clone());
         let mut config = Config::default();
         config.mount_options = vec![MountOption::FSName("pactfs".into()), MountOption::NoAtime];
@@ -54,7 +53,7 @@ impl Mount {
         let connection = connection_number(&folder).ok();
         _ = connection.map(widen_read_ahead);
         _ = device.set(session.as_fd().try_clone_to_owned()?);
-        page_cache.connect(session.notifier());
+        _ = page_cache.notifier.set(session.notifier());
         let (unmounter, (serves, serving)) = (session.unmount_callable(), watch::channel(()));
         let may_hang = connection.filter(|_| !tree.is_transaction()).map(|connection| (folder.clone(), connection));
         std::thread::spawn(move || {

@@ -12,18 +12,20 @@ use rustc_hash::FxHashMap;
 
 use crate::fault::{Fault, Result};
 use crate::file::OpenFile;
+use crate::locks::Locks;
 use crate::page_cache::PageCache;
 use crate::tree::Tree;
 
 pub struct Transfers {
     tree: Arc<Tree>,
     page_cache: Arc<PageCache>,
+    pub locks: Locks,
     files: Mutex<FxHashMap<FileHandle, Arc<OpenFile>>>,
 }
 
 impl Transfers {
     pub fn new(tree: Arc<Tree>, page_cache: Arc<PageCache>) -> Self {
-        Self { tree, page_cache, files: Mutex::default() }
+        Self { tree, page_cache, locks: Locks::default(), files: Mutex::default() }
     }
 
     pub fn add(&self, file: OpenFile) -> FileHandle {
@@ -36,6 +38,14 @@ impl Transfers {
         self.files.lock().get(&handle).cloned().ok_or(Fault(Errno::EBADF))
     }
 
+    /// The kernel does not wait for us to release a handle. So call this in the order of its requests.
+    pub fn note_closed(&self, handle: FileHandle) {
+        if let Some(file) = self.file(handle).ok().filter(|_| !self.tree.is_transaction()) {
+            file.node.pages.remove_handle(file.access);
+            self.locks.release(file.node.inode, |lock| lock.handle == handle);
+        }
+    }
+
     pub fn remove(&self, handle: FileHandle) -> Result<Arc<OpenFile>> {
         self.files.lock().remove(&handle).ok_or(Fault(Errno::EBADF))
     }
@@ -43,7 +53,7 @@ impl Transfers {
     pub async fn read(&self, handle: FileHandle, range: Range<u64>, fills_cache: bool) -> Result<Bytes> {
         let file = self.file(handle)?;
         if fills_cache {
-            file.node.pages.begin_filling()?;
+            file.node.pages.note_filling(range.end);
         }
         self.tree.read(&file, range).await
     }
@@ -60,19 +70,17 @@ impl Transfers {
         let is_from_cache = how.contains(WriteFlags::FUSE_WRITE_CACHE);
         // The kernel's offset for an append is where it last saw the end, which another mount may have moved.
         let appends = flags.0 & O_APPEND != 0 && !is_from_cache;
-        let (node, at) = (&file.node, if appends { WriteAt::End } else { WriteAt::Offset(offset) });
-        let mut _door = None;
-        let mut state = self.tree.lock(node).await?;
-        while !is_from_cache && !self.page_cache.admits(node, offset, &data) {
-            drop((state, _door));
-            _door = Some(self.page_cache.without_readers(node).await?);
-            state = self.tree.lock(node).await?;
+        let at = if appends { WriteAt::End } else { WriteAt::Offset(offset) };
+        let others = if is_from_cache { Vec::new() } else { self.tree.nodes.lock().siblings(&file.node) };
+        // The kernel does this for the writer's own node: changed pages are written back first, and none is left stale.
+        self.page_cache.drop_pages(&others, offset..end).await;
+        let mut state = self.tree.lock(&file.node).await?;
+        if !is_from_cache && !self.tree.is_transaction() {
+            file.node.pages.admit_write(end)?;
         }
         self.tree.write(&file, &mut state, at, data).await?;
         drop(state);
-        if !is_from_cache {
-            self.page_cache.before_written(node, end).await;
-        }
+        self.page_cache.drop_pages(&others, offset..end).await;
         Ok(())
     }
 }

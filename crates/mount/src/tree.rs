@@ -47,7 +47,7 @@ struct Doomed<'a> {
 impl Tree {
     pub async fn new(scope: Scope) -> pactfs_types::Result<Self> {
         let files = match &scope {
-            Scope::Everyday(client, _) => client.files(),
+            Scope::Everyday(client) => client.files(),
             Scope::Transaction(files) => files.clone(),
         };
         Ok(Self {
@@ -104,9 +104,9 @@ impl Tree {
     }
 
     /// Tells of what has a name, as it is or later. The kernel must be told too, or the node forgotten.
-    pub async fn look_up(&self, name: &Name) -> Result<(Arc<Node>, Stat)> {
+    pub async fn look_up(&self, name: &Name, is_private: bool) -> Result<(Arc<Node>, Stat)> {
         loop {
-            let (node, stat) = self.run_at(name, |_| Ok(Step::new())).await?;
+            let (node, stat) = self.run_at(name, is_private, |_| Ok(Step::new())).await?;
             match self.show(&node, stat).await {
                 Ok(shown) => return Ok((node, shown)),
                 Err(fault) => self.give_back(&node, fault)?,
@@ -116,24 +116,31 @@ impl Tree {
 
     /// Runs the operations that `ops` makes of a name's path, and tells of what they put there, as `look_up` does.
     pub async fn make(&self, name: &Name, ops: impl FnOnce(&FsPath) -> Result<Step>) -> Result<(Arc<Node>, Stat)> {
-        let (node, stat) = self.run_at(name, ops).await?;
+        let (node, stat) = self.run_at(name, false, ops).await?;
         let shown = self.show(&node, stat.clone()).await;
         // They have committed, whatever has happened since.
         Ok((node, shown.unwrap_or(stat)))
     }
 
-    async fn run_at(&self, name: &Name, ops: impl FnOnce(&FsPath) -> Result<Step>) -> Result<(Arc<Node>, Stat)> {
+    async fn run_at(
+        &self,
+        name: &Name,
+        is_private: bool,
+        ops: impl FnOnce(&FsPath) -> Result<Step>,
+    ) -> Result<(Arc<Node>, Stat)> {
         let _names = self.names.read().await;
         let mut step = Step::new();
         let path = self.locate(name, &mut step)?;
         step.extend(ops(&path)?.into_iter().chain([stat_op(&path)]));
         let stat = last_stat(self.files.run(step).await?)?;
-        Ok((self.nodes.lock().remember(name.clone(), stat.clone()), stat))
+        Ok((self.nodes.lock().remember(name.clone(), stat.clone(), is_private), stat))
     }
 
     async fn show(&self, node: &Node, stat: Stat) -> Result<Stat> {
         let state = &mut *self.lock(node).await?;
-        self.catch_up(node, state, stat).await.map(|()| state.shown())
+        self.catch_up(node, state, stat).await?;
+        node.pages.note_size(state.shown().size);
+        Ok(state.shown())
     }
 
     /// Undoes a lookup that the kernel will not hear of. Succeeds if the file has only gone, so that another is due.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use clap::Args;
 use pactfs_client::TRANSACTION_VARIABLE;
-use pactfs_mount::{Scope, Sendfile};
+use pactfs_mount::Scope;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::Level;
 use tracing_subscriber::filter::Targets;
@@ -20,9 +20,6 @@ It stays in the foreground. To unmount, interrupt it or run `fusermount3 -u DIR`
 pub struct Mount {
     /// An empty folder
     dir: PathBuf,
-    /// Whether this kernel's sendfile reads through the page cache [default: judged by its version]
-    #[arg(long, value_name = "BOOL")]
-    sendfile_is_cached: Option<bool>,
 }
 
 impl Mount {
@@ -34,12 +31,7 @@ impl Mount {
         allocator::prefer_huge_pages();
         context.with_client(Threads::Many, async |client| {
             let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-            let sendfile = match self.sendfile_is_cached {
-                Some(true) => Sendfile::Cached,
-                Some(false) => Sendfile::Direct,
-                None => Sendfile::of_this_kernel(),
-            };
-            let mut mount = start(Scope::Everyday(client.clone(), sendfile), &self.dir).await?;
+            let mut mount = start(Scope::Everyday(client.clone()), &self.dir).await?;
             output::note(format_args!("mounted on {}", self.dir.display()));
             tokio::select! {
                 () = mount.unmounted() => {}

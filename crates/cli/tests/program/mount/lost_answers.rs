@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use futures::future::BoxFuture;
 use pactfs_client::{Client, Options};
 use pactfs_host::{Connection, Frame, FrameReceiver, Host, Listener, Network};
-use pactfs_mount::{Mount, Scope, Sendfile};
+use pactfs_mount::{Mount, Scope};
 use pactfs_net::TlsNetwork;
 use pactfs_types::Identity;
 use tokio::task::block_in_place;
@@ -59,9 +59,7 @@ async fn writes_to_a_file_that_has_gone_are_stale_even_if_their_refusal_is_lost(
     let network = Lossy { sound: TlsNetwork::new(&config.credentials).unwrap(), mentions: mentions.clone() };
     let client = Client::new(Host::current(), Arc::new(network), &config.roster, Options::default());
     cluster.sh(&format!("mkdir mount; pactfs put - {VICTIM}"));
-    let _mount = Mount::start(Scope::Everyday(client, Sendfile::of_this_kernel()), &cluster.scratch().join("mount"))
-        .await
-        .unwrap();
+    let _mount = Mount::start(Scope::Everyday(client), &cluster.scratch().join("mount")).await.unwrap();
 
     let script = format!("exec 3<> mount{VICTIM}; pactfs rm {VICTIM}; echo mine | cat >&3");
     block_in_place(|| cluster.try_sh(&script)).failed(1, "Stale file handle");
