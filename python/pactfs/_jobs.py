@@ -14,42 +14,61 @@ Spec = Mapping[str, Any] | str | os.PathLike[str]
 
 
 class Jobs:
-    """A cluster's jobs. Get it from `Client.jobs`. Submitting is no part of any transaction."""
+    """A cluster's jobs. Get it from `Client.jobs`. Submitting is no part of any transaction.
+
+    A name is that of one of your own jobs. An administrator may give `user` to mean someone else's.
+    """
 
     def __init__(self, native: _native.Jobs) -> None:
         self._native = native
 
-    def submit(self, spec: Spec) -> JobStatus:
-        """Returns once the job is durable. `spec` names a TOML file, or is a dict with the same keys."""
-        if isinstance(spec, Mapping):
-            return _status(self._native.submit_json(json.dumps(dict(spec), default=os.fspath)))
-        return _status(self._native.submit_file(os.fspath(spec)))
+    def submit(self, spec: Spec, *, again: bool = False) -> JobStatus:
+        """Returns once the job is durable. `spec` names a TOML file, or is a dict with the same keys.
 
-    def wait(self, name: str) -> JobStatus:
-        """Returns once the job is published, or raises `JobFailed`. Ctrl-C stops the waiting, not the job."""
-        status = _status(self._native.wait(name))
-        if status.state != "published":
-            raise JobFailed(status)
-        return status
+        The same job, running or published, is joined. That raises `Exists` if its input or output has changed since it
+        was published, or if it has failed and can be resumed. With `again`, one that has ended makes way for a new one.
+        """
+        return _status(self._submit(spec, again))
 
-    def run(self, spec: Spec) -> JobStatus:
+    def run(self, spec: Spec, *, again: bool = False) -> JobStatus:
         """Submits and waits."""
-        return self.wait(self.submit(spec).name)
+        return _published(self._native.follow(self._submit(spec, again)))
 
-    def status(self, name: str) -> JobStatus:
-        return _status(self._native.status(name))
+    def resume(self, name: str, *, user: str | None = None) -> JobStatus:
+        """Runs the unfinished tasks of a failed job that has `keep_going`, and waits."""
+        return _published(self._native.follow(self._native.resume(name, user)))
 
-    def cancel(self, name: str) -> bool:
-        """False if it was too late: the job had been published, or had failed."""
-        return _status(self._native.cancel(name)).state == "cancelled"
+    def wait(self, name: str, *, user: str | None = None) -> JobStatus:
+        """Returns once the job is published, or raises `JobFailed`. Ctrl-C stops the waiting, not the job."""
+        return _published(self._native.wait(name, user))
 
-    def attempts(self, name: str) -> builtins.list[Attempt]:
+    def status(self, name: str, *, user: str | None = None) -> JobStatus:
+        return _status(self._native.status(name, user))
+
+    def cancel(self, name: str, *, user: str | None = None) -> bool:
+        """False if it was too late: the job had been published, or had failed and kept nothing."""
+        return _status(self._native.cancel(name, user)).state == "cancelled"
+
+    def attempts(self, name: str, *, user: str | None = None) -> builtins.list[Attempt]:
         """In order of starting."""
-        return [record(Attempt, fields) for fields in json.loads(self._native.attempts(name))]
+        return [record(Attempt, fields) for fields in json.loads(self._native.attempts(name, user))]
 
-    def list(self) -> builtins.list[JobStatus]:
-        return [record(JobStatus, fields) for fields in json.loads(self._native.list())]
+    def list(self, *, user: str | None = None) -> builtins.list[JobStatus]:
+        """Everybody's jobs, or one user's."""
+        return [record(JobStatus, fields) for fields in json.loads(self._native.list(user))]
+
+    def _submit(self, spec: Spec, again: bool) -> str:
+        if isinstance(spec, Mapping):
+            return self._native.submit_json(json.dumps(dict(spec), default=os.fspath), again)
+        return self._native.submit_file(os.fspath(spec), again)
 
 
 def _status(text: str) -> JobStatus:
     return record(JobStatus, json.loads(text))
+
+
+def _published(text: str) -> JobStatus:
+    status = _status(text)
+    if status.state != "published":
+        raise JobFailed(status)
+    return status

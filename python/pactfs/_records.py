@@ -22,6 +22,8 @@ class Stat:
 
 @dataclass(frozen=True)
 class JobStatus:
+    id: str
+    """Tells it from other jobs that have had the same name."""
     name: str
     user: str
     state: Literal["queued", "running", "published", "failed", "cancelled"]
@@ -35,6 +37,12 @@ class JobStatus:
     ended_ms: int | None
     error: str | None
     """Why it failed. Only its owner is told."""
+    queued_for: str | None
+    """What a queued job waits for, if that is not just a slot."""
+    kept_until_ms: int | None
+    """Until when a failed job can be resumed."""
+    joined: bool
+    """From `submit`: the job existed already. From `run`: it had been published already, so nothing ran."""
 
 
 @dataclass(frozen=True)

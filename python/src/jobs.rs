@@ -28,33 +28,44 @@ impl Jobs {
         .map(Self)
     }
 
-    fn submit_file(&self, py: Python, spec: PathBuf) -> PyResult<String> {
-        self.0.call(py, async |jobs| jobs.submit(&Submission::load(&spec)?).await).map(json)
+    fn submit_file(&self, py: Python, spec: PathBuf, again: bool) -> PyResult<String> {
+        self.0.call(py, async |jobs| jobs.submit(&Submission::load(&spec)?.again(again)).await).map(json)
     }
 
     /// The spec's `files` are relative to the working folder.
-    fn submit_json(&self, py: Python, spec: &str) -> PyResult<String> {
-        self.0.call(py, async |jobs| jobs.submit(&Submission::parse(&as_toml(spec)?, ".".as_ref())?).await).map(json)
+    fn submit_json(&self, py: Python, spec: &str, again: bool) -> PyResult<String> {
+        let parse = || Submission::parse(&as_toml(spec)?, ".".as_ref());
+        self.0.call(py, async |jobs| jobs.submit(&parse()?.again(again)).await).map(json)
     }
 
-    fn wait(&self, py: Python, name: &str) -> PyResult<String> {
-        self.0.call(py, |jobs| jobs.wait(name, |_| {})).map(json)
+    /// Waits for the job that `status` describes.
+    fn follow(&self, py: Python, status: &str) -> PyResult<String> {
+        let parse = || serde_json::from_str(status).map_err(|error| Error::invalid(error.to_string()));
+        self.0.call(py, async |jobs| jobs.follow(parse()?, |_| {}).await).map(json)
     }
 
-    fn status(&self, py: Python, name: &str) -> PyResult<String> {
-        self.0.call(py, |jobs| jobs.status(name)).map(json)
+    fn resume(&self, py: Python, name: &str, user: Option<&str>) -> PyResult<String> {
+        self.0.call(py, async |jobs| jobs.of_user(user).resume(name).await).map(json)
     }
 
-    fn cancel(&self, py: Python, name: &str) -> PyResult<String> {
-        self.0.call(py, |jobs| jobs.cancel(name)).map(json)
+    fn wait(&self, py: Python, name: &str, user: Option<&str>) -> PyResult<String> {
+        self.0.call(py, async |jobs| jobs.of_user(user).wait(name, |_| {}).await).map(json)
     }
 
-    fn attempts(&self, py: Python, name: &str) -> PyResult<String> {
-        self.0.call(py, |jobs| jobs.attempts(name)).map(json)
+    fn status(&self, py: Python, name: &str, user: Option<&str>) -> PyResult<String> {
+        self.0.call(py, async |jobs| jobs.of_user(user).status(name).await).map(json)
     }
 
-    fn list(&self, py: Python) -> PyResult<String> {
-        self.0.call(py, |jobs| jobs.list()).map(json)
+    fn cancel(&self, py: Python, name: &str, user: Option<&str>) -> PyResult<String> {
+        self.0.call(py, async |jobs| jobs.of_user(user).cancel(name).await).map(json)
+    }
+
+    fn attempts(&self, py: Python, name: &str, user: Option<&str>) -> PyResult<String> {
+        self.0.call(py, async |jobs| jobs.of_user(user).attempts(name).await).map(json)
+    }
+
+    fn list(&self, py: Python, user: Option<&str>) -> PyResult<String> {
+        self.0.call(py, async |jobs| jobs.of_user(user).list().await).map(json)
     }
 }
 

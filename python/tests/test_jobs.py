@@ -47,3 +47,24 @@ def test_a_job_that_fails_or_is_cancelled_raises(client, home, tmp_path):
         client.jobs.wait(name)
     with pytest.raises(ValueError, match="unknown field"):
         client.jobs.submit({"nmae": "typo"})
+
+
+def test_a_failed_job_is_resumed_and_a_stale_one_is_not_joined(client, home):
+    name = f"picky-{home[1:9]}"
+    client.put(f"{home}/in/0", b"a\n")
+    client.put(f"{home}/in/1", b"bad\n")
+    spec = {"name": name, "input": [f"{home}/in"], "output": f"{home}/out", "replace": True, "keep_going": True}
+    spec |= {"max_attempts": 1, "duplicates": False, "map": {"command": "grep -v bad"}}
+    with pytest.raises(pactfs.JobFailed) as failure:
+        client.jobs.run(spec)
+    assert failure.value.status.kept_until_ms and failure.value.status.tasks_done == 1
+
+    client.put(f"{home}/in/1", b"b\n")
+    resumed = client.jobs.resume(name)
+    assert resumed.attempts == 3 and client.jobs.run(spec).joined
+    client.put(f"{home}/in/1", b"c\n")
+    with pytest.raises(pactfs.Exists):
+        client.jobs.run(spec)
+    assert client.jobs.run(spec, again=True).id != resumed.id
+    with pytest.raises(pactfs.NotFound):
+        client.jobs.status(name, user="nobody")

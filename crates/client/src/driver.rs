@@ -13,7 +13,7 @@ use futures::channel::oneshot;
 use pactfs_types::coordinator::{Grant, Held, Outcome, Request, Start};
 use pactfs_types::op::{Answer, Located, Op, Piece, Step, StepResult};
 use pactfs_types::ticket::Signed;
-use pactfs_types::{Error, ErrorKind, Reign, Result, TxnId, wire};
+use pactfs_types::{Error, ErrorKind, Position, Reign, Result, TxnId, wire};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -93,6 +93,10 @@ impl Driver {
             idle_log,
         };
         Arc::new(Self { id, account, session, blocks, state: Mutex::new(state), has_ended: Notify::new() })
+    }
+
+    pub fn snapshot(&self) -> Option<Position> {
+        self.state.lock().grant.as_ref().map(|grant| grant.claim.snapshot)
     }
 
     /// What to tell the coordinator of `reign`. It knows the snapshots that it granted itself, and calling those

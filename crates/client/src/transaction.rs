@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use pactfs_types::coordinator::Outcome;
 use pactfs_types::op::Step;
-use pactfs_types::{Result, TxnId};
+use pactfs_types::{Position, Result, TxnId};
 
 use crate::backend::{Backend, Edit};
 use crate::driver::Driver;
@@ -42,6 +42,11 @@ impl Transaction {
 
     pub fn id(&self) -> TxnId {
         self.driver.id
+    }
+
+    /// The position that it reads at, once a request has been answered.
+    pub fn snapshot(&self) -> Option<Position> {
+        self.driver.snapshot()
     }
 
     /// Has it take its snapshot now, if it has none.

@@ -3,7 +3,12 @@
 //! ```text
 //! /.pactfs/jobs/
 //!     lease/TERM/               who schedules; a takeover renames it
-//!     named/NAME/               note: the newest job of that name, running or ended; below it, pages of its timeline
+//!     named/USER:NAME/          note: the newest job of that name, running or ended
+//!         timeline/             pages of its attempts
+//!         work                  a link to its `work`, by which it can be cancelled with no scheduler
+//!         manifest              with `keep_going`: the list of its tasks
+//!         data-read             what the tasks of a published job read through `data`
+//!         kept/                 what was `active/ID`, while a failed job may be resumed
 //!     active/ID/                note: the `Job`, which only schedulers can read or change
 //!         work/                 the submitter's, and closed to other users
 //!             bundle            the files that the job ships
@@ -11,17 +16,19 @@
 //!             won/map-00017     made by the one attempt at that task that commits; note: its `Win`
 //!                               (the folder is `won-so-far` while the job may yet fall back: see `shuffle`)
 //!             published/        made by the transaction that renames `out`
+//!             cancelled/        made by a user who cancels the job with no scheduler
 //! ```
 //!
 //! A job runs for as long as `active/ID` exists. Every attempt writes below it, and so has read it: once the job has
-//! ended no attempt can commit, and since an id is never used again, none ever will.
+//! ended no attempt can commit, and since an id is never used again, none ever will. A job that is
+//! resumed goes on under a new id.
 
 use std::fmt;
 
 use bytes::Bytes;
 use pactfs_records::RunIndex;
 use pactfs_types::op::SYSTEM_FOLDER;
-use pactfs_types::{Error, FsPath, InodeId, Result, User, wire};
+use pactfs_types::{Error, FsPath, InodeId, Position, Result, User, check_name, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::Stage;
@@ -31,6 +38,11 @@ use crate::spec::Spec;
 /// Begins the note of a [`Win`]. A job may outlive the program that began it, and an index of another format may well
 /// decode, to other offsets.
 const WIN_FORMAT: &[u8] = b"win 2";
+
+/// Names within a job's `work`.
+pub const PUBLISHED: &str = "published";
+pub const CANCELLED: &str = "cancelled";
+pub const WINS_PREFIX: &str = "won";
 
 /// One scheduler's unbroken hold on the lease. Each takeover yields a larger one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -51,14 +63,36 @@ pub struct TaskId {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Job {
     pub id: JobId,
+    /// The id that it was submitted under, by which users know it.
+    pub origin: JobId,
     pub spec: Spec,
     /// The submitter, with whose rights everything runs.
     pub user: User,
-    /// The named snapshot that holds the input as it was at submission.
+    /// The named snapshot that holds its input, which is made once nothing is `awaited`.
     pub pin: String,
+    pub pinned_at: Option<Position>,
+    /// Those of its `after` that have not published.
+    pub awaited: Vec<Awaited>,
+    /// If it has been resumed: no attempt from before that has a later id.
+    pub resumed_after: Option<AttemptId>,
     pub ships_files: bool,
     pub submitted_ms: u64,
     pub shuffle: Shuffle,
+}
+
+/// Another job of the same user.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Awaited {
+    pub name: String,
+    /// As in its status, since the name may pass to another job.
+    pub id: String,
+}
+
+/// Each user has names of their own.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct JobName {
+    pub user: String,
+    pub name: String,
 }
 
 /// What a task's committed attempt did. The submitter could forge one, but would mislead only their own job.
@@ -150,11 +184,85 @@ impl JobId {
     }
 
     pub fn published(self) -> FsPath {
-        path(format_args!("active/{self}/work/published"))
+        path(format_args!("active/{self}/work/{PUBLISHED}"))
+    }
+
+    pub fn cancelled(self) -> FsPath {
+        path(format_args!("active/{self}/work/{CANCELLED}"))
+    }
+}
+
+impl JobName {
+    /// How the entries of [`names`] that belong to this user begin. No user's name holds a colon.
+    pub fn key_prefix(user: &str) -> String {
+        format!("{user}:")
+    }
+
+    pub fn record(&self) -> FsPath {
+        self.below("")
+    }
+
+    pub fn timeline(&self) -> FsPath {
+        self.below("/timeline")
+    }
+
+    pub fn work(&self) -> FsPath {
+        self.below("/work")
+    }
+
+    pub fn manifest(&self) -> FsPath {
+        self.below("/manifest")
+    }
+
+    pub fn data_read(&self) -> FsPath {
+        self.below("/data-read")
+    }
+
+    pub fn kept(&self) -> FsPath {
+        self.below("/kept")
+    }
+
+    pub fn not_found(&self) -> Error {
+        Error::not_found(format!("{} has no job called {:?}; see `pactfs job list`", self.user, self.name))
+    }
+
+    fn below(&self, rest: &str) -> FsPath {
+        let prefix = Self::key_prefix(&self.user);
+        let plain = format!("{prefix}{}", self.name);
+        // What is too long for a name in a path is hashed. No job's name holds a tab, so the two forms never meet.
+        let hashed = || format!("\t{:.32}", blake3::hash(plain.as_bytes()).to_hex().as_str());
+        let key = match check_name(&plain) {
+            Ok(()) => plain,
+            Err(_) => Some(prefix + &hashed()).filter(|key| check_name(key).is_ok()).unwrap_or_else(hashed),
+        };
+        path(format_args!("named/{key}{rest}"))
     }
 }
 
 impl Job {
+    /// A job that ships nothing, waits for nothing and has no pin yet.
+    pub fn new(id: JobId, spec: Spec, user: User) -> Self {
+        // Work that is to be kept cannot rest on what workers hold.
+        let shuffle = if spec.reduce.is_some() && !spec.keep_going { Shuffle::Workers } else { Shuffle::Filesystem };
+        Self {
+            id,
+            origin: id,
+            spec,
+            user,
+            pin: String::new(),
+            pinned_at: None,
+            awaited: Vec::new(),
+            resumed_after: None,
+            ships_files: false,
+            submitted_ms: 0,
+            shuffle,
+        }
+    }
+
+    pub fn name(&self) -> JobName {
+        JobName { user: self.user.name.clone(), name: self.spec.name.clone() }
+    }
+
     pub fn wins(&self) -> FsPath {
         path(format_args!("active/{}/work/{}", self.id, self.wins_name()))
     }
@@ -163,6 +271,7 @@ impl Job {
         path(format_args!("active/{}/work/{}/{}-{:05}", self.id, self.wins_name(), task.stage, task.index))
     }
 
+    /// Begins with [`WINS_PREFIX`].
     fn wins_name(&self) -> &'static str {
         match self.shuffle {
             Shuffle::Workers => "won-so-far",

@@ -10,7 +10,7 @@ use pactfs_types::config::Roster;
 use pactfs_types::{Error, ErrorKind, Result};
 
 use crate::link::SchedulerLink;
-use crate::protocol::{Refusal, Request, Response};
+use crate::protocol::{Refusal, Request, Response, WhichJob};
 use crate::{AttemptOutcome, AttemptReport, JobStatus, SchedulerStatus, Submission};
 
 /// Finds the active scheduler, and rides out a change of scheduler for up to `timeout`. Clones share connections.
@@ -19,59 +19,72 @@ pub struct JobClient {
     host: Host,
     link: Arc<SchedulerLink>,
     timeout: Duration,
+    user: Option<String>,
 }
 
 impl JobClient {
     pub fn new(host: &Host, network: &Arc<dyn Network>, roster: &Roster, timeout: Duration) -> Self {
-        Self { host: host.clone(), link: Arc::new(SchedulerLink::new(host, network, roster)), timeout }
+        Self { host: host.clone(), link: Arc::new(SchedulerLink::new(host, network, roster)), timeout, user: None }
+    }
+
+    /// A client for which names are those of this user's jobs, and not the caller's. That is for administrators.
+    pub fn of_user(&self, user: Option<&str>) -> Self {
+        Self { user: user.map(str::to_owned), ..self.clone() }
     }
 
     /// Returns once the job is durable. After `Unknown` it is safe to submit it again.
     pub async fn submit(&self, job: &Submission) -> Result<JobStatus> {
-        let request = Request::Submit { spec: job.text.clone(), nonce: self.host.random() };
+        let request = Request::Submit { spec: job.text.clone(), nonce: self.host.random(), again: job.again };
         match self.link.call(&request, job.bundle.clone(), self.timeout).await {
             Err(Refusal::Mistake(mistake)) => Err(job.explain(mistake)),
             answer => status_in(answer.map_err(error_in)?),
         }
     }
 
-    /// Returns the final status, and tells `progress` of the others a few times a second.
-    pub async fn wait(&self, name: &str, mut progress: impl FnMut(&JobStatus) + Send) -> Result<JobStatus> {
-        loop {
-            let status = match self.call(Request::Status { name: name.to_owned(), hold: true }).await {
-                Err(error) if error.kind.ends_transaction() => {
-                    let advice = format!("the job may go on: `pactfs job wait {name}`");
-                    return Err(Error::unknown(format!("{error}; {advice}")));
-                }
-                answer => status_in(answer?)?,
-            };
-            if status.state.is_final() {
-                return Ok(status);
-            }
-            progress(&status);
+    /// Has a failed job run its unfinished tasks, and returns once that is durable. If what its finished tasks read has
+    /// changed, the job soon fails again, having run nothing.
+    pub async fn resume(&self, name: &str) -> Result<JobStatus> {
+        status_in(self.call(Request::Resume { job: self.which(name), nonce: self.host.random() }).await?)
+    }
+
+    /// Waits for the job that has this name now, as [`Self::follow`] does.
+    pub async fn wait(&self, name: &str, progress: impl FnMut(&JobStatus) + Send) -> Result<JobStatus> {
+        let found = self.call(Request::Status { job: self.which(name), id: None, hold: false }).await;
+        self.follow(status_in(found.map_err(|error| may_go_on(name, error))?)?, progress).await
+    }
+
+    /// Returns the final status of this very job, even if its name passes to another. It tells `progress` of the
+    /// others a few times a second.
+    pub async fn follow(&self, mut job: JobStatus, mut progress: impl FnMut(&JobStatus) + Send) -> Result<JobStatus> {
+        while !job.state.is_final() {
+            progress(&job);
+            let which = WhichJob { user: Some(job.user), name: job.name.clone() };
+            let answer = self.call(Request::Status { job: which, id: Some(job.id), hold: true }).await;
+            job = status_in(answer.map_err(|error| may_go_on(&job.name, error))?)?;
         }
+        Ok(job)
     }
 
     /// Submits and waits.
     pub async fn run(&self, job: &Submission, progress: impl FnMut(&JobStatus) + Send) -> Result<JobStatus> {
-        let status = self.submit(job).await?;
-        if status.state.is_final() { Ok(status) } else { self.wait(job.name(), progress).await }
+        self.follow(self.submit(job).await?, progress).await
     }
 
     pub async fn status(&self, name: &str) -> Result<JobStatus> {
-        status_in(self.ask(Request::Status { name: name.to_owned(), hold: false }).await?)
+        status_in(self.ask(Request::Status { job: self.which(name), id: None, hold: false }).await?)
     }
 
-    /// Every job, by name.
+    /// Every user's jobs, by name, unless this client is [for one user](Self::of_user).
     pub async fn list(&self) -> Result<Vec<JobStatus>> {
-        let mut all: Vec<JobStatus> = Vec::new();
+        let (mut all, mut after) = (Vec::new(), None);
         loop {
-            let after = all.last().map(|last| last.name.clone());
-            let Response::Jobs { jobs, more } = self.ask(Request::List { after }).await? else {
+            let Response::Jobs { jobs, next_after } = self.ask(Request::List { after }).await? else {
                 return Err(unexpected());
             };
-            all.extend(jobs);
-            if !more {
+            all.extend(jobs.into_iter().filter(|job| self.user.as_ref().is_none_or(|user| *user == job.user)));
+            after = next_after;
+            if after.is_none() {
+                all.sort_by(|a, b| (&a.name, &a.user).cmp(&(&b.name, &b.user)));
                 return Ok(all);
             }
         }
@@ -81,7 +94,7 @@ impl JobClient {
     pub async fn attempts(&self, name: &str) -> Result<Vec<AttemptReport>> {
         let (mut all, mut after) = (BTreeMap::new(), None);
         loop {
-            let request = Request::Attempts { name: name.to_owned(), after };
+            let request = Request::Attempts { job: self.which(name), after };
             let Response::Attempts { attempts, next_after } = self.ask(request).await? else {
                 return Err(unexpected());
             };
@@ -101,9 +114,10 @@ impl JobClient {
         }
     }
 
-    /// Returns the final status, which is not `Cancelled` if the job had ended otherwise.
+    /// Returns the final status, which is not `Cancelled` if the job had ended otherwise. A failed job that could
+    /// have been resumed is cancelled too, and its work discarded.
     pub async fn cancel(&self, name: &str) -> Result<JobStatus> {
-        status_in(self.call(Request::Cancel { name: name.to_owned() }).await?)
+        status_in(self.call(Request::Cancel { job: self.which(name) }).await?)
     }
 
     pub async fn scheduler_status(&self) -> Result<SchedulerStatus> {
@@ -111,6 +125,10 @@ impl JobClient {
             Response::Overview(status) => Ok(status),
             _ => Err(unexpected()),
         }
+    }
+
+    fn which(&self, name: &str) -> WhichJob {
+        WhichJob { user: self.user.clone(), name: name.to_owned() }
     }
 
     /// A call that changes nothing, and whose outcome is therefore never in doubt.
@@ -121,6 +139,13 @@ impl JobClient {
 
     async fn call(&self, request: Request) -> Result<Response> {
         self.link.call(&request, Bytes::new(), self.timeout).await.map_err(error_in)
+    }
+}
+
+fn may_go_on(name: &str, error: Error) -> Error {
+    match error.kind.ends_transaction() {
+        true => Error::unknown(format!("{error}; the job may go on: `pactfs job wait {name}`")),
+        false => error,
     }
 }
 

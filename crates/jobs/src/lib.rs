@@ -12,6 +12,7 @@
 //! Everything else here, such as who runs what and when a task is run twice, affects only how long a job takes.
 //! Read `job.rs` first, then `scheduler/ledger.rs` and `worker/attempt.rs`.
 
+mod cancellation;
 mod job;
 mod job_client;
 mod link;
@@ -25,6 +26,7 @@ mod submission;
 mod waypoint;
 mod worker;
 
+pub use cancellation::cancel_without_scheduler;
 pub use job_client::JobClient;
 pub use report::{
     AttemptOutcome, AttemptReport, Counters, Interruption, JobState, JobStatus, SchedulerStatus, Sickness, Stage,

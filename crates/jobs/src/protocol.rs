@@ -37,15 +37,18 @@ impl wire::Protocol for Scheduling {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
     /// The body is the job's bundle, and `nonce` tells a repeat from a new submission. Answered by `Job`.
-    Submit { spec: String, nonce: u64 },
-    /// Answered by `Job`; with `hold`, only once the job ends or [`HOLD_TIME`] has passed.
-    Status { name: String, hold: bool },
+    Submit { spec: String, nonce: u64, again: bool },
+    /// Answered by `Job`.
+    Resume { job: WhichJob, nonce: u64 },
+    /// With an `id`, it is about that job even if the name has passed to another. Answered by `Job`; with `hold`, only
+    /// once the job ends or [`HOLD_TIME`] has passed.
+    Status { job: WhichJob, id: Option<String>, hold: bool },
     /// Answered by `Job`, once it has ended.
-    Cancel { name: String },
+    Cancel { job: WhichJob },
     /// Answered by `Jobs`.
     List { after: Option<String> },
     /// Answered by `Attempts`: those not yet saved, and the saved pages that follow `after`.
-    Attempts { name: String, after: Option<String> },
+    Attempts { job: WhichJob, after: Option<String> },
     /// Answered by `Overview`.
     Overview,
 
@@ -67,11 +70,18 @@ pub enum Request {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+pub struct WhichJob {
+    /// The caller, if none. Only an administrator may name another.
+    pub user: Option<String>,
+    pub name: String,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "it is encoded as soon as it is made")]
 pub enum Response {
     Done,
     Job(JobStatus),
-    Jobs { jobs: Vec<JobStatus>, more: bool },
+    Jobs { jobs: Vec<JobStatus>, next_after: Option<String> },
     Attempts { attempts: Vec<(AttemptId, AttemptReport)>, next_after: Option<String> },
     Overview(SchedulerStatus),
     Enrolled(Enrolment),

@@ -16,7 +16,7 @@ pub enum JobState {
 }
 
 impl JobState {
-    /// A final state is reported only once it is durable, and never changes.
+    /// A final state is reported only once it is durable, and changes only if a failed job is resumed or cancelled.
     pub fn is_final(self) -> bool {
         !matches!(self, Self::Queued | Self::Running)
     }
@@ -33,6 +33,8 @@ pub enum Stage {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobStatus {
+    /// Tells it from other jobs that have had the same name.
+    pub id: String,
     pub name: String,
     pub user: String,
     pub state: JobState,
@@ -56,6 +58,12 @@ pub struct JobStatus {
     pub ended_ms: Option<u64>,
     /// Why a failed job failed: the task, its input and the end of its stderr. Only its owner is told.
     pub error: Option<String>,
+    /// What a queued job waits for, if that is not just a slot.
+    pub queued_for: Option<String>,
+    /// Until when a failed job can be resumed.
+    pub kept_until_ms: Option<u64>,
+    /// In the answer to a submission: the job existed already, so nothing new was started.
+    pub joined: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

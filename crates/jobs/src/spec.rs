@@ -13,6 +13,7 @@ use toml::Spanned;
 use crate::{Resources, Stage};
 
 pub const SPEC_BYTES_MAX: usize = 64 << 10;
+const AFTER_MAX: usize = 100;
 const REDUCE_TASKS_MAX: i64 = 10_000;
 /// Of brackets, and of the parts of a dotted key. The parser recurses on their product.
 const NESTING_MAX: usize = 8;
@@ -27,6 +28,10 @@ pub struct Spec {
     pub split_bytes: Option<u64>,
     pub output: FsPath,
     pub replace: bool,
+    /// Names of the submitter's jobs that must publish first.
+    pub after: Vec<String>,
+    /// Whether a task that has failed for good lets the others finish, and their work is kept.
+    pub keep_going: bool,
     pub max_attempts: u32,
     pub timeout: Option<Duration>,
     /// Whether a slow task may get a duplicate attempt.
@@ -110,6 +115,7 @@ pub struct Lines {
     /// One for each of `Spec::input`.
     pub input: Vec<u32>,
     pub output: u32,
+    pub after: u32,
     /// The local files of all stages.
     pub files: Vec<(String, u32)>,
     /// The stages' `cores` and `memory`.
@@ -127,6 +133,9 @@ struct WrittenSpec {
     output: Spanned<String>,
     #[serde(default)]
     replace: bool,
+    after: Option<Spanned<Vec<String>>>,
+    #[serde(default)]
+    keep_going: bool,
     max_attempts: Option<Spanned<i64>>,
     timeout: Option<Spanned<String>>,
     duplicates: Option<bool>,
@@ -230,6 +239,8 @@ impl Source {
             split_bytes: written.split.as_ref().map(|split| self.size("split", split)).transpose()?,
             output,
             replace: written.replace,
+            after: written.after.as_ref().map(|after| self.after(after, name)).transpose()?.unwrap_or_default(),
+            keep_going: written.keep_going,
             max_attempts: self.count("max_attempts", written.max_attempts.as_ref(), 1..=1000)?.unwrap_or(4),
             timeout: written.timeout.as_ref().map(|timeout| self.duration(timeout)).transpose()?,
             duplicates: written.duplicates.unwrap_or(true),
@@ -252,7 +263,16 @@ impl Source {
             name: self.line(&written.name),
             input: written.input.get_ref().iter().map(|input| self.line(input)).collect(),
             output: self.line(&written.output),
+            after: written.after.as_ref().map_or(0, |after| self.line(after)),
             files: files.map(|file| (file.get_ref().clone(), self.line(file))).collect(),
+        }
+    }
+
+    fn after(&self, names: &Spanned<Vec<String>>, own: &str) -> Result<Vec<String>, Mistake> {
+        match names.get_ref() {
+            all if all.len() > AFTER_MAX => self.mistake(names, format!("`after` may name {AFTER_MAX} jobs at most")),
+            all if all.iter().any(|name| name == own) => self.mistake(names, "a job cannot wait for itself"),
+            all => Ok(all.clone()),
         }
     }
 

@@ -22,6 +22,7 @@ pub struct Submission {
     pub(crate) text: String,
     /// Empty if nothing is shipped.
     pub(crate) bundle: Bytes,
+    pub(crate) again: bool,
 }
 
 /// Files by their path below a task's working folder.
@@ -46,6 +47,11 @@ impl Submission {
         Self::new("the spec".to_owned(), text.to_owned(), folder)
     }
 
+    /// With `again`, it makes a new job if the one that has its name has ended, however that was.
+    pub fn again(self, again: bool) -> Self {
+        Self { again, ..self }
+    }
+
     pub fn name(&self) -> &str {
         &self.name
     }
@@ -61,7 +67,7 @@ impl Submission {
             packed.map_err(|why| explain(&origin, Mistake { line, message: format!("cannot ship {file}: {why}") }))?;
         }
         let bundle = if packer.bundle.is_empty() { Bytes::new() } else { wire::encode(&packer.bundle) };
-        Ok(Self { name: spec.name, origin, text, bundle })
+        Ok(Self { name: spec.name, origin, text, bundle, again: false })
     }
 
     pub(crate) fn explain(&self, mistake: Mistake) -> Error {

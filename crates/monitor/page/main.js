@@ -60,19 +60,19 @@ function draw() {
   note();
 }
 
-function choose(name) {
-  [chosen, pointed] = [name, undefined];
+function choose(id) {
+  [chosen, pointed] = [id, undefined];
   fetchAttempts().then(draw);
 }
 
 async function fetchAttempts() {
   const { jobs, viewer } = overview;
-  chosen ??= jobs.find((job) => viewer.superuser || job.user === viewer.name)?.name;
-  const job = jobs.find((job) => job.name === chosen);
-  if (!job || (job.ended_ms && timeline?.job.name === job.name && timeline.job.ended_ms === job.ended_ms && !timeline.refusal)) return;
-  const hex = Array.from(new TextEncoder().encode(job.name), (byte) => byte.toString(16).padStart(2, "0")).join("");
-  const answer = await ask(`api/attempts?job=${hex}`).then((attempts) => ({ attempts }), (error) => ({ attempts: [], refusal: error.message }));
-  if (job.name === chosen) timeline = { job, ...answer };
+  chosen ??= jobs.find((job) => viewer.superuser || job.user === viewer.name)?.id;
+  const job = jobs.find((job) => job.id === chosen);
+  if (!job || (job.ended_ms && timeline?.job.id === job.id && timeline.job.ended_ms === job.ended_ms && !timeline.refusal)) return;
+  const hex = (text) => Array.from(new TextEncoder().encode(text), (byte) => byte.toString(16).padStart(2, "0")).join("");
+  const answer = await ask(`api/attempts?job=${hex(job.name)}&user=${hex(job.user)}`).then((attempts) => ({ attempts }), (error) => ({ attempts: [], refusal: error.message }));
+  if (job.id === chosen) timeline = { job, ...answer };
 }
 
 async function poll() {

@@ -73,7 +73,7 @@ export function drawJobs({ jobs, jobs_running, now_ms }, chosen, choose) {
       element("button", "", job.name), faint(job.user), element("span", `chip ${tone}`, job.state),
       bar(tone, job.tasks_done, job.tasks), `${count(job.tasks_done)} / ${count(job.tasks)}`,
       faint(setbacks ? `${count(setbacks)} undone` : ""), duration(Math.max(0, (job.ended_ms ?? now_ms) - job.submitted_ms)));
-    return Object.assign(made, { className: job.name === chosen ? "chosen" : "", onclick: () => choose(job.name) });
+    return Object.assign(made, { className: job.id === chosen ? "chosen" : "", onclick: () => choose(job.id) });
   });
   byId("job-count").textContent = `${count(jobs_running)} running`;
   fill("jobs", rows, row(faint("none yet"), ""));

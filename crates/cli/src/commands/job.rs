@@ -3,8 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
-use clap::Subcommand;
-use pactfs_jobs::{AttemptOutcome, AttemptReport, JobState, JobStatus, Submission};
+use clap::{Args, Subcommand};
+use pactfs_jobs::{AttemptOutcome, AttemptReport, JobState, JobStatus, Submission, cancel_without_scheduler};
+use pactfs_types::{Error, ErrorKind};
+use serde_json::json;
 
 use crate::context::Context;
 use crate::output::{self, list, row, table};
@@ -26,49 +28,86 @@ Example:
 pub enum Job {
     /// Submit a job and wait: exit 0 once it is published, 1 if it fails
     #[command(after_help = "Example:\n  pactfs job run count.toml")]
-    Run { spec: PathBuf },
+    Run(Submit),
     /// Submit a job, and return once it is durable
     #[command(after_help = "Example:\n  pactfs job submit count.toml")]
-    Submit { spec: PathBuf },
+    Submit(Submit),
+    /// Run the unfinished tasks of a failed job that has `keep_going`, and wait as `run` does
+    #[command(after_help = "Example:\n  pactfs job resume count")]
+    Resume(Which),
     /// Wait for a job, and exit as `run` does
     #[command(after_help = "Example:\n  pactfs job wait count")]
-    Wait { name: String },
+    Wait(Which),
     /// Show a job's progress and counters
     #[command(after_help = "Example:\n  pactfs job status --json count")]
-    Status { name: String },
+    Status(Which),
     /// List jobs: those that run, and those that ended within the scheduler's --job-history
     #[command(after_help = "Example:\n  pactfs job list")]
-    List,
+    List {
+        /// Only this user's
+        #[arg(long)]
+        user: Option<String>,
+    },
     /// Show each attempt, with the end of its stderr
     #[command(after_help = "Example:\n  pactfs job logs --failed count")]
     Logs {
         /// Only attempts that failed
         #[arg(long)]
         failed: bool,
-        name: String,
+        #[command(flatten)]
+        job: Which,
     },
-    /// Cancel a job. Exits 1 if it had already ended otherwise
+    /// Cancel a job, even if no scheduler answers, or discard a failed job's kept work. Exits 1 if it had already ended otherwise
     #[command(after_help = "Example:\n  pactfs job cancel count")]
-    Cancel { name: String },
+    Cancel(Which),
+}
+
+#[derive(Args)]
+pub struct Submit {
+    /// Make a new job, if the one that has this name has ended
+    #[arg(long)]
+    again: bool,
+    spec: PathBuf,
+}
+
+#[derive(Args)]
+pub struct Which {
+    /// For administrators: whose job it is
+    #[arg(long)]
+    user: Option<String>,
+    name: String,
+}
+
+impl Submit {
+    fn load(&self) -> Result<Submission> {
+        Ok(Submission::load(&self.spec)?.again(self.again))
+    }
 }
 
 impl Job {
     pub async fn run(self, context: &Context) -> Result<()> {
         let jobs = context.jobs(context.timeout)?;
+        let of = |job: &Which| jobs.of_user(job.user.as_deref());
         match self {
-            Self::Run { spec } => report_end(context, &jobs.run(&Submission::load(&spec)?, live_progress()).await?),
-            Self::Wait { name } => report_end(context, &jobs.wait(&name, live_progress()).await?),
-            Self::Submit { spec } => {
-                let job = jobs.submit(&Submission::load(&spec)?).await?;
-                context
-                    .report(&job, || format!("{0} is {1}; follow it with `pactfs job wait {0}`", job.name, job.state))
+            Self::Run(it) => report_end(context, &jobs.run(&it.load()?, live_progress()).await?),
+            Self::Resume(it) => {
+                report_end(context, &jobs.follow(of(&it).resume(&it.name).await?, live_progress()).await?)
             }
-            Self::Status { name } => {
-                let job = jobs.status(&name).await?;
+            Self::Wait(it) => report_end(context, &of(&it).wait(&it.name, live_progress()).await?),
+            Self::Submit(it) => {
+                let job = jobs.submit(&it.load()?).await?;
+                context.report(&job, || match (job.joined, job.state) {
+                    (_, JobState::Published) => describe_publication(&job),
+                    (true, state) => format!("{0} is {state} already; follow it with `pactfs job wait {0}`", job.name),
+                    (false, state) => format!("{0} is {state}; follow it with `pactfs job wait {0}`", job.name),
+                })
+            }
+            Self::Status(it) => {
+                let job = of(&it).status(&it.name).await?;
                 context.report(&job, || describe(&job))
             }
-            Self::List => {
-                let all = jobs.list().await?;
+            Self::List { user } => {
+                let all = jobs.of_user(user.as_deref()).list().await?;
                 let rows = all.iter().map(|job| {
                     let tasks = format!("{}/{}", job.tasks_done, job.tasks);
                     row![job.name, job.user, job.state, tasks, units::date(job.submitted_ms), job.output]
@@ -76,22 +115,39 @@ impl Job {
                 let heading = row!["NAME", "USER", "STATE", "TASKS", "SUBMITTED", "OUTPUT"];
                 context.report(&all, || table([heading].into_iter().chain(rows)))
             }
-            Self::Logs { failed, name } => {
-                let mut attempts = jobs.attempts(&name).await?;
+            Self::Logs { failed, job } => {
+                let mut attempts = of(&job).attempts(&job.name).await?;
                 attempts.retain(|attempt| !failed || attempt.outcome == AttemptOutcome::Failed);
                 context.report(&attempts, || attempts.iter().map(describe_attempt).collect())
             }
-            Self::Cancel { name } => {
-                let job = jobs.cancel(&name).await?;
-                ensure!(
-                    job.state == JobState::Cancelled,
-                    "too late to cancel {name}: its state is already {}",
-                    job.state
-                );
-                context.report(&job, || format!("{name} is cancelled, and published nothing"))
+            Self::Cancel(it) => {
+                let (state, report) = match of(&it).cancel(&it.name).await {
+                    Err(error) if error.kind.ends_transaction() => {
+                        let state = cancel_directly(context, &it, error).await?;
+                        (state, json!({"name": it.name, "state": state}))
+                    }
+                    job => job.map(|job| (job.state, json!(job)))?,
+                };
+                ensure!(state == JobState::Cancelled, "too late to cancel {}: its state is already {state}", it.name);
+                context.report(&report, || format!("{} is cancelled, and published nothing", it.name))
             }
         }
     }
+}
+
+/// Asking a scheduler has failed with `silence`.
+async fn cancel_directly(context: &Context, job: &Which, silence: Error) -> Result<JobState> {
+    let caller = context.config()?.credentials.identity()?.name;
+    let client = context.client()?;
+    let cancelled = cancel_without_scheduler(&client, job.user.as_ref().unwrap_or(&caller), &job.name).await;
+    client.close().await;
+    // If the job has ended, the request that went unanswered may be what ended it.
+    let explain = |error: Error| Error {
+        kind: if error.kind == ErrorKind::Unknown { error.kind } else { silence.kind },
+        message: format!("{silence}; and without one: {error}"),
+        ..error
+    };
+    Ok(cancelled.map_err(explain)?)
 }
 
 fn live_progress() -> impl FnMut(&JobStatus) + Send {
@@ -110,16 +166,33 @@ fn live_progress() -> impl FnMut(&JobStatus) + Send {
 
 fn report_end(context: &Context, job: &JobStatus) -> Result<()> {
     let (name, published) = (&job.name, job.state == JobState::Published);
-    let summary =
-        || format!("{name} published {}: {} tasks, {} attempts, {}", job.output, job.tasks, job.attempts, took(job));
-    context.report(job, || if published { summary() } else { String::new() })?;
+    context.report(job, || if published { describe_publication(job) } else { String::new() })?;
+    let resuming = job.kept_until_ms.map_or(String::new(), |until_ms| {
+        format!(
+            "\n`pactfs job resume {name}` runs what is unfinished, until {}; --again starts afresh",
+            units::date(until_ms)
+        )
+    });
     match job.state {
         JobState::Published => Ok(()),
         JobState::Failed => bail!(
-            "job {name} failed, and published nothing: {}\n`pactfs job logs {name}` shows every attempt",
-            job.error.as_deref().unwrap_or("only its owner is told why").trim_end()
+            "job {name} failed, and published nothing: {}\n`pactfs job logs {name}` shows every attempt{resuming}",
+            job.error.as_deref().unwrap_or_default().trim_end()
         ),
         state => bail!("job {name} was {state}, and published nothing"),
+    }
+}
+
+fn describe_publication(job: &JobStatus) -> String {
+    let (name, output) = (&job.name, &job.output);
+    match job.ended_ms.filter(|_| job.joined) {
+        Some(ended_ms) => {
+            format!(
+                "nothing ran: {name} published {output} at {}, and is up to date; --again runs it afresh",
+                units::date(ended_ms)
+            )
+        }
+        None => format!("{name} published {output}: {} tasks, {} attempts, {}", job.tasks, job.attempts, took(job)),
     }
 }
 
@@ -156,7 +229,12 @@ fn describe(job: &JobStatus) -> String {
         row!["bytes", format!("{input} in, {shuffle} shuffled, {printed} out")],
         row!["cpu", units::duration(counted.cpu_ms)],
     ];
-    table(rows.into_iter().chain(job.error.iter().map(|error| row!["error", error])))
+    let notes = [
+        ("waits for", job.queued_for.clone()),
+        ("resumable until", job.kept_until_ms.map(units::date)),
+        ("error", job.error.clone()),
+    ];
+    table(rows.into_iter().chain(notes.into_iter().filter_map(|(label, note)| Some(row![label, note?]))))
 }
 
 fn describe_attempt(it: &AttemptReport) -> String {

@@ -4,28 +4,23 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::join_all;
 use pactfs_client::Client;
 use pactfs_host::{Host, Instant};
 use pactfs_net::Hangup;
-use pactfs_types::{Error, NodeName, Result, User, wire};
+use pactfs_types::{NodeName, Result, User};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 
 use super::board::{Board, Now, TICK};
-use super::budget::{Budget, Reservation};
-use super::ledger::{Ledger, Named, persist, rehearse_publication};
-use super::plan::{MapTask, Planner};
-use super::progress::{Chore, JobProgress, Phase};
-use super::{inputs, lease};
-use crate::job::{Job, JobId, Term};
-use crate::protocol::Refusal;
-use crate::shuffle::{Routes, Shuffle};
-use crate::spec::{Lines, Mistake, Spec};
+use super::budget::Budget;
+use super::lease;
+use super::ledger::Ledger;
+use super::lifecycle::Planned;
+use super::progress::{JobProgress, Phase};
+use crate::job::{JobId, Term};
 use crate::waypoint::waypoint;
-use crate::{JobState, JobStatus};
 
 /// A crash forgets about this much of a timeline, and of the failures counted against `max_attempts`.
 const SAVE_GAP: Duration = Duration::from_millis(500);
@@ -36,7 +31,6 @@ const STALL_MIN: Duration = Duration::from_millis(200);
 const OUT_OF_TOUCH_MIN: Duration = Duration::from_secs(3);
 const PRUNING_GAP_MIN: Duration = Duration::from_secs(1);
 const PRUNING_GAP_MAX: Duration = Duration::from_secs(600);
-const JOBS_PER_USER_MAX: usize = 1000;
 
 pub(super) struct Active {
     pub name: NodeName,
@@ -44,13 +38,14 @@ pub(super) struct Active {
     pub ledger: Ledger,
     /// The connection of each worker's last heartbeat.
     pub lifelines: Mutex<FxHashMap<NodeName, Hangup>>,
+    pub budget: Arc<Budget>,
+    pub planned: Mutex<FxHashMap<JobId, Planned>>,
+    /// Held while a job fails for another's failure, and while such jobs are resumed.
+    pub dependents: tokio::sync::Mutex<()>,
     board: Mutex<Board>,
     /// Each has a session, which costs a commit to open, so they are kept.
     submitters: Mutex<FxHashMap<User, Client>>,
     jobs_made: AtomicU64,
-    budget: Arc<Budget>,
-    /// Of the jobs that have been planned.
-    reservations: Mutex<FxHashMap<JobId, Reservation>>,
     contact: Mutex<Contact>,
     /// Closes when the term ends.
     term_lasts: watch::Receiver<()>,
@@ -71,7 +66,9 @@ impl Active {
         term: Term,
     ) -> Result<(Arc<Self>, watch::Sender<()>)> {
         let ledger = Ledger { host: host.clone(), client: client.clone(), term };
-        let inherited = ledger.active_jobs().await?;
+        let mut inherited = ledger.active_jobs().await?;
+        // The oldest get room in the budget first.
+        inherited.sort_by_key(|job| job.id);
         tracing::info!(term = term.0, jobs = inherited.len(), "now the active scheduler");
         let (term_guard, term_lasts) = watch::channel(());
         let active = Arc::new(Self {
@@ -83,7 +80,8 @@ impl Active {
             submitters: Mutex::default(),
             jobs_made: AtomicU64::new(0),
             budget: Arc::default(),
-            reservations: Mutex::default(),
+            planned: Mutex::default(),
+            dependents: Default::default(),
             contact: Mutex::new(Contact { lease_seen: host.now(), stall_ended: host.now() }),
             term_lasts,
         });
@@ -201,14 +199,21 @@ impl Active {
             // Read on both sides of the gap, so that a clock which leaps ahead cannot take a job that has just ended.
             let before = self.host.wall_clock();
             self.host.sleep(history.clamp(PRUNING_GAP_MIN, PRUNING_GAP_MAX)).await;
-            let horizon = before.min(self.host.wall_clock()).saturating_sub(history);
-            if let Err(error) = self.ledger.forget_ended_before(horizon.as_millis() as u64).await {
+            let now_ms = before.min(self.host.wall_clock()).as_millis() as u64;
+            if let Err(error) = self.ledger.prune(now_ms, history.as_millis() as u64).await {
                 tracing::warn!(%error, "cannot prune the history of jobs");
             }
         }
     }
 
-    fn submitter(&self, user: &User) -> Client {
+    /// An id that no job has had, and a name for its pin.
+    pub fn new_job_id(&self) -> (JobId, String) {
+        let id = JobId(self.ledger.term, self.jobs_made.fetch_add(1, Ordering::Relaxed));
+        // The random part keeps users, who may name snapshots too, from taking the name first.
+        (id, format!("job-{id}-{:08x}", self.host.random() as u32))
+    }
+
+    pub fn submitter(&self, user: &User) -> Client {
         self.submitters
             .lock()
             .entry(user.clone())
@@ -217,178 +222,6 @@ impl Active {
     }
 }
 
-/// A job's life.
-impl Active {
-    /// Makes a job, or joins the same one.
-    pub async fn submit(self: &Arc<Self>, user: User, text: &str, bundle: Bytes, nonce: u64) -> Result<Named, Refusal> {
-        let (spec, lines) = Spec::parse(text).map_err(Refusal::Mistake)?;
-        let digest =
-            blake3::Hasher::new().update(&wire::encode(&(&user.name, &spec))).update(&bundle).finalize().into();
-        // The same job, if it has already published its output, fails this check and yet must be joined.
-        let checked = self.check(&user, &spec, &lines).await;
-        let id = JobId(self.ledger.term, self.jobs_made.fetch_add(1, Ordering::Relaxed));
-        // The random part keeps users, who may name snapshots too, from taking the name first.
-        let pin = format!("job-{id}-{:08x}", self.host.random() as u32);
-        let shuffle = if spec.reduce.is_some() { Shuffle::Workers } else { Shuffle::Filesystem };
-        let (ships_files, submitted_ms) = (!bundle.is_empty(), now(&self.host).wall_ms);
-        let job = Job { id, spec, user, pin, ships_files, submitted_ms, shuffle };
-        let status = JobProgress::new(Arc::new(job.clone()), false, self.host.now()).status();
-        let named = Named { id, digest, nonce, status };
-        let stand_in = checked.as_ref().map(drop).map_err(|_| Error::invalid("the job was refused"));
-        let holder = match self.ledger.create(&job, &named, &bundle, &stand_in).await {
-            Ok(holder) => holder,
-            Err(error) => return Err(checked.err().unwrap_or(error.into())),
-        };
-        if holder.id == id {
-            self.admit(job);
-        } else if holder.digest != digest {
-            let message = format!("a different job is already called {:?}; choose another name", job.spec.name);
-            return Err(Refusal::Mistake(Mistake { line: lines.name, message }));
-        }
-        Ok(holder)
-    }
-
-    async fn check(&self, user: &User, spec: &Spec, lines: &Lines) -> Result<(), Refusal> {
-        let running = self.read(|board| board.jobs.values().filter(|job| job.job.user.name == user.name).count());
-        if running >= JOBS_PER_USER_MAX {
-            return Err(Error::denied(format!("you have {running} jobs running; wait for one, or cancel one")).into());
-        }
-        self.check_resources(spec, lines).await?;
-        let blame = |line: u32| {
-            move |error: Error| match error.kind.ends_transaction() {
-                true => Refusal::Failed(Error::unavailable(error.message)),
-                false => Refusal::Mistake(Mistake { line, message: error.message }),
-            }
-        };
-        let submitter = self.submitter(user);
-        let (mut found, mut room) = (inputs::Found::new(), self.budget.reserve(&user.name).await);
-        for (input, &line) in spec.input.iter().zip(&lines.input) {
-            match inputs::expand(&submitter, input, &mut found, &mut room).await {
-                // Its mistakes will show when there is room to plan it.
-                Err(_) if room.was_turned_down() => break,
-                expanded => expanded.map_err(blame(line))?,
-            }
-        }
-        rehearse_publication(&submitter, spec).await.map_err(blame(lines.output))
-    }
-
-    fn admit(self: &Arc<Self>, job: Job) {
-        let job = Arc::new(job);
-        self.step(|board| board.admit(job.clone()));
-        let inherited = job.id.0 != self.ledger.term;
-        self.start_preparing(job, inherited);
-    }
-
-    fn start_preparing(self: &Arc<Self>, job: Arc<Job>, inherited: bool) {
-        self.spawn(|active| async move {
-            if let Err(error) = persist(&active.host, || active.prepare(&job, inherited)).await {
-                _ = active.retire(&job, JobState::Failed, Some(format!("cannot plan the job: {error}"))).await;
-            }
-        });
-    }
-
-    async fn prepare(self: &Arc<Self>, job: &Job, inherited: bool) -> Result<()> {
-        let (maps, room) = self.plan(job).await?;
-        let (mut wins, mut timeline, mut after) = (Vec::new(), Vec::new(), None);
-        if inherited {
-            wins = self.ledger.standing_wins(&self.submitter(&job.user), job).await?;
-            loop {
-                let (page, next_after) = self.ledger.timeline(&job.spec.name, after).await?;
-                timeline.extend(page);
-                after = next_after;
-                if after.is_none() {
-                    break;
-                }
-            }
-        }
-        self.step(|board| {
-            if board.jobs.contains_key(&job.id) {
-                self.reservations.lock().insert(job.id, room);
-            }
-            board.change_job(job.id, |job| job.install_plan(maps, wins, timeline));
-        });
-        Ok(())
-    }
-
-    /// Waits for room in the budget, however long.
-    async fn plan(&self, job: &Job) -> Result<(Vec<MapTask>, Reservation)> {
-        let submitter = &self.submitter(&job.user);
-        self.reservations.lock().remove(&job.id);
-        loop {
-            let mut room = self.budget.reserve(&job.user.name).await;
-            let files = submitter.at(&job.pin);
-            let mut planner = Planner { host: &self.host, submitter, files, spec: &job.spec, room: &mut room };
-            let planned = async {
-                let found = planner.find_inputs().await?;
-                let mut maps = planner.cut(&found).await?;
-                planner.find_hosts(&mut maps).await.map(|()| maps)
-            };
-            let planned = planned.await;
-            room.end_planning();
-            if !room.was_turned_down() {
-                return planned.map(|maps| (maps, room));
-            }
-            room.wait_for_room().await;
-        }
-    }
-
-    async fn do_chore(self: Arc<Self>, job: Arc<Job>, chore: Chore) {
-        let (state, error) = match chore {
-            Chore::Route(runs) => {
-                let partitioning = job.spec.reduce.as_ref().expect("only then is a job routed").partitioning();
-                let routes = self.host.blocking(move || Routes::new(partitioning, runs)).await;
-                return self.step(|board| board.change_job(job.id, |job| job.install_routes(routes)));
-            }
-            Chore::FallBack(map) => match self.fall_back(&job, map).await {
-                Ok(()) => return,
-                Err(error) => (JobState::Failed, Some(format!("cannot make good the output of map {map}: {error}"))),
-            },
-            Chore::Fail(why) => (JobState::Failed, Some(why)),
-            Chore::Publish => match self.ledger.publish(&self.submitter(&job.user), &job).await {
-                Ok(true) => (JobState::Published, None),
-                Ok(false) => return,
-                Err(error) => (JobState::Failed, Some(format!("cannot publish: {error}"))),
-            },
-        };
-        if let Err(error) = self.retire(&job, state, error).await {
-            tracing::error!(job = job.spec.name, %error, "cannot retire a job");
-        }
-    }
-
-    async fn fall_back(self: &Arc<Self>, job: &Job, map: u32) -> Result<()> {
-        tracing::warn!(job = job.spec.name, map, "a lost run cannot be recomputed; redoing the work that rests on it");
-        let Some(unsaved) = self.step(|board| board.halt(job.id).map(|job| job.unsaved.clone())) else { return Ok(()) };
-        if let Some(job) = self.ledger.fall_back(job, map, &unsaved).await?.map(Arc::new)
-            && self.step(|board| board.readmit(job.clone()))
-        {
-            self.start_preparing(job, true);
-        }
-        Ok(())
-    }
-
-    /// Ends a job in `state`, unless it has ended otherwise, and tells those who wait for it.
-    pub async fn retire(self: &Arc<Self>, job: &Job, state: JobState, error: Option<String>) -> Result<()> {
-        let halted = self.step(|board| board.halt(job.id).map(|job| (job.status(), job.unsaved.clone())));
-        let Some((status, unsaved)) = halted else { return Ok(()) };
-        let status = JobStatus { state, error, ended_ms: Some(now(&self.host).wall_ms), ..status };
-        let announce = |board: &Board, status: JobStatus| board.jobs.get(&job.id)?.verdict.send_replace(Some(status));
-        if state == JobState::Published {
-            // That is durable already, and the rest is tidying up.
-            self.read(|board| announce(board, status.clone()));
-        }
-        let verdict = self.ledger.retire(job, &status, &unsaved).await?;
-        self.step(|board| {
-            if let Some(verdict) = verdict {
-                tracing::info!(job = job.spec.name, state = %verdict.state, "a job has ended");
-                announce(board, verdict);
-            }
-            board.remove(job.id);
-            self.reservations.lock().remove(&job.id);
-        });
-        Ok(())
-    }
-}
-
-fn now(host: &Host) -> Now {
+pub(super) fn now(host: &Host) -> Now {
     Now { instant: host.now(), wall_ms: host.wall_clock().as_millis() as u64 }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use glob::{MatchOptions, Pattern};
 use pactfs_client::Files;
 use pactfs_types::op::{Detail, Kind, Stat};
-use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Result};
+use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Position, Result};
 use rustc_hash::FxHashMap;
 
 use super::budget::{Reservation, weight};
@@ -24,12 +24,13 @@ const MATCHING: MatchOptions =
 pub(super) struct Node {
     pub inode: InodeId,
     pub size: u64,
+    pub changed: Position,
     is_folder: bool,
 }
 
 impl From<Stat> for Node {
-    fn from(Stat { inode, size, kind, .. }: Stat) -> Self {
-        Self { inode, size, is_folder: kind == Kind::Dir }
+    fn from(Stat { inode, size, changed, kind, .. }: Stat) -> Self {
+        Self { inode, size, changed, is_folder: kind == Kind::Dir }
     }
 }
 

@@ -97,7 +97,7 @@ impl Candidate<'_> {
         let folder = |path, mode| Op::Mkdir { path, parents: false, mode: Some(mode) };
         let step = vec![
             Op::Mkdir { path: job::leases().parent().expect("below the root"), parents: true, mode: Some(0o755) },
-            folder(job::names(), 0o700),
+            folder(job::names(), 0o711),
             folder(job::active_jobs(), 0o711),
             // Publication reads the lease with the submitter's rights.
             folder(job::leases(), 0o755),

@@ -5,31 +5,34 @@
 //!
 //! | after | the filesystem holds | the next scheduler |
 //! |---|---|---|
-//! | `create` | the job, its name and its pin | plans it, reads its wins, runs the rest |
+//! | `create` | the job, its name, and its pin unless it waits for others | waits, plans it, reads its wins, runs the rest |
+//! | `stop_awaiting` | the job with one less to wait for, and its pin after the last | likewise |
+//! | `resume` | a kept job under a new id, with a new pin | checks what has changed, resumes its dependents, runs the rest |
 //! | `fall_back` | the job with another shuffle, and wins that no longer count | revokes those, and runs the rest |
 //! | `publish` | the output, and `work/published` | retires it as published |
-//! | `retire` | the final status and the timeline | never sees it |
-//! | `forget_ended_before` | nothing of it but its output | |
+//! | `retire` | the final status, the timeline, and any work that is kept | never sees it |
+//! | `prune` | nothing of it but its output | |
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use pactfs_client::{Client, Transaction};
 use pactfs_host::Host;
-use pactfs_types::config::COPIES_MIN;
-use pactfs_types::op::{Answer, AttributeChange, Detail, Entry, IfExists, NOTE_BYTES_MAX, Op, Removal, WriteAt};
+use pactfs_types::op::{Answer, Detail, Entry, Listing, NOTE_BYTES_MAX, Op, Removal};
 use pactfs_types::{Error, ErrorKind, FsPath, Result, wire};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
-use crate::job::{self, AttemptId, Job, JobId, TaskId, Term, Win};
+use super::provenance::Provenance;
+use super::registry::{Named, Remains};
+use crate::job::{self, AttemptId, Job, JobId, JobName, TaskId, Term, Win};
 use crate::shuffle::Shuffle;
-use crate::spec::Spec;
-use crate::waypoint::{barrier, waypoint};
+use crate::waypoint::waypoint;
 use crate::{AttemptReport, JobState, JobStatus, Stage};
 
+/// Begins each of the scheduler's records, since one of another form may well decode, to something else.
+const RECORD_FORMAT: &[u8] = b"jobs 2";
 const RETRY_GAP: Duration = Duration::from_millis(100);
-const NAMES_AT_ONCE: u32 = 512;
 const PAGES_AT_ONCE: u32 = 16;
 const REVOCATIONS_AT_ONCE: usize = 1024;
 /// Of a timeline. With the longest stderr that each can have, they fill half of a commit.
@@ -37,17 +40,6 @@ const LINES_AT_ONCE: usize = 400;
 
 type Line = (AttemptId, AttemptReport);
 pub(super) type Timeline = Vec<Line>;
-
-/// The note of `named/NAME`.
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Named {
-    pub id: JobId,
-    /// Of the submitter, the spec and the shipped files.
-    pub digest: [u8; 32],
-    pub nonce: u64,
-    /// As at submission, until the job is retired.
-    pub status: JobStatus,
-}
 
 pub(super) struct Ledger {
     pub host: Host,
@@ -57,54 +49,11 @@ pub(super) struct Ledger {
 
 /// Writing.
 impl Ledger {
-    /// Makes the job, unless its name is taken or `checked` is an error. Returns whichever job then has the name.
-    pub async fn create(&self, job: &Job, named: &Named, bundle: &Bytes, checked: &Result<()>) -> Result<Named> {
-        let name = &job::names().join(&job.spec.name)?;
-        self.transact(&self.client, |txn| async move {
-            let [holder] = self.look(&txn, [Op::ReadNote { path: name.clone() }]).await?;
-            let mut change = txn.change().await?;
-            if let Some(holder) = holder.map(note_in::<Named>).transpose()? {
-                let frees_name = matches!(holder.status.state, JobState::Failed | JobState::Cancelled);
-                if !frees_name || holder.nonce == named.nonce {
-                    return Ok(holder);
-                }
-                change.push(Op::Remove { path: name.clone(), what: Removal::Tree });
-            }
-            checked.clone()?;
-            let give = |path, copies| {
-                let (owner, group) = (Some(job.user.name.clone()), Some(job.user.primary_group().to_owned()));
-                Op::SetAttributes { path, change: AttributeChange { owner, group, copies, ..Default::default() } }
-            };
-            change.extend([
-                Op::CreateSnapshot { name: job.pin.clone() },
-                folder(name.clone(), 0o700),
-                Op::WriteNote { path: name.clone(), note: wire::encode(named) },
-                folder(job.id.folder(), 0o711),
-                Op::WriteNote { path: job.id.folder(), note: wire::encode(job) },
-                folder(job.id.work(), 0o700),
-                give(job.id.work(), None),
-                folder(job.id.out(), 0o755),
-                give(job.id.out(), None),
-                folder(job.wins(), 0o700),
-                give(job.wins(), Some(COPIES_MIN)),
-            ]);
-            if job.ships_files {
-                change.push(Op::Create { path: job.id.bundle(), if_exists: IfExists::Refuse, mode: Some(0o444) });
-                change.write(&job.id.bundle(), WriteAt::Offset(0), bundle.clone()).await?;
-            }
-            barrier("submitting").await;
-            change.commit().await?;
-            waypoint("submitted").await;
-            Ok(named.clone())
-        })
-        .await
-    }
-
     /// Gives up on the runs that workers hold, unless the one that was lost, of `map`, has been saved after all. Returns
     /// the job as it then is, if it still runs.
     pub async fn fall_back(&self, job: &Job, map: u32, unsaved: &Timeline) -> Result<Option<Job>> {
         let unsaved = self.save_excess(job, unsaved).await;
-        let name = &job::names().join(&job.spec.name)?;
+        let name = &job.name().timeline();
         self.transact(&self.client, |txn| async move {
             let notes = [job.id.folder(), job.win(TaskId { stage: Stage::Map, index: map })];
             let [job_note, win_note] = notes.map(|path| Op::ReadNote { path });
@@ -119,7 +68,7 @@ impl Ledger {
             if current.shuffle == Shuffle::Workers && !is_saved && published.is_none() {
                 current.shuffle = Shuffle::Filesystem;
                 step.push(Op::Rename { from: job.wins(), to: current.wins(), replace: false });
-                step.push(Op::WriteNote { path: job.id.folder(), note: wire::encode(&current) });
+                step.push(Op::WriteNote { path: job.id.folder(), note: encode(&current) });
             }
             waypoint("falling-back").await;
             txn.commit_with(step).await?;
@@ -148,81 +97,54 @@ impl Ledger {
         Ok(standing)
     }
 
-    /// Renames the output into place with the submitter's rights. Returns false if the job was cancelled first.
-    pub async fn publish(&self, submitter: &Client, job: &Job) -> Result<bool> {
-        self.transact(submitter, |txn| async move {
-            let looks = [stat(job.id.work()), stat(job.id.published()), stat(job.spec.output.clone())];
-            let [running, published, occupant] = self.look(&txn, looks).await?;
-            if running.is_some() && published.is_none() {
-                let mut step = make_way(&job.spec, occupant.is_some())?;
-                step.push(Op::Rename { from: job.id.out(), to: job.spec.output.clone(), replace: false });
-                step.push(folder(job.id.published(), 0o700));
-                waypoint("publishing").await;
-                txn.commit_with(step).await?;
-                waypoint("published").await;
-            }
-            Ok(running.is_some())
-        })
-        .await
-    }
-
-    /// Ends a job as `status` says, unless it has been published or retired, and returns how it did end. Its temporary
-    /// files and its pin go in the same commit.
+    /// Ends a job as `status` says, unless it has been published, cancelled or retired, and returns how it did end.
+    /// Its pin goes in the same commit, and so does its folder, which is set aside if the job may be resumed.
     pub async fn retire(&self, job: &Job, status: &JobStatus, unsaved: &Timeline) -> Result<Option<JobStatus>> {
         let unsaved = self.save_excess(job, unsaved).await;
-        let name = &job::names().join(&job.spec.name)?;
+        let (id, name) = (job.id, &job.name());
         self.transact(&self.client, |txn| async move {
-            let looks = [stat(job.id.folder()), stat(job.id.published()), Op::ReadNote { path: name.clone() }];
-            let [running, published, named] = self.look(&txn, looks).await?;
+            let looks = [
+                read_note(name.record()),
+                read_note(id.folder()),
+                read_note(id.published()),
+                stat(id.work()),
+                stat(id.cancelled()),
+                stat(name.manifest()),
+            ];
+            let [named, job, published, work, cancelled, manifest] = self.look(&txn, looks).await?;
             let named = named.map(note_in::<Named>).transpose()?;
-            let Some(mut named) = named.filter(|named| named.id == job.id) else { return Ok(None) };
-            if running.is_some() {
-                named.status = status.clone();
-                if published.is_some() {
-                    (named.status.state, named.status.error) = (JobState::Published, None);
-                }
-                // An administrator may have deleted the pin already.
-                _ = txn.run_steps(vec![vec![Op::DeleteSnapshot { name: job.pin.clone() }]]).await?;
-                let mut step = pages(name, unsaved)?;
-                step.push(Op::WriteNote { path: name.clone(), note: wire::encode(&named) });
-                step.push(Op::Remove { path: job.id.folder(), what: Removal::Tree });
-                waypoint("retiring").await;
-                txn.commit_with(step).await?;
-                waypoint("retired").await;
-            }
+            let Some(mut named) = named.filter(|named| named.id == id) else { return Ok(None) };
+            let Some(job) = job.map(note_in::<Job>).transpose()? else { return Ok(Some(named.status)) };
+
+            let (state, remains) = match (published, status.state) {
+                (Some(mark), _) => (JobState::Published, provenance(&job, mark, work)),
+                _ if cancelled.is_some() => (JobState::Cancelled, Remains::Nothing),
+                (_, JobState::Failed) if !job.awaited.is_empty() => (JobState::Failed, Remains::Unstarted),
+                (_, JobState::Failed) if manifest.is_some() => (JobState::Failed, Remains::Work),
+                (_, state) => (state, Remains::Nothing),
+            };
+            named.end(JobStatus { state, ..status.clone() }, remains);
+            // It may have had no pin yet, or an administrator may have deleted that.
+            _ = txn.run_steps(vec![vec![Op::DeleteSnapshot { name: job.pin }]]).await?;
+            let mut step = pages(&name.timeline(), unsaved)?;
+            step.push(Op::WriteNote { path: name.record(), note: encode(&named) });
+            step.push(match named.keeps_folder() {
+                true => Op::Rename { from: id.folder(), to: name.kept(), replace: false },
+                false => Op::Remove { path: id.folder(), what: Removal::Tree },
+            });
+            waypoint("retiring").await;
+            txn.commit_with(step).await?;
+            waypoint("retired").await;
             Ok(Some(named.status))
         })
         .await
-    }
-
-    /// Removes all trace of the jobs that were retired by then, which frees their names.
-    pub async fn forget_ended_before(&self, horizon_ms: u64) -> Result<()> {
-        let is_old = |named: &Named| named.status.ended_ms.is_some_and(|ended_ms| ended_ms < horizon_ms);
-        let mut after = None;
-        loop {
-            let (mut entries, more) = self.list(job::names(), after, NAMES_AT_ONCE).await?;
-            for entry in entries.iter().filter(|entry| note_of(entry).is_ok_and(|named| is_old(&named))) {
-                let name = &job::names().join(&entry.name)?;
-                self.transact(&self.client, |txn| async move {
-                    // The name may have passed to a new job since it was listed.
-                    let [named] = self.look(&txn, [Op::ReadNote { path: name.clone() }]).await?;
-                    if named.map(note_in).transpose()?.is_some_and(|named| is_old(&named)) {
-                        txn.commit_with(vec![Op::Remove { path: name.clone(), what: Removal::Tree }]).await?;
-                    }
-                    Ok(())
-                })
-                .await?;
-            }
-            let Some(last) = entries.pop().filter(|_| more) else { return Ok(()) };
-            after = Some(last.name);
-        }
     }
 
     /// Adds to a running job's timeline.
     pub async fn save(&self, job: &Job, unsaved: &[Line]) -> Result<()> {
         for lines in unsaved.chunks(LINES_AT_ONCE) {
             let mut step = vec![stat(job::lease(self.term)), stat(job.id.folder())];
-            step.extend(pages(&job::names().join(&job.spec.name)?, lines)?);
+            step.extend(pages(&job.name().timeline(), lines)?);
             self.client.run(step).await?;
         }
         Ok(())
@@ -237,7 +159,7 @@ impl Ledger {
     }
 
     /// Runs `work` until it commits or is refused for good.
-    async fn transact<T, F>(&self, client: &Client, work: impl Fn(Transaction) -> F) -> Result<T>
+    pub async fn transact<T, F>(&self, client: &Client, work: impl Fn(Transaction) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
@@ -245,7 +167,7 @@ impl Ledger {
     }
 
     /// Reads the lease, and answers each of `looks`: with nothing if its path is absent.
-    async fn look<const N: usize>(&self, txn: &Transaction, looks: [Op; N]) -> Result<[Option<Answer>; N]> {
+    pub async fn look<const N: usize>(&self, txn: &Transaction, looks: [Op; N]) -> Result<[Option<Answer>; N]> {
         let steps = std::iter::once(stat(job::lease(self.term))).chain(looks).map(|op| vec![op]);
         let mut answers = txn.run_steps(steps.collect()).await?.into_iter().map(|result| match result {
             Ok(mut answers) => Ok(answers.pop()),
@@ -270,50 +192,49 @@ impl Ledger {
         Ok(entries.iter().filter_map(readable).collect())
     }
 
-    pub async fn named(&self, name: &str) -> Result<Named> {
-        let missing = || Error::not_found(format!("there is no job called {name:?}; see `pactfs job list`"));
-        pactfs_types::check_name(name).map_err(|_| missing())?;
-        match self.client.read_note(&job::names().join(name)?).await {
-            Err(error) if error.kind == ErrorKind::NotFound => Err(missing()),
-            note => decode(&note?),
-        }
-    }
-
-    /// Some of the names after `after`, and whether more may follow.
-    pub async fn names(&self, after: Option<String>) -> Result<(Vec<Named>, bool)> {
-        let (entries, more) = self.list(job::names(), after, NAMES_AT_ONCE).await?;
-        Ok((entries.iter().map(note_of).collect::<Result<_>>()?, more))
+    /// How the job has ended, if it has though it is not retired.
+    pub async fn marked_ending(&self, id: JobId) -> Result<Option<JobState>> {
+        let marks = self.client.run_steps(vec![vec![stat(id.published())], vec![stat(id.cancelled())]]).await?;
+        let mut endings = [JobState::Published, JobState::Cancelled].into_iter().zip(marks);
+        Ok(endings.find(|(_, mark)| mark.is_ok()).map(|(state, _)| state))
     }
 
     /// Some of a job's saved timeline, and where to go on from.
-    pub async fn timeline(&self, name: &str, after: Option<String>) -> Result<(Timeline, Option<String>)> {
-        let (mut entries, more) = self.list(job::names().join(name)?, after, PAGES_AT_ONCE).await?;
+    pub async fn timeline(&self, name: &JobName, after: Option<String>) -> Result<(Timeline, Option<String>)> {
+        let (entries, next_after) = self.list(name.timeline(), after, PAGES_AT_ONCE).await?;
         let pages: Vec<Timeline> = entries.iter().map(note_of).collect::<Result<_>>()?;
-        Ok((pages.concat(), entries.pop().filter(|_| more).map(|last| last.name)))
+        Ok((pages.concat(), next_after))
     }
 
-    async fn list(&self, path: FsPath, after: Option<String>, limit: u32) -> Result<(Vec<Entry>, bool)> {
+    pub async fn whole_timeline(&self, name: &JobName) -> Result<Timeline> {
+        let (mut timeline, mut after) = self.timeline(name, None).await?;
+        while after.is_some() {
+            let (page, next_after) = self.timeline(name, after).await?;
+            timeline.extend(page);
+            after = next_after;
+        }
+        Ok(timeline)
+    }
+
+    /// One page of a folder, and where to go on from.
+    pub async fn list(&self, path: FsPath, after: Option<String>, limit: u32) -> Result<(Vec<Entry>, Option<String>)> {
         match self.client.run(vec![Op::List { path, after, limit, detail: Detail::StatsAndNotes }]).await?.pop() {
-            Some(Answer::Listing(listing)) => Ok((listing.entries, listing.more)),
+            Some(Answer::Listing(Listing { entries, more })) => {
+                let next_after = entries.last().filter(|_| more).map(|last| last.name.clone());
+                Ok((entries, next_after))
+            }
             _ => Err(Error::unavailable("an answer is missing")),
         }
     }
 }
 
-/// Tries out, in a transaction that it never commits, whether `submitter` could publish the output now.
-pub(super) async fn rehearse_publication(submitter: &Client, spec: &Spec) -> Result<()> {
-    let txn = submitter.begin().await?;
-    let mut step = make_way(spec, txn.exists(&spec.output).await?)?;
-    step.push(folder(spec.output.clone(), 0o755));
-    txn.run(step).await.map(drop)
-}
-
-fn make_way(spec: &Spec, occupied: bool) -> Result<Vec<Op>> {
-    let path = spec.output.clone();
-    match (occupied, spec.replace) {
-        (true, true) => Ok(vec![Op::Remove { path, what: Removal::Tree }]),
-        (true, false) => Err(Error::exists(format!("the output {path} exists; remove it, or set `replace = true`"))),
-        (false, _) => Ok(vec![Op::Mkdir { path: path.parent().expect("never the root"), parents: true, mode: None }]),
+/// Publication is the last change to the names in `work`, so that folder's version is the position of its commit.
+fn provenance(job: &Job, mark: Answer, work: Option<Answer>) -> Remains {
+    match (note_in(mark), job.pinned_at, work) {
+        (Ok(publication), Some(pinned_at), Some(Answer::Stat(work))) => {
+            Remains::Published(Provenance { publication, pinned_at, published_at: work.changed })
+        }
+        _ => Remains::Nothing,
     }
 }
 
@@ -340,7 +261,7 @@ fn pages(name: &FsPath, mut timeline: &[Line]) -> Result<Vec<Op>> {
             bytes < NOTE_BYTES_MAX
         };
         let (page, rest) = timeline.split_at(timeline.iter().take_while(fits).count().max(1));
-        let note = wire::encode(page);
+        let note = encode(page);
         let path = name.join(&format!("{first}-{:.16}", blake3::hash(&note).to_hex().as_str()))?;
         step.extend([Op::Mkdir { path: path.clone(), parents: true, mode: Some(0o700) }, Op::WriteNote { path, note }]);
         timeline = rest;
@@ -348,15 +269,19 @@ fn pages(name: &FsPath, mut timeline: &[Line]) -> Result<Vec<Op>> {
     Ok(step)
 }
 
-fn stat(path: FsPath) -> Op {
+pub(super) fn stat(path: FsPath) -> Op {
     Op::Stat { path, follow: false }
 }
 
-fn folder(path: FsPath, mode: u16) -> Op {
+pub(super) fn read_note(path: FsPath) -> Op {
+    Op::ReadNote { path }
+}
+
+pub(super) fn folder(path: FsPath, mode: u16) -> Op {
     Op::Mkdir { path, parents: false, mode: Some(mode) }
 }
 
-fn note_in<T: DeserializeOwned>(answer: Answer) -> Result<T> {
+pub(super) fn note_in<T: DeserializeOwned>(answer: Answer) -> Result<T> {
     decode(bytes_in(&answer))
 }
 
@@ -364,10 +289,16 @@ fn bytes_in(answer: &Answer) -> &[u8] {
     if let Answer::Note(note) = answer { note } else { &[] }
 }
 
-fn note_of<T: DeserializeOwned>(entry: &Entry) -> Result<T> {
+pub(super) fn note_of<T: DeserializeOwned>(entry: &Entry) -> Result<T> {
     decode(entry.note.as_deref().unwrap_or_default())
 }
 
-fn decode<T: DeserializeOwned>(note: &[u8]) -> Result<T> {
-    wire::decode(note).map_err(|why| Error::corrupt(format!("a record of the job system is unreadable: {why}")))
+pub(super) fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    [RECORD_FORMAT, &wire::encode(value)].concat().into()
+}
+
+pub(super) fn decode<T: DeserializeOwned>(note: &[u8]) -> Result<T> {
+    note.strip_prefix(RECORD_FORMAT).and_then(|value| wire::decode(value).ok()).ok_or_else(|| {
+        Error::corrupt("a record of the job system is unreadable, as when another version of pactfs wrote it")
+    })
 }

@@ -3,23 +3,31 @@
 //! | file | owns |
 //! |---|---|
 //! | `lease` | who is active |
-//! | `ledger` | the transactions that make, publish and retire a job |
+//! | `ledger`, with `registry` and `publication` | the transactions that make, publish and retire a job |
+//! | `admission`, with `provenance` | whether a submission makes a job, joins one or is refused |
+//! | `lifecycle`, with `dependencies` | a job's steps, from waiting for others to its end |
 //! | `inputs`, `plan`, `budget` | finding the input and cutting it into tasks, in bounded memory |
 //! | `board`, with `progress`, `fleet`, `pulse`, `grace`, `crew`, `whereabouts` and `stragglers` | all decisions, with no I/O |
 //! | `active`, `service` | one term: its timers, chores and answers |
 
 mod active;
+mod admission;
 mod board;
 mod budget;
 mod crew;
+mod dependencies;
 mod fleet;
 mod grace;
 mod inputs;
 mod lease;
 mod ledger;
+mod lifecycle;
 mod plan;
 mod progress;
+mod provenance;
+mod publication;
 mod pulse;
+mod registry;
 mod service;
 mod stragglers;
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! The active scheduler's answers, and who may have them.
 //!
 //! Any user sees every job's name, state and counts, as they share the slots. Only its submitter or an administrator
-//! may read why it failed and what it printed, or cancel it.
+//! may ask for it by name, and so read why it failed and what it printed, or cancel it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,11 +10,17 @@ use pactfs_net::{Call, Hangup};
 use pactfs_types::{Error, NodeName, Role, User};
 
 use super::active::Active;
+use super::admission::Submitted;
 use super::board::{Board, TICK};
-use super::ledger::Named;
-use crate::protocol::{Enrol, Enrolment, GIVE_UP_AFTER, HOLD_TIME, Refusal, Request, Response, Scheduling, Update};
+use super::progress::JobProgress;
+use super::registry::Named;
+use crate::job::JobName;
+use crate::protocol::{
+    Enrol, Enrolment, GIVE_UP_AFTER, HOLD_TIME, Refusal, Request, Response, Scheduling, Update, WhichJob,
+};
 use crate::spec::{Lines, Mistake, Spec};
-use crate::{JobState, JobStatus, SchedulerStatus, Stage, WorkerStatus};
+use crate::waypoint::waypoint;
+use crate::{JobStatus, SchedulerStatus, Stage, WorkerStatus};
 
 const HEARTBEAT_GAP: Duration = Duration::from_millis(250);
 
@@ -47,19 +53,21 @@ impl Active {
             (_, Request::Enrol(_) | Request::Poll { .. } | Request::Report { .. } | Request::Watch)
             | (_, Request::Heartbeat(_) | Request::WantSaved { .. } | Request::Saved { .. }) => Err(refused().into()),
             (_, Request::Overview) => Ok(Response::Overview(self.overview())),
-            (_, Request::Submit { spec, nonce }) => {
-                let named = self.submit(user()?, &spec, body, nonce).await?;
-                Ok(Response::Job(self.newest_status(named)))
+            (_, Request::Submit { spec, nonce, again }) => {
+                self.submit(user()?, Submitted { text: &spec, bundle: body, nonce, again }).await.map(Response::Job)
             }
-            (_, Request::Status { name, hold }) => {
-                Ok(Response::Job(shown_to(&user()?, self.status(&name, hold).await?)))
+            (_, Request::Resume { job, nonce }) => {
+                Ok(Response::Job(self.resume(&user()?, &job.resolve(&user()?)?, nonce).await?))
             }
-            (_, Request::Cancel { name }) => self.cancel(&user()?, &name).await,
-            (_, Request::Attempts { name, after }) => self.attempts(&user()?, &name, after).await,
+            (_, Request::Status { job, id, hold }) => {
+                Ok(Response::Job(self.status(&job.resolve(&user()?)?, id.as_deref(), hold).await?))
+            }
+            (_, Request::Cancel { job }) => Ok(Response::Job(self.cancel(&job.resolve(&user()?)?).await?)),
+            (_, Request::Attempts { job, after }) => self.attempts(&job.resolve(&user()?)?, after).await,
             (_, Request::List { after }) => {
-                let (user, (names, more)) = (user()?, self.ledger.names(after).await?);
-                let jobs = names.into_iter().map(|named| shown_to(&user, self.newest_status(named)));
-                Ok(Response::Jobs { jobs: jobs.collect(), more })
+                let (user, (names, next_after)) = (user()?, self.ledger.names(after).await?);
+                let jobs = names.iter().map(|named| shown_to(&user, self.newest_status(named)));
+                Ok(Response::Jobs { jobs: jobs.collect(), next_after })
             }
         }
     }
@@ -154,48 +162,42 @@ impl Active {
         })
     }
 
-    async fn status(&self, name: &str, hold: bool) -> Result<JobStatus, Error> {
-        if let Some(mut verdict) = self.read(|board| Some(board.named(name)?.verdict.subscribe())).filter(|_| hold) {
-            let ended = self.host.timeout(HOLD_TIME, async { verdict.wait_for(Option::is_some).await.ok()?.clone() });
-            if let Ok(Some(status)) = ended.await {
+    /// Of the job with this `id`, or else of whichever has the name now.
+    pub(super) async fn status(&self, name: &JobName, id: Option<&str>, hold: bool) -> Result<JobStatus, Error> {
+        if hold {
+            waypoint("holding-status").await;
+        }
+        let is_meant = |status: &JobStatus| id.is_none_or(|id| id == status.id);
+        let admitted = self.read(|board| board.named(name).map(|job| (job.status(), job.verdict.subscribe())));
+        if let Some((status, mut verdict)) = admitted.filter(|(status, _)| is_meant(status)) {
+            if !hold {
                 return Ok(status);
             }
+            let ended = self.host.timeout(HOLD_TIME, async { verdict.wait_for(Option::is_some).await.ok()?.clone() });
+            let newest =
+                || self.read(|board| board.named(name).map(JobProgress::status)).filter(|it| it.id == status.id);
+            return Ok(ended.await.ok().flatten().or_else(newest).unwrap_or(status));
         }
-        match self.read(|board| Some(board.named(name)?.status())) {
-            Some(status) => Ok(status),
-            None => {
-                let status = self.ledger.named(name).await?.status;
-                // It is just being submitted, and whoever waits for it will ask again at once.
-                if hold && !status.state.is_final() {
-                    self.host.sleep(TICK).await;
-                }
-                Ok(status)
-            }
+        let named = self.ledger.named(name).await?.ok_or_else(|| name.not_found())?;
+        let status = named.jobs().map(|(_, status)| status).find(|status| is_meant(status)).ok_or_else(|| {
+            Error::not_found(format!(
+                "the job {} has ended, and so many have had its name since that it is forgotten",
+                name.name
+            ))
+        })?;
+        // It is just being submitted, and whoever waits for it will ask again at once.
+        if hold && !status.state.is_final() {
+            self.host.sleep(TICK).await;
         }
+        Ok(status.clone())
     }
 
-    fn newest_status(&self, named: Named) -> JobStatus {
-        self.read(|board| Some(board.jobs.get(&named.id)?.status())).unwrap_or(named.status)
+    pub(super) fn newest_status(&self, named: &Named) -> JobStatus {
+        self.read(|board| Some(board.jobs.get(&named.id)?.status())).unwrap_or_else(|| named.status.clone())
     }
 
-    async fn cancel(self: &Arc<Self>, user: &User, name: &str) -> Answer {
-        loop {
-            let Named { id, status, .. } = self.ledger.named(name).await?;
-            check_owner(user, &status)?;
-            if status.state.is_final() {
-                return Ok(Response::Job(status));
-            }
-            match self.read(|board| Some(board.jobs.get(&id)?.job.clone())) {
-                Some(job) => self.retire(&job, JobState::Cancelled, None).await?,
-                // It is just being submitted, or retired.
-                None => self.host.sleep(HOLD_TIME).await,
-            }
-        }
-    }
-
-    async fn attempts(&self, user: &User, name: &str, after: Option<String>) -> Answer {
-        let Named { id, status, .. } = self.ledger.named(name).await?;
-        check_owner(user, &status)?;
+    async fn attempts(&self, name: &JobName, after: Option<String>) -> Answer {
+        let id = self.ledger.named(name).await?.ok_or_else(|| name.not_found())?.id;
         let mut attempts = Vec::new();
         // Memory is read first, since attempts move from there to the filesystem.
         if after.is_none() {
@@ -205,22 +207,25 @@ impl Active {
             });
         }
         let (saved, next_after) = self.ledger.timeline(name, after).await?;
-        // Meanwhile the name may have passed to someone else's job.
-        check_owner(user, &self.ledger.named(name).await?.status)?;
         attempts.extend(saved);
         Ok(Response::Attempts { attempts, next_after })
     }
 }
 
-fn check_owner(user: &User, job: &JobStatus) -> Result<(), Error> {
-    if user.superuser || user.name == job.user {
-        return Ok(());
+impl WhichJob {
+    /// Every request about one job passes through here, so this is all that keeps users from each other's.
+    fn resolve(self, caller: &User) -> Result<JobName, Error> {
+        match self.user {
+            Some(user) if user != caller.name && !caller.superuser => {
+                Err(Error::denied(format!("only {user} or an administrator may ask about {user}'s jobs")))
+            }
+            user => Ok(JobName { user: user.unwrap_or_else(|| caller.name.clone()), name: self.name }),
+        }
     }
-    Err(Error::denied(format!("the job {:?} is {}'s; ask them or an administrator", job.name, job.user)))
 }
 
 fn shown_to(user: &User, mut job: JobStatus) -> JobStatus {
-    if check_owner(user, &job).is_err() {
+    if !user.superuser && user.name != job.user {
         job.error = None;
     }
     job

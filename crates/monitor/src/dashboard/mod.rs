@@ -88,8 +88,9 @@ impl Dashboard {
                 Ok(self.overview(&viewer, after_ms.unwrap_or(0)).await)
             }
             "/api/attempts" => {
-                let job = request.parameter("job").and_then(|job| String::from_utf8(hex::decode(job).ok()?).ok());
-                self.attempts(&viewer, &job.ok_or_else(|| Error::invalid("give the job's name, in hex"))?).await
+                let text = |name| String::from_utf8(hex::decode(request.parameter(name)?).ok()?).ok();
+                let job = text("job").ok_or_else(|| Error::invalid("give the job's name, in hex"))?;
+                self.attempts(&viewer, &text("user").unwrap_or_else(|| viewer.name.clone()), &job).await
             }
             _ => Err(Error::not_found("there is no such page")),
         }
@@ -102,7 +103,8 @@ impl Dashboard {
         );
         // The list may be the older, and then has an earlier job of the same name.
         let running = survey.scheduling.as_ref().map_or(&[][..], |scheduling| &scheduling.jobs);
-        let is_listed = |job: &&JobStatus| running.iter().all(|running| running.name != job.name);
+        let is_listed =
+            |job: &&JobStatus| running.iter().all(|running| (&running.user, &running.name) != (&job.user, &job.name));
         let jobs = running
             .iter()
             .chain(ended.iter().filter(is_listed))
@@ -134,16 +136,11 @@ impl Dashboard {
         }))
     }
 
-    async fn attempts(&self, viewer: &User, job: &str) -> Result<Response> {
-        let check_owner = async || match self.jobs.status(job).await? {
-            status if owns(viewer, &status.user) => Ok(status.submitted_ms),
-            status => Err(Error::denied(format!("only {} or an administrator may see its attempts", status.user))),
-        };
-        let submitted_ms = check_owner().await?;
-        let mut attempts = self.jobs.attempts(job).await?;
-        if check_owner().await? != submitted_ms {
-            return Err(Error::unavailable("its name has just passed to another job"));
+    async fn attempts(&self, viewer: &User, user: &str, job: &str) -> Result<Response> {
+        if !owns(viewer, user) {
+            return Err(Error::denied(format!("only {user} or an administrator may see its attempts")));
         }
+        let mut attempts = self.jobs.of_user(Some(user)).attempts(job).await?;
         // What went well is most of the bytes, and `pactfs job logs` has it.
         attempts.iter_mut().filter(|it| it.outcome == AttemptOutcome::Committed).for_each(|it| it.stderr.clear());
         Ok(Response::json(&attempts))

@@ -156,7 +156,7 @@ async fn the_scheduler_takes_any_request_from_a_user_or_a_worker() {
         );
         let bundle = fuzzer.invent::<std::collections::BTreeMap<String, (bool, Bytes)>>();
         let bundle = if fuzzer.one_in(4) { pactfs_types::wire::encode(&bundle) } else { Bytes::new() };
-        call(&eve, jobs::Request::Submit { spec, nonce: round }, bundle).await.unwrap();
+        call(&eve, jobs::Request::Submit { spec, nonce: round, again: false }, bundle).await.unwrap();
 
         let enrol = jobs::Enrol { worker: "rogue".parse().unwrap(), term_seen: Default::default(), ..fuzzer.invent() };
         let enrolled = call(&rogue, jobs::Request::Enrol(enrol), Bytes::new()).await;
@@ -180,7 +180,12 @@ async fn the_scheduler_takes_any_request_from_a_user_or_a_worker() {
             _ = call(&rogue, jobs::Request::Report { enrolment, updates }, Bytes::new()).await;
             _ = call(&eve, fuzzer.invent(), Bytes::new()).await;
         }
-        _ = call(&eve, jobs::Request::Cancel { name: format!("job{round}") }, Bytes::new()).await;
+        _ = call(
+            &eve,
+            jobs::Request::Cancel { job: jobs::WhichJob { user: None, name: format!("job{round}") } },
+            Bytes::new(),
+        )
+        .await;
     }
     drop(rogue);
     tokio::task::yield_now().await;

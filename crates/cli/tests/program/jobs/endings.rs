@@ -5,13 +5,8 @@ use std::path::Path;
 use pactfs_jobs::JobState;
 use pactfs_types::Role;
 
-use super::rig::{Rig, succeeded, wait_for};
+use super::rig::{Rig, check_says, succeeded, wait_for};
 use crate::support::eventually;
-
-#[track_caller]
-fn check_says(message: &str, phrases: &[&str]) {
-    assert!(phrases.iter().all(|phrase| message.contains(phrase)), "{phrases:?} not all in: {message}");
-}
 
 #[test]
 fn a_mistaken_spec_is_refused_with_its_line() {
@@ -186,7 +181,7 @@ fn ended_jobs_are_forgotten_in_time_but_their_output_and_running_jobs_are_not() 
         rig.kill(&scheduler).unwrap();
         rig.sh(&format!("PACTFS_JOB_HISTORY=1s pactfs cluster start --dir cluster {scheduler}"));
     }
-    eventually("only the running job was left", || rig.sh("pactfs ls /.pactfs/jobs/named") == "lasting\n");
+    eventually("only the running job was left", || rig.sh("pactfs ls /.pactfs/jobs/named") == "admin:lasting\n");
     check_says(&rig.refused("pactfs job status done"), &["no job called"]);
     assert_eq!((rig.output("done"), rig.status("lasting").state), ("x\n".into(), JobState::Running));
 }

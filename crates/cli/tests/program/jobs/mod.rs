@@ -9,6 +9,8 @@ mod endings;
 mod inputs;
 mod limits;
 mod lost_runs;
+mod names;
 mod processes;
+mod resuming;
 mod rig;
 mod rights;

@@ -172,3 +172,8 @@ pub fn wait_for<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
     });
     found.unwrap()
 }
+
+#[track_caller]
+pub fn check_says(message: &str, phrases: &[&str]) {
+    assert!(phrases.iter().all(|phrase| message.contains(phrase)), "{phrases:?} not all in: {message}");
+}

@@ -40,13 +40,15 @@ fn users_cannot_reach_past_their_rights_or_into_each_others_jobs() {
         "pactfs rm -r $(dirname $PACTFS_OUT)".to_owned(),
         "pactfs mkdir /.pactfs/jobs/lease/99".to_owned(),
         "pactfs ls /.pactfs/jobs/named".to_owned(),
+        "pactfs ls /.pactfs/jobs/named/ann:anns/timeline".to_owned(),
+        "pactfs cp -r /.pactfs/jobs/named/ann:anns $PACTFS_OUT/copy".to_owned(),
         "pactfs job cancel anns".to_owned(),
     ];
     rig.sh(&format!("pactfs --cluster bob.toml job run {}", rig.spec("bobs", "/in", &trying(&tries))));
     assert_eq!(rig.output("bobs"), "done\n");
     assert!(rig.sh("pactfs stat --json /out/bobs/part-00000").contains("\"bob\""));
 
-    for command in ["job cancel anns", "job logs anns", &format!("job run {}", rig.spec("anns", "/in", &held))] {
+    for command in ["job cancel anns", "job logs anns", "job cancel --user ann anns", "job logs --user ann anns"] {
         rig.refused(&format!("pactfs --cluster bob.toml {command}"));
     }
     rig.refused(&format!("pactfs --cluster bob.toml job run {}", rig.spec("peek", "/secret", "map.command = 'cat'")));

@@ -30,7 +30,7 @@ use super::fleet::{Fleet, Worker};
 use super::grace::Grace;
 use super::progress::{Chore, JobProgress, Phase, Share};
 use crate::AttemptOutcome;
-use crate::job::{AttemptId, Job, JobId, Term};
+use crate::job::{AttemptId, Job, JobId, JobName, Term};
 use attempts::{Fate, Live};
 
 pub(super) const TICK: Duration = Duration::from_millis(50);
@@ -50,7 +50,7 @@ pub(super) struct Board {
     serial: u64,
     pub fleet: Fleet,
     pub jobs: BTreeMap<JobId, JobProgress>,
-    names: FxHashMap<String, JobId>,
+    names: FxHashMap<JobName, JobId>,
     users: FxHashMap<String, Share>,
     /// Each is also in its worker's `attempts` and its task's `live` or `doubted`.
     live: FxHashMap<AttemptId, Live>,
@@ -95,7 +95,7 @@ impl Board {
     }
 
     pub fn admit(&mut self, job: Arc<Job>) {
-        self.names.insert(job.spec.name.clone(), job.id);
+        self.names.insert(job.name(), job.id);
         self.users.entry(job.user.name.clone()).or_default();
         let inherited = job.id.0 != self.term;
         self.jobs.insert(job.id, JobProgress::new(job, inherited, self.now.instant));
@@ -116,7 +116,12 @@ impl Board {
         self.grace.lasts(self.now.instant)
     }
 
-    pub fn named(&self, name: &str) -> Option<&JobProgress> {
+    /// No attempt so far has a later id.
+    pub fn last_attempt_id(&self) -> AttemptId {
+        AttemptId(self.term, self.serial)
+    }
+
+    pub fn named(&self, name: &JobName) -> Option<&JobProgress> {
         self.jobs.get(self.names.get(name)?)
     }
 
@@ -141,8 +146,8 @@ impl Board {
         self.halt(id);
         let Some(JobProgress { job, .. }) = self.jobs.remove(&id) else { return };
         self.fleet.forget(id);
-        if self.names.get(&job.spec.name) == Some(&id) {
-            self.names.remove(&job.spec.name);
+        if self.names.get(&job.name()) == Some(&id) {
+            self.names.remove(&job.name());
         }
         if self.jobs.values().all(|other| other.job.user.name != job.user.name) {
             self.users.remove(&job.user.name);

@@ -8,13 +8,16 @@
 //! | file | owns |
 //! |---|---|
 //! | `queue` | the tasks that need an attempt, and their order |
+//! | `giving_up` | tasks that have failed for good, and a resumed job's fresh start |
 //! | `runs` | what a job does about runs that are lost or found |
 //! | `tally` | attempts' numbers, the counters, the timeline and the status |
 
+mod giving_up;
 mod queue;
 mod runs;
 mod tally;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,7 +30,7 @@ use super::budget::TASKS_MAX;
 use super::crew::Crew;
 use super::plan::MapTask;
 use super::whereabouts::Whereabouts;
-use crate::job::{AttemptId, Job, TaskId, Win};
+use crate::job::{AttemptId, DataRead, Job, TaskId, Win};
 use crate::protocol::Input;
 use crate::shuffle::Routes;
 use crate::{AttemptOutcome, AttemptReport, Counters, JobStatus, Stage};
@@ -56,6 +59,9 @@ pub(super) struct JobProgress {
     pub phase: Phase,
     /// Whether part of it ran under an earlier scheduler, or before it fell back.
     pub inherited: bool,
+    /// Whether it waits to be planned, for want of room in the budget of tasks.
+    pub lacks_room: bool,
+    pub has_read_data: bool,
     pub share: Share,
     pub live_attempts: u32,
     pub live_duplicates: u32,
@@ -76,6 +82,8 @@ pub(super) struct JobProgress {
     maps: Vec<MapTask>,
     routes: Option<Routes>,
     queue: Queue,
+    /// With `keep_going`: the running stage's tasks that have failed for good, and why.
+    given_up: BTreeMap<TaskId, String>,
 }
 
 /// A user's or a job's claim on the next slot. The least goes first.
@@ -114,6 +122,8 @@ impl JobProgress {
             job,
             phase: Phase::Planning,
             inherited,
+            lacks_room: false,
+            has_read_data: false,
             share: Share::default(),
             live_attempts: 0,
             live_duplicates: 0,
@@ -131,6 +141,7 @@ impl JobProgress {
             maps: Vec::new(),
             routes: None,
             queue: Queue::default(),
+            given_up: BTreeMap::new(),
         }
     }
 
@@ -183,6 +194,7 @@ impl JobProgress {
                 self.note_win(task, &win);
             }
         }
+        self.forgive_attempts_before_resuming(&mut timeline);
         let mut committed = Vec::new();
         // Pages are in no order, and an attempt's commit comes after all else that befell it.
         timeline.sort_by_key(|(_, report)| report.outcome == AttemptOutcome::Committed);
@@ -196,7 +208,7 @@ impl JobProgress {
         }
         // If a win has been revoked, that was not the task's fault.
         committed.into_iter().for_each(|task| self.task(task).failures.clear());
-        self.open(Stage::Setup)
+        self.open(Stage::Setup).or_else(|| self.give_up_again())
     }
 
     pub fn install_routes(&mut self, routes: Routes) -> Option<Chore> {
@@ -221,7 +233,7 @@ impl JobProgress {
                 self.setbacks += 1;
                 self.open(Stage::Map)
             }
-            _ if !all_won(stage) => None,
+            _ if !all_won(stage) => self.fail_if_all_have_ended(stage),
             Stage::Setup => self.open(Stage::Map),
             Stage::Map if lacks_runs => None,
             Stage::Map if needs_runs && self.routes.is_some() => self.open(Stage::Reduce),
@@ -253,6 +265,8 @@ impl JobProgress {
         }
         self.task(id).run.clone_from(&win.run);
         self.stages[id.stage as usize].won += 1;
+        self.given_up.remove(&id);
+        self.has_read_data |= win.data_read != DataRead::default();
         let Counters { input_bytes, shuffle_bytes, output_bytes, .. } = &mut self.counters;
         *input_bytes = input_bytes.saturating_add(if id.stage == Stage::Map { win.input_bytes } else { 0 });
         let produced = if win.run.is_some() { shuffle_bytes } else { output_bytes };

@@ -107,13 +107,7 @@ impl JobProgress {
         None
     }
 
-    /// The task will get no more attempts. `why` reads on from its name.
-    pub fn fail_task(&mut self, task: TaskId, why: &str) -> Option<Chore> {
-        self.phase = Phase::Ending;
-        Some(Chore::Fail(format!("{} {why}", self.describe(task))))
-    }
-
-    fn describe(&self, task: TaskId) -> String {
+    pub(super) fn describe(&self, task: TaskId) -> String {
         let name = format!("{} task {}", task.stage, task.index);
         match self.maps.get(task.index as usize).filter(|_| task.stage == Stage::Map) {
             Some(map) => format!("{name} ({})", map.describe()),

@@ -83,6 +83,7 @@ impl JobProgress {
         };
         let stages: Vec<_> = Stage::ALL.into_iter().map(stage_status).filter(|stage| stage.tasks > 0).collect();
         JobStatus {
+            id: self.job.origin.to_string(),
             name: self.job.spec.name.clone(),
             user: self.job.user.name.clone(),
             state: if self.attempts == 0 { JobState::Queued } else { JobState::Running },
@@ -99,6 +100,16 @@ impl JobProgress {
             submitted_ms: self.job.submitted_ms,
             ended_ms: None,
             error: None,
+            queued_for: self.queued_for(),
+            kept_until_ms: None,
+            joined: false,
+        }
+    }
+
+    fn queued_for(&self) -> Option<String> {
+        match &Vec::from_iter(self.job.awaited.iter().map(|awaited| &awaited.name[..]))[..] {
+            [] => self.lacks_room.then(|| "other jobs to end, since the scheduler holds too many tasks".to_owned()),
+            names => Some(format!("{} to publish", names.join(", "))),
         }
     }
 }

@@ -89,8 +89,7 @@ impl Script {
         let text = format!("name = '{id}'\ninput = ['/in']\noutput = '/out'\nmax_attempts = 2\n{stages}");
         let (spec, user) =
             (Spec::parse(&text).unwrap().0, User { name: user.into(), groups: vec![], superuser: false });
-        let job =
-            Job { id, spec, user, pin: String::new(), ships_files: false, submitted_ms: 0, shuffle: Shuffle::Workers };
+        let job = Job { shuffle: Shuffle::Workers, ..Job::new(id, spec, user) };
         self.step(|board| board.admit(Arc::new(job)));
     }
 
