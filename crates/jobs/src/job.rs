@@ -15,6 +15,7 @@
 //!             out/              $PACTFS_OUT
 //!             won/map-00017     made by the one attempt at that task that commits; note: its `Win`
 //!                               (the folder is `won-so-far` while the job may yet fall back: see `shuffle`)
+//!             by-TXID           if the job has `outputs`: a link whose text is the task that committed that transaction
 //!             published/        made by the transaction that renames `out`
 //!             cancelled/        made by a user who cancels the job with no scheduler
 //! ```
@@ -28,7 +29,7 @@ use std::fmt;
 use bytes::Bytes;
 use pactfs_records::RunIndex;
 use pactfs_types::op::SYSTEM_FOLDER;
-use pactfs_types::{Error, FsPath, InodeId, Position, Result, User, check_name, wire};
+use pactfs_types::{Error, FsPath, InodeId, Position, Result, TxnId, User, check_name, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::Stage;
@@ -181,6 +182,10 @@ impl JobId {
 
     pub fn part(self, index: u32) -> FsPath {
         path(format_args!("active/{self}/work/out/part-{index:05}"))
+    }
+
+    pub fn signature(self, txn: TxnId) -> FsPath {
+        path(format_args!("active/{self}/work/by-{txn}"))
     }
 
     pub fn published(self) -> FsPath {

@@ -35,4 +35,6 @@ pub use report::{
 pub use resources::Resources;
 pub use scheduler::{Scheduler, SchedulerConfig};
 pub use submission::Submission;
-pub use worker::{Descendants, HeartbeatSide, WAITING_NAME, Worker, WorkerConfig, become_warden_if_asked};
+pub use worker::{
+    Descendants, HeartbeatSide, WAITING_NAME, Worker, WorkerConfig, become_warden_if_asked, restore_withheld,
+};

@@ -257,6 +257,8 @@ pub enum Verdict {
     Failed(String),
     /// It passed its allowance, or one of its processes was killed for memory. That is its own fault too.
     OutOfMemory(String),
+    /// Another task has left the same file in the output, so no attempt can succeed.
+    Clashed(String),
     Conflicted(String),
     /// By the filesystem.
     CutShort(String),

@@ -2,9 +2,11 @@
 //!
 //! The submitter parses it to find the files to ship, and the scheduler parses the same text again, trusting nobody.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use glob::{MatchOptions, Pattern};
 use pactfs_records::Partitioning;
 use pactfs_types::{FsPath, check_name};
 use serde::{Deserialize, Serialize};
@@ -17,6 +19,9 @@ const AFTER_MAX: usize = 100;
 const REDUCE_TASKS_MAX: i64 = 10_000;
 /// Of brackets, and of the parts of a dotted key. The parser recurses on their product.
 const NESTING_MAX: usize = 8;
+/// For `input` and `outputs` alike. As in the shell, `*` does not match a leading dot.
+pub const GLOB_RULES: MatchOptions =
+    MatchOptions { case_sensitive: true, require_literal_separator: true, require_literal_leading_dot: true };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spec {
@@ -36,6 +41,8 @@ pub struct Spec {
     pub timeout: Option<Duration>,
     /// Whether a slow task may get a duplicate attempt.
     pub duplicates: bool,
+    /// Variables for the tasks' commands.
+    pub env: BTreeMap<String, String>,
     pub setup: Option<Program>,
     pub map: Program,
     /// Only with `reduce`.
@@ -76,6 +83,8 @@ pub struct Program {
     pub command: String,
     pub mount: bool,
     pub needs: Resources,
+    /// Files, folders or globs below the working folder.
+    pub outputs: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,6 +148,8 @@ struct WrittenSpec {
     max_attempts: Option<Spanned<i64>>,
     timeout: Option<Spanned<String>>,
     duplicates: Option<bool>,
+    #[serde(default)]
+    env: BTreeMap<String, Spanned<toml::Value>>,
     setup: Option<WrittenStage>,
     map: WrittenStage,
     combine: Option<WrittenStage>,
@@ -153,6 +164,8 @@ struct WrittenStage {
     files: Vec<Spanned<String>>,
     #[serde(default)]
     mount: bool,
+    #[serde(default)]
+    outputs: Vec<Spanned<String>>,
     cores: Option<Spanned<i64>>,
     memory: Option<Spanned<toml::Value>>,
     tasks: Option<Spanned<i64>>,
@@ -164,6 +177,15 @@ impl Spec {
     pub fn mounts(&self) -> bool {
         let reduce = self.reduce.as_ref().map(|reduce| &reduce.program);
         self.setup.iter().chain([&self.map]).chain(&self.combine).chain(reduce).any(|program| program.mount)
+    }
+
+    pub fn outputs(&self, stage: Stage) -> &[String] {
+        let program = match stage {
+            Stage::Setup => self.setup.as_ref(),
+            Stage::Map => Some(&self.map),
+            Stage::Reduce => self.reduce.as_ref().map(|reduce| &reduce.program),
+        };
+        program.map_or(&[], |program| &program.outputs)
     }
 
     /// What a task of this stage needs. A map's also runs `combine`.
@@ -192,6 +214,11 @@ impl Spec {
         })?;
         Ok((source.check(&written)?, source.lines(&written)))
     }
+}
+
+/// The names or patterns that an entry of `outputs` is made of. `.` has none, and means the whole working folder.
+pub fn glob_parts(output: &str) -> impl Iterator<Item = &str> {
+    output.split('/').filter(|part| !matches!(*part, "" | "."))
 }
 
 /// Where the text first nests beyond [`NESTING_MAX`], if it does.
@@ -232,6 +259,9 @@ impl Source {
         if let (Some(combine), None) = (&written.combine, &written.reduce) {
             return self.mistake(&combine.command, "[combine] prepares lines for [reduce], which this job lacks");
         }
+        if let Some(output) = written.combine.iter().flat_map(|combine| &combine.outputs).next() {
+            return self.mistake(output, "[combine] may never run, so it has no `outputs`; give them to [map]");
+        }
         Ok(Spec {
             name: name.clone(),
             input: written.input.get_ref().iter().map(|input| self.path(input)).collect::<Result<_, _>>()?,
@@ -244,6 +274,7 @@ impl Source {
             max_attempts: self.count("max_attempts", written.max_attempts.as_ref(), 1..=1000)?.unwrap_or(4),
             timeout: written.timeout.as_ref().map(|timeout| self.duration(timeout)).transpose()?,
             duplicates: written.duplicates.unwrap_or(true),
+            env: written.env.iter().map(|(name, value)| self.variable(name, value)).collect::<Result<_, _>>()?,
             setup: written.setup.as_ref().map(|stage| self.plain_stage(stage)).transpose()?,
             map: self.plain_stage(&written.map)?,
             combine: written.combine.as_ref().map(|stage| self.plain_stage(stage)).transpose()?,
@@ -301,7 +332,34 @@ impl Source {
             cores: self.count("cores", stage.cores.as_ref(), 1..=Resources::CORES_MAX.into())?.unwrap_or(1),
             memory_bytes: stage.memory.as_ref().map_or(Ok(0), |memory| self.size("memory", memory))?,
         };
-        Ok(Program { command: command.clone(), mount: stage.mount, needs })
+        let outputs = stage.outputs.iter().map(|output| self.output(output)).collect::<Result<_, _>>()?;
+        Ok(Program { outputs, command: command.clone(), mount: stage.mount, needs })
+    }
+
+    fn output(&self, output: &Spanned<String>) -> Result<String, Mistake> {
+        let text = output.get_ref();
+        if text.is_empty() || text.starts_with('/') || glob_parts(text).any(|part| check_name(part).is_err()) {
+            return self.mistake(output, "`outputs` are paths below the task's working folder, such as \"*.bam\"");
+        }
+        match glob_parts(text).find_map(|part| Pattern::new(part).err()) {
+            Some(why) => self.mistake(output, format!("{text} is a mistaken glob: {}", why.msg)),
+            None => Ok(text.clone()),
+        }
+    }
+
+    fn variable(&self, name: &str, value: &Spanned<toml::Value>) -> Result<(String, String), Mistake> {
+        let is_word = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_');
+        if !is_word || name.chars().next().is_none_or(|first| first.is_ascii_digit()) {
+            return self.mistake(value, "a variable's name has letters, digits and _, and starts with no digit");
+        }
+        match value.get_ref() {
+            _ if name.starts_with("PACTFS_") => {
+                self.mistake(value, "`env` cannot set variables that start with PACTFS_")
+            }
+            toml::Value::String(text) if !text.contains('\0') => Ok((name.to_owned(), text.clone())),
+            toml::Value::Integer(number) => Ok((name.to_owned(), number.to_string())),
+            _ => self.mistake(value, format!("{name} must be a whole number, or a string with no NUL in it")),
+        }
     }
 
     fn path(&self, text: &Spanned<String>) -> Result<FsPath, Mistake> {
@@ -430,6 +488,13 @@ mod tests {
         check_mistake(&with_map("split = ", ""), 4, "");
         check_mistake(&with_map("", "cores = 0"), 7, "between 1 and");
         check_mistake(&with_map("", "memory = 'lots'"), 7, "`memory` must be a size");
+        check_mistake(&with_map("env = { PACTFS_TXN = 'x' }", ""), 4, "cannot set");
+        check_mistake(&with_map("env = { 'A=B' = 'x' }", ""), 4, "letters, digits");
+        check_mistake(&with_map("env.A = ['x']", ""), 4, "whole number");
+        for outside in ["/etc/passwd", "a/../..", ""] {
+            check_mistake(&with_map("", &format!("outputs = ['{outside}']")), 7, "below the task's working folder");
+        }
+        check_mistake(&with_map("", "outputs = ['a[']"), 7, "glob");
         check_mistake(&with_map("", "tasks = 3"), 7, "only [reduce]");
         check_mistake(&with_map("", "[reduce]\ncommand = 'cat'\ntasks = 0"), 9, "between 1 and");
         check_mistake(&with_map("", "[reduce]\ncommand = ' '"), 8, "bash");

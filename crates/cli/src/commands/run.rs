@@ -143,7 +143,9 @@ impl Run {
     /// Only adds a mount to another process's transaction, and so exits as the command does. What the command changed
     /// stays in that transaction even if it fails.
     async fn mount_joined(&self, socket: PathBuf) -> Result<()> {
-        let (mut running, mounted) = self.spawn(self.command(), Files::join(socket)).await?;
+        let mut command = self.command();
+        pactfs_jobs::restore_withheld(&mut command);
+        let (mut running, mounted) = self.spawn(command, Files::join(socket)).await?;
         let status = Mounted::finish(mounted, running.wait().await?).await?;
         std::process::exit(status.code().unwrap_or_else(|| 128 + status.signal().unwrap_or(0)))
     }

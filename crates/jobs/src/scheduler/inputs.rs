@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use glob::{MatchOptions, Pattern};
+use glob::Pattern;
 use pactfs_client::Files;
 use pactfs_types::op::{Detail, Kind, Stat};
 use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Position, Result};
@@ -13,11 +13,10 @@ use rustc_hash::FxHashMap;
 
 use super::budget::{Reservation, weight};
 
+use crate::spec::GLOB_RULES;
+
 /// By how many paths one walk may reach a folder. Without a bound, links could multiply the paths without end.
 const WAYS_MAX: usize = 64;
-/// As in the shell, `*` does not match a leading dot.
-const MATCHING: MatchOptions =
-    MatchOptions { case_sensitive: true, require_literal_separator: true, require_literal_leading_dot: true };
 
 /// What planning needs of a [`Stat`].
 #[derive(Clone, Copy)]
@@ -77,7 +76,7 @@ impl Walk<'_> {
                     folders.extend(children.into_iter().filter(|(_, child)| child.is_folder));
                     matches.push((folder, node));
                 } else if part.contains(['*', '?', '[']) {
-                    matches.extend(self.children(&folder, |name| pattern.matches_with(name, MATCHING)).await?);
+                    matches.extend(self.children(&folder, |name| pattern.matches_with(name, GLOB_RULES)).await?);
                 } else {
                     let path = folder.join(part)?;
                     matches.extend(self.find(&path).await?.map(|node| (path, node)));

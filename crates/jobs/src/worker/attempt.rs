@@ -21,13 +21,15 @@ use pactfs_types::{ErrorKind, FsPath, TaskLabel};
 use parking_lot::Mutex;
 use tokio::sync::SemaphorePermit;
 
-use super::launch::Launch;
+use super::launch::{Launch, withhold};
 use super::meter::{Excess, Limits};
+use super::outputs::Outputs;
 use super::premises::AttemptFolder;
 use super::setback::{Fallible, Setback};
 use super::streams::{Feed, SplitSource, StderrTail, on_thread, store_all, wide_pipe};
 use super::timeout::Timeout;
 use super::warden::{Exit, Sighting};
+use super::working_folder::WorkingFolder;
 use super::{LocalJob, Shop, shell};
 use crate::job::Win;
 use crate::protocol::{Assignment, Ending, Input, Progress, Recomputation, Usage, Verdict};
@@ -67,8 +69,12 @@ struct Ran {
     used_txn: bool,
     input_bytes: u64,
     printed: Printed,
+    /// Of its `outputs`, once they are stored.
+    output_bytes: u64,
+    /// For the commit to include.
+    last_ops: Vec<Op>,
     /// Lasts as long as the attempt.
-    _folder: AttemptFolder,
+    folder: AttemptFolder,
 }
 
 /// What an attempt's last command printed.
@@ -122,6 +128,7 @@ impl Attempt {
             }
             Err(Setback::Conflicted(why)) => Verdict::Conflicted(brief(why)),
             Err(Setback::Failed(why)) => Verdict::Failed(brief(why)),
+            Err(Setback::Clashed(why)) => Verdict::Clashed(brief(why)),
             Err(Setback::OutOfMemory(why)) => Verdict::OutOfMemory(brief(why)),
         };
         // A loser may well fail, on finding the winner's files where it meant to put its own.
@@ -147,7 +154,44 @@ impl Attempt {
             return Ok(Verdict::Beaten(win));
         }
         let ran = self.run_task(self.assignment.attempt.number).await?;
-        self.commit(ran).await.map(Verdict::Committed)
+        let has_outputs = Stage::ALL.into_iter().any(|stage| !self.job.job.spec.outputs(stage).is_empty());
+        let won = if has_outputs { self.commit_with_outputs(ran).await } else { self.commit(ran).await };
+        won.map(Verdict::Committed)
+    }
+
+    async fn commit_with_outputs(&self, mut ran: Ran) -> Fallible<Win> {
+        let (attempt, host) = (self.assignment.attempt, &self.shop.host);
+        let mut outputs = Outputs::new(&self.job.client, attempt.job, self.task_name());
+        if matches!(&ran.printed, Printed::Part(staged) if staged.bytes > 0) {
+            outputs.include(attempt.job.part(attempt.task.index));
+        }
+        ran.last_ops.push(outputs.signature(&ran.txn));
+        let wanted = self.job.job.spec.outputs(attempt.task.stage).to_vec();
+        let committed = async {
+            if !wanted.is_empty() {
+                let (path, account) = (ran.folder.folder.path.clone(), ran.folder.account);
+                let find = move || WorkingFolder::open(&path, account).and_then(|it| Ok((it.find(&wanted)?, it)));
+                let ((entries, folder), bytes_max) =
+                    (host.blocking(find).await?, self.shop.premises.limits.scratch_bytes);
+                ran.output_bytes = outputs.store(host, &ran.txn, folder, entries, bytes_max).await?;
+                ran.used_txn = true;
+            }
+            self.commit(ran).await
+        };
+        match committed.await {
+            Err(setback) => Err(outputs.explain(setback).await),
+            won => won,
+        }
+    }
+
+    fn task_name(&self) -> String {
+        let task = self.assignment.attempt.task;
+        let input = match &self.assignment.input {
+            Input::File { path, .. } => format!(" ({:.200})", path.as_str()),
+            Input::Line { line, .. } => format!(" ({:.200})", String::from_utf8_lossy(line)),
+            Input::Nothing | Input::Shuffle(_) => String::new(),
+        };
+        format!("{} task {}{input}", task.stage, task.index)
     }
 
     async fn run_task(&self, number: u32) -> Fallible<Ran> {
@@ -173,7 +217,7 @@ impl Attempt {
         drop(slot);
         let (used_txn, (input_bytes, printed)) = (sharing.close(), ran?);
         self.report(Progress::Committing);
-        Ok(Ran { txn, used_txn, input_bytes, printed, _folder: folder })
+        Ok(Ran { txn, used_txn, input_bytes, printed, output_bytes: 0, last_ops: Vec::new(), folder })
     }
 
     async fn begin(&self) -> Fallible<Transaction> {
@@ -327,6 +371,10 @@ impl Attempt {
             set("HOME", folder.into());
             set("TMPDIR", folder.into());
         }
+        for (name, value) in &self.job.job.spec.env {
+            let value = if name == "PATH" { premises.path_before(value) } else { value.into() };
+            set(&if program.mount { withhold(name) } else { name.clone() }, value);
+        }
         let mut words: Vec<OsString> = Vec::new();
         if let Some(mount) = setting.folder.mount.as_ref().filter(|_| program.mount) {
             words.extend([premises.pactfs.path.clone().into(), "run".into(), "--mount".into()]);
@@ -358,7 +406,10 @@ impl Attempt {
         }
     }
 
-    async fn commit(&self, Ran { txn, used_txn, input_bytes, printed, _folder }: Ran) -> Fallible<Win> {
+    async fn commit(
+        &self,
+        Ran { txn, used_txn, input_bytes, printed, output_bytes, last_ops, folder: _folder }: Ran,
+    ) -> Fallible<Win> {
         let create = |path| Op::Create { path, if_exists: IfExists::Refuse, mode: None };
         let write =
             |path: &FsPath, staged: Staged| (staged.bytes > 0).then(|| staged.write_op(path, WriteAt::Offset(0)));
@@ -393,6 +444,8 @@ impl Attempt {
             }
             win.provisional = !used_txn && !holders.is_empty();
         }
+        win.output_bytes += if win.run.is_none() { output_bytes } else { 0 };
+        step.extend(last_ops);
         step.push(Op::WriteNote { path: win_path, note: win.to_note() });
         let (job_id, job) = (attempt.job.to_string(), self.job.job.spec.name.clone());
         step.push(Op::Label(TaskLabel { job_id, job, task: format!("{} {}", attempt.task.stage, attempt.task.index) }));

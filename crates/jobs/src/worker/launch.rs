@@ -13,6 +13,9 @@ use super::cgroup::Cgroup;
 use super::meter::Limits;
 use super::shell;
 
+/// A job's `env` is for its command and not for a wrapper, which gets those variables under names with this prefix.
+const WITHHELD: &str = "PACTFS_ENV_";
+
 /// All that a worker ever sends to a warden. It comes with three descriptors: stdin, stdout and stderr.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Launch {
@@ -37,6 +40,19 @@ pub(super) struct Account {
     pub id: u32,
     /// For all of its tasks together. The kernel enforces it, and so stops a fork bomb sooner than a warden could.
     pub processes_max: u64,
+}
+
+pub(super) fn withhold(variable: &str) -> String {
+    format!("{WITHHELD}{variable}")
+}
+
+/// For a wrapper to call on the task's command, which then gets its job's `env`.
+pub fn restore_withheld(command: &mut Command) {
+    for (name, value) in std::env::vars_os() {
+        if let Some(own_name) = name.to_str().and_then(|name| name.strip_prefix(WITHHELD)) {
+            command.env(own_name, value).env_remove(&name);
+        }
+    }
 }
 
 impl Launch {

@@ -6,6 +6,7 @@
 //! | file | owns |
 //! |---|---|
 //! | `attempt`, with `streams`, `timeout` and `setback` | one attempt, from its input to its commit |
+//! | `outputs`, with `working_folder` | the files that a task leaves for its job's output |
 //! | `heartbeat` | showing that it lives, however busy it is |
 //! | `holdings` | what the scheduler must be told |
 //! | `premises`, with `program` and `trees` | local folders, and the accounts that keep users apart |
@@ -20,6 +21,7 @@ mod heartbeat;
 mod holdings;
 mod launch;
 mod meter;
+mod outputs;
 mod premises;
 mod process;
 mod procfs;
@@ -31,6 +33,7 @@ mod streams;
 mod timeout;
 mod trees;
 mod warden;
+mod working_folder;
 
 use std::io;
 use std::ops::Range;
@@ -55,6 +58,7 @@ use attempt::Attempt;
 pub use descendants::Descendants;
 pub use heartbeat::HeartbeatSide;
 use holdings::Holdings;
+pub use launch::restore_withheld;
 use premises::{JobFolder, Premises};
 use process::Wardens;
 use setback::Fallible;

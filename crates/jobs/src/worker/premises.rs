@@ -62,6 +62,7 @@ pub(super) struct JobFolder {
 
 pub(super) struct AttemptFolder {
     pub folder: Scratch,
+    pub account: Option<u32>,
     pub socket: PathBuf,
     /// Outside the working folder, where a task's `rm -r *` would find it.
     pub mount: Option<Scratch>,
@@ -114,6 +115,11 @@ impl Premises {
             accounts,
             job_folders_made: AtomicU64::new(0),
         })
+    }
+
+    /// A job may set its own `PATH`, but its tasks must still find our `pactfs` first.
+    pub fn path_before(&self, jobs_path: &str) -> OsString {
+        [self.folder.join("bin").as_os_str(), jobs_path.as_ref()].join(":".as_ref())
     }
 
     pub fn account(&self, id: u32) -> Account {
@@ -213,7 +219,7 @@ impl JobFolder {
             let mut given = subfolders.iter().chain(mount.iter().chain([&folder]).map(|scratch| &scratch.path));
             given.try_for_each(|path| chown(path, self.account, self.account))?;
         }
-        Ok(AttemptFolder { socket: beside("txn"), folder, mount })
+        Ok(AttemptFolder { account: self.account, socket: beside("txn"), folder, mount })
     }
 }
 

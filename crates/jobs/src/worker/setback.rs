@@ -13,6 +13,8 @@ pub(super) type Fallible<T> = Result<T, Setback>;
 pub(super) enum Setback {
     Failed(String),
     OutOfMemory(String),
+    /// With another task's outputs.
+    Clashed(String),
     Conflicted(String),
     CutShort(String),
     Interrupted(String),

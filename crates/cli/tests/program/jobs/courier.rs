@@ -72,8 +72,9 @@ fn a_courier_with_no_transaction_dials_no_stranger() {
 
 #[test]
 fn a_courier_that_is_killed_before_its_input_ends_stores_nothing() {
+    // Bash reports the killing on stderr, and not always at once.
     let script = "mkfifo pipe; pactfs put - /half < pipe & exec 3> pipe; seq 500000 >&3
-        { kill -9 $!; wait; } 2> /dev/null; exec 3>&-; pactfs stat /half > /dev/null 2>&1; echo $?";
+        exec 2> /dev/null; kill -9 $!; wait; exec 3>&-; pactfs stat /half > /dev/null 2>&1; echo $?";
     let rig = Rig::new(1, 1);
     assert_eq!(run(&rig, "killed", script), "1\n");
     assert!(!rig.exists("/half"));

@@ -10,6 +10,7 @@ mod inputs;
 mod limits;
 mod lost_runs;
 mod names;
+mod outputs;
 mod processes;
 mod resuming;
 mod rig;

@@ -66,7 +66,7 @@ impl Board {
                 Fate::interrupted(Interruption::Shuffle, "its input was lost")
             }
             Verdict::Beaten(_) | Verdict::Stopped => Fate::new(AttemptOutcome::Superseded, "another attempt won"),
-            Verdict::Failed(why) => Fate::new(AttemptOutcome::Failed, why),
+            Verdict::Failed(why) | Verdict::Clashed(why) => Fate::new(AttemptOutcome::Failed, why),
             Verdict::OutOfMemory(why) => Fate::out_of_memory(why),
             Verdict::Conflicted(why) => Fate::interrupted(Interruption::Conflict, why),
             Verdict::CutShort(why) => Fate::interrupted(Interruption::Filesystem, why),
@@ -89,6 +89,7 @@ impl Board {
                 }
             }
             Verdict::Beaten(win) => self.job(job).note_win(task, win),
+            Verdict::Clashed(why) => self.change_job(job, |job| job.fail_task(task, why)),
             Verdict::Mismatched(_) => self.change_job(job, |job| job.note_mismatch(task.index)),
             Verdict::CutShort(_) | Verdict::Interrupted(_) => {
                 let now = self.now.instant;
