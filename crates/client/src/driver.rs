@@ -426,7 +426,7 @@ impl Driver {
 impl State {
     fn grant_for_side_read(&self, range: &FileRange) -> Option<&Signed<Grant>> {
         let has_room = matches!(self.phase, Phase::Open) && self.queue.len() < UNSENT_STEPS_MAX;
-        self.grant.as_ref().filter(|_| has_room && self.untouched.allows(range))
+        self.grant.as_ref().filter(|grant| has_room && !grant.claim.hindsight && self.untouched.allows(range))
     }
 
     fn next_work(&mut self) -> Option<Work> {

@@ -132,15 +132,17 @@ impl Fd {
         }
     }
 
-    /// With its mode. It looks first, since merely opening a pipe or a device has effects.
-    pub fn open_regular(path: &[u8]) -> Option<(Self, u32)> {
+    /// With its mode and time, as five words. It looks first, since merely opening a pipe or a device has effects.
+    pub fn open_regular(path: &[u8]) -> Option<(Self, [[u8; 4]; 5])> {
         let path = path.last().filter(|last| **last == 0).map(|_| path.as_ptr() as usize)?;
         let mut status = MaybeUninit::<[u32; 36]>::uninit();
-        // SAFETY: the path ends in a zero, and `status` is as large as a `stat`, whose seventh word is the mode.
+        // SAFETY: the path ends in a zero, and `status` is as large as a `stat`, which the call fills.
         unsafe {
             call(STAT, [path, status.as_mut_ptr() as usize, 0, 0]).ok()?;
-            let mode = Some(status.assume_init_ref()[6]).filter(|mode| mode & 0o170_000 == 0o100_000)?;
-            Some((Self(call(OPEN, [path, CLOEXEC, 0, 0]).ok()?), mode))
+            let status = status.assume_init_ref();
+            let mode = Some(status[6]).filter(|mode| mode & 0o170_000 == 0o100_000)?;
+            let kept = [mode, status[22], status[23], status[24], status[25]];
+            Some((Self(call(OPEN, [path, CLOEXEC, 0, 0]).ok()?), kept.map(u32::to_le_bytes)))
         }
     }
 

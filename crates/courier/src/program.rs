@@ -81,9 +81,9 @@ fn follow_orders(owner: &Fd, buffer: &mut Buffer) -> End {
 }
 
 /// A file can be read twice, so whatever goes wrong is left for the whole program to meet again and explain.
-fn send_file(owner: &Fd, opened: Option<(Fd, u32)>, buffer: &mut Buffer) -> Option<()> {
-    let (file, mode) = opened?;
-    send(owner, wire::OPENED, &mode.to_le_bytes())?;
+fn send_file(owner: &Fd, opened: Option<(Fd, [[u8; 4]; 5])>, buffer: &mut Buffer) -> Option<()> {
+    let (file, status) = opened?;
+    send(owner, wire::OPENED, status.as_flattened())?;
     send_input(owner, &file, buffer).ok()
 }
 

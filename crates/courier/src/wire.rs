@@ -26,7 +26,7 @@ pub const BLANK: [u8; 1024] = [b'?'; 1024];
 
 /// From the courier: its arguments, each ending in a zero. No other participant's first word is like this one.
 pub const ARGUMENTS: u32 = u32::from_le_bytes(*b"cour");
-/// From the courier: a regular file is open, and the body is its mode.
+/// From the courier: a regular file is open, and the body is its mode, and its time in seconds and nanoseconds.
 pub const OPENED: u32 = 1;
 /// From the courier: some of what it was to send. An empty body is the end; without one, the input was cut short.
 pub const INPUT: u32 = 2;

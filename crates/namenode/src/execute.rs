@@ -17,10 +17,9 @@ use tokio::sync::OwnedMutexGuard;
 
 use crate::coordinator::{Coordinator, expired, forgotten};
 use crate::ledger;
-use crate::pins::Pin;
 use crate::pipeline::Place;
 use crate::sessions::{Granted, OpenTxn, Session};
-use crate::steps::{answer_bytes, check_count, is_brief, run_all};
+use crate::steps::{Ran, Reading, answer_bytes, check_count, may_be_brief, run_briefly};
 use crate::turns::{HeldBack, Losses, Turn};
 
 /// How often a transaction that we may run again loses before it runs alone, where it cannot.
@@ -96,7 +95,7 @@ impl Coordinator {
             // Better refused now than after its steps have run, when a repeat could not be told from a new request.
             self.check_writable()?;
         }
-        let is_whole = request.commit && matches!(request.start, Start::Fresh) && is_brief(&request.steps);
+        let is_whole = request.commit && matches!(request.start, Start::Fresh) && may_be_brief(&request.steps);
         let place = if is_whole { Some(self.pipeline.place().await) } else { None };
         let (open, unseen) = match self.find_or_begin(&session, request.txn, &request.start) {
             Ok(found) => found,
@@ -130,13 +129,13 @@ impl Coordinator {
             let (user, most) = (&session.user.name, self.config.user_transactions_max);
             return Err(Error::unavailable(format!("{user} has {most} transactions open, the most allowed; end some")));
         }
-        let snapshot = self.grant(txn, self.pin(name)?, name.is_some());
+        let snapshot = self.grant(txn, self.pin(name, &session.user)?, name.is_some());
         let open = (!self.has_outcome(txn)).then(|| session.begin(snapshot, self.host.now())).flatten();
         open.map(|open| (open, name.is_none())).ok_or_else(|| expired(txn))
     }
 
-    fn grant(&self, txn: TxnId, pin: Pin, read_only: bool) -> Granted {
-        Granted { grant: self.config.key.sign(Grant { txn, snapshot: pin.position(), read_only }), pin }
+    fn grant(&self, txn: TxnId, Reading { pin, hindsight }: Reading, read_only: bool) -> Granted {
+        Granted { grant: self.config.key.sign(Grant { txn, snapshot: pin.position(), read_only, hindsight }), pin }
     }
 
     async fn continue_with(
@@ -144,7 +143,7 @@ impl Coordinator {
         open: Arc<OpenTxn>,
         request: Execute,
         unseen: bool,
-        place: Option<Place>,
+        mut place: Option<Place>,
     ) -> Result<Executed, Refusal> {
         let mut progress = open.progress.clone().lock_owned().await;
         if request.number != progress.next {
@@ -158,7 +157,7 @@ impl Coordinator {
             && unseen
         {
             progress.losses = self.turns.take_losses(TxnId { seq: lost_seq, ..open.id });
-            progress._turn = self.take_turn(open.id, &mut progress.losses).await?;
+            progress._turn = self.take_turn(&open, &mut progress.losses).await?;
             progress.transaction = Some(self.start_over(&open));
         }
         let grant = open.grant();
@@ -170,7 +169,8 @@ impl Coordinator {
         };
         progress.keep(open.id, request.receipts);
         let steps: Arc<[Step]> = request.steps.into();
-        let (transaction, results) = self.run_steps(transaction, steps.clone(), grant.claim.read_only).await;
+        let Ran { transaction, results, was_brief } =
+            self.run_steps(transaction, steps.clone(), grant.claim.read_only, &mut place).await;
         let held_bytes = transaction.bytes() + progress.receipts.len() * BLOCK_RECEIPTS_BYTES + answer_bytes(&results);
         if !open.hold(held_bytes, self.config.user_bytes_max) {
             drop((transaction, results));
@@ -181,7 +181,7 @@ impl Coordinator {
         progress.transaction = Some(transaction);
         // Even one that only read: were its commit acknowledged unrecorded, a successor would call it aborted.
         if request.commit {
-            return self.commit(open, progress, results, unseen.then_some(steps), place).await;
+            return self.commit(open, progress, results, unseen.then_some(steps), was_brief, place).await;
         }
 
         // Later requests read the same snapshot, which stays whole in our store for as long as we are not deposed.
@@ -200,17 +200,22 @@ impl Coordinator {
         mut progress: OwnedMutexGuard<Progress>,
         mut results: Vec<StepResult>,
         again: Option<Arc<[Step]>>,
+        mut was_brief: bool,
         mut place: Option<Place>,
     ) -> Result<Executed, Refusal> {
         let (asked, mut losses, mut waited) = (self.host.now(), 0, None);
         let verdict = loop {
             let (this, txn) = (self.clone(), open.clone());
-            let steps_alone = again.clone().filter(|steps| losses >= LOSSES_BEFORE_ALONE && is_brief(steps));
+            let steps_alone =
+                again.clone().filter(|_| was_brief && (LOSSES_BEFORE_ALONE..LOSSES_MAX).contains(&losses));
             let may_lose = again.is_some() && losses < LOSSES_MAX;
             let (alone, waited_before) = (steps_alone.is_some(), waited.take());
             let decide = move |draft: &mut Draft| {
                 if let Some(steps) = steps_alone {
-                    results = run_all(progress.transaction.insert(this.start_over(&txn)), &steps, false);
+                    results = run_briefly(progress.transaction.insert(this.start_over(&txn)), &steps, false);
+                    if results.len() < steps.len() {
+                        return (Verdict::Lost, progress, results);
+                    }
                 }
                 let transaction = progress.transaction.as_ref().filter(|_| waited_before.is_none());
                 let verdict = match transaction.and_then(|transaction| this.turns.hold_back(transaction)) {
@@ -232,7 +237,8 @@ impl Coordinator {
                 (Verdict::Lost, Some(steps)) => {
                     losses += 1;
                     let transaction;
-                    (transaction, results) = self.run_steps(self.start_over(&open), steps.clone(), false).await;
+                    Ran { transaction, results, was_brief } =
+                        self.run_steps(self.start_over(&open), steps.clone(), false, &mut None).await;
                     progress.transaction = Some(transaction);
                 }
                 (verdict, _) => break verdict,
@@ -267,7 +273,7 @@ impl Coordinator {
 
     /// Moves a transaction whose client has seen nothing to the newest snapshot.
     fn start_over(&self, open: &OpenTxn) -> Transaction {
-        *open.snapshot.lock() = self.grant(open.id, self.pins.newest(), false);
+        *open.snapshot.lock() = self.grant(open.id, Reading { pin: self.pins.newest(), hindsight: false }, false);
         self.new_transaction(open)
     }
 

@@ -25,6 +25,10 @@ impl Node {
         if !self.replica.is_member() {
             return Err(Refusal::Busy(format!("{} is not a member", self.name)));
         }
+        // Only the coordinator is sure to have the newest permissions.
+        if grant.hindsight {
+            return Ok(None);
+        }
         // Until the snapshot's batch is applied, a version that it superseded would still look current.
         if self.store.applied() < grant.snapshot {
             return Ok(None);

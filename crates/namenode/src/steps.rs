@@ -11,14 +11,30 @@ use pactfs_types::{Error, Identity, User};
 
 use crate::coordinator::{Coordinator, rights_of};
 use crate::pins::Pin;
+use crate::pipeline::Place;
 use crate::sessions::OpenTxn;
 
 /// More operations than this in a request are run where they delay no other caller.
 const INLINE_OPS_MAX: usize = 256;
+/// And so is the rest of a request that has looked up about this many rows, which takes a few milliseconds.
+const INLINE_ROWS_MAX: usize = 8192;
 /// Past this many bytes of answers a request's steps read no more. With the step that passes it, they fit in a frame.
 const ANSWER_BYTES_MAX: usize = 24 << 20;
 const STEPS_MAX: usize = 1 << 16;
 const STEP_READS_MAX: usize = 4096;
+
+/// A snapshot, as one user may read it.
+pub(crate) struct Reading {
+    pub pin: Pin,
+    /// See [`Transaction::with_hindsight`].
+    pub hindsight: bool,
+}
+
+pub(crate) struct Ran {
+    pub transaction: Transaction,
+    pub results: Vec<StepResult>,
+    pub was_brief: bool,
+}
 
 impl Coordinator {
     pub(crate) async fn query(
@@ -30,15 +46,17 @@ impl Coordinator {
     ) -> Result<Response, Refusal> {
         let user = rights_of(peer, as_user)?;
         check_count(&steps)?;
-        let pin = self.pin(at.as_deref());
+        let pin = self.pin(at.as_deref(), &user);
         let confirming = self.leadership.confirm();
         let has_small_answer = matches!(&steps[..], [step] if matches!(step[..], [Op::Stat { .. }]));
         let running = async {
-            let pin = pin?;
-            let transaction = || Transaction::for_query(Arc::new(user), pin.snapshot.clone());
-            Ok::<_, Error>(match is_brief(&steps) {
-                true => run_all(&mut transaction(), &steps, true),
-                false => Box::pin(self.run_steps(transaction(), steps.into(), true)).await.1,
+            let Reading { pin, hindsight } = pin?;
+            let mut transaction =
+                Transaction::for_query(Arc::new(user), pin.snapshot.clone()).with_hindsight(hindsight);
+            let results = run_briefly(&mut transaction, &steps, true);
+            Ok::<_, Error>(match results.len() == steps.len() {
+                true => results,
+                false => Box::pin(self.run_rest(transaction, steps.into(), true, results)).await.results,
             })
         };
         // Others run afterwards, so that requests which wait to be confirmed hold no large answers meanwhile.
@@ -54,35 +72,60 @@ impl Coordinator {
         Ok(Response::Results(results))
     }
 
-    /// Pins a named snapshot, or else the newest.
-    pub(crate) fn pin(&self, name: Option<&str>) -> Result<Pin, Error> {
+    /// Pins a named snapshot for `user`, or else the newest.
+    pub(crate) fn pin(&self, name: Option<&str>, user: &User) -> Result<Reading, Error> {
         let newest = self.pins.newest();
-        let Some(name) = name else { return Ok(newest) };
-        let named = newest.snapshot.view().named_pin(name);
+        let Some(name) = name else { return Ok(Reading { pin: newest, hindsight: false }) };
+        let missing =
+            || Error::not_found(format!("there is no snapshot named {name:?}; `pactfs snapshot list` shows them"));
+        let named = newest.snapshot.view().named_pin(name).ok_or_else(missing)?;
+        if let Some(submitter) = named.only_for.as_ref().filter(|&submitter| *submitter != user.name && !user.superuser)
+        {
+            return Err(Error::denied(format!(
+                "snapshot {name} holds the input of a job, and is only for {submitter}"
+            )));
+        }
         // If it is no longer pinned, it has just been deleted.
-        named.and_then(|named| self.pins.share(named.position)).ok_or_else(|| {
-            Error::not_found(format!("there is no snapshot named {name:?}; `pactfs snapshot list` shows them"))
-        })
+        let pin = self.pins.share(named.position).ok_or_else(missing)?;
+        Ok(Reading { pin, hindsight: named.only_for.is_none() && !user.superuser })
     }
 
     pub(crate) fn new_transaction(&self, open: &OpenTxn) -> Transaction {
-        let snapshot = open.snapshot.lock().pin.snapshot.clone();
-        Transaction::new(open.id, open.session.user.clone(), snapshot, self.host.wall_clock().as_nanos() as i64)
+        let (granted, now_ns) = (open.snapshot.lock(), self.host.wall_clock().as_nanos() as i64);
+        Transaction::new(open.id, open.session.user.clone(), granted.pin.snapshot.clone(), now_ns)
+            .with_hindsight(granted.grant.claim.hindsight)
     }
 
+    /// Steps that turn out to be long give up their `place` in the pipeline.
     pub(crate) async fn run_steps(
         &self,
         mut transaction: Transaction,
         steps: Arc<[Step]>,
         read_only: bool,
-    ) -> (Transaction, Vec<StepResult>) {
-        let brief = is_brief(&steps);
-        let _admitted = if brief { None } else { Some(self.sessions.admit_long_request(transaction.user()).await) };
+        place: &mut Option<Place>,
+    ) -> Ran {
+        let results = run_briefly(&mut transaction, &steps, read_only);
+        if results.len() == steps.len() {
+            return Ran { transaction, results, was_brief: true };
+        }
+        *place = None;
+        self.run_rest(transaction, steps, read_only, results).await
+    }
+
+    /// Runs the steps that have no result yet, on a thread of their own.
+    async fn run_rest(
+        &self,
+        mut transaction: Transaction,
+        steps: Arc<[Step]>,
+        read_only: bool,
+        mut results: Vec<StepResult>,
+    ) -> Ran {
+        let _admitted = self.sessions.admit_long_request(transaction.user()).await;
         let run = move || {
-            let results = run_all(&mut transaction, &steps, read_only);
-            (transaction, results)
+            run_within(usize::MAX, &mut transaction, &steps, read_only, &mut results);
+            Ran { transaction, results, was_brief: false }
         };
-        if brief { run() } else { self.host.blocking(run).await }
+        self.host.blocking(run).await
     }
 
     /// Lets `peer` read the bytes that `results` locate.
@@ -113,29 +156,46 @@ pub(crate) fn check_count(steps: &[Step]) -> Result<(), Error> {
     }
 }
 
-pub(crate) fn is_brief(steps: &[Step]) -> bool {
+/// Only running them tells for sure, since one operation may follow long links or look through a tree.
+pub(crate) fn may_be_brief(steps: &[Step]) -> bool {
     let is_long = |op: &Op| matches!(op, Op::Clone { .. } | Op::List { limit: 1025.., .. });
     steps.iter().map(Vec::len).sum::<usize>() <= INLINE_OPS_MAX && !steps.iter().flatten().any(is_long)
 }
 
-/// What is refused here depends only on the steps and the snapshot, so a replay refuses the same.
-pub(crate) fn run_all(transaction: &mut Transaction, steps: &[Step], read_only: bool) -> Vec<StepResult> {
-    let mut answered_bytes = 0;
+/// Runs as many of `steps` as can be run where others wait, and returns the results of those.
+pub(crate) fn run_briefly(transaction: &mut Transaction, steps: &[Step], read_only: bool) -> Vec<StepResult> {
+    let mut results = Vec::new();
+    if may_be_brief(steps) {
+        run_within(INLINE_ROWS_MAX, transaction, steps, read_only, &mut results);
+    }
+    results
+}
+
+/// Runs the steps after those that have `results`, for as long as `budget` lasts. What is refused here depends only on
+/// the steps and the snapshot, so a replay refuses the same.
+fn run_within(
+    mut budget: usize,
+    transaction: &mut Transaction,
+    steps: &[Step],
+    read_only: bool,
+    results: &mut Vec<StepResult>,
+) {
+    let mut answered_bytes = answer_bytes(results);
     let run = |step: &Step| {
         let reads = step.iter().filter(|op| op.only_reads()).count();
         if read_only && reads < step.len() {
-            return Err(Error::invalid("a snapshot cannot be changed; use a transaction of its own"));
+            return Some(Err(Error::invalid("a snapshot cannot be changed; use a transaction of its own")));
         }
         // A side read has been answered already, and to refuse its record would cost the transaction.
         let wants_answer = reads > 0 && !matches!(step[..], [Op::HasRead { .. }]);
         if reads > STEP_READS_MAX || (wants_answer && answered_bytes > ANSWER_BYTES_MAX) {
-            return Err(Error::invalid("one request asks for too much; ask for less at a time"));
+            return Some(Err(Error::invalid("one request asks for too much; ask for less at a time")));
         }
-        let result = transaction.run(step);
+        let result = transaction.run_within(step, &mut budget)?;
         answered_bytes += answer_bytes(std::slice::from_ref(&result));
-        result
+        Some(result)
     };
-    steps.iter().map(run).collect()
+    results.extend(steps[results.len()..].iter().map_while(run));
 }
 
 /// Roughly what `results` take on the wire.

@@ -6,34 +6,45 @@
 //!
 //! That is waiting for a client, so it is bounded: a turn lasts [`Config::turn_max`](crate::Config::turn_max) at most,
 //! the commits that it held back go before the next, and rows rest for as long again after one that ran out.
+//!
+//! Anybody can lose on purpose. So a turn holds back other users only on rows that its holder could write anyway, and
+//! turns on one user's files never queue behind those on another's.
+//!
 //! Validation knows nothing of turns, so no answer depends on them. They are forgotten at a failover.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use futures::channel::oneshot;
 use pactfs_namespace::{Contested, Draft, Transaction};
 use pactfs_replica::Deposed;
-use pactfs_types::TxnId;
+use pactfs_types::{TxnId, User};
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tokio::sync::{Semaphore, watch};
 
 use crate::coordinator::Coordinator;
+use crate::sessions::OpenTxn;
 
 const LOSSES_BEFORE_TURN: u32 = 3;
 /// The most rows that one turn reserves.
 const ROWS_MAX: usize = 16;
 /// How many recent losers are remembered.
 const LOSERS_MAX: usize = 16_384;
-/// Those who want the same rows share a queue. Each queue has one turn at a time, which every commit must look at.
+/// For the rows of each owner. Those who want the same rows share a queue, which has one turn at a time.
 const QUEUES: usize = 16;
+/// Every commit must look at them all.
+const TURNS_MAX: usize = 4 * QUEUES;
+
+type Queue = Arc<tokio::sync::Mutex<()>>;
+/// Each with its owner, if the loser may write it too.
+type Rows = BTreeMap<Contested, Option<String>>;
 
 #[derive(Default)]
 pub(crate) struct Turns {
     losers: Mutex<Losers>,
-    queues: [Arc<tokio::sync::Mutex<()>>; QUEUES],
+    queues: Mutex<FxHashMap<String, [Queue; QUEUES]>>,
     reservations: Mutex<Vec<Reservation>>,
 }
 
@@ -41,7 +52,7 @@ pub(crate) struct Turns {
 #[derive(Clone, Default)]
 pub(crate) struct Losses {
     count: u32,
-    rows: BTreeSet<Contested>,
+    rows: Rows,
 }
 
 #[derive(Default)]
@@ -52,7 +63,8 @@ struct Losers {
 
 struct Reservation {
     holder: TxnId,
-    rows: BTreeSet<Contested>,
+    user: Arc<User>,
+    rows: Rows,
     /// Has no permits, and is closed when the turn ends, which wakes its waiters in the order that they came.
     barrier: Arc<Semaphore>,
     /// Has a receiver for each [`HeldBack`].
@@ -79,12 +91,12 @@ impl HeldBack {
 impl Turns {
     /// Remembers that `txn`, which came after `earlier` losses, has lost again.
     pub fn note_loss(&self, txn: TxnId, earlier: &Losses, transaction: &Transaction, draft: &Draft) {
-        let rows = transaction
-            .contested(draft, ROWS_MAX)
-            .into_iter()
-            .chain(earlier.rows.iter().cloned())
-            .take(ROWS_MAX)
-            .collect();
+        let with_owner = |row| {
+            let owner = transaction.owner_if_writable(&row, draft);
+            (row, owner)
+        };
+        let rows = transaction.contested(draft, ROWS_MAX).into_iter().map(with_owner);
+        let rows = rows.chain(earlier.rows.clone()).take(ROWS_MAX).collect();
         let Losers { losses, oldest_first } = &mut *self.losers.lock();
         if oldest_first.len() == LOSERS_MAX {
             losses.remove(&oldest_first.pop_front().expect("it is full"));
@@ -104,8 +116,26 @@ impl Turns {
         if reservations.iter().any(|reserved| reserved.holder == transaction.id()) {
             return None;
         }
-        let spoilt = reservations.iter().find(|reserved| reserved.rows.iter().any(|row| transaction.changes(row)))?;
+        let spoilt = reservations.iter().find(|reserved| {
+            let is_own = reserved.user.name == transaction.user().name;
+            reserved.rows.iter().any(|(row, owner)| (is_own || owner.is_some()) && transaction.changes(row))
+        })?;
         Some(HeldBack { barrier: spoilt.barrier.clone(), _place: spoilt.places.subscribe() })
+    }
+
+    /// False if there are too many turns already.
+    fn reserve(&self, reservation: Reservation) -> bool {
+        let mut reservations = self.reservations.lock();
+        let has_room = reservations.len() < TURNS_MAX;
+        reservations.extend(has_room.then_some(reservation));
+        has_room
+    }
+
+    fn queue_for(&self, rows: &Rows, user: &User) -> Option<Queue> {
+        let (row, owner) = rows.iter().min_by_key(|(_, owner)| owner.is_none())?;
+        let mut queues = self.queues.lock();
+        let queues = queues.entry(owner.as_ref().unwrap_or(&user.name).clone()).or_default();
+        Some(queues[FxBuildHasher.hash_one(row) as usize % QUEUES].clone())
     }
 }
 
@@ -114,25 +144,20 @@ impl Coordinator {
     /// this returns has the last change that the reserved rows will get during it.
     pub(crate) async fn take_turn(
         self: &Arc<Self>,
-        holder: TxnId,
+        holder: &OpenTxn,
         losses: &mut Losses,
     ) -> Result<Option<Turn>, Deposed> {
-        let Some(first_row) = losses.rows.first().filter(|_| losses.count >= LOSSES_BEFORE_TURN) else {
+        let (holder, user, turn_max) = (holder.id, holder.session.user.clone(), self.config.turn_max);
+        let queue = (losses.count >= LOSSES_BEFORE_TURN).then(|| self.turns.queue_for(&losses.rows, &user));
+        let Some(queue) = queue.flatten() else { return Ok(None) };
+        let Ok(head_of_queue) = self.host.timeout(turn_max, queue.lock_owned()).await else { return Ok(None) };
+        let (barrier, places, rows) = (Arc::new(Semaphore::new(0)), watch::Sender::new(()), losses.rows.clone());
+        let reservation = Reservation { holder, user, rows, barrier: barrier.clone(), places: places.clone() };
+        if !self.turns.reserve(reservation) {
             return Ok(None);
-        };
-        let (queue, turn_max) = (FxBuildHasher.hash_one(first_row) as usize % QUEUES, self.config.turn_max);
-        let Ok(head_of_queue) = self.host.timeout(turn_max, self.turns.queues[queue].clone().lock_owned()).await else {
-            return Ok(None);
-        };
+        }
         // Work that is too slow for a turn has to earn each one anew.
         losses.count = 0;
-        let (barrier, places, rows) = (Arc::new(Semaphore::new(0)), watch::Sender::new(()), losses.rows.clone());
-        self.turns.reservations.lock().push(Reservation {
-            holder,
-            rows,
-            barrier: barrier.clone(),
-            places: places.clone(),
-        });
 
         let (this, (held, ended)) = (self.clone(), oneshot::channel());
         self.host.detach(async move {

@@ -10,7 +10,7 @@ use pactfs_net::{Authority, CoordinatorLink, LinkError, TlsNetwork};
 use pactfs_store::Store;
 use pactfs_types::config::{Layout, NamenodeAddress, Roster};
 use pactfs_types::coordinator::{Execute, Executed, Outcome, Request, Response, Start};
-use pactfs_types::op::{Answer, Op, Step};
+use pactfs_types::op::{Answer, AttributeChange, Detail, Op, Step};
 use pactfs_types::ticket::Key;
 use pactfs_types::{ErrorKind, FsPath, Identity, Role, SessionId, TxnId, User};
 use tempfile::TempDir;
@@ -81,8 +81,13 @@ impl Session {
     }
 
     async fn begin(&self, seq: u64, step: Step, commit: bool) -> Result<Executed, ErrorKind> {
-        let (txn, steps) = (self.txn(seq), vec![step]);
-        let execute = Execute { txn, start: Start::Fresh, number: 0, steps, receipts: vec![], commit };
+        self.execute(seq, Start::Fresh, step, commit).await
+    }
+
+    /// Sends a transaction's first request or, with a grant, its second.
+    async fn execute(&self, seq: u64, start: Start, step: Step, commit: bool) -> Result<Executed, ErrorKind> {
+        let (txn, steps, number) = (self.txn(seq), vec![step], matches!(start, Start::Granted(_)).into());
+        let execute = Execute { txn, start, number, steps, receipts: vec![], commit };
         match self.ask(Request::Execute(execute)).await? {
             Response::Executed(executed) => Ok(executed),
             other => panic!("{other:?}"),
@@ -152,6 +157,60 @@ async fn transactions_that_keep_losing_on_a_hot_row_each_get_a_turn() {
     seen.retain(Option::is_some);
     let distinct = |nth: usize| matches!(&seen[nth], Some(Answer::Note(_))) && !seen[..nth].contains(&seen[nth]);
     assert!((0..seen.len()).all(distinct), "two read the same note, so one's write was lost");
+}
+
+/// A turn here would last ten minutes, which is longer than ada's request waits.
+#[tokio::test]
+async fn a_reader_earns_no_turn_over_those_who_may_write() {
+    let namenodes = Namenodes::start(|config| config.turn_max = Duration::from_secs(600));
+    let (ada, eve) = (namenodes.session(Role::User, "ada").await, namenodes.session(Role::User, "eve").await);
+    ada.begin(0, vec![mkdir("/results")], true).await.unwrap();
+    let list = Op::List { path: path("/results"), after: None, limit: 1, detail: Detail::Names };
+    for seq in 0..4u64 {
+        let start = seq.checked_sub(1).map_or(Start::Fresh, |lost_seq| Start::Retry { lost_seq });
+        let begun = eve.execute(seq, start, vec![list.clone(), mkdir("/eve")], false).await;
+        let Ok(Executed::Open { grant, .. }) = begun else { panic!("{begun:?}") };
+        ada.begin(seq + 1, vec![mkdir(&format!("/results/{seq}"))], true).await.unwrap();
+        assert_eq!(eve.execute(seq, Start::Granted(grant), vec![], true).await.unwrap_err(), ErrorKind::Conflict);
+    }
+}
+
+/// The first steps run where they arrive, and the rest on a thread of their own.
+#[tokio::test]
+async fn a_request_that_turns_out_long_runs_each_step_once() {
+    let namenodes = Namenodes::start(|_| ());
+    let eve = namenodes.session(Role::User, "eve").await;
+    let link = Op::Symlink { target: "d/../".repeat(800), path: path("/long") };
+    eve.begin(0, vec![mkdir("/d"), link], true).await.unwrap();
+    let steps = (0..20).map(|n| vec![mkdir(&format!("/d/{n}")), mkdir(&format!("/long/d/{n}/e"))]).collect();
+    let execute = Execute { txn: eve.txn(1), start: Start::Fresh, number: 0, steps, receipts: vec![], commit: true };
+    let answer = eve.ask(Request::Execute(execute)).await;
+    assert!(matches!(answer, Ok(Response::Executed(Executed::Committed { .. }))), "{answer:?}");
+    eve.begin(2, vec![Op::Stat { path: path("/d/19/e"), follow: false }], true).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_closed_file_is_kept_from_snapshots_and_pins_but_not_from_a_running_job() {
+    let namenodes = Namenodes::start(|_| ());
+    let session = async |role, name| namenodes.session(role, name).await;
+    let (ada, bob, eve) =
+        (session(Role::User, "ada").await, session(Role::User, "bob").await, session(Role::User, "eve").await);
+    let pin = |name: &str| vec![Op::PinInput { name: name.into(), user: "bob".into() }];
+    ada.begin(0, vec![mkdir("/d")], true).await.unwrap();
+    bob.begin(0, vec![Op::CreateSnapshot { name: "named".into() }], true).await.unwrap();
+    assert_eq!(bob.begin(1, pin("own"), true).await.unwrap_err(), ErrorKind::Denied);
+    session(Role::Scheduler, "s").await.begin(0, pin("job"), true).await.unwrap();
+    let change = AttributeChange { mode: Some(0o700), ..AttributeChange::default() };
+    ada.begin(1, vec![Op::SetAttributes { path: path("/d"), change }], true).await.unwrap();
+
+    let list = vec![Op::List { path: path("/d"), after: None, limit: 1, detail: Detail::Names }];
+    let cases = [(&bob, "named", false), (&ada, "named", true), (&bob, "job", true), (&eve, "job", false)];
+    for (seq, (reader, at, allowed)) in (2..).zip(cases) {
+        let asked = reader.ask(Request::Query { as_user: None, at: Some(at.into()), steps: vec![list.clone()] }).await;
+        assert_eq!(matches!(asked, Ok(Response::Results(results)) if results[0].is_ok()), allowed, "{seq}");
+        let begun = reader.execute(seq, Start::Named(at.into()), list.clone(), false).await;
+        assert_eq!(matches!(begun, Ok(Executed::Open { results, .. }) if results[0].is_ok()), allowed, "{seq}");
+    }
 }
 
 /// With one place, each takes its snapshot only after the one before it is decided.

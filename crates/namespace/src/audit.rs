@@ -57,6 +57,7 @@ pub fn recount(store: &Store) -> Result<(), String> {
     let view = View::newest(store);
     let mut totals = Counters { named_pins: view.named_pins().count() as u64, ..Counters::default() };
     recount_inodes(view, &mut totals)?;
+    check_folders(view)?;
     recount_blocks(store, &mut totals)?;
     let Counters { chores_done, chores_queued, .. } = view.counters();
     agree("chores", rows_in(view, Table::Chore).count() as u64, chores_queued - chores_done)?;
@@ -90,10 +91,21 @@ fn recount_inodes(view: View<'_>, totals: &mut Counters) -> Result<(), String> {
         let inodes = rows_in(view, Table::Inode).filter(|key| !is_size_key(key)).map(|key| key.parts().take());
         agree("inodes", links.keys().copied().collect::<Vec<InodeId>>(), inodes.collect())?;
     }
-    for table in [Table::Entry, Table::Inode, Table::Extent, Table::Note, Table::Activity] {
+    for table in [Table::Entry, Table::Inode, Table::Extent, Table::Note, Table::Activity, Table::Removers] {
         for inode in rows_in(view, table).map(|key| key.parts().take()).filter(|&inode| inode != NAMED_PINS) {
             agree(&format!("{table:?} row's inode {inode} exists"), true, view.row(&Inode::key(inode)).is_some())?;
         }
+    }
+    Ok(())
+}
+
+fn check_folders(view: View<'_>) -> Result<(), String> {
+    for (key, entry) in view.scan::<Entry>(Key::new(Table::Entry).all()).filter(|(_, entry)| entry.kind == Kind::Dir) {
+        let (id, holder) = (entry.inode, key.parts().take());
+        let (removers, parent) = view.removers(id).ok_or_else(|| format!("folder {id} has no parent"))?;
+        agree(&format!("parent of {id}"), holder, parent)?;
+        let are_covered = view.removers(parent).is_none_or(|(above, _)| above.are_among(&removers));
+        agree(&format!("whoever may remove {parent} may remove {id}"), true, are_covered)?;
     }
     Ok(())
 }

@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::blocks::References;
 use crate::extents::{ExtentRow, StoredExtent};
+use crate::fates::Fate;
 use crate::key::{Key, Table};
+use crate::removers::Removers;
 use crate::rows::{Activity, Entry, Inode, note_key, size_key};
 use crate::sequencer::Draft;
 
@@ -30,6 +32,10 @@ pub(crate) enum Chore {
     Recopy {
         file: InodeId,
         offset: u64,
+    },
+    /// Drops the fates of what no named snapshot shows any more.
+    ForgetFates {
+        after: Option<InodeId>,
     },
 }
 
@@ -60,6 +66,7 @@ impl Draft {
                 Chore::DismantleFolder { folder, after } => self.dismantle_folder(folder, after.as_deref(), budget),
                 Chore::DismantleFile { file, offset } => self.dismantle_file(file, offset, budget),
                 Chore::Recopy { file, offset } => self.recopy(file, offset, budget),
+                Chore::ForgetFates { after } => self.forget_fates(after, budget),
             };
             // What is left goes to the back, so that one huge tree does not hold up everyone else's space.
             rest.into_iter().for_each(|rest| self.queue_chore(&rest));
@@ -83,7 +90,9 @@ impl Draft {
 
     fn dismantle_folder(&mut self, folder: InodeId, after: Option<&str>, budget: usize) -> (usize, Option<Chore>) {
         let entries: Vec<(Key, Entry)> = self.view().scan(Entry::after(folder, after)).take(budget).collect();
+        let fate = self.fate_of_contents(folder);
         for (key, entry) in &entries {
+            fate.iter().for_each(|fate| self.set(Fate::key(entry.inode), fate));
             self.remove(key.clone());
             self.authors.forget(key);
             match self.view().activity(entry.inode) {
@@ -94,6 +103,9 @@ impl Draft {
         let after = entries.get(budget - 1).map(|(last, _)| Entry::name(last).to_owned());
         if after.is_none() {
             self.remove_inode(folder);
+            if self.view().row(&Removers::key(folder)).is_some() {
+                self.remove(Removers::key(folder));
+            }
         }
         (entries.len(), after.is_some().then_some(Chore::DismantleFolder { folder, after }))
     }
@@ -110,6 +122,7 @@ impl Draft {
     }
 
     fn remove_inode(&mut self, inode: InodeId) {
+        self.seal_fate(inode);
         self.remove(Inode::key(inode));
         for key in [size_key(inode), note_key(inode), Activity::key(inode)] {
             if self.view().row(&key).is_some() {

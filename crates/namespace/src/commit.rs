@@ -12,6 +12,7 @@ use pactfs_types::{BlockId, Error, InodeId, Result, TxnId};
 use crate::blocks::{NewBlock, References};
 use crate::chores::Chore;
 use crate::extents::{ExtentRow, StoredExtent};
+use crate::fates::Fate;
 use crate::key::{Key, Table};
 use crate::rows::{Activity, Entry, Inode, add, size_key};
 use crate::sequencer::Draft;
@@ -19,10 +20,6 @@ use crate::transaction::{Content, Merge, Patch, Touch, Transaction};
 
 /// The most that one commit adds to [`Draft::bytes`]. A batch must be sealed while it has room for this much.
 pub const COMMIT_BYTES_MAX: usize = 24 << 20;
-/// The list of them is one answer, and every pin slows pruning.
-const NAMED_PINS_MAX: u64 = 20_000;
-/// Users cannot take the rest, since every job needs one.
-const USERS_NAMED_PINS_MAX: u64 = NAMED_PINS_MAX / 2;
 /// A file is queued for compaction each time it gains this many fragments.
 const FRAGMENTS_MAX: u32 = 32;
 /// The most extents that one commit may overwrite or truncate away. Every other commit waits for that work.
@@ -66,17 +63,20 @@ impl Draft {
             allowance -= change.replaced.len();
             files.insert(file, change);
         }
-        let named_pins = self.count_named_pins(transaction)?;
+        let pins = self.pin_changes(transaction)?;
+        let keeps_fates = !self.audience.is_empty() || !pins.made.is_empty();
 
-        if !self.change_within(COMMIT_BYTES_MAX, |draft| draft.apply(transaction, &merge, &files, &blocks)) {
+        let apply = |draft: &mut Self| {
+            draft.apply(transaction, &merge, &files, &blocks);
+            if keeps_fates {
+                transaction.fates(&merge).for_each(|(inode, fate)| draft.set(Fate::key(inode), &fate));
+            }
+        };
+        if !self.change_within(COMMIT_BYTES_MAX, apply) {
             return Err(Error::no_space(too_large(transaction.id())));
         }
         self.note_author(transaction, &merge);
-        if let Some(count) = named_pins {
-            self.counters.named_pins = count;
-            let changes = transaction.writes.rows.rows.range(Key::new(Table::NamedPin).all());
-            self.changed_named_pins.extend(changes.map(|(key, _)| key.parts().name().to_owned()));
-        }
+        self.note_pin_changes(pins);
         Ok(())
     }
 
@@ -88,8 +88,9 @@ impl Draft {
         blocks: &NewBlocks<'_>,
     ) {
         for (key, value) in transaction.rows(merge) {
-            self.write(key, value.clone());
+            self.write(key, value);
         }
+        transaction.regraded(merge).for_each(|(folder, before)| self.narrow_removers(folder, before));
         let mut references = References::default();
         for block in blocks.values() {
             references.admit(BlockId { txn: transaction.id(), index: block.index }, block);
@@ -168,19 +169,6 @@ impl Draft {
             }
         }
         Ok(())
-    }
-
-    /// How many there will be, if the transaction changes any.
-    fn count_named_pins(&self, transaction: &Transaction) -> Result<Option<u64>> {
-        let changes = transaction.writes.rows.rows.range(Key::new(Table::NamedPin).all());
-        let growth = changes.map(|(key, pin)| i64::from(pin.is_some()) - i64::from(self.view().row(key).is_some()));
-        let most = if transaction.user().superuser { NAMED_PINS_MAX } else { USERS_NAMED_PINS_MAX };
-        match growth.reduce(|sum, change| sum + change).map(|growth| add(self.counters.named_pins, growth)) {
-            Some(count) if count > most.max(self.counters.named_pins) => {
-                Err(Error::no_space(format!("there are {most} named snapshots already; delete some")))
-            }
-            count => Ok(count),
-        }
     }
 
     /// Returns how many fragments it made.

@@ -22,6 +22,8 @@ pub enum Table {
     Note = 5,
     /// (name): a named snapshot.
     NamedPin = 6,
+    /// (folder): who may remove all of its tree, if that is not simply whoever may empty it.
+    Removers = 7,
 
     /// The one row that says which filesystem this is. This table and those below keep no history.
     Filesystem = 16,
@@ -43,6 +45,8 @@ pub enum Table {
     Surplus = 24,
     /// (file): files that may be worth compacting.
     Fragmented = 25,
+    /// (inode): where it was moved or removed, for the readers of named snapshots.
+    Fate = 26,
 
     /// The namenode's: sessions that are open.
     Session = 64,

@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::key::{Key, Table};
 use crate::view::View;
 
+pub(crate) const SET_GROUP_ID: u16 = 0o2000;
+
 /// Stands for the list of named snapshots, so that reading it is validated as a folder's listing is.
 pub(crate) const NAMED_PINS: InodeId = InodeId { index: 1, ..InodeId::ROOT };
 
@@ -51,6 +53,8 @@ pub(crate) struct Inode {
     pub copies: u8,
     pub target: Option<String>,
     pub created_ns: i64,
+    /// Of a folder other than the root: the folder that holds it, or held it last.
+    pub parent: Option<InodeId>,
 }
 
 impl Inode {
@@ -60,7 +64,11 @@ impl Inode {
 
     /// Whether what is made in this folder inherits the same as in `other`.
     pub fn bequeaths_as(&self, other: &Self) -> bool {
-        self.copies == other.copies
+        (self.copies, self.group_passed_on()) == (other.copies, other.group_passed_on())
+    }
+
+    pub fn group_passed_on(&self) -> Option<&str> {
+        (self.mode & SET_GROUP_ID != 0).then_some(&self.group)
     }
 }
 

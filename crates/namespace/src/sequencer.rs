@@ -16,6 +16,7 @@ use serde::Serialize;
 
 use crate::authors::Authors;
 use crate::extent_cache::ExtentCache;
+use crate::fates::Audience;
 use crate::key::{Key, Table};
 use crate::latest::{Lookout, RecentWrites};
 use crate::rows::{Counters, Inode};
@@ -36,6 +37,7 @@ impl Sequencer {
     pub fn new(store: Store) -> Self {
         let applied = store.applied();
         let counters = View::newest(&store).counters();
+        let audience = Audience::of(View::newest(&store));
         let draft = Draft {
             store,
             layers: vec![Layer::new(applied.next())],
@@ -45,6 +47,7 @@ impl Sequencer {
             recent: RecentWrites::new(applied),
             authors: Authors::default(),
             extent_cache: RefCell::default(),
+            audience,
             counters,
             now_ns: 0,
             changed_named_pins: BTreeSet::new(),
@@ -116,6 +119,7 @@ pub struct Draft {
     pub(crate) recent: RecentWrites,
     pub(crate) authors: Authors,
     pub(crate) extent_cache: RefCell<ExtentCache>,
+    pub(crate) audience: Audience,
     pub(crate) counters: Counters,
     pub(crate) now_ns: i64,
     pub(crate) changed_named_pins: BTreeSet<String>,
@@ -164,7 +168,16 @@ impl Draft {
             return existing;
         }
         let (owner, group) = (ROOT_OWNER.to_owned(), ROOT_OWNER.to_owned());
-        let root = Inode { kind: Kind::Dir, mode: 0o1777, owner, group, copies, target: None, created_ns: self.now_ns };
+        let root = Inode {
+            kind: Kind::Dir,
+            mode: 0o1777,
+            owner,
+            group,
+            copies,
+            target: None,
+            created_ns: self.now_ns,
+            parent: None,
+        };
         self.set(Inode::key(InodeId::ROOT), &root);
         self.set(Key::new(Table::Filesystem), &id);
         id

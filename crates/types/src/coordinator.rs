@@ -149,6 +149,8 @@ pub struct Grant {
     pub snapshot: Position,
     /// A transaction on a named snapshot cannot write.
     pub read_only: bool,
+    /// Whether it is also held to the newest permissions, as an ordinary user's on a named snapshot is.
+    pub hindsight: bool,
 }
 
 impl Claim for Grant {

@@ -75,4 +75,8 @@ impl User {
     pub fn primary_group(&self) -> &str {
         self.groups.first().unwrap_or(&self.name)
     }
+
+    pub fn is_in(&self, group: &str) -> bool {
+        self.primary_group() == group || self.groups.iter().any(|own| own == group)
+    }
 }

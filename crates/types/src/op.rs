@@ -78,7 +78,7 @@ pub enum Op {
         to: FsPath,
         replace: bool,
     },
-    /// Copies a file, or with `recursive` a tree, by sharing its blocks. Replaces a file, never a folder.
+    /// Copies a file, or with `recursive` a tree, by sharing its blocks. Keeps modes and times. Replaces a file, never a folder.
     Clone {
         from: FsPath,
         to: FsPath,
@@ -105,7 +105,8 @@ pub enum Op {
         path: FsPath,
         note: Bytes,
     },
-    /// Pins, under a name, the snapshot that this transaction reads.
+    /// Pins, under a name, the snapshot that this transaction reads. It gives its readers only what they could read
+    /// then and can now, or could just before it was removed. Unless a superuser made it, it expires.
     CreateSnapshot {
         name: String,
     },
@@ -132,6 +133,12 @@ pub enum Op {
     },
     /// Says which task commits this transaction, for the messages of those that lose a conflict to it.
     Label(TaskLabel),
+    /// As `CreateSnapshot`, for a job's input. Only `user` and superusers may read it, and `user` keeps the rights that
+    /// they have now. For superusers.
+    PinInput {
+        name: String,
+        user: String,
+    },
 }
 
 impl Op {
@@ -161,6 +168,9 @@ pub enum IfExists {
     Refuse,
     Keep,
     Truncate,
+    /// As `Truncate`, for a copy of some other file. It gets the mode given, and may be written for the rest of the step
+    /// whatever that is. Another user's file keeps its mode, and is refused if the copy would not be safe there.
+    Overwrite,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -177,7 +187,7 @@ pub enum Removal {
     /// As rmdir(2).
     EmptyFolder,
     FileOrEmptyFolder,
-    /// Anything, at a cost that does not depend on its size.
+    /// Anything, if the user may remove every name in it. That seldom costs more for a larger tree.
     Tree,
 }
 
@@ -314,4 +324,14 @@ pub struct NamedSnapshot {
     pub position: Position,
     pub owner: String,
     pub created_ms: u64,
+    /// When an ordinary user's is deleted.
+    pub expires_ms: Option<u64>,
+    /// The submitter, if it holds a job's input.
+    pub only_for: Option<String>,
+}
+
+impl NamedSnapshot {
+    pub fn has_expired(&self, now_ms: u64) -> bool {
+        self.expires_ms.is_some_and(|expires_ms| expires_ms <= now_ms)
+    }
 }

@@ -3,8 +3,9 @@
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -103,7 +104,7 @@ impl Get {
         }
         let stat = files.stat(&self.path).await?;
         let got = match stat.kind {
-            Kind::Dir => self.get_tree(&files).await,
+            Kind::Dir => self.get_tree(&files, &stat).await,
             _ => self.get_file(&files, &stat).await,
         };
         got.with_context(|| format!("cannot copy {} to {}", self.path, self.local.display()))
@@ -116,13 +117,14 @@ impl Get {
         if self.local.symlink_metadata().is_ok_and(|existing| !existing.is_file()) {
             return download(files, &self.path, &File::create(&self.local)?, &progress).await;
         }
-        let draft = draft_builder().permissions(Permissions::from_mode(local_mode(stat))).tempfile_in(self.folder())?;
+        let draft = draft_builder().tempfile_in(self.folder())?;
         download(files, &self.path, draft.as_file(), &progress).await?;
+        keep_attributes(draft.as_file(), stat)?;
         draft.persist(&self.local)?;
         Ok(())
     }
 
-    async fn get_tree(&self, files: &Files) -> Result<()> {
+    async fn get_tree(&self, files: &Files, top: &Stat) -> Result<()> {
         ensure!(self.recursive, "it is a folder; add -r to copy the whole tree");
         let is_free = !self.local.exists() || self.local.read_dir().is_ok_and(|mut names| names.next().is_none());
         ensure!(is_free, "that exists; give a new name, or remove it first");
@@ -130,7 +132,7 @@ impl Get {
         walk(files, &self.path, Detail::Stats, |name, entry| entries.extend(entry.stat.map(|stat| (name, stat))))
             .await?;
 
-        let draft = draft_builder().tempdir_in(self.folder())?;
+        let draft = draft_builder().permissions(Permissions::from_mode(0o700)).tempdir_in(self.folder())?;
         for (name, stat) in &entries {
             match &stat.target {
                 Some(target) => std::os::unix::fs::symlink(target, draft.path().join(name))?,
@@ -138,15 +140,20 @@ impl Get {
                 None => {}
             }
         }
+        let folders = Vec::from_iter(entries.extract_if(.., |(_, stat)| stat.kind == Kind::Dir));
         entries.retain(|(_, stat)| stat.kind == Kind::File);
         let progress =
             output::byte_progress(Some(entries.iter().fold(0, |sum, (_, stat)| stat.size.saturating_add(sum))));
         let get_one = async |(name, stat): &(String, Stat)| {
-            let file =
-                File::options().write(true).create_new(true).mode(local_mode(stat)).open(draft.path().join(name))?;
-            download(files, &self.path.join(name)?, &file, &progress).await
+            let file = File::create_new(draft.path().join(name))?;
+            download(files, &self.path.join(name)?, &file, &progress).await?;
+            anyhow::Ok(keep_attributes(&file, stat)?)
         };
         futures::stream::iter(&entries).map(get_one).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
+        for (name, stat) in folders.iter().rev() {
+            keep_attributes(&File::open(draft.path().join(name))?, stat)?;
+        }
+        keep_attributes(&File::open(draft.path())?, top)?;
         fs::rename(draft.path(), &self.local)?;
         _ = draft.keep();
         Ok(())
@@ -163,9 +170,12 @@ fn draft_builder() -> tempfile::Builder<'static, 'static> {
     builder
 }
 
-/// Before the umask. Programs stay programs.
-fn local_mode(stat: &Stat) -> u32 {
-    if stat.mode & 0o100 == 0 { 0o666 } else { 0o777 }
+fn keep_attributes(local: &File, stat: &Stat) -> io::Result<()> {
+    let since = Duration::from_nanos(stat.mtime_ns.unsigned_abs());
+    local.set_modified(if stat.mtime_ns < 0 { UNIX_EPOCH - since } else { UNIX_EPOCH + since })?;
+    // The copy has another owner, with whose rights a program was never meant to run.
+    let bits = if stat.kind == Kind::Dir { 0o3777 } else { 0o777 };
+    local.set_permissions(Permissions::from_mode((stat.mode & bits).into()))
 }
 
 async fn download(files: &Files, path: &FsPath, mut file: &File, progress: &ProgressBar) -> Result<()> {

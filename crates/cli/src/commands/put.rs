@@ -6,7 +6,7 @@
 use std::cell::Cell;
 use std::fs::{self, File};
 use std::io::{self, Read};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -40,9 +40,43 @@ pub struct Put {
 }
 
 enum Item {
-    Folder,
-    Link { target: String },
-    File { local: PathBuf, bytes: u64, executable: bool },
+    Folder(Kept),
+    Link {
+        target: String,
+    },
+    File {
+        local: PathBuf,
+        bytes: u64,
+        kept: Kept,
+    },
+    /// Follows all that is in the folder, which would change its time, and which its mode might keep out.
+    FolderEnd(Kept),
+}
+
+/// What a copy keeps of its original.
+#[derive(Clone, Copy)]
+struct Kept {
+    mode: u16,
+    mtime_ns: i64,
+}
+
+impl Kept {
+    fn new(mode: u32, mtime: i64, mtime_nsec: i64) -> Self {
+        // The copy has another owner, with whose rights a program was never meant to run.
+        let bits = if mode & libc::S_IFMT == libc::S_IFDIR { 0o3777 } else { 0o777 };
+        Self { mode: mode as u16 & bits, mtime_ns: mtime.saturating_mul(1_000_000_000).saturating_add(mtime_nsec) }
+    }
+
+    fn of(metadata: &fs::Metadata) -> Self {
+        Self::new(metadata.mode(), metadata.mtime(), metadata.mtime_nsec())
+    }
+
+    /// Sets the time, and for a folder also a mode that would have kept us from filling it.
+    fn last_op(self, path: &FsPath, is_folder: bool) -> Op {
+        let mode = Some(self.mode).filter(|mode| is_folder && mode & 0o700 != 0o700);
+        let change = AttributeChange { mode, mtime_ns: Some(self.mtime_ns), ..AttributeChange::default() };
+        Op::SetAttributes { path: path.clone(), change }
+    }
 }
 
 impl Put {
@@ -62,12 +96,13 @@ impl Put {
     /// Stores one file, or stdin. A courier that finds anything else leaves.
     pub async fn run_for(self, files: &Files, courier: &mut Courier) -> Result<()> {
         let make_parents = self.check()?;
-        let executable = match self.reads_stdin() {
-            true => courier.open_stdin().await.map(|()| false)?,
-            false => is_executable(courier.open(&self.local).await?),
+        let kept = match self.reads_stdin() {
+            true => courier.open_stdin().await.map(|()| None)?,
+            false => courier.open(&self.local).await.map(|(mode, secs, nsec)| Some(Kept::new(mode, secs, nsec)))?,
         };
-        let first = std::iter::once(make_parents).chain(self.create(&self.path, executable)).collect();
-        self.destination(&self.path).take_from(courier, files, first).await
+        let first = std::iter::once(make_parents).chain(self.create(&self.path, kept)).collect();
+        let last = kept.map(|kept| kept.last_op(&self.path, false));
+        self.destination(&self.path).take_from(courier, files, first, last).await
     }
 
     /// Returns what must be done first.
@@ -89,7 +124,7 @@ impl Put {
     where
         for<'a> &'a S: Read,
     {
-        let first = std::iter::once(make_parents).chain(self.create(&self.path, false)).collect();
+        let first = std::iter::once(make_parents).chain(self.create(&self.path, None)).collect();
         self.destination(&self.path).take_stream(files, first, source).await
     }
 
@@ -114,32 +149,36 @@ impl Put {
 
     async fn add(&self, change: &mut Change, path: &FsPath, item: &Item, progress: &ProgressBar) -> Result<(), Error> {
         match item {
-            Item::Folder => change.push(Op::Mkdir { path: path.clone(), parents: false, mode: None }),
+            Item::Folder(kept) => {
+                change.push(Op::Mkdir { path: path.clone(), parents: false, mode: Some(kept.mode | 0o700) })
+            }
+            Item::FolderEnd(kept) => change.push(kept.last_op(path, true)),
             Item::Link { target } => change.push(Op::Symlink { target: target.clone(), path: path.clone() }),
-            Item::File { local, executable, .. } => {
+            Item::File { local, kept, .. } => {
                 let mut file = open(local)?;
                 let mut source = || read_chunk(&mut file).map_err(|error| unreadable(local, error));
-                change.extend(self.create(path, *executable));
+                change.extend(self.create(path, Some(*kept)));
                 self.destination(path).stage(change, source()?, &mut source, progress).await?;
+                change.push(kept.last_op(path, false));
             }
         }
         Ok(())
     }
 
-    fn create(&self, path: &FsPath, executable: bool) -> impl Iterator<Item = Op> {
-        let mode = executable.then_some(0o755);
+    fn create(&self, path: &FsPath, kept: Option<Kept>) -> impl Iterator<Item = Op> {
+        let mode = kept.map(|kept| kept.mode);
         let set_copies = self.copies.map(|copies| Op::SetAttributes {
             path: path.clone(),
             change: AttributeChange { copies: Some(copies), ..AttributeChange::default() },
         });
-        std::iter::once(Op::Create { path: path.clone(), if_exists: IfExists::Truncate, mode }).chain(set_copies)
+        std::iter::once(Op::Create { path: path.clone(), if_exists: IfExists::Overwrite, mode }).chain(set_copies)
     }
 }
 
 /// All that is to be stored, each folder before what it holds, so that a bad name is refused before any byte is sent.
 fn survey(top: &Path, metadata: fs::Metadata, path: &FsPath) -> Result<Vec<(FsPath, Item)>> {
     let not_utf8 = |local: &Path| format!("{local:?} is not UTF-8, as names and links in pactfs must be; rename it");
-    let mut items = Vec::new();
+    let (mut items, mut ends) = (Vec::new(), Vec::new());
     let mut unseen = vec![(top.to_owned(), metadata, path.clone())];
     while let Some((local, metadata, path)) = unseen.pop() {
         let item = if metadata.is_dir() {
@@ -148,17 +187,19 @@ fn survey(top: &Path, metadata: fs::Metadata, path: &FsPath) -> Result<Vec<(FsPa
                 let below = path.join(entry.file_name().to_str().with_context(|| not_utf8(&entry.path()))?)?;
                 unseen.push((entry.path(), entry.metadata().map_err(|error| unreadable(&entry.path(), error))?, below));
             }
-            Item::Folder
+            ends.push((path.clone(), Item::FolderEnd(Kept::of(&metadata))));
+            Item::Folder(Kept::of(&metadata))
         } else if metadata.is_symlink() {
             let target = fs::read_link(&local).map_err(|error| unreadable(&local, error))?;
             Item::Link { target: target.to_str().with_context(|| not_utf8(&local))?.to_owned() }
         } else if metadata.is_file() {
-            Item::File { local, bytes: metadata.len(), executable: is_executable(metadata.permissions().mode()) }
+            Item::File { local, bytes: metadata.len(), kept: Kept::of(&metadata) }
         } else {
             bail!("{} is not a file, a folder or a link; move it out of the tree", local.display());
         };
         items.push((path, item));
     }
+    items.extend(ends.into_iter().rev());
     Ok(items)
 }
 
@@ -182,7 +223,7 @@ impl Write {
 
     pub async fn run_for(self, files: &Files, courier: &mut Courier) -> Result<()> {
         courier.open_stdin().await?;
-        self.destination().take_from(courier, files, vec![self.create()]).await
+        self.destination().take_from(courier, files, vec![self.create()], None).await
     }
 
     fn create(&self) -> Op {
@@ -244,11 +285,12 @@ impl Destination<'_> {
         Ok(files.atomically(attempt).await?)
     }
 
-    /// The same, in a courier's transaction.
-    async fn take_from(self, courier: &mut Courier, files: &Files, first: Vec<Op>) -> Result<()> {
+    /// The same, in a courier's transaction, and then runs `last`.
+    async fn take_from(self, courier: &mut Courier, files: &Files, first: Vec<Op>, last: Option<Op>) -> Result<()> {
         let mut change = files.change().await?;
         change.extend(first);
         self.stage(&mut change, courier.next_chunk().await?, courier, &ProgressBar::hidden()).await?;
+        change.extend(last);
         Ok(change.apply().await?)
     }
 
@@ -291,10 +333,6 @@ fn read_chunk(source: &mut impl Read) -> io::Result<Bytes> {
     }
     chunk.shrink_to_fit();
     Ok(chunk.into())
-}
-
-fn is_executable(mode: u32) -> bool {
-    mode & 0o100 != 0
 }
 
 fn unreadable_input(error: io::Error) -> Error {

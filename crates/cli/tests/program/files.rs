@@ -32,6 +32,33 @@ fn bytes_come_back_at_every_size_and_offset() {
 }
 
 #[test]
+fn put_get_and_cp_keep_modes_and_times() {
+    let cluster = Cluster::new();
+    let ada = cluster.add_user("ada", "lab");
+    let describe = |top| cluster.sh(&format!("find {top} -printf '%P %m %T@\\n' | sort"));
+    cluster.sh(&format!(
+        "export PACTFS_CLUSTER={}
+        mkdir -p tree/{{private,fixed}}; echo x | tee tree/private/patients tree/fixed/reference
+        chmod 600 tree/private/patients; chmod 444 tree/fixed/reference; chmod 700 tree/private; chmod 555 tree/fixed
+        touch -d '2001-02-03 04:05:06.789' tree tree/* tree/private/*
+        pactfs put -r tree /tree; pactfs cp -r /tree /copy; pactfs get -r /copy back
+        echo open | pactfs put - /one; pactfs put tree/private/patients /one; pactfs get /one one",
+        ada.display()
+    ));
+    assert_eq!(describe("back"), describe("tree"));
+    assert_eq!(describe("one"), describe("tree/private/patients"));
+    cluster.sh("chmod -R u+w tree back");
+}
+
+#[test]
+fn a_users_snapshot_says_when_it_expires() {
+    let cluster = Cluster::new();
+    let ada = cluster.add_user("ada", "lab");
+    assert!(cluster.sh(&format!("pactfs --cluster {} snapshot create hers", ada.display())).contains("expires at 2"));
+    assert_eq!(cluster.sh("pactfs snapshot create kept"), "");
+}
+
+#[test]
 fn a_tree_makes_the_round_trip() {
     let cluster = Cluster::new();
     cluster.sh("mkdir -p tree/{a/empty,a-b,many}; seq 100000 > tree/a/numbers; ln -s a/numbers tree/link

@@ -41,10 +41,12 @@ impl Courier {
         words.map(|word| OsString::from_vec(word[..word.len() - 1].to_vec()))
     }
 
-    /// Makes a local file the input, and returns its mode. Unless it is a regular file, the courier leaves.
-    pub async fn open(&mut self, local: &Path) -> io::Result<u32> {
+    /// Makes a local file the input, and returns its mode, and its time in seconds and nanoseconds. Unless it is a
+    /// regular file, the courier leaves.
+    pub async fn open(&mut self, local: &Path) -> io::Result<(u32, i64, i64)> {
         self.order(&[(wire::SEND_FILE, &[local.as_os_str().as_bytes(), b"\0"].concat())]).await?;
-        self.receive(wire::OPENED).await?.try_get_u32_le().map_err(io::Error::other)
+        let mut status = self.receive(wire::OPENED).await?;
+        Ok((status.try_get_u32_le()?, status.try_get_i64_le()?, status.try_get_i64_le()?))
     }
 
     pub async fn open_stdin(&mut self) -> io::Result<()> {

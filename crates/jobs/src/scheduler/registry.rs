@@ -293,7 +293,7 @@ fn pin_unless_waiting(txn: &Transaction, mut job: Job) -> Result<(Job, Option<Op
         return Ok((job, None));
     }
     job.pinned_at = Some(txn.snapshot().ok_or_else(|| Error::unavailable("a transaction has no snapshot"))?);
-    let pinning = Op::CreateSnapshot { name: job.pin.clone() };
+    let pinning = Op::PinInput { name: job.pin.clone(), user: job.user.name.clone() };
     Ok((job, Some(pinning)))
 }
 

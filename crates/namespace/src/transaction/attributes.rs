@@ -7,8 +7,11 @@ use pactfs_types::{Error, FsPath, Result, check_name};
 
 use super::Transaction;
 use super::resolve::{READ, WRITE, Walk};
+use crate::removers::Removers;
 use crate::rows::{Entry, Inode, NAMED_PINS, named_pin_key, note_key};
 
+/// A snapshot keeps everybody's deleted data on the disks, so an ordinary user's lasts a week.
+const USERS_SNAPSHOT_MS: u64 = 7 * 24 * 3600 * 1000;
 const SNAPSHOTS_SUBJECT: &str = "the named snapshots";
 
 pub(super) fn check_mode(mode: u16) -> Result<u16> {
@@ -20,7 +23,9 @@ impl Transaction {
         change.mode.map(check_mode).transpose()?;
         change.copies.map(check_copies).transpose()?;
         [&change.owner, &change.group].into_iter().flatten().try_for_each(|name| check_name(name))?;
-        let (id, old) = self.open(path, Walk::ThroughLinks)?;
+        let place = self.resolve(path, Walk::ThroughLinks)?;
+        let id = place.found()?.inode;
+        let old = self.read_inode(id)?;
         let new = Inode {
             mode: change.mode.unwrap_or(old.mode),
             owner: change.owner.as_ref().unwrap_or(&old.owner).clone(),
@@ -28,7 +33,7 @@ impl Transaction {
             copies: change.copies.unwrap_or(old.copies),
             ..old.clone()
         };
-        let gives_away = new.owner != old.owner || (new.group != old.group && !self.is_in_group(&new.group));
+        let gives_away = new.owner != old.owner || (new.group != old.group && !self.user.is_in(&new.group));
         if gives_away && !self.user.superuser {
             return Err(Error::denied(format!("only an administrator may give {path} to another user or group")));
         }
@@ -47,6 +52,9 @@ impl Transaction {
         if new != old {
             self.put(Inode::key(id), &new);
         }
+        if old.kind == Kind::Dir && Removers::of(&new) != Removers::of(&old) {
+            self.regrade(id, Some(Removers::of(&old)), &place.ancestors);
+        }
         Ok(())
     }
 
@@ -57,6 +65,7 @@ impl Transaction {
     pub(super) fn read_note(&mut self, path: &FsPath) -> Result<Bytes> {
         let (id, inode) = self.open(path, Walk::ThroughLinks)?;
         self.require(&inode, READ, path)?;
+        self.require_still(id, READ, path)?;
         Ok(self.read_bytes(note_key(id)).unwrap_or_default())
     }
 
@@ -76,12 +85,18 @@ impl Transaction {
         self.view().named_pins().collect()
     }
 
-    pub(super) fn create_snapshot(&mut self, name: &str) -> Result<()> {
+    pub(super) fn create_snapshot(&mut self, name: &str, only_for: Option<&String>) -> Result<()> {
+        if only_for.is_some() && !self.user.superuser {
+            return Err(Error::denied("only a scheduler may pin a job's input"));
+        }
+        only_for.map(|user| check_name(user)).transpose()?;
         if self.read_snapshot(name)?.is_some() {
             return Err(Error::exists(format!("a snapshot named {name} exists already")));
         }
         let (owner, created_ms) = (self.user.name.clone(), u64::try_from(self.now_ns / 1_000_000).unwrap_or(0));
-        let pin = NamedSnapshot { name: name.to_owned(), position: self.snapshot(), owner, created_ms };
+        let expires_ms = (!self.user.superuser).then_some(created_ms + USERS_SNAPSHOT_MS);
+        let (position, only_for) = (self.snapshot(), only_for.cloned());
+        let pin = NamedSnapshot { name: name.to_owned(), position, owner, created_ms, expires_ms, only_for };
         self.put(named_pin_key(name), &pin);
         self.writes.changed(NAMED_PINS, Kind::Dir);
         Ok(())

@@ -37,6 +37,7 @@ impl Page {
 impl Transaction {
     pub(super) fn write(&mut self, path: &FsPath, mut at: WriteAt, pieces: &[Piece]) -> Result<()> {
         let file = self.open_file(path, WRITE)?;
+        self.spend(pieces.len())?;
         for piece in pieces.iter().filter(|piece| piece.bytes > 0) {
             if piece.offset.saturating_add(piece.bytes) > BLOCK_BYTES_MAX {
                 return Err(Error::invalid(format!("a write to {path} names bytes past the end of the largest block")));

@@ -16,8 +16,8 @@ impl Transaction {
         Ok(self.describe(id, inode))
     }
 
-    fn describe(&mut self, id: InodeId, inode: Inode) -> Stat {
-        let Inode { kind, mode, owner, group, copies, target, created_ns } = inode;
+    pub(super) fn describe(&mut self, id: InodeId, inode: Inode) -> Stat {
+        let Inode { kind, mode, owner, group, copies, target, created_ns, .. } = inode;
         let size = if kind == Kind::File { self.read_size(id) } else { target.as_ref().map_or(0, String::len) as u64 };
         let activity = if self.made(id) { Activity::default() } else { self.view().activity(id) };
         let touch = self.writes.touches.get(&id);
@@ -38,7 +38,9 @@ impl Transaction {
         if inode.kind != Kind::Dir {
             return Err(not_a_folder(path));
         }
-        self.require(&inode, if detail == Detail::Names { READ } else { READ | SEARCH }, path)?;
+        let access = if detail == Detail::Names { READ } else { READ | SEARCH };
+        self.require(&inode, access, path)?;
+        self.require_still(folder, access, path)?;
         let limit = limit.min(PAGE_MAX) as usize;
         let mut listing = Listing { entries: Vec::new(), more: false };
         let mut bytes = 0;
@@ -50,7 +52,10 @@ impl Transaction {
             let mut listed = op::Entry { name, kind: entry.kind, inode: entry.inode, stat: None, note: None };
             if detail != Detail::Names {
                 let inode = self.read_inode(entry.inode)?;
-                if detail == Detail::StatsAndNotes && self.may(&inode, READ) {
+                if detail == Detail::StatsAndNotes
+                    && self.may(&inode, READ)
+                    && self.may_still_read(folder, &listed.name, entry, path)
+                {
                     listed.note = Some(self.read_bytes(note_key(entry.inode)).unwrap_or_default());
                 }
                 listed.stat = Some(self.describe(entry.inode, inode));

@@ -13,14 +13,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use pactfs_types::InodeId;
 use pactfs_types::op::Kind;
+use pactfs_types::{InodeId, wire};
 
 use super::resolve::{SEARCH, WRITE};
 use super::{Touch, Transaction};
-use crate::key::Key;
+use crate::fates::Fate;
+use crate::key::{Key, Table};
 use crate::latest::Latest;
+use crate::removers::Removers;
 use crate::rows::{Entry, Inode, NAMED_PINS};
+use crate::view::decode;
 
 /// The folders that `mkdir -p` has made, and that could as well have been there.
 #[derive(Default)]
@@ -79,6 +82,12 @@ impl Merge {
         Some(Entry::key(*rival, Entry::name(key)))
     }
 
+    /// What a row becomes, if it describes a folder in one of these.
+    fn adopted(&self, key: &Key, value: &Option<Bytes>) -> Option<Inode> {
+        let inode: Inode = decode(value.as_ref().filter(|_| !self.is_empty() && key.is_in(Table::Inode))?);
+        Some(Inode { parent: Some(*self.onto.get(&inode.parent?)?), ..inode })
+    }
+
     /// Whether a name is in one of these folders, and could not have been made in the rival's.
     pub(super) fn forbids(&self, key: &Key) -> bool {
         Entry::folder(key).is_some_and(|folder| self.read_only.contains(&folder))
@@ -106,9 +115,25 @@ impl Transaction {
     }
 
     /// The rows that the commit writes.
-    pub(crate) fn rows(&self, merge: &Merge) -> impl Iterator<Item = (Key, &Option<Bytes>)> {
-        let kept = self.writes.rows.rows.iter().filter(|(key, _)| !merge.drops(key));
-        kept.map(|(key, value)| (merge.moved(key).unwrap_or_else(|| key.clone()), value))
+    pub(crate) fn rows(&self, merge: &Merge) -> impl Iterator<Item = (Key, Option<Bytes>)> {
+        self.writes.rows.rows.iter().filter(|(key, _)| !merge.drops(key)).map(|(key, value)| {
+            let adopted = merge.adopted(key, value).map(|folder| wire::encode(&folder));
+            (merge.moved(key).unwrap_or_else(|| key.clone()), adopted.or_else(|| value.clone()))
+        })
+    }
+
+    /// The folders whose summaries may have to narrow. Those that end up in a rival's folder may be unlike it.
+    pub(crate) fn regraded(&self, merge: &Merge) -> impl Iterator<Item = (InodeId, Option<&Removers>)> {
+        let adopted = self.writes.rows.rows.iter().filter(|(key, value)| merge.adopted(key, value).is_some());
+        let regraded = self.writes.regraded.iter().map(|(&folder, before)| (folder, before.as_ref()));
+        regraded.chain(adopted.map(|(key, _)| (key.parts().take(), None)))
+    }
+
+    pub(crate) fn fates(&self, merge: &Merge) -> impl Iterator<Item = (InodeId, Fate)> {
+        self.writes.fates.iter().map(|(inode, fate)| match fate {
+            Fate::Named(folder) => (*inode, Fate::Named(merge.inode(*folder))),
+            other => (*inode, other.clone()),
+        })
     }
 
     /// What the commit does to the hot fields of each inode.

@@ -7,10 +7,12 @@
 mod attributes;
 mod content;
 mod files;
+mod hindsight;
 mod inspect;
 mod merge;
 mod names;
 mod reads;
+mod removal;
 mod resolve;
 mod writes;
 
@@ -31,10 +33,11 @@ pub(crate) use self::merge::Merge;
 use self::merge::Parents;
 pub use self::reads::Contested;
 use self::reads::{READS_MAX, Reads};
+use self::resolve::{STICKY, WRITE};
 pub(crate) use self::writes::Touch;
 use self::writes::Writes;
 use crate::commit::too_large;
-use crate::key::Key;
+use crate::key::{Key, Table};
 use crate::latest::Lookout;
 use crate::rows::{Inode, is_size_key};
 use crate::sequencer::Draft;
@@ -43,6 +46,7 @@ use crate::view::{View, decode};
 
 /// About the most that the answers to one step may take, so that they fit in a frame.
 const ANSWER_BYTES_MAX: usize = 32 << 20;
+const ANSWER_BYTES_PER_ROW: usize = 32;
 /// Lower indexes are the root's and the list of named pins', which even a transaction with the id 0-0 did not make.
 const FIRST_INODE_INDEX: u32 = 2;
 /// How many stale reads are looked at, to choose the one that a conflict reports.
@@ -54,8 +58,11 @@ pub struct Transaction {
     snapshot: Arc<Snapshot>,
     now_ns: i64,
     inodes_made: u32,
-    /// What the running step's last [`Op::Expect`] found.
+    /// The file that is as good as open, because the running step has expected or overwritten it.
     expected: Option<InodeId>,
+    /// What the running step may still spend, or `None` once it has asked for more.
+    work_left: Option<usize>,
+    hindsight: bool,
     label: Option<TaskLabel>,
     parents: Parents,
     reads: Reads,
@@ -81,6 +88,8 @@ impl Transaction {
             now_ns,
             inodes_made: 0,
             expected: None,
+            work_left: Some(usize::MAX),
+            hindsight: false,
             label: None,
             parents: Parents::default(),
             reads: Reads::default(),
@@ -112,23 +121,43 @@ impl Transaction {
 
     /// Runs one step. If it fails it leaves no writes, but what it read still counts as read.
     pub fn run(&mut self, step: &[Op]) -> StepResult {
-        self.expected = None;
+        self.run_within(step, &mut { usize::MAX }).expect("no step takes that much work")
+    }
+
+    /// Runs one step and takes its work from `budget`, in units of about one row looked up. If that is too little, it
+    /// gives up, and the same step must be run next. Running it then has the same effect as if this had not been tried.
+    pub fn run_within(&mut self, step: &[Op], budget: &mut usize) -> Option<StepResult> {
+        let inodes_made = self.inodes_made;
+        (self.expected, self.work_left) = (None, Some(*budget));
         let mut answer_bytes = 0;
         let run_one = |op| {
+            self.spend(1)?;
             let answer = self.run_op(op)?;
-            answer_bytes += inspect::answer_bytes(&answer);
+            let bytes = inspect::answer_bytes(&answer);
+            self.work_left = self.work_left.map(|left| left.saturating_sub(bytes / ANSWER_BYTES_PER_ROW));
+            answer_bytes += bytes;
             if answer_bytes > ANSWER_BYTES_MAX {
                 return Err(Error::invalid("the answers to these operations are too large; send fewer at a time"));
             }
             Ok(answer)
         };
         let result: StepResult = step.iter().map(run_one).collect();
-        if result.is_ok() {
+        if result.is_ok() && self.work_left.is_some() {
             self.writes.keep_step();
         } else {
             self.writes.undo_step();
         }
-        result
+        match self.work_left {
+            Some(left) => *budget = left,
+            None => self.inodes_made = inodes_made,
+        }
+        self.work_left.map(|_| result)
+    }
+
+    /// Nobody hears the error, which only ends the step.
+    fn spend(&mut self, rows: usize) -> Result<()> {
+        self.work_left = self.work_left.and_then(|left| left.checked_sub(rows));
+        self.work_left.map(drop).ok_or_else(|| Error::invalid("the step has used up its budget"))
     }
 
     pub fn has_writes(&self) -> bool {
@@ -175,7 +204,8 @@ impl Transaction {
             Op::Symlink { target, path } => self.symlink(target, path)?,
             Op::SetAttributes { path, change } => self.set_attributes(path, change)?,
             Op::WriteNote { path, note } => self.write_note(path, note)?,
-            Op::CreateSnapshot { name } => self.create_snapshot(name)?,
+            Op::CreateSnapshot { name } => self.create_snapshot(name, None)?,
+            Op::PinInput { name, user } => self.create_snapshot(name, Some(user))?,
             Op::DeleteSnapshot { name } => self.delete_snapshot(name)?,
             Op::ExpectLastLink { path } => self.expect_last_link(path)?,
             Op::Label(label) => self.set_label(label)?,
@@ -245,6 +275,19 @@ impl Transaction {
     pub fn contested(&self, draft: &Draft, limit: usize) -> Vec<Contested> {
         let merge = self.plan_merge(draft);
         self.reads.stale(draft, self.snapshot(), &merge).take(limit).map(|stale| stale.what).collect()
+    }
+
+    /// The owner of `contested`, if this user could change it too, whoever else has written there.
+    pub fn owner_if_writable(&self, contested: &Contested, draft: &Draft) -> Option<String> {
+        let (id, takes_owner) = match contested {
+            Contested::Row(key) if key.is_in(Table::NamedPin) => return None,
+            Contested::Row(key) if key.is_in(Table::Entry) || is_size_key(key) => (key.parts().take(), false),
+            Contested::Row(key) => (key.parts().take(), true),
+            Contested::Inode(inode) => (*inode, false),
+        };
+        let inode: Inode = draft.view().get(&Inode::key(id))?;
+        let is_shared = !takes_owner && inode.mode & STICKY == 0 && self.may(&inode, WRITE);
+        (is_shared || self.owns(&inode)).then_some(inode.owner)
     }
 
     /// Whether committing this may change what a reader of `contested` saw.

@@ -1,13 +1,15 @@
-//! The operations that make, move and remove names. All but a clone change a few rows, whatever lies below the name.
+//! The operations that make, move and remove names. All but a clone write a few rows, whatever lies below the name.
 
 use pactfs_types::op::{IfExists, Kind, Removal};
 use pactfs_types::{Error, FsPath, InodeId, NAME_BYTES_MAX, PATH_BYTES_MAX, Result};
 
 use super::attributes::check_mode;
 use super::content::Edit;
-use super::resolve::{Place, READ, SEARCH, STICKY, WRITE, Walk, is_a_folder, not_a_folder};
+use super::resolve::{Place, READ, SEARCH, WRITE, Walk, is_a_folder, not_a_folder};
 use super::{FIRST_INODE_INDEX, Transaction};
-use crate::rows::{Entry, Inode, note_key};
+use crate::fates::{Fate, Way};
+use crate::removers::Removers;
+use crate::rows::{Entry, Inode, SET_GROUP_ID, note_key};
 
 const CLONE_PAGE_ENTRIES: usize = 1024;
 
@@ -36,6 +38,10 @@ impl Transaction {
         let place =
             self.resolve(path, if if_exists == IfExists::Refuse { Walk::ToName } else { Walk::ThroughLinks })?;
         match (place.entry, if_exists) {
+            (None, IfExists::Overwrite) => {
+                self.expected = Some(self.make_at(&place, Kind::File, mode, None)?);
+                Ok(())
+            }
             (None, _) | (_, IfExists::Refuse) => self.make_at(&place, Kind::File, mode, None).map(drop),
             (Some(Entry { kind: Kind::Dir, .. }), _) => Err(is_a_folder(path)),
             (Some(_), IfExists::Keep) => Ok(()),
@@ -44,7 +50,31 @@ impl Transaction {
                 self.require(&inode, WRITE, path)?;
                 self.edit(file, Edit::Truncate(0), path)
             }
+            (Some(Entry { inode: file, .. }), IfExists::Overwrite) => self.overwrite(file, &place, mode),
         }
+    }
+
+    fn overwrite(&mut self, file: InodeId, place: &Place<'_>, mode: Option<u16>) -> Result<()> {
+        let (inode, path) = (self.read_inode(file)?, place.path);
+        let mode = mode.map(check_mode).transpose()?;
+        // A write-protected file can be put a second time.
+        if !(self.owns(&inode) && mode.is_some_and(|mode| mode & 0o200 == 0)) {
+            self.require(&inode, WRITE, path)?;
+        }
+        // Another's file is readable by its owner, who is at best in our group, and may be anybody if it was planted.
+        let planted = if self.may_be_planted(&inode, place) { 0o004 } else { 0 };
+        let readers = if self.owns(&inode) { planted } else { planted | 0o040 | (inode.mode & 0o004) };
+        if mode.is_some_and(|mode| readers & !mode != 0) {
+            return Err(Error::denied(format!(
+                "{path} is {}'s, and would show a private file to others; remove it, or choose another name",
+                inode.owner
+            )));
+        }
+        if let Some(mode) = mode.filter(|&mode| mode != inode.mode && self.owns(&inode)) {
+            self.put(Inode::key(file), &Inode { mode, ..inode });
+        }
+        self.expected = Some(file);
+        self.edit(file, Edit::Truncate(0), path)
     }
 
     pub(super) fn symlink(&mut self, target: &str, path: &FsPath) -> Result<()> {
@@ -72,6 +102,7 @@ impl Transaction {
         let name = self.require_rename(&place)?;
         let entry = Entry { inode: file, kind: inode.kind };
         self.writes.touch(entry).links += 1;
+        self.settle_in(entry, &place, target)?;
         self.set_name(place.folder_id(), name, Some(entry));
         Ok(())
     }
@@ -96,10 +127,27 @@ impl Transaction {
                 (false, true) => return Err(is_a_folder(to)),
                 (false, false) => {}
             }
-            self.release(replaced);
+            self.release(replaced, &target)?;
+        }
+        if moved.kind != Kind::Dir || source.folder_id() != target.folder_id() {
+            self.settle_in(moved, &target, from)?;
         }
         self.set_name(source.folder_id(), old_name, None);
         self.set_name(target.folder_id(), new_name, Some(moved));
+        Ok(())
+    }
+
+    /// Records where something that existed, at `from`, has been given a name.
+    fn settle_in(&mut self, Entry { inode: id, kind }: Entry, place: &Place<'_>, from: &FsPath) -> Result<()> {
+        if kind == Kind::Dir {
+            let inode = self.read_inode(id)?;
+            // As on Linux, where this rewrites the folder's `..`.
+            self.require(&inode, WRITE, from)?;
+            self.put(Inode::key(id), &Inode { parent: Some(place.folder_id()), ..inode });
+            self.regrade(id, None, &place.ancestors);
+        } else if !self.made(id) {
+            self.writes.meet(id, Fate::Named(place.folder_id()));
+        }
         Ok(())
     }
 
@@ -114,7 +162,7 @@ impl Transaction {
             (_, Removal::EmptyFolder) => return Err(not_a_folder(path)),
             _ => {}
         }
-        self.release(entry);
+        self.release(entry, &place)?;
         self.set_name(place.folder_id(), name, None);
         Ok(())
     }
@@ -125,15 +173,6 @@ impl Transaction {
         Ok(())
     }
 
-    /// A tree is removed without being visited, so the permissions of its top folder stand for all of it.
-    fn require_emptying(&mut self, folder: InodeId, path: &FsPath) -> Result<()> {
-        let inode = self.read_inode(folder)?;
-        if self.may(&inode, READ | WRITE | SEARCH) && (inode.mode & STICKY == 0 || self.owns(&inode)) {
-            return Ok(());
-        }
-        self.check_empty(folder, path).map_err(|_| self.denied(&inode, path))
-    }
-
     fn check_empty(&mut self, folder: InodeId, path: &FsPath) -> Result<()> {
         match self.entries(folder, None, 1).is_empty() {
             true => Ok(()),
@@ -141,7 +180,7 @@ impl Transaction {
         }
     }
 
-    /// The copies belong to the user, keep the modes, notes and copies wanted of the originals, and share no inode.
+    /// The copies belong to the user, keep the originals' modes, times, notes and copies wanted, and share no inode.
     pub(super) fn clone_to(&mut self, from: &FsPath, to: &FsPath, recursive: bool) -> Result<()> {
         let original = self.resolve(from, Walk::ToName)?.found()?;
         if original.kind == Kind::Dir && !recursive {
@@ -158,40 +197,58 @@ impl Transaction {
             return Err(Error::invalid(format!("{from} cannot be copied into itself, as {to}")));
         }
         self.reads.about(from.as_str());
-        let top = self.clone_inode(original, from)?;
+        let mut times = Vec::new();
+        let (top, inode) = self.clone_inode(original, (target.folder_id(), &target.folder), from, &mut times)?;
+        let is_tree = original.kind == Kind::Dir;
+        if is_tree {
+            self.regrade(top.inode, None, &target.ancestors);
+        }
         // Renames can nest folders without limit, so this must not recurse.
-        let mut folders = Vec::from_iter((original.kind == Kind::Dir).then_some((original.inode, top.inode, None)));
-        while let Some((source, copy, after)) = folders.pop() {
+        let mut folders = Vec::from_iter(is_tree.then_some((original.inode, top.inode, inode, None)));
+        while let Some((source, copy, inode, after)) = folders.pop() {
             let page = self.entries(source, Option::as_deref(&after), CLONE_PAGE_ENTRIES);
             if let Some((last, _)) = page.get(CLONE_PAGE_ENTRIES - 1) {
-                folders.push((source, copy, Some(last.clone())));
+                folders.push((source, copy, inode.clone(), Some(last.clone())));
             }
             for (name, child) in page {
-                let child_copy = self.clone_inode(child, from)?;
+                let (child_copy, child_inode) = self.clone_inode(child, (copy, &inode), from, &mut times)?;
                 self.set_name(copy, &name, Some(child_copy));
                 if child.kind == Kind::Dir {
-                    folders.push((child.inode, child_copy.inode, None));
+                    self.regrade(child_copy.inode, None, &[]);
+                    folders.push((child.inode, child_copy.inode, child_inode, None));
                 }
             }
         }
+        times.into_iter().for_each(|(copy, mtime_ns)| self.writes.touch(copy).mtime_ns = Some(mtime_ns));
         // Last, since what is replaced may be among what was copied.
-        target.entry.into_iter().for_each(|replaced| self.release(replaced));
+        target.entry.into_iter().try_for_each(|replaced| self.release(replaced, &target))?;
         self.set_name(target.folder_id(), name, Some(top));
         Ok(())
     }
 
-    /// Copies all of an inode but a folder's names.
-    fn clone_inode(&mut self, original: Entry, from: &FsPath) -> Result<Entry> {
+    /// Copies all of an inode but a folder's names and its time, which it adds to `times`.
+    fn clone_inode(
+        &mut self,
+        original: Entry,
+        into: (InodeId, &Inode),
+        from: &FsPath,
+        times: &mut Vec<(Entry, i64)>,
+    ) -> Result<(Entry, Inode)> {
         let inode = self.read_inode(original.inode)?;
         self.require(&inode, if inode.kind == Kind::Dir { READ | SEARCH } else { READ }, from)?;
-        let copy = self.make(inode.kind, inode.mode, inode.copies, inode.target)?;
+        let mtime_ns = self.describe(original.inode, inode.clone()).mtime_ns;
+        // Another user's program must not come to run with our rights.
+        let is_foreign_file = inode.kind == Kind::File && inode.owner != self.user.name;
+        let mode = if is_foreign_file { inode.mode & 0o1777 } else { inode.mode };
+        let (copy, made) = self.make(into, inode.kind, mode, inode.copies, inode.target)?;
         if let Some(note) = self.read_bytes(note_key(original.inode)) {
             self.writes.put(note_key(copy.inode), Some(note));
         }
         if inode.kind == Kind::File {
             self.clone_bytes(original.inode, copy.inode, from)?;
         }
-        self.check_size().map(|()| copy)
+        times.push((copy, mtime_ns));
+        self.check_size().map(|()| (copy, made))
     }
 
     /// Makes something under a name that must be free.
@@ -209,21 +266,41 @@ impl Transaction {
             Kind::Dir => 0o755,
             Kind::Symlink => 0o777,
         }))?;
-        let entry = self.make(kind, mode, place.folder.copies, target)?;
+        let (entry, inode) = self.make((place.folder_id(), &place.folder), kind, mode, place.folder.copies, target)?;
+        if kind == Kind::Dir && !Removers::of(&place.folder).are_among(&Removers::of(&inode)) {
+            self.regrade(entry.inode, None, &place.ancestors);
+        }
         self.set_name(place.folder_id(), name, Some(entry));
         Ok(entry.inode)
     }
 
     /// A new inode starts with one link, which the caller must give it.
-    fn make(&mut self, kind: Kind, mode: u16, copies: u8, target: Option<String>) -> Result<Entry> {
+    fn make(
+        &mut self,
+        (folder_id, folder): (InodeId, &Inode),
+        kind: Kind,
+        mode: u16,
+        copies: u8,
+        target: Option<String>,
+    ) -> Result<(Entry, Inode)> {
         let index = (self.inodes_made.checked_add(FIRST_INODE_INDEX))
             .ok_or_else(|| Error::invalid(format!("transaction {} has made too many files", self.id)))?;
         self.inodes_made += 1;
         let entry = Entry { inode: InodeId { txn: self.id, index }, kind };
-        let (owner, group) = (self.user.name.clone(), self.user.primary_group().to_owned());
-        self.put(Inode::key(entry.inode), &Inode { kind, mode, owner, group, copies, target, created_ns: self.now_ns });
+        let is_folder = kind == Kind::Dir;
+        let inode = Inode {
+            kind,
+            mode: if is_folder { mode | (folder.mode & SET_GROUP_ID) } else { mode },
+            owner: self.user.name.clone(),
+            group: folder.group_passed_on().unwrap_or(self.user.primary_group()).to_owned(),
+            copies,
+            target,
+            created_ns: self.now_ns,
+            parent: is_folder.then_some(folder_id),
+        };
+        self.put(Inode::key(entry.inode), &inode);
         self.writes.touch(entry);
-        Ok(entry)
+        Ok((entry, inode))
     }
 
     fn set_name(&mut self, folder: InodeId, name: &str, entry: Option<Entry>) {
@@ -235,11 +312,18 @@ impl Transaction {
     }
 
     /// Gives up one link. Only the commit can tell whether it was the last, unless this transaction made the inode.
-    fn release(&mut self, entry: Entry) {
+    fn release(&mut self, entry: Entry, place: &Place<'_>) -> Result<()> {
         self.writes.touch(entry).links -= 1;
         if self.discarded(entry.inode) {
             self.writes.withdraw(Inode::key(entry.inode));
             self.writes.withdraw(note_key(entry.inode));
+            return Ok(());
         }
+        let mut way = Way::default();
+        for &folder in &place.ancestors {
+            way.pass(self.read_folder(folder)?);
+        }
+        self.writes.meet(entry.inode, Fate::Removed(way));
+        Ok(())
     }
 }

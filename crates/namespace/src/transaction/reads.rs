@@ -201,7 +201,7 @@ impl RowRead {
     fn kind(&self, key: &Key) -> Read {
         match () {
             () if is_size_key(key) => Read::Size,
-            () if key.is_in(Table::Inode) => Read::Permissions,
+            () if key.is_in(Table::Inode) || key.is_in(Table::Removers) => Read::Permissions,
             () if key.is_in(Table::Note) => Read::Note,
             () if self.present => Read::Name,
             () => Read::Absence,

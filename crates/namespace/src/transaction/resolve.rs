@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 
 use pactfs_types::op::{Kind, SYSTEM_FOLDER};
-use pactfs_types::{Error, FsPath, InodeId, Result};
+use pactfs_types::{Error, FsPath, InodeId, PATH_BYTES_MAX, Result};
 use smallvec::{SmallVec, smallvec};
 
 use super::Transaction;
@@ -18,6 +18,8 @@ pub(super) const SEARCH: u16 = 1;
 pub(super) const STICKY: u16 = 0o1000;
 /// As on Linux.
 const LINKS_FOLLOWED_MAX: u32 = 40;
+/// Twice what the longest path has. Without this, links could make one path of 80,000.
+pub(super) const NAMES_FOLLOWED_MAX: usize = PATH_BYTES_MAX;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Walk {
@@ -84,9 +86,12 @@ impl Transaction {
         let mut place = Place { path, ancestors, folder, name: None, entry: None, is_first_look: false };
         // The names still to follow, the next one last.
         let mut names: SmallVec<[Cow<'p, str>; 8]> = path.names().rev().map(Cow::Borrowed).collect();
-        let mut links_followed = 0;
+        let (mut links_followed, mut names_followed) = (0, 0);
         while let Some(name) = names.pop() {
+            self.spend(1)?;
+            names_followed += 1;
             self.require(&place.folder, SEARCH, path)?;
+            self.require_still(place.folder_id(), SEARCH, path)?;
             self.parents.searched(place.folder_id());
             if name == ".." {
                 let depth = place.ancestors.len() - 1;
@@ -97,18 +102,21 @@ impl Transaction {
             let key = Entry::key(place.folder_id(), &name);
             place.is_first_look = walk == Walk::MakingFolders && !self.reads.has_row(&key);
             place.entry = if last { self.read(key) } else { self.read_on_the_way(key) };
+            if let Some(entry) = place.entry.filter(|_| self.hindsight) {
+                self.require_still_in_reach(&Entry::key(place.folder_id(), &name), entry, path)?;
+            }
             place.name = Some(name);
             let next = match place.entry {
                 Some(Entry { inode, kind: Kind::Symlink }) if !last || walk != Walk::ToName => {
                     links_followed += 1;
-                    if links_followed > LINKS_FOLLOWED_MAX {
-                        return Err(Error::invalid(format!(
-                            "the symbolic links on {path} are too many, or form a loop"
-                        )));
-                    }
-                    let target = self.read_inode(inode)?.target.expect("a symbolic link has a target");
+                    let target = self.read_link(inode, &place)?;
                     let parts = target.rsplit('/').filter(|part| !matches!(*part, "" | "."));
                     names.extend(parts.map(|part| Cow::Owned(part.to_owned())));
+                    if links_followed > LINKS_FOLLOWED_MAX || names_followed + names.len() > NAMES_FOLLOWED_MAX {
+                        return Err(Error::invalid(format!(
+                            "the symbolic links on {path} are too many or too long, or form a loop"
+                        )));
+                    }
                     if target.starts_with('/') {
                         self.climb(&mut place, 1)?;
                     }
@@ -124,6 +132,25 @@ impl Transaction {
             place.ancestors.push(next);
         }
         Ok(Place { name: None, entry: Some(Entry { inode: place.folder_id(), kind: Kind::Dir }), ..place })
+    }
+
+    /// The target of the link at `place`. As with Linux's `protected_symlinks`, not even a superuser follows a link that
+    /// anybody could have planted to catch them.
+    fn read_link(&mut self, link: InodeId, place: &Place<'_>) -> Result<String> {
+        let link = self.read_inode(link)?;
+        if self.may_be_planted(&link, place) {
+            let (path, name, owner) = (place.path, place.name.as_deref().unwrap_or_default(), link.owner);
+            return Err(Error::denied(format!(
+                "{path} leads through {owner}'s link {name:?}, in a sticky folder that anybody may write to; \
+                 if you trust it, use the path that it points to"
+            )));
+        }
+        Ok(link.target.expect("a symbolic link has a target"))
+    }
+
+    /// Whether `inode` is a stranger's, in a folder such as `/` where anybody can take a name and keep it.
+    pub(super) fn may_be_planted(&self, inode: &Inode, Place { folder, .. }: &Place<'_>) -> bool {
+        folder.mode & (STICKY | WRITE) == STICKY | WRITE && inode.owner != self.user.name && inode.owner != folder.owner
     }
 
     /// Goes back up until `depth` ancestors are left.
@@ -144,6 +171,7 @@ impl Transaction {
         if inode.kind == Kind::Dir {
             return Err(is_a_folder(path));
         }
+        self.require_still(file, access, path)?;
         if self.expected == Some(file) && self.owns(&inode) {
             return Ok(file);
         }
@@ -162,14 +190,10 @@ impl Transaction {
         self.user.superuser || self.user.name == inode.owner
     }
 
-    pub(super) fn is_in_group(&self, group: &str) -> bool {
-        self.user.primary_group() == group || self.user.groups.iter().any(|own| own == group)
-    }
-
     pub(super) fn may(&self, inode: &Inode, access: u16) -> bool {
         let shift = match () {
             () if self.user.name == inode.owner => 6,
-            () if self.is_in_group(&inode.group) => 3,
+            () if self.user.is_in(&inode.group) => 3,
             () => 0,
         };
         self.user.superuser || (inode.mode >> shift) & access == access
@@ -194,13 +218,7 @@ impl Transaction {
             return Err(Error::denied(format!("/{SYSTEM_FOLDER} belongs to pactfs itself; choose another name")));
         }
         if let Some(entry) = place.entry.filter(|_| place.folder.mode & STICKY != 0 && !self.owns(&place.folder)) {
-            let inode = self.read_inode(entry.inode)?;
-            if !self.owns(&inode) {
-                let (path, owner) = (place.path, inode.owner);
-                return Err(Error::denied(format!(
-                    "{path} is in a sticky folder, so only {owner} may move or remove it"
-                )));
-            }
+            self.require_owner_in_sticky(entry.inode, place.path)?;
         }
         Ok(name)
     }

@@ -5,11 +5,13 @@ use std::slice;
 
 use bytes::Bytes;
 use pactfs_types::op::Kind;
-use pactfs_types::{InodeId, Position};
+use pactfs_types::{InodeId, Position, wire};
 
 use super::content::{Content, Edit, TooLarge};
 use crate::commit::COMMIT_BYTES_MAX;
+use crate::fates::Fate;
 use crate::key::Key;
+use crate::removers::Removers;
 use crate::rows::Entry;
 use crate::sequencer::MUTATION_OVERHEAD_BYTES;
 use crate::view::{Layer, Undo, set};
@@ -40,6 +42,10 @@ pub(crate) struct Writes {
     pub contents: BTreeMap<InodeId, Content>,
     /// Has every inode in `contents`, and every one that the transaction made.
     pub touches: BTreeMap<InodeId, Touch>,
+    /// Folders whose summaries may have to narrow, with who could empty each before its permissions were changed.
+    pub regraded: BTreeMap<InodeId, Option<Removers>>,
+    /// In the order that they were met.
+    pub fates: Vec<(InodeId, Fate)>,
     bytes: usize,
     step: StepUndo,
 }
@@ -50,6 +56,8 @@ struct StepUndo {
     rows: Undo,
     touches: Vec<(InodeId, Option<Touch>)>,
     edit_counts: BTreeMap<InodeId, usize>,
+    regraded: Vec<(InodeId, Option<Option<Removers>>)>,
+    fates: usize,
     bytes: usize,
 }
 
@@ -59,6 +67,8 @@ impl Writes {
             rows: Layer::new(Position::NEWEST),
             contents: BTreeMap::new(),
             touches: BTreeMap::new(),
+            regraded: BTreeMap::new(),
+            fates: Vec::new(),
             bytes: 0,
             step: StepUndo::default(),
         }
@@ -123,6 +133,21 @@ impl Writes {
         (touch.changed, touch.mtime_ns) = (true, None);
     }
 
+    pub(super) fn regrade(&mut self, folder: InodeId, before: Option<Removers>) {
+        let noted = self.regraded.get(&folder).cloned();
+        if noted.is_none() || before.is_some() {
+            let all_before = before.into_iter().chain(noted.clone().flatten()).reduce(|one, other| one.and(&other));
+            self.regraded.insert(folder, all_before);
+            self.step.regraded.push((folder, noted));
+            self.bytes += TOUCH_BYTES;
+        }
+    }
+
+    pub(super) fn meet(&mut self, inode: InodeId, fate: Fate) {
+        self.bytes += wire::encode(&fate).len() + TOUCH_BYTES;
+        self.fates.push((inode, fate));
+    }
+
     pub(super) fn edit(
         &mut self,
         file: InodeId,
@@ -137,7 +162,7 @@ impl Writes {
     }
 
     pub(super) fn keep_step(&mut self) {
-        self.step = StepUndo { bytes: self.bytes, ..StepUndo::default() };
+        self.step = StepUndo { bytes: self.bytes, fates: self.fates.len(), ..StepUndo::default() };
     }
 
     pub(super) fn undo_step(&mut self) {
@@ -152,6 +177,10 @@ impl Writes {
                 _ => self.contents.get_mut(&file).expect("the step edited it").roll_back(count),
             }
         }
+        for (folder, before) in step.regraded.into_iter().rev() {
+            set(&mut self.regraded, folder, before);
+        }
+        self.fates.truncate(step.fates);
         self.bytes = step.bytes;
         self.keep_step();
     }

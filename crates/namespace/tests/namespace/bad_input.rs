@@ -183,3 +183,20 @@ fn later_commits_do_not_build_on_the_extents_of_one_that_was_taken_back() {
     assert_eq!(script.fs.draft().commit(&large, &blocks).unwrap_err().kind, NoSpace);
     script.play("now write /f 0 x \n reader commit \n now write /f 1 y \n now cat /f => xyc");
 }
+
+#[test]
+fn long_links_are_refused_or_run_out_of_a_brief_steps_budget() {
+    let (mut script, hops) = (Script::new(), "d/../".repeat(800));
+    script.play(&format!("now mkdir /d; ln-s {hops}d /one; ln-s {hops}one /two; ln-s {hops}two /three"));
+    script.play("now stat /two => dir 0 755 admin \n now stat /three => invalid");
+
+    let mkdir = |path: &str| Op::Mkdir { path: path.parse().unwrap(), parents: true, mode: None };
+    let (mut txn, step) = (script.fs.begin("admin"), [mkdir("/new/a"), mkdir("/two/b"), mkdir("/two/c")]);
+    assert!(txn.run_within(&step, &mut 4000).is_none() && !txn.has_writes());
+    // Giving up changes nothing: the folders get the same ids as in a replay, and can still be merged.
+    txn.run(&step).unwrap();
+    script.play("now mkdirs /new");
+    script.fs.commit(&txn).unwrap();
+    script.fs.decide_all();
+    assert_eq!(script.fs.inode("/new/a").index, 3);
+}

@@ -10,4 +10,6 @@ mod model;
 mod operations;
 mod permissions;
 mod random;
+mod removal;
 mod script;
+mod snapshots;

@@ -1,6 +1,6 @@
 //! Owner, group and mode. Here `ann` and `amy` are in group `a`, and `bob` is in group `b`.
 
-use crate::script::check;
+use crate::script::{Script, check};
 
 #[test]
 fn a_files_mode_applies_by_owner_then_group_then_others() {
@@ -28,7 +28,8 @@ fn a_files_mode_applies_by_owner_then_group_then_others() {
 fn a_folders_mode_guards_searching_listing_and_changing() {
     check(
         "
-        now/ann mkdirs /d/e; put /d/e/f x; ln-s /d/e/f /link; chmod /d 741
+        now ln-s /d/e/f /link
+        now/ann mkdirs /d/e; put /d/e/f x; chmod /d 741
         now/amy ls /d => e
         now/amy ll /d => denied
         now/amy cat /link => denied
@@ -115,4 +116,59 @@ fn the_system_folder_is_unlisted_and_reserved() {
         now/ann ls /d => .pactfs
     ",
     );
+}
+
+#[test]
+fn a_link_planted_in_a_sticky_folder_is_followed_only_for_its_owner() {
+    check(
+        "
+        now/ann mkdir /home; put /home/notes x; mkdir /shared; chmod /shared 777
+        now/bob ln-s /home/notes /report; ln-s /home /results; ln-s /results /shared/further
+        now/ann put /report y => denied
+        now/ann rm /results/notes => denied
+        now/ann mkdirs /results/new => denied
+        now/ann cat /shared/further/notes => denied
+        now cat /report => denied
+        now/ann lstat /report => symlink 11 777 bob
+        now/bob cat /results/notes => x
+        now ln-s /home /official
+        now/ann cat /official/notes => x
+    ",
+    );
+}
+
+#[test]
+fn a_copy_takes_its_originals_mode_and_is_never_left_more_open() {
+    check(
+        "
+        now/ann overwrite /f 444 one
+        now/ann overwrite /f 400 two; stat /f => file 3 400 ann
+        now/ann overwrite /f 644 three => denied
+        now/bob create /planted; chmod /planted 622
+        now/ann overwrite /planted 640 secret => denied
+        now overwrite /planted 600 secret => denied
+        now/ann mkdir /lab; chmod /lab 770; create /lab/f; chmod /lab/f 660
+        now/amy overwrite /lab/f 600 secret => denied
+        now/amy overwrite /lab/f 640 ours; stat /lab/f => file 4 660 ann
+        now/ann create /tool; chmod /tool 6755
+        now cp /tool /copy; stat /copy => file 0 755 admin
+    ",
+    );
+}
+
+#[test]
+fn a_set_group_id_folder_passes_on_its_group() {
+    let mut script = Script::new();
+    script.play(
+        "
+        now mkdir /p; chgrp /p a; chmod /p 2777
+        now/bob mkdirs /own/d; create /own/d/f; mkdirs /p/x/y; create /p/x/y/f; cp-r /own /p/copy; mv /own /p/moved
+    ",
+    );
+    for (path, group, mode) in
+        [("/p/x/y", "a", 0o2755), ("/p/x/y/f", "a", 0o644), ("/p/copy/d/f", "a", 0o644), ("/p/moved", "b", 0o755)]
+    {
+        let stat = script.fs.stat(path).unwrap();
+        assert_eq!((&stat.group[..], stat.mode), (group, mode), "{path}");
+    }
 }

@@ -246,6 +246,7 @@ impl World {
         let counters = self.fs.view().counters();
         assert_eq!(Counters { chores_done: 0, chores_queued: 0, ..counters }, Counters::default());
         assert_eq!(self.fs.view().rows(Key::new(Table::Inode).all()).count(), 1);
+        assert_eq!(self.fs.view().rows(Key::new(Table::Fate).all()).count(), 0);
         assert_eq!(self.fs.store.superseded(None, Position::NEWEST, 1), []);
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! `WHO` names an open transaction, which begins on its first line; or it is `now`, for one that commits at once and
 //! is decided. `t/ann` and `now/ann` act as `ann`, and the others as `admin`. Without `=>` the step must succeed.
+//! `@monday/ann` reads the named snapshot `monday`.
 
 use std::collections::BTreeMap;
 
@@ -58,6 +59,10 @@ impl Script {
     fn perform(&mut self, label: &str, user: &str, step: &str) -> Result<String, String> {
         if label == "now" {
             self.fs.decide_all();
+        } else if let Some(name) = label.strip_prefix('@') {
+            let position = self.fs.view().named_pin(name).unwrap().position;
+            let mut reader = self.fs.begin_at(user, position).with_hindsight(true);
+            return show(self.fs.run(&mut reader, &parse(step)));
         }
         let mut txn = self.open.remove(label).unwrap_or_else(|| self.fs.begin(user));
         let result = match step {
@@ -92,6 +97,7 @@ pub fn parse(text: &str) -> Vec<Action> {
     let words: Vec<&str> = text.split_whitespace().collect();
     let path = |index: usize| words[index].parse::<FsPath>().unwrap();
     let number = |index: usize| words[index].parse::<u64>().unwrap();
+    let mode = || words.get(2).map(|mode| u16::from_str_radix(mode, 8).unwrap());
     let create = |if_exists| Op::Create { path: path(1), if_exists, mode: None };
     let write = |at, index: usize| Action::Write { path: path(1), at, data: words[index].into() };
     let remove = |what| Op::Remove { path: path(1), what };
@@ -101,8 +107,12 @@ pub fn parse(text: &str) -> Vec<Action> {
         "put" => return vec![Action::Op(create(IfExists::Truncate)), write(WriteAt::Offset(0), 2)],
         "write" => return vec![Action::Op(create(IfExists::Keep)), write(WriteAt::Offset(number(2)), 3)],
         "append" => return vec![Action::Op(create(IfExists::Keep)), write(WriteAt::End, 2)],
+        "overwrite" => {
+            let create = Op::Create { path: path(1), if_exists: IfExists::Overwrite, mode: mode() };
+            return vec![Action::Op(create), write(WriteAt::Offset(0), 3)];
+        }
         "create" => create(IfExists::Refuse),
-        "mkdir" | "mkdirs" => Op::Mkdir { path: path(1), parents: words[0] == "mkdirs", mode: None },
+        "mkdir" | "mkdirs" => Op::Mkdir { path: path(1), parents: words[0] == "mkdirs", mode: mode() },
         "truncate" => Op::Truncate { path: path(1), size: number(2) },
         "stat" | "lstat" => Op::Stat { path: path(1), follow: words[0] == "stat" },
         "ls" => Op::List { path: path(1), after: None, limit: u32::MAX, detail: Detail::Names },
@@ -118,7 +128,7 @@ pub fn parse(text: &str) -> Vec<Action> {
         "ln" => Op::Link { target: path(1), path: path(2) },
         "last-link" => Op::ExpectLastLink { path: path(1) },
         "ln-s" => Op::Symlink { target: words[1].into(), path: path(2) },
-        "chmod" => set(AttributeChange { mode: Some(u16::from_str_radix(words[2], 8).unwrap()), ..unset }),
+        "chmod" => set(AttributeChange { mode: mode(), ..unset }),
         "chown" => set(AttributeChange { owner: Some(words[2].into()), ..unset }),
         "chgrp" => set(AttributeChange { group: Some(words[2].into()), ..unset }),
         "touch" => set(AttributeChange { mtime_ns: Some(number(2) as i64), ..unset }),

@@ -14,7 +14,7 @@ use pactfs_types::wire;
 use super::FOLDER;
 
 const HEADER_BYTES: usize = 8;
-const FORMAT: &[u8] = b"pactfs log 1";
+const FORMAT: &[u8] = b"pactfs log 2";
 const SUFFIX: &str = ".segment";
 
 /// Where a record is.

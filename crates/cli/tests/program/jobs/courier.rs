@@ -27,6 +27,7 @@ fn commands_print_exit_and_change_the_same_by_courier() {
         try 'echo piped > pipe & pactfs put pipe /w/p && pactfs cat /w/p'
         try 'pactfs put -r tree /w/tree && pactfs put -r tool /w/tool && pactfs stat --json /w/tool | grep -o "mode[^,]*"'
         try 'pactfs put --copies 2 tool /w/two && pactfs stat /w/two | grep copies; pactfs put --copies 1 tool /w/one'
+        try 'touch -d @1000000000.5 tool; chmod 500 tool; pactfs put tool /w/kept && pactfs stat --json /w/kept | grep -oE "(mode|mtime)[^,]*"'
         try 'pactfs put large /w/tree; pactfs put tool /; pactfs put tool relative'
         try 'pactfs write --offset 5 /w/g < large && echo end | pactfs write --append /w/g && pactfs cat /w/g | cksum'
         try 'pactfs cat --offset 1000 --length 20 /w/g /w/none'
