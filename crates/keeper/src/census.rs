@@ -10,6 +10,7 @@
 use std::sync::Arc;
 
 use pactfs_namespace::{Block, View};
+use pactfs_types::config::COPIES_MIN;
 use pactfs_types::{BlockId, NodeName};
 
 use crate::registry::{Presence, Registry};
@@ -24,6 +25,8 @@ pub struct Census {
     pub under_replicated_blocks: Option<u64>,
     /// Datanodes that are not down, and have yet to tell what they hold.
     pub unchecked: u32,
+    /// Some block lists fewer than two copies.
+    pub is_endangered: bool,
 }
 
 /// The count of blocks that are short only because of stranded copies.
@@ -90,7 +93,14 @@ impl Shared {
         let stranded = if count.blocks() < self.config.page as u64 { self.advance(count) } else { count };
         let short = stranded.blocks() + self.view().counters().under_replicated_blocks;
         let is_complete = unchecked == 0 && stranded.last_round.is_some() && self.bad_copies.lock().rotten.is_empty();
-        Census { live, dead, under_replicated_blocks: (short > 0 || is_complete).then_some(short), unchecked }
+        let is_endangered = short > 0 && self.view().short_blocks(0..COPIES_MIN, None).next().is_some();
+        Census {
+            live,
+            dead,
+            under_replicated_blocks: (short > 0 || is_complete).then_some(short),
+            unchecked,
+            is_endangered,
+        }
     }
 
     pub async fn count_stranded(self: Arc<Self>) {

@@ -1,6 +1,7 @@
 //! One reign's service: taking over, and routing each request to the part that owns it.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use pactfs_host::{BoxFuture, Host, Instant, Task};
 use pactfs_keeper::Keeper;
@@ -17,7 +18,7 @@ use pactfs_types::{
 };
 
 use crate::ledger::{self, ServedTime};
-use crate::pins::Pins;
+use crate::pins::{Inheritance, Pins};
 use crate::pipeline::Pipeline;
 use crate::sessions::Sessions;
 use crate::turns::Turns;
@@ -26,6 +27,8 @@ use crate::{Config, require_admin};
 /// Placement searches this list many times over, under a lock that commits need.
 const AVOIDED_MAX: usize = 2048;
 const GROUPS_MAX: usize = 1024;
+/// Less than the time after which a report is sent again, so that reports do not pile up during an outage.
+const CONFIRMATION_TIME_MAX: Duration = Duration::from_secs(2);
 
 pub(crate) struct Coordinator {
     pub host: Host,
@@ -41,6 +44,8 @@ pub(crate) struct Coordinator {
     /// Where losers wait to run alone, so that only one at a time holds up the pipeline.
     pub alone: tokio::sync::Mutex<()>,
     pub commits: parking_lot::Mutex<Commits>,
+    /// Each session that this reign has yet to hear from in full holds a share of it.
+    inheritance: Weak<Inheritance>,
     took_over: Instant,
     served_before: ServedTime,
 }
@@ -93,6 +98,7 @@ impl Coordinator {
                 turns: Turns::default(),
                 alone: tokio::sync::Mutex::new(()),
                 commits: Default::default(),
+                inheritance: Arc::downgrade(&inheritance),
                 config,
                 leadership,
                 pipeline,
@@ -213,10 +219,14 @@ impl Coordinator {
     pub fn add_figures(&self, status: &mut Status) {
         let census = self.keeper.census();
         status.reign = self.leadership.reign();
+        status.clients_unheard = self.inheritance.strong_count() as u64;
         status.open_transactions = self.sessions.open_transactions() as u64;
         status.datanodes_live = census.live;
         status.datanodes_dead = census.dead;
         status.under_replicated_blocks = census.under_replicated_blocks;
+        if census.is_endangered {
+            status.advice.push("Some blocks have fewer than two copies. If that lasts, run `pactfs fsck`.".to_owned());
+        }
         if census.unchecked > 0 {
             status.advice.push(format!(
                 "The copies on {} of the datanodes are still being checked, so more blocks may be short. Take no disk \
@@ -292,8 +302,11 @@ impl pactfs_keeper::Coordinator for ForKeeper {
     }
 
     fn confirm(&self) -> BoxFuture<'static, Result<(), Refusal>> {
-        let leadership = self.leadership.clone();
-        Box::pin(async move { Ok(leadership.confirm().await?) })
+        let (host, leadership) = (self.host.clone(), self.leadership.clone());
+        Box::pin(async move {
+            let confirmation = host.timeout(CONFIRMATION_TIME_MAX, leadership.confirm()).await;
+            Ok(confirmation.map_err(|_| Refusal::Busy("the coordinator cannot reach its peers".into()))??)
+        })
     }
 
     fn has_ended(&self, txn: TxnId) -> bool {

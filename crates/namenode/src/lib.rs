@@ -181,6 +181,7 @@ impl Node {
             replicating: Box::new(self.replica.figures()),
             batching: Box::default(),
             open_transactions: 0,
+            clients_unheard: 0,
             datanodes_live: 0,
             datanodes_dead: 0,
             under_replicated_blocks: None,

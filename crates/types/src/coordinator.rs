@@ -245,6 +245,8 @@ pub struct Status {
     pub replicating: Box<Replicating>,
     pub batching: Box<Batching>,
     pub open_transactions: u64,
+    /// Clients of an earlier coordinator that have yet to tell this one of their open transactions.
+    pub clients_unheard: u64,
     pub datanodes_live: u32,
     pub datanodes_dead: u32,
     /// Copies on dead datanodes do not count. Zero is given only when it is certain: if no block is known to be short,

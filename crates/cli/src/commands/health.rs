@@ -72,6 +72,7 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
         "scheduler": scheduler,
         "writable": status.writable,
         "open_transactions": status.open_transactions,
+        "clients_unheard": status.clients_unheard,
         "in_doubt_batches": status.in_doubt_batches,
         "batching": status.batching,
         "replicating": status.replicating,
@@ -89,6 +90,7 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
     context.report(&report, || {
         // Zeros would tell an operator that the datanodes are gone too.
         let if_known = |figures| status.coordinator.map_or("unknown without a coordinator".to_owned(), |_| figures);
+        let at_least = if status.clients_unheard > 0 { "at least " } else { "" };
         let short = status.under_replicated_blocks;
         let rows = [
             row!["writable", if status.writable { "yes" } else { "NO" }],
@@ -97,7 +99,10 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
             row!["arbiter", or_dash(status.arbiter)],
             row![
                 "transactions",
-                if_known(format!("{} open, {} batches in doubt", status.open_transactions, status.in_doubt_batches))
+                if_known(format!(
+                    "{at_least}{} open, {} batches in doubt",
+                    status.open_transactions, status.in_doubt_batches
+                ))
             ],
             row!["datanodes", if_known(format!("{} live, {} dead", status.datanodes_live, status.datanodes_dead))],
             row![

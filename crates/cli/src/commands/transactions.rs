@@ -83,7 +83,12 @@ impl Txn {
                 report(txid, state)
             }
             Self::List => {
-                let open = client.transactions().await?;
+                let (status, open) = (client.status().await?, client.transactions().await?);
+                if status.clients_unheard > 0 || !status.is_confirmed {
+                    eprintln!(
+                        "this list may be incomplete: the coordinator is new, and has not heard from every client"
+                    );
+                }
                 let objects = open.iter().map(|it| {
                     json!({"txid": it.txn.to_string(), "user": it.user, "snapshot": it.snapshot, "age_ms": it.age_ms})
                 });

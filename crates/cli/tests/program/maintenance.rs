@@ -66,3 +66,15 @@ fn it_is_not_safe_while_a_namenode_or_an_arbiter_is_down() {
         cluster.sh(&format!("pactfs cluster start --dir cluster {node}; pactfs admin wait-safe"));
     }
 }
+
+#[test]
+fn a_new_coordinator_says_that_it_may_not_know_of_every_open_transaction() {
+    let cluster = Cluster::new();
+    let coordinator = cluster.json("status")["coordinator"].clone();
+    let said = cluster.sh(&format!(
+        "mkfifo begun end; pactfs run -- sh -c 'pactfs mkdir /d; echo > begun; cat end' & run=$!
+        cat begun; kill -STOP $run; trap 'kill -CONT $run; echo > end' EXIT
+        pactfs cluster kill --dir cluster {coordinator}; pactfs mkdir /other; pactfs txn list 2>&1; pactfs status"
+    ));
+    assert!(said.contains("may be incomplete") && said.contains("at least 0 open"), "{said}");
+}
