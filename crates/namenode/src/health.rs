@@ -29,17 +29,19 @@ impl Node {
     pub(crate) async fn survey(&self, peer: &Identity, so_far: Option<Survey>) -> Result<Response, Refusal> {
         let coordinator = self.coordinator().ok_or(Refusal::NotCoordinator)?;
         let blocks = coordinator.keeper.serve(peer, Request::Survey { only: None, so_far }).await?;
-        if !matches!(blocks, Response::Done) {
-            return Ok(blocks);
+        if matches!(blocks, Response::Done) {
+            // A member stays in the view for a moment after losing its disk, but only a sound one can vote on a new batch.
+            coordinator.change(|this, draft| ledger::set_served_time(draft, this.served_time())).await?;
         }
-        // A member stays in the view for a moment after losing its disk, but only a sound one can vote on a new batch.
-        coordinator.change(|this, draft| ledger::set_served_time(draft, this.served_time())).await?;
+        // This is told first, since it may need the operator, and blocks mostly mend themselves.
+        let Some(hazard) = self.hazard_to_metadata() else { return Ok(blocks) };
+        let so_far = if let Response::Surveying { so_far, .. } = blocks { so_far } else { None };
+        Ok(Response::Surveying { hazard, so_far })
+    }
+
+    fn hazard_to_metadata(&self) -> Option<String> {
         let replica = self.replica.status();
-        let hazard = match replica.advice.into_iter().next() {
-            None if replica.is_steady => return Ok(Response::Done),
-            None => "the view has only just changed".to_owned(),
-            Some(advice) => advice,
-        };
-        Ok(Response::Surveying { hazard, so_far: None })
+        let unsteady = (!replica.is_steady).then(|| "the view has only just changed".to_owned());
+        replica.advice.into_iter().next().or(unsteady)
     }
 }

@@ -33,7 +33,7 @@ pub async fn wait_safe(world: &World, operator: &Client, why: &Mutex<String>) {
     let mut so_far = None;
     loop {
         match operator.request(&Request::Keeper(keeper::Request::Survey { only: None, so_far })).await {
-            Ok(Response::Keeper(keeper::Response::Done)) => return,
+            Ok(Response::Keeper(keeper::Response::Done)) => return world.check_any_disk_may_go(),
             Ok(Response::Keeper(keeper::Response::Surveying { hazard, so_far: further })) => {
                 (*why.lock(), so_far) = (hazard, further);
             }

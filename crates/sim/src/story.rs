@@ -187,11 +187,13 @@ impl Story {
 
     /// An open transaction keeps its blocks while an operator replaces every datanode's disk, and some namenodes'.
     async fn replace_every_disk(&self) -> Checked {
-        let World { dice, history, host, .. } = &*self.world;
+        let World { dice, history, host, wiretap, .. } = &*self.world;
         self.within(REST_TIME, "fsck finds nothing amiss", || async {
             fsck(&self.world, &self.operator).await.and_then(|it| is_clean(&it).then_some(()).ok_or(format!("{it:?}")))
         })
         .await?;
+        // The declaration of a namenode that never left the view stands until it is withdrawn, and counts as a lost disk.
+        self.operator.request_of_each_namenode(&Request::DeclareLost { namenode: None }).await;
         let complain = |error| format!("an open transaction did not survive the replacement of disks: {error}");
         let txn = Recorder::begin(history, &self.user, None).await.map_err(complain)?;
         let file: FsPath = FILES[0].parse().expect("it is a path");
@@ -207,6 +209,10 @@ impl Story {
             let why = Mutex::default();
             let waiting = host.timeout(REST_TIME, wait_safe(&self.world, &self.operator, &why)).await;
             waiting.map_err(|_| format!("it never became safe to take a disk: {}", why.lock()))?;
+            let members = wiretap.lock().view.as_ref().map_or(0, |view| view.members.len());
+            if members < self.world.all(Role::Namenode).count() {
+                return Err(format!("it is said to be safe with {members} members"));
+            }
             replace_disk(&self.world, machine).await;
         }
         if dice.percent(50) {

@@ -62,6 +62,15 @@ impl World {
         Ok(())
     }
 
+    /// An operator has just been told so, and no disk has been lost since he asked.
+    pub fn check_any_disk_may_go(&self) {
+        let rows = self.decided_rows();
+        let mut blocks = View::newest(&rows).blocks(None).map(|(block, _)| block);
+        if let Some(block) = blocks.find(|block| self.good_copies(*block) < COPIES_MIN.into()) {
+            self.fail(format!("it is said to be safe with block {block} on {} disks", self.good_copies(block)));
+        }
+    }
+
     fn good_copies(&self, block: BlockId) -> usize {
         let held = self.all(Role::Datanode).filter_map(|machine| machine.blocks()?.held(block));
         held.filter(|held| held.condition == Condition::Good).count()
