@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use pactfs_client::{Client, TO_THE_END};
-use pactfs_types::coordinator::{Outcome, Request};
+use pactfs_types::coordinator::{Outcome, Request, Response};
 use pactfs_types::op::WriteAt;
 use pactfs_types::{ErrorKind, FsPath, NodeName, Role, keeper};
 use parking_lot::Mutex;
@@ -180,6 +180,14 @@ impl Story {
             if status.from != old && status.writable && all_report { Ok(()) } else { Err(format!("{status:?}")) }
         };
         self.within(RESUME_TIME, "the datanodes follow the new coordinator", have_followed).await?;
+        for answer in self.operator.request_of_each_namenode(&Request::Status).await {
+            if let Ok(Response::Status(status)) = answer
+                && status.from == old
+                && (status.is_confirmed || status.under_replicated_blocks.is_some())
+            {
+                return Err(format!("a deposed coordinator vouches for {status:?}"));
+            }
+        }
         drop(severed);
         self.world.count("coordinators deposed while idle");
         self.within(RESUME_TIME, "every namenode is a member", || self.has_full_view()).await

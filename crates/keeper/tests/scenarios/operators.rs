@@ -42,6 +42,12 @@ async fn no_block_is_said_to_be_whole_while_its_disk_may_be_empty() {
     replace_disk(&mut rig, "a").await;
     rig.until("none is short", |rig| short(rig) == Some(0)).await;
     assert!(blocks.iter().all(|&block| copies(&rig, block) >= 3));
+
+    assert!(!rig.keeper.census().is_endangered);
+    for datanode in ["a", "b", "c", "d"] {
+        replace_disk(&mut rig, datanode).await;
+    }
+    rig.until("the loss is told", |rig| rig.keeper.census().is_endangered).await;
 }
 
 #[tokio::test]
