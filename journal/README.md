@@ -28,6 +28,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [compression](compression.md) | Which codec, and where? |
 | [block-references](block-references.md) | When can nothing reach a block? |
 | [reclaim-and-repair](reclaim-and-repair.md) | What do datanodes delete and copy, and on whose word? |
+| [taking-a-disk](taking-a-disk.md) | When is it safe to take a disk, and what may an operator be told while the coordinator does not know? |
 
 | jobs | the question |
 |---|---|

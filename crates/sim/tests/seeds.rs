@@ -4,7 +4,8 @@ use std::ops::ControlFlow;
 
 use pactfs_sim::{Tally, run, run_all};
 
-const SEEDS: u64 = 300;
+/// About a third of them go on to a spell of maintenance, which leaves 300 that are judged straight after their faults.
+const SEEDS: u64 = 450;
 
 #[test]
 fn every_promise_holds_under_every_kind_of_fault() {
