@@ -58,6 +58,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [security](security.md) | What can a hostile peer do? |
 | [healed-cuts](healed-cuts.md) | How is a cut network told from a slow peer, so that work resumes when it heals? |
 | [sparse-files](sparse-files.md) | How is a sparse file kept from gaining more extents than a commit can handle? |
+| [disk-reserve](disk-reserve.md) | How does a removal still commit when users have filled the namenodes' disks? |
 | [ticket-ranges](ticket-ranges.md) | How is a reader kept from bytes that were overwritten, when chunks are compressed whole? |
 | [speed-review](speed-review.md) | What did a second reader find in the work on speed and scale, and are its fault tests as strict? |
 | [edges-review](edges-review.md) | What did a second reader find in the mount, the benchmarks and Python? |

@@ -12,14 +12,16 @@ use pactfs_store::Store;
 use pactfs_types::config::check_copies;
 use pactfs_types::coordinator::{self as protocol, ALLOCATION_MAX, Outcome, Refusal, Request, Response, Status};
 use pactfs_types::figures::Commits;
+use pactfs_types::op::Op;
 use pactfs_types::ticket::{Bearer, Key, Validity, WriteTicket};
 use pactfs_types::{
-    BlockId, Error, FilesystemId, Identity, NAME_BYTES_MAX, NodeName, Position, TxnId, User, check_name,
+    BlockId, Error, FilesystemId, Identity, NAME_BYTES_MAX, NodeName, Position, Role, TxnId, User, check_name,
 };
 
 use crate::ledger::{self, ServedTime};
 use crate::pins::{Inheritance, Pins};
 use crate::pipeline::Pipeline;
+use crate::reserve::Reserve;
 use crate::sessions::Sessions;
 use crate::turns::Turns;
 use crate::{Config, require_admin};
@@ -37,6 +39,7 @@ pub(crate) struct Coordinator {
     pub leadership: Leadership,
     pub pipeline: Pipeline,
     pub pins: Pins,
+    pub reserve: Arc<Reserve>,
     pub sessions: Sessions,
     pub keeper: Keeper,
     pub ticket_key: Key,
@@ -56,6 +59,7 @@ impl Coordinator {
         host: &Host,
         store: &Store,
         leadership: Leadership,
+        reserve: Arc<Reserve>,
         config: Arc<Config>,
     ) -> Result<(Arc<Self>, Vec<Task>), Deposed> {
         let (pins, inheritance) = Pins::inherit(store);
@@ -103,6 +107,7 @@ impl Coordinator {
                 leadership,
                 pipeline,
                 pins,
+                reserve,
                 sessions,
                 took_over,
             }
@@ -125,7 +130,12 @@ impl Coordinator {
                 }
                 Ok(Response::Done)
             }
-            Request::Execute(request) => self.execute(peer, request).await.map(Response::Executed),
+            Request::Execute(request) => {
+                if peer.role == Role::User {
+                    request.steps.iter().flatten().try_for_each(Op::check_user_note)?;
+                }
+                self.execute(peer, request).await.map(Response::Executed)
+            }
             Request::Allocate { txn, first, count, copies, near, avoid } => {
                 let indexes = first..first.saturating_add(count.min(ALLOCATION_MAX));
                 self.allocate(peer, txn, indexes, copies, near.as_deref(), &avoid).await
@@ -157,6 +167,7 @@ impl Coordinator {
                 agree.map(Response::ReplicasAgree).map_err(|error| Refusal::Busy(error.message))
             }
             Request::Query { .. }
+            | Request::Room
             | Request::SideRead(_)
             | Request::AwaitReign { .. }
             | Request::Status

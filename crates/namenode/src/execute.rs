@@ -203,6 +203,11 @@ impl Coordinator {
         mut was_brief: bool,
         mut place: Option<Place>,
     ) -> Result<Executed, Refusal> {
+        // Nobody is refused on an old measurement, since space may just have been freed.
+        if progress.transaction.as_ref().is_some_and(|transaction| self.reserve.is_short_for(transaction)) {
+            drop(place.take());
+            self.reserve.measure().await;
+        }
         let (asked, mut losses, mut waited) = (self.host.now(), 0, None);
         let verdict = loop {
             let (this, txn) = (self.clone(), open.clone());
@@ -306,7 +311,7 @@ impl Coordinator {
                 if !lacking.is_empty() {
                     return Verdict::NeedCopies(lacking);
                 }
-                draft.commit(transaction, &blocks)
+                self.reserve.charge(transaction).and_then(|()| draft.commit(transaction, &blocks))
             }
         };
         if committed.as_ref().is_err_and(|error| error.kind == ErrorKind::Conflict) {

@@ -16,6 +16,7 @@ mod ledger;
 mod pins;
 mod pipeline;
 mod pruning;
+mod reserve;
 mod sessions;
 mod side_reads;
 mod steps;
@@ -40,6 +41,7 @@ use tokio::sync::Notify;
 pub use crate::config::Config;
 use crate::coordinator::Coordinator;
 pub use crate::ledger::has_ended;
+use crate::reserve::Reserve;
 
 const AWAIT_REIGN_TIME_MAX: Duration = Duration::from_secs(10);
 
@@ -62,6 +64,7 @@ struct Node {
     host: Host,
     store: Store,
     replica: Replica,
+    reserve: Arc<Reserve>,
     config: Arc<Config>,
     ticket_key: Key,
     coordinator: RwLock<Option<Arc<Coordinator>>>,
@@ -79,6 +82,7 @@ impl Namenode {
         config: Config,
     ) -> io::Result<Self> {
         let name = peers.network.identity().name.parse().map_err(io::Error::other)?;
+        let reserve = Reserve::new(&host, &peers.network, &config.replica.roster, name, disk.clone(), store.clone());
         let replica =
             Replica::start(peers.host, peers.network, peers.listener, disk, store.clone(), config.replica.clone())?;
         let node = Arc::new(Node {
@@ -86,6 +90,7 @@ impl Namenode {
             host: host.clone(),
             store,
             replica,
+            reserve: Arc::new(reserve),
             ticket_key: config.key.for_tickets(),
             config: Arc::new(config),
             coordinator: RwLock::new(None),
@@ -114,7 +119,13 @@ impl Node {
     async fn reign_whenever_elected(self: Arc<Self>) {
         loop {
             let leadership = self.replica.next_leadership().await;
-            let taking_over = Coordinator::take_over(&self.host, &self.store, leadership.clone(), self.config.clone());
+            let taking_over = Coordinator::take_over(
+                &self.host,
+                &self.store,
+                leadership.clone(),
+                self.reserve.clone(),
+                self.config.clone(),
+            );
             let Ok((coordinator, _upkeep)) = taking_over.await else { continue };
             tracing::info!(reign = %leadership.reign(), position = %self.store.applied(), "serving as coordinator");
             *self.coordinator.write() = Some(coordinator);
@@ -148,6 +159,8 @@ impl Node {
             Request::Query { as_user, at, steps } => {
                 self.coordinator().ok_or(Refusal::NotCoordinator)?.query(&call.peer, as_user, at, steps).await
             }
+            Request::Room if call.peer.role != Role::Namenode => Err(Error::denied("only a namenode may ask").into()),
+            Request::Room => Ok(Response::Room(self.reserve.own_room().await.filter(|_| self.replica.is_member()))),
             Request::SideRead(request) => self.side_read(&call.peer, &request).map(Response::Located),
             // Boxed, or every query would carry room for the largest of the others.
             _ => Box::pin(self.coordinator().ok_or(Refusal::NotCoordinator)?.answer(call)).await,

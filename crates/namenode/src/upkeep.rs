@@ -26,6 +26,7 @@ impl Coordinator {
             until_deposed(Box::pin(self.clone().do_chores_forever())),
             until_deposed(Box::pin(self.clone().forget_outcomes_forever())),
             until_deposed(Box::pin(self.clone().expire_snapshots_forever())),
+            self.host.spawn(self.reserve.clone().measure_forever()),
             self.host.spawn(self.clone().expire_sessions_forever()),
         ]
     }
@@ -69,7 +70,7 @@ impl Coordinator {
         let rows = self.config.upkeep_rows;
         loop {
             self.host.sleep(self.config.upkeep_pause).await;
-            while View::newest(&self.store).counters().has_chores() {
+            while View::newest(&self.store).counters().has_chores() && self.reserve.admit_upkeep(rows) {
                 self.pipeline.submit(move |draft| draft.do_chores(rows)).await?;
             }
         }

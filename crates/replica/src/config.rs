@@ -19,7 +19,7 @@ pub struct Config {
     pub segment_bytes: u64,
     /// The log is filled with zeros this far ahead at a time.
     pub reserve_bytes: u64,
-    /// Always kept of the log, beyond what the store needs.
+    /// Kept of the log beyond what the store needs, unless the disk is nearly full.
     pub retained_bytes: u64,
     /// The most that is kept for a namenode that is away, so that it needs no checkpoint. A restart reads it all.
     pub absence_bytes_max: u64,

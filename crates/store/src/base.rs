@@ -59,6 +59,10 @@ impl Base {
         Ok(Self::new(snapshot, position))
     }
 
+    pub fn reusable_bytes(&self) -> u64 {
+        self.snapshot.reusable_bytes()
+    }
+
     pub fn position(&self) -> Position {
         self.position
     }

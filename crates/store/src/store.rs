@@ -115,6 +115,11 @@ impl Store {
         self.0.view.load().layers.iter().map(|layer| layer.bytes()).sum()
     }
 
+    /// Roughly the room that removals have left within the database, whose file does not shrink.
+    pub fn reusable_bytes(&self) -> u64 {
+        self.0.view.load().base.reusable_bytes()
+    }
+
     /// Makes every batch applied so far durable, and returns the last one's position. Blocks.
     ///
     /// After an error, such as a full disk, all is still in memory and the call can be repeated.

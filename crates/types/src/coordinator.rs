@@ -81,6 +81,8 @@ pub enum Request {
 
     /// Any member answers by `Located`. Any other namenode refuses as busy.
     SideRead(Box<SideRead>),
+    /// The coordinator asks this of the other namenodes. Answered by `Room`.
+    Room,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -105,6 +107,8 @@ pub enum Response {
     Keeper(keeper::Response),
     /// `None` if only the coordinator can tell.
     Located(Option<Located>),
+    /// None unless it is a member, and can measure its disk.
+    Room(Option<Room>),
 }
 
 /// Asks where a range of a file is at a transaction's snapshot, so as to spare the coordinator the question.
@@ -254,4 +258,13 @@ pub struct Status {
     pub under_replicated_blocks: Option<u64>,
     /// None unless `from` is serving as coordinator.
     pub commits: Option<Box<Commits>>,
+}
+
+/// How much more a namenode's disk can take. Either may be below zero.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Room {
+    /// Before changes that add to the namespace must be refused.
+    pub growth_bytes: i64,
+    /// Before taking removed trees apart must wait too.
+    pub upkeep_bytes: i64,
 }

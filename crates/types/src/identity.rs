@@ -54,7 +54,7 @@ impl Identity {
             Role::User => (self.name.clone(), false),
             Role::Admin => (self.name.clone(), true),
             // Files are owned by name, and no user's can hold a colon.
-            Role::Scheduler | Role::Worker => (format!("node:{}", self.name), true),
+            Role::Scheduler | Role::Worker => (format!("{NODE_USER_PREFIX}{}", self.name), true),
             Role::Namenode | Role::Arbiter | Role::Datanode => return None,
         };
         Some(User { name, groups: self.groups.clone(), superuser })
@@ -68,6 +68,15 @@ pub struct User {
     pub groups: Vec<String>,
     /// Passes every check of owner, group and mode.
     pub superuser: bool,
+}
+
+const NODE_USER_PREFIX: &str = "node:";
+
+impl User {
+    /// Whether this is a scheduler or a worker acting for itself.
+    pub fn is_node(&self) -> bool {
+        self.superuser && self.name.starts_with(NODE_USER_PREFIX)
+    }
 }
 
 impl User {

@@ -9,11 +9,13 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::ticket::{Bearer, Key, ReadTicket, Signed, TICKET_RANGES_MAX, Validity};
-use crate::{BlockId, FsPath, InodeId, NodeName, Position, Result, TaskLabel};
+use crate::{BlockId, Error, FsPath, InodeId, NodeName, Position, Result, TaskLabel};
 
 /// No file reaches past this offset.
 pub const FILE_BYTES_MAX: u64 = i64::MAX as u64;
 pub const NOTE_BYTES_MAX: usize = 256 << 10;
+/// Large notes are for the records of jobs. They lie on every namenode's disk, so users and tasks get less.
+pub const USER_NOTE_BYTES_MAX: usize = 4 << 10;
 /// The most entries or extents in one answer.
 pub const PAGE_MAX: u32 = 4096;
 /// A name in the root folder that listings leave out, and that only a superuser may make, rename or remove.
@@ -153,6 +155,23 @@ impl Op {
                 | Self::Expect { .. }
                 | Self::HasRead { .. }
         )
+    }
+
+    /// Whether it may make the namespace larger.
+    pub fn may_add(&self) -> bool {
+        use Op::{DeleteSnapshot, ExpectLastLink, Label, Remove, Truncate};
+        let frees = matches!(self, Remove { .. } | DeleteSnapshot { .. } | Truncate { .. } | ExpectLastLink { .. });
+        !(frees || self.only_reads() || matches!(self, Label(_)))
+    }
+
+    /// For operations that come from an ordinary user or a task.
+    pub fn check_user_note(&self) -> Result<(), Error> {
+        match self {
+            Self::WriteNote { path, note } if note.len() > USER_NOTE_BYTES_MAX => Err(Error::invalid(format!(
+                "the note for {path} has more than {USER_NOTE_BYTES_MAX} bytes; keep that in a file instead"
+            ))),
+            _ => Ok(()),
+        }
     }
 }
 

@@ -11,6 +11,7 @@ mod limits;
 mod local_cluster;
 mod maintenance;
 mod mount;
+mod namenode_disks;
 mod operations;
 mod run;
 mod support;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use pactfs_host::{Host, Task};
-use pactfs_types::op::Answer;
+use pactfs_types::op::{Answer, Op};
 use pactfs_types::{Error, Result, wire};
 use parking_lot::Mutex;
 use tokio::net::{UnixListener, UnixStream};
@@ -179,6 +179,11 @@ impl Shared {
     }
 
     async fn answer(&self, Request { at, action }: Request, mut body: Bytes) -> Result<(Response, Vec<Bytes>)> {
+        match &action {
+            Action::Run(steps) => steps.iter().flatten().try_for_each(Op::check_user_note)?,
+            Action::Apply { ops, .. } => ops.iter().try_for_each(Op::check_user_note)?,
+            _ => {}
+        }
         self.budget.log(&action)?;
         let txn = match at {
             Some(snapshot) => self.reading(snapshot).await?,

@@ -19,6 +19,7 @@ use pactfs_types::op::{Answer, Extent, Located, LocatedBlock, Op, Piece, StepRes
 use pactfs_types::ticket::{Bearer, Key, Receipt, Validity, WriteTicket};
 use pactfs_types::{
     BlockId, CopyId, Error, FsPath, Identity, Incarnation, NodeName, Position, Reign, Role, SessionId, TxnId, checksum,
+    keeper,
 };
 use parking_lot::{Mutex, MutexGuard};
 
@@ -250,6 +251,7 @@ impl World {
                 self.aborted.insert(txn);
                 Response::Outcome(Outcome::Aborted)
             }
+            Request::Keeper(keeper::Request::Holders(_)) => Response::Keeper(keeper::Response::Holders(Vec::new())),
             _ => Response::Done,
         };
         (!self.mute).then_some(Ok(response))

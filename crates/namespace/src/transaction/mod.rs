@@ -58,6 +58,7 @@ pub struct Transaction {
     snapshot: Arc<Snapshot>,
     now_ns: i64,
     inodes_made: u32,
+    only_frees: bool,
     /// The file that is as good as open, because the running step has expected or overwritten it.
     expected: Option<InodeId>,
     /// What the running step may still spend, or `None` once it has asked for more.
@@ -87,6 +88,7 @@ impl Transaction {
             snapshot,
             now_ns,
             inodes_made: 0,
+            only_frees: true,
             expected: None,
             work_left: Some(usize::MAX),
             hindsight: false,
@@ -143,6 +145,7 @@ impl Transaction {
         };
         let result: StepResult = step.iter().map(run_one).collect();
         if result.is_ok() && self.work_left.is_some() {
+            self.only_frees &= !step.iter().any(Op::may_add);
             self.writes.keep_step();
         } else {
             self.writes.undo_step();
@@ -158,6 +161,16 @@ impl Transaction {
     fn spend(&mut self, rows: usize) -> Result<()> {
         self.work_left = self.work_left.and_then(|left| left.checked_sub(rows));
         self.work_left.map(drop).ok_or_else(|| Error::invalid("the step has used up its budget"))
+    }
+
+    /// Whether all that it changes, if anything, is to remove or truncate.
+    pub fn only_frees(&self) -> bool {
+        self.only_frees || !self.has_writes()
+    }
+
+    /// About how much its commit adds to a batch.
+    pub fn written_bytes(&self) -> usize {
+        self.writes.bytes()
     }
 
     pub fn has_writes(&self) -> bool {

@@ -241,8 +241,10 @@ impl DiskLog {
     /// no longer need. One that is too far behind must fetch a checkpoint anyway, so nothing is kept for it; nor for
     /// anyone when space is short. A crash may bring any segment back, which does no harm.
     pub fn trim(&self, flushed: impl FnOnce() -> Position, others: &[Position], is_store_full: bool) -> io::Result<()> {
-        // An absence never takes more of the disk than it leaves free.
-        let absence_bytes_max = self.absence_bytes_max.min(self.disk.space()?.free_bytes);
+        // An absence never takes more of the disk than it leaves free, and what is kept just in case takes far less.
+        let free_bytes = self.disk.space()?.free_bytes;
+        let absence_bytes_max = self.absence_bytes_max.min(free_bytes);
+        let retained_bytes = self.retained_bytes.min(free_bytes / 4);
         let mut contents = self.contents.lock();
         let is_short = contents.is_full || is_store_full;
         let held = contents.holds.iter().filter_map(Weak::upgrade).map(|hold| *hold);
@@ -252,7 +254,7 @@ impl DiskLog {
         let mut spare_bytes = 0;
         let mut is_retained = |bytes: u64| {
             spare_bytes += bytes;
-            !is_short && spare_bytes <= self.retained_bytes
+            !is_short && spare_bytes <= retained_bytes
         };
         let spare = contents.segments.range(..first_needed).rev().skip_while(|(_, (_, bytes))| is_retained(*bytes));
         let doomed: Vec<_> = spare.map(|(number, (file, _))| (*number, file.clone())).collect();

@@ -134,6 +134,10 @@ impl Snapshot for BtreeSnapshot {
         Box::new(self.trees.scan(span).map(|entry| entry.map_err(from_redb)))
     }
 
+    fn reusable_bytes(&self) -> u64 {
+        self.trees.freed_bytes
+    }
+
     fn condemn(&self) {
         self.file.checked().condemn();
     }

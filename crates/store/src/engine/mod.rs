@@ -34,6 +34,10 @@ pub trait Snapshot: Send + Sync + 'static {
     fn scan(&self, span: Span) -> Entries<'_>;
     /// Sees to it, as far as the disk allows, that the next open discards this map.
     fn condemn(&self);
+    /// About how much can be added before the map takes more of the disk.
+    fn reusable_bytes(&self) -> u64 {
+        0
+    }
 }
 
 pub type Entries<'a> = Box<dyn Iterator<Item = io::Result<(Bytes, Bytes)>> + 'a>;

@@ -20,8 +20,15 @@ const RUN_KEYS_MIN: usize = 8;
 
 type Raw = &'static [u8];
 
+/// How far the bytes of all keys and values are below the most that they have been. redb can count its free pages only
+/// by walking the whole file.
+const FREED: TableDefinition<(), u64> = TableDefinition::new("freed");
+
 /// As one read transaction sees them.
-pub(super) struct Trees(BTreeMap<Kind, ReadOnlyTable<Raw, Raw>>);
+pub(super) struct Trees {
+    by_kind: BTreeMap<Kind, ReadOnlyTable<Raw, Raw>>,
+    pub freed_bytes: u64,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Kind(u16);
@@ -44,18 +51,21 @@ impl Kind {
 impl Trees {
     pub fn open(transaction: &ReadTransaction) -> Result<Self, Error> {
         let open = |name: &str| Ok((Kind::named(name), transaction.open_table(TableDefinition::new(name))?));
-        transaction.list_tables()?.map(|table| open(table.name())).collect::<Result<_, _>>().map(Self)
+        let (freed, trees): (Vec<_>, Vec<_>) = transaction.list_tables()?.partition(|it| it.name() == FREED.name());
+        let freed = if freed.is_empty() { None } else { transaction.open_table(FREED)?.get(())?.map(|it| it.value()) };
+        let by_kind = trees.iter().map(|table| open(table.name())).collect::<Result<_, Error>>()?;
+        Ok(Self { by_kind, freed_bytes: freed.unwrap_or(0) })
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Error> {
-        let Some(tree) = self.0.get(&Kind::of(key)) else { return Ok(None) };
+        let Some(tree) = self.by_kind.get(&Kind::of(key)) else { return Ok(None) };
         Ok(tree.get(key)?.map(|value| Bytes::copy_from_slice(value.value())))
     }
 
     /// The span is not empty.
     pub fn scan(&self, span: Span) -> impl Iterator<Item = Result<(Bytes, Bytes), Error>> {
         let kinds = Kind::of(&span.start)..=span.end.as_deref().map_or(Kind(u16::MAX), Kind::of);
-        span.orient(self.0.range(kinds)).flat_map(move |(_, tree)| match tree.range(span.bounds()) {
+        span.orient(self.by_kind.range(kinds)).flat_map(move |(_, tree)| match tree.range(span.bounds()) {
             Ok(range) => span.orient(range.map(|entry| {
                 let (key, value) = entry?;
                 Ok((Bytes::copy_from_slice(key.value()), Bytes::copy_from_slice(value.value())))
@@ -76,23 +86,31 @@ pub(super) fn write(transaction: &WriteTransaction, edits: &[Edit]) -> Result<()
     }
     jobs.sort_by_key(|(_, edits)| Reverse(edits.len()));
     let threads = parallel::threads_for(edits.len());
-    parallel::map(threads, jobs.iter_mut(), |(tree, edits)| write_tree(tree, edits)).into_iter().collect()
+    let replaced = parallel::map(threads, jobs.iter_mut(), |(tree, edits)| write_tree(tree, edits));
+    let replaced_bytes = replaced.into_iter().sum::<Result<usize, _>>()?;
+    let added_bytes: usize = edits.iter().filter_map(|edit| Some(edit.key.len() + edit.value.as_ref()?.len())).sum();
+    let mut freed = transaction.open_table(FREED)?;
+    let before = freed.get(())?.map_or(0, |bytes| bytes.value());
+    freed.insert((), (before + replaced_bytes as u64).saturating_sub(added_bytes as u64))?;
+    Ok(())
 }
 
-fn write_tree(tree: &mut Table<Raw, Raw>, mut edits: &[Edit]) -> Result<(), Error> {
-    let mut new_keys = 0;
+/// Returns the bytes of the keys and values that it replaced or removed.
+fn write_tree(tree: &mut Table<Raw, Raw>, mut edits: &[Edit]) -> Result<usize, Error> {
+    let (mut new_keys, mut replaced_bytes) = (0, 0);
     while let Some(Edit { key, value }) = edits.split_off_first() {
-        let is_new = match value {
-            Some(value) => tree.insert(&key[..], &value[..])?.is_none(),
-            None => tree.remove(&key[..]).map(|_| false)?,
+        let old_bytes = match value {
+            Some(value) => tree.insert(&key[..], &value[..])?.map(|old| old.value().len()),
+            None => tree.remove(&key[..])?.map(|old| old.value().len()),
         };
-        new_keys = if is_new { new_keys + 1 } else { 0 };
+        replaced_bytes += old_bytes.map_or(0, |bytes| key.len() + bytes);
+        new_keys = if value.is_some() && old_bytes.is_none() { new_keys + 1 } else { 0 };
         if new_keys == RUN_KEYS_MIN {
             edits = fill_gap(tree, key, edits)?;
             new_keys = 0;
         }
     }
-    Ok(())
+    Ok(replaced_bytes)
 }
 
 /// Makes the edits that come before the tree's next key after `after`, if they are enough, and returns the rest.

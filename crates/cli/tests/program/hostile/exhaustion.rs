@@ -39,7 +39,9 @@ async fn answers_that_nobody_reads_do_not_pile_up() {
     let target = Target::new();
     let eve = target.peer(Role::User, "eve");
     let note = Op::WriteNote { path: path("/n"), note: vec![1; 256 << 10].into() };
-    eve.commit(eve.begin().await, vec![Op::Mkdir { path: path("/n"), parents: false, mode: None }, note], vec![])
+    let admin = target.peer(Role::Admin, "admin");
+    admin
+        .commit(admin.begin().await, vec![Op::Mkdir { path: path("/n"), parents: false, mode: None }, note], vec![])
         .await
         .unwrap();
     let head = wire::encode(&query(vec![vec![Op::ReadNote { path: path("/n") }; 60]]));

@@ -1,0 +1,22 @@
+# A reserve on the namenodes' disks
+
+**The problem.** A removal is a commit, and a commit needs room in two namenodes' logs. So a user who filled their disks, most quickly with
+notes of 256 KiB, left nobody a way to free them. Our tests of full disks filled them from outside, and freed them from outside too.
+
+**The design.** Each disk has a reserve of 1 GiB, or a quarter if that is less. Within it only removals, truncates, and the schedulers' and workers'
+own records commit. Notes from users and tasks are limited to 4 KiB. Quotas would be fairer, but would not protect the disk from the sum of all users.
+
+Four things made it more than a comparison with `statvfs`.
+
+- **Whose disk?** Going by the coordinator's own would stop the cluster when one machine's disk is filled by something else, which it used to survive.
+  So the coordinator asks every member, and goes by the second roomiest.
+- **The database never shrinks**, so after a removal the disk looks as full as before. redb counts its free pages only by walking the file. The engine
+  therefore keeps one number: how far its keys and values are below their peak.
+- **A removal takes room before it gives any**, since old versions are kept for snapshots. Taking a removed tree apart goes on only while half of the reserve is left.
+- **The log kept 64 MiB just in case.** It now keeps at most a quarter of what is free.
+
+The first version charged nothing for taking trees apart, and left the log alone. On filesystems of 128 MiB it took 30 MiB of notes and let them be removed, but
+then took only 7 MiB more, for good. We changed both at once, so we do not know which mattered more.
+
+**Known gaps.** Sessions, outcomes and the records of jobs are not charged, so a user who makes them without pause can still eat into the reserve until they are
+forgotten. And one user can still use up all the room outside the reserve, which stops everybody's writes until his files are removed.
