@@ -42,6 +42,9 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [silent-workers](silent-workers.md) | Is that worker dead, or only late? |
 | [shuffle](shuffle.md) | Maps' output in the filesystem, or on the workers? |
 | [cut-links](cut-links.md) | How does the shuffle survive lost links between workers, and need few of them? |
+| [job-names](job-names.md) | Which job does a name stand for, and when is a published one stale? |
+| [resuming](resuming.md) | How does a failed job keep its work, and go on without a task committing twice? |
+| [job-inputs](job-inputs.md) | How are links in an input treated, and how is a scheduler kept from running out of memory? |
 | [jobs-review](jobs-review.md) | What did a second reader find, and are the changed fault tests as strict? |
 | [splitting-and-sorting](splitting-and-sorting.md) | Where does a record start, and how are ranges chosen? |
 | [cheaper-lines](cheaper-lines.md) | How little CPU can sorting and merging a line take? |

@@ -108,6 +108,9 @@ pub struct SchedulerFlags {
     /// How long a job that has ended keeps its name, its status and its logs
     #[arg(long, value_name = "TIME", env = "PACTFS_JOB_HISTORY", default_value = "30d", value_parser = units::parse_duration)]
     job_history: Duration,
+    /// How long a failed job with `keep_going` keeps its work for `job resume`
+    #[arg(long, value_name = "TIME", env = "PACTFS_RESUMABLE_FOR", default_value = "7d", value_parser = units::parse_duration)]
+    resumable_for: Duration,
     #[command(flatten)]
     flags: Flags,
 }
@@ -287,8 +290,12 @@ impl Node {
     }
 
     fn start_scheduler(&self, flags: &SchedulerFlags) -> Result<Running> {
-        let config =
-            SchedulerConfig { name: self.config.name, roster: self.config.roster.clone(), history: flags.job_history };
+        let config = SchedulerConfig {
+            name: self.config.name,
+            roster: self.config.roster.clone(),
+            history: flags.job_history,
+            resumable_for: flags.resumable_for,
+        };
         Ok(Arc::new(Scheduler::start(Host::current(), self.network.clone(), self.listen()?, config)?))
     }
 

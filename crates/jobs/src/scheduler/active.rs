@@ -15,10 +15,10 @@ use tokio::sync::watch;
 
 use super::board::{Board, Now, TICK};
 use super::budget::Budget;
-use super::lease;
 use super::ledger::Ledger;
 use super::lifecycle::Planned;
 use super::progress::{JobProgress, Phase};
+use super::{SchedulerConfig, lease};
 use crate::job::{JobId, Term};
 use crate::waypoint::waypoint;
 
@@ -62,17 +62,17 @@ impl Active {
     pub async fn begin(
         host: &Host,
         client: &Client,
-        name: NodeName,
+        config: &SchedulerConfig,
         term: Term,
     ) -> Result<(Arc<Self>, watch::Sender<()>)> {
-        let ledger = Ledger { host: host.clone(), client: client.clone(), term };
+        let ledger = Ledger { host: host.clone(), client: client.clone(), term, resumable_for: config.resumable_for };
         let mut inherited = ledger.active_jobs().await?;
-        // The oldest get room in the budget first.
+        // The oldest ask for room in the budget first.
         inherited.sort_by_key(|job| job.id);
         tracing::info!(term = term.0, jobs = inherited.len(), "now the active scheduler");
         let (term_guard, term_lasts) = watch::channel(());
         let active = Arc::new(Self {
-            name,
+            name: config.name,
             host: host.clone(),
             ledger,
             lifelines: Mutex::default(),
@@ -198,7 +198,7 @@ impl Active {
         loop {
             // Read on both sides of the gap, so that a clock which leaps ahead cannot take a job that has just ended.
             let before = self.host.wall_clock();
-            self.host.sleep(history.clamp(PRUNING_GAP_MIN, PRUNING_GAP_MAX)).await;
+            self.host.sleep(history.min(self.ledger.resumable_for).clamp(PRUNING_GAP_MIN, PRUNING_GAP_MAX)).await;
             let now_ms = before.min(self.host.wall_clock()).as_millis() as u64;
             if let Err(error) = self.ledger.prune(now_ms, history.as_millis() as u64).await {
                 tracing::warn!(%error, "cannot prune the history of jobs");

@@ -96,7 +96,9 @@ impl Active {
                 JobState::Published => return self.join_published(caller, &named).await,
                 JobState::Cancelled => return refused("it was cancelled; submit it again"),
                 JobState::Failed if !named.keeps_folder() => {
-                    return refused("only a job with `keep_going = true` keeps its work, for 7 days; submit it again");
+                    return refused(
+                        "only a job with `keep_going = true` keeps its work, and only for a time; submit it again",
+                    );
                 }
                 JobState::Failed => {}
             }

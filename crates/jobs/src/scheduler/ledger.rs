@@ -28,7 +28,7 @@ use super::registry::{Named, Remains};
 use crate::job::{self, AttemptId, Job, JobId, JobName, TaskId, Term, Win};
 use crate::shuffle::Shuffle;
 use crate::waypoint::waypoint;
-use crate::{AttemptReport, JobState, JobStatus, Stage};
+use crate::{AttemptOutcome, AttemptReport, JobState, JobStatus, Stage};
 
 /// Begins each of the scheduler's records, since one of another form may well decode, to something else.
 const RECORD_FORMAT: &[u8] = b"jobs 2";
@@ -45,6 +45,7 @@ pub(super) struct Ledger {
     pub host: Host,
     pub client: Client,
     pub term: Term,
+    pub resumable_for: Duration,
 }
 
 /// Writing.
@@ -123,7 +124,7 @@ impl Ledger {
                 (_, JobState::Failed) if manifest.is_some() => (JobState::Failed, Remains::Work),
                 (_, state) => (state, Remains::Nothing),
             };
-            named.end(JobStatus { state, ..status.clone() }, remains);
+            named.end(JobStatus { state, ..status.clone() }, remains, self.resumable_for);
             // It may have had no pin yet, or an administrator may have deleted that.
             _ = txn.run_steps(vec![vec![Op::DeleteSnapshot { name: job.pin }]]).await?;
             let mut step = pages(&name.timeline(), unsaved)?;
@@ -206,14 +207,19 @@ impl Ledger {
         Ok((pages.concat(), next_after))
     }
 
+    /// All of a job's saved timeline, but for what attempts printed that did not fail, which could fill the memory.
     pub async fn whole_timeline(&self, name: &JobName) -> Result<Timeline> {
-        let (mut timeline, mut after) = self.timeline(name, None).await?;
-        while after.is_some() {
-            let (page, next_after) = self.timeline(name, after).await?;
+        let (mut timeline, mut after) = (Vec::new(), None);
+        loop {
+            let (mut page, next_after) = self.timeline(name, after).await?;
+            let quiet = page.iter_mut().filter(|(_, report)| report.outcome != AttemptOutcome::Failed);
+            quiet.for_each(|(_, report)| report.stderr = String::new());
             timeline.extend(page);
             after = next_after;
+            if after.is_none() {
+                return Ok(timeline);
+            }
         }
-        Ok(timeline)
     }
 
     /// One page of a folder, and where to go on from.

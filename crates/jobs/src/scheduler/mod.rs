@@ -56,6 +56,8 @@ pub struct SchedulerConfig {
     pub roster: Roster,
     /// How long a job that has ended keeps its name, its status and its logs.
     pub history: Duration,
+    /// How long a failed job can be resumed.
+    pub resumable_for: Duration,
 }
 
 /// Runs until dropped.
@@ -89,7 +91,7 @@ impl Scheduler {
             loop {
                 let term =
                     Candidate { host: &host, network: &network, client: &client, config: &config }.acquire().await;
-                match Active::begin(&host, &client, config.name, term).await {
+                match Active::begin(&host, &client, &config, term).await {
                     Ok((active, _term_guard)) => {
                         *current.lock() = Some(active.clone());
                         active.serve_term(config.history).await;

@@ -20,7 +20,7 @@ use crate::spec::{Format, Spec};
 
 /// How many files or splits are asked about in one request.
 const BATCH: usize = 256;
-/// Of a file in the format `each-line`, packed or not. The scheduler reads it whole.
+/// Of all of a job's files in the format `each-line`, packed or not. The scheduler reads them itself.
 const LIST_BYTES_MAX: usize = 32 << 20;
 /// Half of the longest variable that Linux gives to a process.
 const LINE_BYTES_MAX: usize = 64 << 10;
@@ -121,11 +121,13 @@ impl Planner<'_> {
     }
 
     async fn cut_into_lines(&mut self, found: &Found) -> Result<Vec<MapTask>> {
-        let mut tasks = Vec::new();
+        let (mut tasks, mut bytes_left) = (Vec::new(), LIST_BYTES_MAX);
         for path in found.keys() {
-            let stored = self.files.read_range(path, 0, LIST_BYTES_MAX as u64 + 1).await?;
-            let text = self.host.blocking(move || unpack(&stored)).await;
+            let stored = self.files.read_range(path, 0, bytes_left as u64 + 1).await?;
+            let stored_bytes = stored.len();
+            let text = self.host.blocking(move || unpack(&stored, bytes_left)).await;
             let text = text.map_err(|why| Error::invalid(format!("{path} cannot be a list of tasks: {why}")))?;
+            bytes_left -= text.len().max(stored_bytes);
             let lines = text.split(|&byte| byte == b'\n').map(|line| line.strip_suffix(b"\r").unwrap_or(line));
             for (number, line) in (1..).zip(lines).filter(|(_, line)| !line.is_empty()) {
                 if line.len() > LINE_BYTES_MAX {
@@ -171,12 +173,12 @@ impl Planner<'_> {
 }
 
 /// The text of a file of lines, which may be gzipped.
-fn unpack(mut stored: &[u8]) -> Result<Vec<u8>, String> {
-    struct Bounded(Vec<u8>);
+fn unpack(mut stored: &[u8], bytes_max: usize) -> Result<Vec<u8>, String> {
+    struct Bounded(Vec<u8>, usize);
 
     impl Write for Bounded {
         fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-            if self.0.len() + bytes.len() > LIST_BYTES_MAX {
+            if self.0.len() + bytes.len() > self.1 {
                 return Err(io::ErrorKind::FileTooLarge.into());
             }
             self.0.write(bytes)
@@ -187,11 +189,12 @@ fn unpack(mut stored: &[u8]) -> Result<Vec<u8>, String> {
         }
     }
 
-    let (file_bytes, mut text) = (stored.len() as u64, Bounded(Vec::new()));
+    let (file_bytes, mut text) = (stored.len() as u64, Bounded(Vec::new(), bytes_max));
     let whole = Split { start: 0, end: file_bytes, file_bytes, bgzf: false };
+    let fits = stored.len() <= bytes_max;
     match whole.copy_records(pactfs_records::Format::Lines, &mut stored, &mut text) {
-        Ok(_) => Ok(text.0),
-        Err(pactfs_records::Error::Malformed(why)) if file_bytes <= LIST_BYTES_MAX as u64 => Err(why),
-        Err(_) => Err(r#"it is longer than 32MiB; for data, use format = "lines""#.to_owned()),
+        Ok(_) if fits => Ok(text.0),
+        Err(pactfs_records::Error::Malformed(why)) if fits => Err(why),
+        _ => Err(r#"a job's lists have 32MiB at most; for data, use format = "lines""#.to_owned()),
     }
 }

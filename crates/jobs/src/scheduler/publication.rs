@@ -89,11 +89,17 @@ fn make_way(spec: &Spec, occupied: bool) -> Result<Vec<Op>> {
     }
 }
 
-/// What is at the output's path. A link has no mode of its own, so its target stands for it.
+/// What is at the output's path. A link has no mode of its own, so its target stands for it. But anyone can link to
+/// anything, so the target's group is not taken over, and the link's group gets no more than others do.
 async fn occupant(files: &Files, spec: &Spec) -> Result<Option<Stat>> {
+    let own = files.lstat(&spec.output).await?;
     match files.stat(&spec.output).await {
+        Ok(target) if target.group == own.group => Ok(Some(target)),
+        Ok(target) => {
+            Ok(Some(Stat { mode: target.mode & 0o707 | (target.mode & 0o7) << 3, group: own.group, ..target }))
+        }
         Err(error) if is_absence(&error) => Ok(None),
-        found => found.map(Some),
+        Err(error) => Err(error),
     }
 }
 

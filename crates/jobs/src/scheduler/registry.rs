@@ -3,6 +3,8 @@
 //! A name belongs to one user, and its record outlives the job. Whoever wants to change a record first reads it and
 //! decides at leisure. The transaction is then a compare-and-swap, which does nothing if the record has another job.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use pactfs_client::Transaction;
 use pactfs_types::config::COPIES_MIN;
@@ -18,8 +20,6 @@ use crate::job::{self, AttemptId, Job, JobId, JobName};
 use crate::waypoint::{barrier, waypoint};
 use crate::{JobState, JobStatus};
 
-/// How long a failed job can be resumed.
-const KEPT_MS: u64 = 7 * 24 * 3600 * 1000;
 const NAMES_AT_ONCE: u32 = 512;
 /// So many of a name's former jobs are remembered, for those who still wait for them.
 const FORMER_JOBS_MAX: usize = 8;
@@ -62,13 +62,14 @@ impl Named {
         Self { id, origin: id, digest, nonce, status, remains: Remains::Nothing, former }
     }
 
-    pub fn end(&mut self, status: JobStatus, remains: Remains) {
+    pub fn end(&mut self, status: JobStatus, remains: Remains, resumable_for: Duration) {
         let JobStatus { state, ended_ms, .. } = status;
         let error = status.error.clone().filter(|_| state == JobState::Failed);
         // A job that ends before it is planned, as when resuming it is refused, is as far as it was.
         let counts = if status.tasks == 0 { self.status.clone() } else { status };
         self.remains = remains;
-        let kept_until_ms = counts.kept_until_ms.or(ended_ms.map(|ms| ms + KEPT_MS)).filter(|_| self.keeps_folder());
+        let until_ms = ended_ms.map(|ended_ms| ended_ms.saturating_add(resumable_for.as_millis() as u64));
+        let kept_until_ms = counts.kept_until_ms.or(until_ms).filter(|_| self.keeps_folder());
         self.status = JobStatus { state, ended_ms, error, kept_until_ms, queued_for: None, ..counts };
     }
 

@@ -106,6 +106,33 @@ fn a_replaced_output_keeps_its_mode_and_group() {
     assert_eq!(replace(&private), expected(0o750, "lab"));
     assert_eq!(replace(&format!("{ANN} chmod 700 /out/job")), expected(0o700, "lab"));
     assert_eq!(replace("pactfs chown ann:others /out/job; pactfs chmod 750 /out/job"), expected(0o750, "others"));
+    let link = format!("pactfs mv /out/job /out/target; {ANN} ln -s target /out/job");
+    assert_eq!(replace(&link), expected(0o700, "lab"));
+
+    rig.sh(&format!("{ANN} rm -r /out/job; pactfs chown admin:shared /out; pactfs chmod 2777 /out"));
+    assert_eq!(replace("true"), expected(0o2755, "shared"));
+    assert_eq!(rig.json("stat /out/job/part-00000")["group"], "shared");
+}
+
+#[test]
+fn replacing_obeys_the_rule_for_removing_trees_and_retiring_does_not_need_to() {
+    let rig = rig_with_users();
+    let lock = "pactfs put - $PACTFS_OUT/locked/file; pactfs chmod 0 $PACTFS_OUT/locked";
+    let spec = |stages: &str| rig.spec("job", "/in", &format!("replace = true\nmax_attempts = 1\n{stages}"));
+    for keep_going in [false, true] {
+        let doomed =
+            spec(&format!("keep_going = {keep_going}\nmap.command = '{lock}; echo'\nreduce.command = 'false'"));
+        rig.refused(&format!("{ANN} job run {doomed}"));
+    }
+    rig.sh(&format!("{ANN} job cancel job"));
+    rig.await_tidiness();
+
+    let spec = spec(&format!("map.command = '{lock}'"));
+    check_says(&rig.sh(&format!("{ANN} job run {spec} > /dev/null; {ANN} job run {spec}")), &["nothing ran"]);
+    check_says(&rig.refused(&format!("{ANN} job submit --again {spec}")), &["line 3", "/out/job"]);
+    rig.sh(&format!("{ANN} chmod 700 /out/job/locked; {ANN} chmod 777 /out/job"));
+    check_says(&rig.refused(&format!("{BOB} job submit {spec}")), &["line 3", "/out/job"]);
+    rig.sh(&format!("{ANN} job run --again {spec}"));
 }
 
 #[test]

@@ -177,3 +177,23 @@ fn an_attempt_from_before_the_failure_cannot_commit_after_it() {
     let marks = rig.sh("pactfs ls /marks");
     assert!(marks.lines().count() == 1 && marks != "0\n", "{marks}");
 }
+
+#[test]
+fn work_is_kept_for_its_own_time_however_short_the_history() {
+    let rig = Rig::new(1, 2);
+    let restart_schedulers = |settings: &str| {
+        for scheduler in rig.nodes(Role::Scheduler) {
+            rig.kill(&scheduler).unwrap();
+            rig.sh(&format!("{settings} pactfs cluster start --dir cluster {scheduler}"));
+        }
+    };
+    rig.refused(&format!("pactfs job run {}", picky_job(&rig, "week", "")));
+    let week = rig.status("week");
+    assert_eq!(week.kept_until_ms, week.ended_ms.map(|ended_ms| ended_ms + 7 * 86_400_000));
+
+    restart_schedulers("PACTFS_RESUMABLE_FOR=1s PACTFS_JOB_HISTORY=1s");
+    rig.refused(&format!("pactfs job run {}", picky_job(&rig, "brief", "")));
+    eventually("the brief one was gone", || rig.sh("pactfs ls /.pactfs/jobs/named") == "admin:week\n");
+    rig.put("/week/1", "b\n");
+    rig.sh("pactfs job resume week");
+}
