@@ -217,9 +217,22 @@ impl Driver {
         cluster.ask_outcome(&Request::Abort { txn: self.id }, cluster.deadline()).await
     }
 
+    pub fn is_open(&self) -> bool {
+        matches!(self.state.lock().phase, Phase::Open)
+    }
+
+    /// Sends the steps that were reported done. A request with none still makes a new coordinator ask for the log.
+    pub fn send_queued(self: &Arc<Self>, even_if_none: bool) {
+        let mut state = self.state.lock();
+        if matches!(state.phase, Phase::Open) && state.idle_log.is_some() && (even_if_none || !state.queue.is_empty()) {
+            state.queue.push_back(Waiting { steps: Vec::new(), answer: None });
+            self.wake(&mut state);
+        }
+    }
+
     /// Aborts in the background, unless a commit has begun.
     pub fn abandon(&self) {
-        if matches!(self.state.lock().phase, Phase::Open) {
+        if self.is_open() {
             self.give_up_if_open(self.aborted());
         }
     }

@@ -58,6 +58,7 @@ mod side_reads;
 mod tickets;
 mod transaction;
 mod upload;
+mod watcher;
 
 pub use change::{Change, Staged, Stager};
 pub use client::Client;

@@ -16,6 +16,7 @@ use tokio::sync::watch;
 
 use crate::cluster::{Cluster, unexpected};
 use crate::driver::Driver;
+use crate::watcher::Watcher;
 use crate::{Transaction, backoff};
 
 const LEASE: Duration = Duration::from_millis(LEASE_MS);
@@ -125,6 +126,7 @@ pub struct Session {
     pub layout: Layout,
     /// Each running upload holds a receiver.
     pub uploads: watch::Sender<()>,
+    pub watcher: Watcher,
     cluster: Arc<Cluster>,
     state: Mutex<State>,
     _renewing: Task,
@@ -143,7 +145,15 @@ impl Session {
         let (report, started) = futures::channel::oneshot::channel();
         let renewing = cluster.host.spawn(keep_renewing(cluster.clone(), started));
         let uploads = watch::Sender::new(());
-        let session = Arc::new(Self { id, layout, uploads, cluster, state: Mutex::new(state), _renewing: renewing });
+        let session = Arc::new(Self {
+            id,
+            layout,
+            uploads,
+            watcher: Watcher::default(),
+            cluster,
+            state: Mutex::new(state),
+            _renewing: renewing,
+        });
         _ = report.send(Arc::downgrade(&session));
         session
     }

@@ -4,7 +4,7 @@ use std::ops::Deref;
 use std::path::Path;
 use std::sync::Arc;
 
-use pactfs_types::coordinator::Outcome;
+use pactfs_types::coordinator::{Outcome, Watch};
 use pactfs_types::op::Step;
 use pactfs_types::{Position, Result, TxnId};
 
@@ -71,6 +71,12 @@ impl Transaction {
     /// Gives `Committed` if a commit came first, and `Aborted` once that is final.
     pub async fn abort(&self) -> Result<Outcome> {
         self.driver.abort().await
+    }
+
+    /// Has it end with its conflict within a second or two of a change to what it read, rather than at its commit.
+    /// That is for long work, whose owner waits on [`Self::ended`] to stop it.
+    pub fn watch(&self, watch: Watch) {
+        self.driver.session.watcher.add(&self.driver, watch);
     }
 
     /// Resolves when the transaction is over: with `Ok` if it committed, or else with the reason. A transaction that

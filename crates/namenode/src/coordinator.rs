@@ -154,6 +154,7 @@ impl Coordinator {
                 let outcome = self.pipeline.submit(move |draft| ledger::outcome(draft.view(), txn)).await?;
                 Ok(Response::Outcome(outcome.ok_or_else(|| forgotten(txn))?))
             }
+            Request::CheckReads { session, watched } => self.check_reads(peer, session, watched).await,
             Request::Transactions => Ok(Response::Transactions(self.transactions_seen_by(&rights_of(peer, None)?))),
             Request::Datanodes => Ok(Response::Datanodes(self.keeper.datanodes())),
             Request::Report(report) => {

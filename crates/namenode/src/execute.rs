@@ -35,13 +35,15 @@ const BLOCK_RECEIPTS_BYTES: usize = 512;
 #[derive(Default)]
 pub(crate) struct Progress {
     /// The number of the next request.
-    next: u32,
+    pub next: u32,
     last_answer: Option<Executed>,
-    transaction: Option<Transaction>,
+    pub transaction: Option<Transaction>,
+    /// The conflict that it has been told it would lose.
+    pub doomed: Option<Error>,
     /// By block index; the last from each datanode.
     receipts: BTreeMap<u32, Vec<Signed<Receipt>>>,
     /// Of the transactions that this one retries, and the turn that they have earned it.
-    losses: Losses,
+    pub losses: Losses,
     _turn: Option<Turn>,
 }
 

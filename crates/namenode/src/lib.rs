@@ -10,6 +10,7 @@
 mod config;
 mod coordinator;
 mod departure;
+mod doomed;
 mod execute;
 mod health;
 mod ledger;

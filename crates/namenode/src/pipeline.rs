@@ -18,7 +18,7 @@ use futures::channel::oneshot;
 use futures::future::Either;
 use futures::stream::{FuturesOrdered, StreamExt};
 use pactfs_host::{BoxFuture, Host, Instant, Task};
-use pactfs_namespace::{Draft, Sequencer, View};
+use pactfs_namespace::{Draft, Lookout, Sequencer, View};
 use pactfs_replica::{Deposed, Leadership};
 use pactfs_store::Store;
 use pactfs_types::Position;
@@ -43,6 +43,7 @@ struct Change {
 
 #[derive(Clone)]
 pub(crate) struct Pipeline {
+    pub lookout: Lookout,
     changes: mpsc::UnboundedSender<Change>,
     backlog: Arc<AtomicUsize>,
     places: Arc<Semaphore>,
@@ -74,7 +75,8 @@ impl Pipeline {
             figures: figures.clone(),
             counted_until: host.now(),
         };
-        (Self { changes, backlog, places, figures }, host.spawn(async move { _ = batcher.run(queue).await }))
+        let lookout = batcher.sequencer.lookout();
+        (Self { lookout, changes, backlog, places, figures }, host.spawn(async move { _ = batcher.run(queue).await }))
     }
 
     /// Queues `change` now. It runs even if the returned future is dropped.

@@ -83,6 +83,9 @@ pub enum Request {
     SideRead(Box<SideRead>),
     /// The coordinator asks this of the other namenodes. Answered by `Room`.
     Room,
+
+    /// Asks which of these open transactions would lose a conflict. It ends none. Answered by `Prognoses`.
+    CheckReads { session: SessionId, watched: Vec<(u64, Watch)> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -109,6 +112,25 @@ pub enum Response {
     Located(Option<Located>),
     /// None unless it is a member, and can measure its disk.
     Room(Option<Room>),
+
+    /// Transactions that are well are left out.
+    Prognoses(Vec<(u64, Prognosis)>),
+}
+
+/// From when a change to what a transaction has read dooms it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Watch {
+    /// It may yet turn out only to read, and then it cannot conflict.
+    OnceWritten,
+    /// From the start, since it is sure to write.
+    WillWrite,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Prognosis {
+    Doomed(Error),
+    /// It was begun under an earlier coordinator, and this one does not know what it read.
+    NeedsReplay,
 }
 
 /// Asks where a range of a file is at a transaction's snapshot, so as to spare the coordinator the question.

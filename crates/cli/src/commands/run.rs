@@ -16,6 +16,7 @@ use clap::Args;
 use pactfs_client::{CLUSTER_VARIABLE, Files, TRANSACTION_VARIABLE, Transaction};
 use pactfs_jobs::{Descendants, WAITING_NAME};
 use pactfs_mount::{Mount, Scope};
+use pactfs_types::coordinator::Watch;
 use pactfs_types::{Error, ErrorKind};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
@@ -121,6 +122,7 @@ impl Run {
         running: &mut Option<Running>,
         stop_asked: impl Future<Output = ()>,
     ) -> Result<ExitStatus> {
+        txn.watch(Watch::OnceWritten);
         let folder = private_folder()?;
         let socket = folder.path().join("txn");
         let _sharing = txn.share(&socket)?;

@@ -132,3 +132,13 @@ END");
     let shared = "seq 3 | { pactfs run --retries 1 true; pactfs run --retries 1 sh -c 'read line'; cat; }";
     assert_eq!(cluster.sh(shared), "2\n3\n");
 }
+
+#[test]
+fn a_command_that_has_written_is_stopped_once_what_it_read_has_changed_and_one_that_only_reads_is_not() {
+    let cluster = Cluster::new();
+    cluster.put("/f", b"old");
+    let read_and_lose = "pactfs cat /f; echo new | env -u PACTFS_TXN pactfs put - /f";
+    assert_eq!(cluster.sh(&format!("pactfs run -- sh -c '{read_and_lose}; sleep 2.5; pactfs cat /f'")), "oldold");
+    let writer = format!("timeout 100 pactfs run -- sh -c '{read_and_lose}; pactfs mkdir /d; exec sleep 3600'");
+    cluster.try_sh(&writer).failed(1, "lost a conflict on /f");
+}

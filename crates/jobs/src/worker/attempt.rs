@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use pactfs_client::{Sharing, Staged, TRANSACTION_VARIABLE, Transaction};
 use pactfs_records::{Budget, Partitioning, RunIndex, Sorter};
+use pactfs_types::coordinator::Watch;
 use pactfs_types::op::{IfExists, Op, WriteAt};
 use pactfs_types::{ErrorKind, FsPath, TaskLabel};
 use parking_lot::Mutex;
@@ -221,7 +222,12 @@ impl Attempt {
     }
 
     async fn begin(&self) -> Fallible<Transaction> {
-        Ok(self.job.client.begin().await?)
+        let txn = self.job.client.begin().await?;
+        // Even a task that only reads commits its "won" record. A recomputation commits nothing.
+        if self.assignment.recomputation.is_none() {
+            txn.watch(Watch::WillWrite);
+        }
+        Ok(txn)
     }
 
     async fn prepare_folder(&self) -> Fallible<(AttemptFolder, Option<u32>)> {
