@@ -29,8 +29,8 @@ mod worker;
 pub use cancellation::cancel_without_scheduler;
 pub use job_client::JobClient;
 pub use report::{
-    AttemptOutcome, AttemptReport, Counters, Interruption, JobState, JobStatus, SchedulerStatus, Sickness, Stage,
-    StageStatus, WorkerStatus,
+    AttemptOutcome, AttemptReport, Counters, Interruption, JobState, JobStatus, Rival, SchedulerStatus, Sickness,
+    Stage, StageStatus, WorkerStatus,
 };
 pub use resources::Resources;
 pub use scheduler::{Scheduler, SchedulerConfig};

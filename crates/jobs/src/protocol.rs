@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::job::{AttemptId, Job, JobId, TaskId, Term, Win};
 use crate::shuffle::{ReduceInput, Saving, Shuffle, Starved};
 use crate::spec::Mistake;
-use crate::{AttemptReport, JobStatus, Resources, SchedulerStatus};
+use crate::{AttemptReport, JobStatus, Resources, Rival, SchedulerStatus};
 
 /// The longest that the scheduler holds a request for want of news, so that silence soon means trouble.
 pub const HOLD_TIME: Duration = Duration::from_millis(300);
@@ -56,7 +56,8 @@ pub enum Request {
     Watch,
 
     /// On a connection that carries nothing else. Answered by `Done` when the next is due.
-    Heartbeat(NodeName),
+    /// `disk_wait` is how long its scratch disk has so far kept a small write waiting.
+    Heartbeat { worker: NodeName, disk_wait: Duration },
     /// Answered by `Enrolled`.
     Enrol(Enrol),
     /// `received` counts this enrolment's orders so far. Answered by `Orders`, which follow those.
@@ -162,6 +163,8 @@ pub struct Attempt {
     /// `PACTFS_ATTEMPT`.
     pub number: u32,
     pub duplicate: bool,
+    /// It runs beyond its worker's slots, and so waits for none.
+    pub spare: bool,
     pub local: bool,
     /// Reserved for it on its worker, which enforces the memory.
     pub allowance: Resources,
@@ -210,6 +213,8 @@ pub enum Progress {
     Waiting,
     Running {
         asleep: bool,
+        /// Read and written by its processes so far, roughly.
+        moved_bytes: u64,
     },
     /// Its commands have exited and its slot is free.
     Committing,
@@ -238,6 +243,8 @@ pub struct Ending {
 pub struct Usage {
     pub cpu_ms: u64,
     pub peak_memory_bytes: u64,
+    /// Read and written.
+    pub moved_bytes: u64,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -259,7 +266,7 @@ pub enum Verdict {
     OutOfMemory(String),
     /// Another task has left the same file in the output, so no attempt can succeed.
     Clashed(String),
-    Conflicted(String),
+    Conflicted(Rival, String),
     /// By the filesystem.
     CutShort(String),
     /// By trouble on the worker.

@@ -47,6 +47,10 @@ pub struct JobStatus {
     pub attempts_running: u64,
     /// Attempts that lost a conflict.
     pub conflicts: u64,
+    /// The most that any one task has lost.
+    pub conflicts_of_worst_task: u32,
+    /// The task, the path, how it was read and who changed it. Only the job's owner is told.
+    pub last_conflict: Option<String>,
     /// Attempts started beside a slow one.
     pub duplicates: u64,
     /// The most that any one attempt has used.
@@ -64,6 +68,13 @@ pub struct JobStatus {
     pub kept_until_ms: Option<u64>,
     /// In the answer to a submission: the job existed already, so nothing new was started.
     pub joined: bool,
+}
+
+impl JobStatus {
+    /// As other users may see it: without the texts that quote its paths and its output.
+    pub fn without_secrets(self) -> Self {
+        Self { error: None, last_conflict: None, ..self }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,6 +135,8 @@ pub struct AttemptReport {
     pub outcome: AttemptOutcome,
     /// Of an attempt that was interrupted, or that failed for want of memory.
     pub cause: Option<Interruption>,
+    /// Of an attempt that lost a conflict.
+    pub rival: Option<Rival>,
     /// Why it did not commit, or nothing.
     pub reason: String,
     /// The end of what its commands wrote there.
@@ -158,6 +171,15 @@ pub enum Interruption {
     Memory,
     /// A map's output was lost, which it was to read or failed to recompute.
     Shuffle,
+}
+
+/// To whom an attempt lost a conflict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Rival {
+    OwnJob,
+    Outsider,
+    Unknown,
 }
 
 /// The active scheduler's view of the cluster.

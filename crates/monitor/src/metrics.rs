@@ -15,6 +15,11 @@ impl Metrics {
         self.family(name, "gauge", help, [("", value.into())]);
     }
 
+    /// A gauge that is 1 for each set of labels, such as `worker="worker3"`.
+    pub fn flags(&mut self, name: &str, help: &str, labels: impl IntoIterator<Item = String>) {
+        self.family(name, "gauge", help, labels.into_iter().map(|labels| (format!("{{{labels}}}"), 1)));
+    }
+
     pub fn counter(&mut self, name: &str, help: &str, value: u64) {
         self.family(name, "counter", help, [("", value)]);
     }

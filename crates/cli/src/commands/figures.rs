@@ -63,6 +63,10 @@ impl Measured for Scheduler {
         let Some(status) = status else { return };
         let tasks_left: u64 = status.jobs.iter().map(|job| job.tasks.saturating_sub(job.tasks_done)).sum();
         metrics.gauge("pactfs_scheduler_workers", "Enrolled workers.", status.workers.len() as u64);
+        let sick = status.workers.iter().filter_map(|it| Some((it.name, serde_json::json!(it.sickness?))));
+        let sick = Vec::from_iter(sick.map(|(name, sickness)| format!("worker=\"{name}\",sickness={sickness}")));
+        metrics.gauge("pactfs_scheduler_sick_workers", "Those that are alive, but get little work.", sick.len() as u64);
+        metrics.flags("pactfs_scheduler_worker_sick", "Each of those, and what ails it.", sick);
         metrics.gauge("pactfs_scheduler_jobs", "Jobs that have not ended.", status.jobs.len() as u64);
         metrics.gauge("pactfs_scheduler_tasks_left", "Their tasks that have yet to commit.", tasks_left);
     }

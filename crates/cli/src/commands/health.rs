@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, bail, ensure};
 use clap::Subcommand;
 use pactfs_client::{Client, TO_THE_END};
+use pactfs_jobs::Sickness;
 use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::op::{Answer, Op};
 use pactfs_types::{FsPath, keeper};
@@ -64,6 +67,16 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
     let scheduler = scheduling.as_ref().map(|it| it.scheduler);
     let (workers, jobs) = scheduling.map_or_else(Default::default, |it| (it.workers, it.jobs.len()));
     let (slots, busy_slots) = workers.iter().fold((0, 0), |(all, busy), it| (all + it.slots, busy + it.busy_slots));
+    let sick = BTreeMap::from_iter(workers.iter().filter_map(|it| Some((it.name.to_string(), it.sickness?))));
+    status.advice.extend(sick.iter().map(|(name, sickness)| match sickness {
+        Sickness::Slow => {
+            format!("Tasks take far longer on {name} than elsewhere, so it gets one at a time; check its machine.")
+        }
+        Sickness::DiskHangs => {
+            format!("The scratch disk of {name} does not answer, so its tasks run elsewhere; check that disk.")
+        }
+        Sickness::Failing => format!("Attempts keep meeting trouble on {name}, so it gets few; see its log."),
+    }));
     let dashboard = super::dashboard::url(&roster, scheduler);
     let report = json!({
         "coordinator": status.coordinator,
@@ -78,7 +91,7 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
         "replicating": status.replicating,
         "datanodes": {"live": status.datanodes_live, "dead": status.datanodes_dead},
         "under_replicated_blocks": status.under_replicated_blocks,
-        "workers": {"live": workers.len(), "slots": slots, "busy_slots": busy_slots},
+        "workers": {"live": workers.len(), "slots": slots, "busy_slots": busy_slots, "sick": sick},
         "jobs": jobs,
         "reign": status.reign,
         "position": status.position,

@@ -9,44 +9,20 @@ use std::time::Duration;
 use pactfs_types::NodeName;
 use rustc_hash::FxHashSet;
 
-use super::progress::Share;
+use super::shares::Rank;
 
 /// Any job may have this many, so on a small cluster crews change nothing.
 pub(super) const SIZE_GRANTED: usize = 32;
 /// A stage that will end this soon leaves other workers idle rather than recruit them.
-const WAIT_MAX: Duration = Duration::from_secs(1);
+pub(super) const WAIT_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Crew {
     pub members: FxHashSet<NodeName>,
 }
 
-/// Where a job's next task may go.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Place {
-    Anywhere,
-    InCrew,
-    /// To a recruit, since the crew has no room.
-    Outside,
-}
-
-impl Crew {
-    /// `time_left` is how long the stage would take with the slots that the job has.
-    pub fn place(&self, mut with_room: impl Iterator<Item = NodeName>, time_left: Duration) -> Option<Place> {
-        if self.members.len() < SIZE_GRANTED {
-            Some(Place::Anywhere)
-        } else if with_room.any(|worker| self.members.contains(&worker)) {
-            Some(Place::InCrew)
-        } else {
-            (time_left > WAIT_MAX).then_some(Place::Outside)
-        }
-    }
-}
-
-impl Place {
-    /// A job recruits a worker that others want only once they have a quarter more slots than it has. That is all that
-    /// crews take from fairness.
-    pub fn weigh(self, share: Share) -> Share {
-        Share { slots: (share.slots + 1) * if self == Self::Outside { 5 } else { 4 }, ..share }
-    }
+/// A job recruits a worker that others want only once they have a quarter more slots than it has. That is all that
+/// crews take from fairness.
+pub(super) fn goes_before_recruiter(rival: Rank, recruiter: Rank) -> bool {
+    (u64::from(rival.slots) + 1) * 4 < (u64::from(recruiter.slots) + 1) * 5
 }

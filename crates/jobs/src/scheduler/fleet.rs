@@ -2,22 +2,19 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use pactfs_host::Instant;
 use pactfs_types::NodeName;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Notify;
 
+use super::health::{Census, Health};
 use super::pulse::{Patience, Pulse};
-use crate::Resources;
+use super::vacancies::Vacancy;
 use crate::job::{AttemptId, Job, JobId};
 use crate::protocol::{Application, Assignment, Enrol, Enrolment, Input, Order, Shelves};
+use crate::{Resources, Sickness};
 
-/// A worker whose attempt was interrupted gets no more for a while, so that a broken one neither spins nor draws all
-/// the work by being the first to have room. Each rest doubles the next, and each commit halves it.
-const REST_TIME_MIN: Duration = Duration::from_millis(100);
-const REST_TIME_MAX: Duration = Duration::from_secs(10);
 /// What is left of `Worker::recent_exits` after a tick.
 const EXITS_DECAY: f32 = 0.8;
 const ORDERS_AT_ONCE_MAX: usize = 64;
@@ -29,6 +26,8 @@ pub(super) struct Fleet {
     pub workers: BTreeMap<NodeName, Worker>,
     /// Of every worker that has enrolled in this term, since one that is gone may only be restarting.
     pub capacities: BTreeMap<NodeName, Resources>,
+    /// It may name workers that have gone.
+    by_host: FxHashMap<String, Vec<NodeName>>,
     patience: Patience,
 }
 
@@ -37,23 +36,22 @@ pub(super) struct Worker {
     pub application: Application,
     pub host: String,
     pub addr: Arc<str>,
-    pub slots: u32,
-    pub memory_bytes: u64,
-    /// Its attempts that have a slot or wait for one.
-    pub load: u32,
-    /// Those, and the ones that are committing.
+    pub capacity: Resources,
+    /// By its attempts that have a slot or wait for one.
+    pub held: Resources,
+    /// How many of its attempts have given theirs up.
+    pub committing: usize,
     pub attempts: FxHashSet<AttemptId>,
     /// Those whose end was in its last message. It tells of them again if our answer is lost.
     pub last_ended: FxHashSet<AttemptId>,
     pub pulse: Pulse,
+    pub health: Health,
     /// While it is suspect: those of its runs that jobs are doing without.
     pub suspicion: Option<Shelves>,
     /// Notified of each order.
     pub wake: Arc<Notify>,
     /// About how many commands exited in the last quarter of a second.
     recent_exits: f32,
-    rests_until: Instant,
-    next_rest: Duration,
     known_jobs: FxHashSet<JobId>,
     unconfirmed_orders: VecDeque<Order>,
     confirmed_orders: u64,
@@ -64,9 +62,25 @@ impl Fleet {
         self.workers.get_mut(&enrolment.worker).filter(|worker| worker.enrolment == enrolment)
     }
 
-    /// A scan of a thousand takes microseconds.
-    pub fn with_room(&self, now: Instant) -> Vec<&Worker> {
-        self.workers.values().filter(|worker| worker.has_room(now)).collect()
+    pub fn add(&mut self, worker: Worker) {
+        self.capacities.insert(worker.name(), worker.capacity);
+        let neighbours = self.by_host.entry(worker.host.clone()).or_default();
+        neighbours.extend((!neighbours.contains(&worker.name())).then_some(worker.name()));
+        self.workers.insert(worker.name(), worker);
+    }
+
+    pub fn total(&self) -> Resources {
+        self.workers.values().fold(Resources::default(), |total, worker| total + worker.capacity)
+    }
+
+    pub fn on_host(&self, host: &str) -> impl Iterator<Item = NodeName> + use<'_> {
+        self.by_host.get(host).into_iter().flatten().copied()
+    }
+
+    /// Those that may be given more than they have slots for.
+    pub fn healthy(&self, now: Instant) -> impl Iterator<Item = &Worker> {
+        let is_well = move |worker: &&Worker| worker.health.sickness.is_none() && worker.health.rest.is_over(now);
+        self.trusted().filter(is_well).filter(|worker| worker.has_place_for_commit())
     }
 
     pub fn trusted(&self) -> impl Iterator<Item = &Worker> {
@@ -78,25 +92,35 @@ impl Fleet {
     }
 
     pub fn newly_suspect(&self) -> Vec<NodeName> {
-        self.trusted().filter(|worker| worker.pulse.is_suspicious(&self.patience)).map(Worker::name).collect()
+        let is_stuck = |worker: &&Worker| worker.pulse.is_suspicious(&self.patience) || worker.disk_hangs();
+        self.trusted().filter(is_stuck).map(Worker::name).collect()
     }
 
     pub fn gone(&self) -> Vec<Enrolment> {
         self.workers.values().filter(|worker| worker.pulse.is_gone()).map(|worker| worker.enrolment).collect()
     }
 
-    /// Ends a worker's silence, and returns its suspicion if there was one.
+    /// Ends a worker's silence, and returns its suspicion if that is thereby lifted.
     pub fn note_word(&mut self, name: NodeName) -> Option<Shelves> {
         let worker = self.workers.get_mut(&name)?;
         worker.pulse.note_word(&mut self.patience);
-        worker.suspicion.take()
+        if worker.disk_hangs() { None } else { worker.suspicion.take() }
     }
 
-    pub fn tick(&mut self) {
+    pub fn tick(&mut self, now: Instant) {
         self.patience.tick();
+        let mut census = Census::default();
+        self.workers.values().for_each(|worker| census.count(&worker.health, now));
         for worker in self.workers.values_mut() {
             worker.recent_exits *= EXITS_DECAY;
             worker.pulse.tick();
+            let former = worker.health.sickness;
+            worker.health.diagnose(&census, now);
+            match worker.health.sickness {
+                same if same == former => {}
+                Some(sickness) => tracing::warn!(worker = %worker.name(), ?sickness, "a worker is sick"),
+                None => tracing::info!(worker = %worker.name(), "a worker is well again"),
+            }
         }
     }
 
@@ -109,28 +133,23 @@ impl Fleet {
     }
 }
 
-pub(super) fn least_loaded<'a>(workers: impl Iterator<Item = &'a Worker>) -> Option<&'a Worker> {
-    workers.min_by_key(|worker| (u64::from(worker.load) << 20) / u64::from(worker.slots))
-}
-
 impl Worker {
-    pub fn new(enrolment: Enrolment, enrol: &Enrol, now: Instant) -> Self {
+    pub fn new(enrolment: Enrolment, enrol: &Enrol) -> Self {
         Self {
             enrolment,
             application: enrol.application,
             host: enrol.host.clone(),
             addr: enrol.addr.clone(),
-            slots: enrol.capacity.cores.clamp(1, 1 << 16),
-            memory_bytes: enrol.capacity.memory_bytes,
-            load: 0,
+            capacity: Resources { cores: enrol.capacity.cores.clamp(1, Resources::CORES_MAX), ..enrol.capacity },
+            held: Resources::default(),
+            committing: 0,
             attempts: FxHashSet::default(),
             last_ended: FxHashSet::default(),
             pulse: Pulse::default(),
+            health: Health::default(),
             suspicion: None,
             wake: Arc::default(),
             recent_exits: 0.0,
-            rests_until: now,
-            next_rest: REST_TIME_MIN,
             known_jobs: FxHashSet::default(),
             unconfirmed_orders: VecDeque::new(),
             confirmed_orders: 0,
@@ -141,21 +160,53 @@ impl Worker {
         self.enrolment.worker
     }
 
-    pub fn has_free_slot(&self, now: Instant) -> bool {
-        self.load < self.slots && self.has_room(now)
+    /// What it can take on, given the reservation on it and the cluster's limit on each worker's open attempts.
+    pub fn vacancy(&self, reserved: Option<Resources>, open_max: usize, now: Instant) -> Option<Vacancy> {
+        let (slots, taken) = (self.capacity.cores, self.held + reserved.unwrap_or_default());
+        // A worker whose slots turn over quickly also holds attempts that wait with their input fetched, so that no slot
+        // idles for a round trip. Behind long tasks it holds none, since another worker may come free first.
+        let ahead = if reserved.is_some() { 0 } else { slots.min((self.recent_exits / 2.0) as u32) };
+        // A slow worker runs one small task at a time, which is enough to show when it has recovered.
+        let (slots, ahead) = if self.is_slow() { (1, 0) } else { (slots, ahead) };
+        let has_room = taken.cores < slots + ahead && self.has_place_for_commit() && self.attempts.len() < open_max;
+        (has_room && self.suspicion.is_none() && self.health.rest.is_over(now)).then(|| Vacancy {
+            cores: i64::from(slots) - i64::from(taken.cores),
+            memory_bytes: (self.capacity - taken).memory_bytes,
+        })
     }
 
-    /// A worker whose slots turn over quickly also holds attempts that wait with their input fetched, so that no slot
-    /// idles for a round trip. Behind long tasks it holds none, since another worker may come free first.
-    pub fn has_room(&self, now: Instant) -> bool {
-        let ahead = self.slots.min((self.recent_exits / 2.0) as u32);
-        // While commits are stalled, finished attempts pile up with their output in memory. Quick tasks print little, so
-        // about a second's worth more may, which keeps the slots busy until a silent namenode has been evicted.
-        let committing_max = 4 * self.slots as usize + 8 + 4 * self.recent_exits as usize;
-        self.load < self.slots + ahead
-            && self.attempts.len() - (self.load as usize) < committing_max
-            && now >= self.rests_until
-            && self.suspicion.is_none()
+    /// Whether it would be given such a task if it were idle.
+    pub fn could_run(&self, needs: Resources) -> bool {
+        self.capacity.holds(needs) && !(self.is_slow() && needs.cores > 1)
+    }
+
+    pub fn has_memory_for(&self, needs: Resources) -> bool {
+        self.could_run(needs) && (self.capacity - self.held).memory_bytes >= needs.memory_bytes
+    }
+
+    /// Whether it can run such a task beyond its slots, and not be more than twice as full as it should be.
+    pub fn can_stretch_to(&self, needs: Resources) -> bool {
+        self.has_memory_for(needs) && (self.held + needs).cores <= 2 * self.capacity.cores
+    }
+
+    /// In arbitrary units.
+    pub fn attempts_per_slot(&self) -> usize {
+        (self.attempts.len() << 20) / self.capacity.cores as usize
+    }
+
+    /// While commits are stalled, finished attempts pile up with their output in memory. Quick tasks print little, so about
+    /// a second's worth more may, which keeps the slots busy until a silent namenode has been evicted.
+    fn has_place_for_commit(&self) -> bool {
+        self.committing < 4 * self.capacity.cores as usize + 8 + 4 * self.recent_exits as usize
+    }
+
+    fn is_slow(&self) -> bool {
+        self.health.sickness == Some(Sickness::Slow)
+    }
+
+    /// Its attempts are as stuck as a frozen worker's, though it still speaks.
+    fn disk_hangs(&self) -> bool {
+        self.health.sickness == Some(Sickness::DiskHangs)
     }
 
     pub fn note_exit(&mut self) {
@@ -165,17 +216,6 @@ impl Worker {
     /// It returned an attempt, so its slots have stopped turning over.
     pub fn note_return(&mut self) {
         self.recent_exits = 0.0;
-    }
-
-    pub fn rest(&mut self, now: Instant) {
-        // One fault often interrupts all of a worker's attempts.
-        if now >= self.rests_until {
-            (self.rests_until, self.next_rest) = (now + self.next_rest, REST_TIME_MAX.min(self.next_rest * 2));
-        }
-    }
-
-    pub fn note_commit(&mut self) {
-        self.next_rest = REST_TIME_MIN.max(self.next_rest / 2);
     }
 
     pub fn teach(&mut self, job: &Arc<Job>) {

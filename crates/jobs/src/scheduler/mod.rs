@@ -7,17 +7,22 @@
 //! | `admission`, with `provenance` | whether a submission makes a job, joins one or is refused |
 //! | `lifecycle`, with `dependencies` | a job's steps, from waiting for others to its end |
 //! | `inputs`, `plan`, `budget` | finding the input and cutting it into tasks, in bounded memory |
-//! | `board`, with `progress`, `fleet`, `pulse`, `grace`, `crew`, `whereabouts` and `stragglers` | all decisions, with no I/O |
+//! | `board`, with `progress`, `fleet` and `whereabouts` | all decisions, with no I/O. The next three rows are its policies |
+//! | `shares`, `vacancies`, `crew`, `congestion` | whose turn it is, where there is room, and how much may start |
+//! | `setbacks`, `standings`, `stragglers` | retries and duplicates |
+//! | `pulse`, `health`, `grace` | workers that are silent, sick, or yet to enrol |
 //! | `active`, `service` | one term: its timers, chores and answers |
 
 mod active;
 mod admission;
 mod board;
 mod budget;
+mod congestion;
 mod crew;
 mod dependencies;
 mod fleet;
 mod grace;
+mod health;
 mod inputs;
 mod lease;
 mod ledger;
@@ -29,9 +34,13 @@ mod publication;
 mod pulse;
 mod registry;
 mod service;
+mod setbacks;
+mod shares;
+mod standings;
 mod stragglers;
 #[cfg(test)]
 mod tests;
+mod vacancies;
 mod whereabouts;
 
 use std::io;

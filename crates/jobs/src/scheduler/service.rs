@@ -29,13 +29,15 @@ type Answer = Result<Response, Refusal>;
 impl Active {
     pub(super) async fn answer(self: &Arc<Self>, Call { peer, request, body, connection }: Call<Scheduling>) -> Answer {
         // Workers that are turned away meanwhile are none the less alive.
-        if !self.is_in_touch() && !matches!(request, Request::Heartbeat(_)) {
+        if !self.is_in_touch() && !matches!(request, Request::Heartbeat { .. }) {
             return Err(Refusal::Standby);
         }
         let refused = || Error::denied(format!("a {} may not ask that of the scheduler", peer.role.name()));
         let user = || peer.user().ok_or_else(refused);
         match (peer.role, request) {
-            (Role::Worker, Request::Heartbeat(worker)) => self.heartbeat(worker, connection).await,
+            (Role::Worker, Request::Heartbeat { worker, disk_wait }) => {
+                self.heartbeat(worker, disk_wait, connection).await
+            }
             (Role::Worker, Request::Enrol(enrol)) => self.enrol(enrol, connection),
             (Role::Worker, Request::Poll { enrolment, received }) => self.poll(enrolment, received).await,
             (Role::Worker, Request::Report { enrolment, updates }) => self.report(enrolment, updates),
@@ -51,8 +53,16 @@ impl Active {
                 Ok(Response::Done)
             }
             (_, Request::Enrol(_) | Request::Poll { .. } | Request::Report { .. } | Request::Watch)
-            | (_, Request::Heartbeat(_) | Request::WantSaved { .. } | Request::Saved { .. }) => Err(refused().into()),
-            (_, Request::Overview) => Ok(Response::Overview(self.overview())),
+            | (_, Request::Heartbeat { .. } | Request::WantSaved { .. } | Request::Saved { .. }) => {
+                Err(refused().into())
+            }
+            (_, Request::Overview) => {
+                let mut overview = self.overview();
+                if let Some(user) = peer.user() {
+                    overview.jobs = overview.jobs.into_iter().map(|job| shown_to(&user, job)).collect();
+                }
+                Ok(Response::Overview(overview))
+            }
             (_, Request::Submit { spec, nonce, again }) => {
                 self.submit(user()?, Submitted { text: &spec, bundle: body, nonce, again }).await.map(Response::Job)
             }
@@ -92,9 +102,12 @@ impl Active {
         Ok(Response::Enrolled(enrolment))
     }
 
-    async fn heartbeat(self: &Arc<Self>, worker: NodeName, connection: Hangup) -> Answer {
+    async fn heartbeat(self: &Arc<Self>, worker: NodeName, disk_wait: Duration, connection: Hangup) -> Answer {
         self.lifelines.lock().insert(worker, connection);
-        self.step(|board| board.hear_heartbeat(worker));
+        self.step(|board| {
+            board.note_disk_wait(worker, disk_wait);
+            board.hear_heartbeat(worker);
+        });
         self.host.sleep(HEARTBEAT_GAP).await;
         Ok(Response::Done)
     }
@@ -149,13 +162,14 @@ impl Active {
     pub(super) fn overview(&self) -> SchedulerStatus {
         self.read(|board| SchedulerStatus {
             scheduler: self.name,
-            workers: (board.fleet.trusted())
-                .map(|w| WorkerStatus {
-                    name: w.name(),
-                    slots: w.slots,
-                    busy_slots: w.load.min(w.slots),
-                    memory_bytes: w.memory_bytes,
-                    sickness: None,
+            workers: (board.fleet.workers.values())
+                .filter(|worker| worker.suspicion.is_none() || worker.health.sickness.is_some())
+                .map(|worker| WorkerStatus {
+                    name: worker.name(),
+                    slots: worker.capacity.cores,
+                    busy_slots: worker.held.cores.min(worker.capacity.cores),
+                    memory_bytes: worker.capacity.memory_bytes,
+                    sickness: worker.health.sickness,
                 })
                 .collect(),
             jobs: board.jobs.values().map(|job| job.status()).filter(|job| !job.state.is_final()).collect(),
@@ -224,9 +238,6 @@ impl WhichJob {
     }
 }
 
-fn shown_to(user: &User, mut job: JobStatus) -> JobStatus {
-    if !user.superuser && user.name != job.user {
-        job.error = None;
-    }
-    job
+fn shown_to(user: &User, job: JobStatus) -> JobStatus {
+    if user.superuser || user.name == job.user { job } else { job.without_secrets() }
 }

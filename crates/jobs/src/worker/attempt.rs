@@ -18,7 +18,7 @@ use pactfs_client::{Sharing, Staged, TRANSACTION_VARIABLE, Transaction};
 use pactfs_records::{Budget, Partitioning, RunIndex, Sorter};
 use pactfs_types::coordinator::Watch;
 use pactfs_types::op::{IfExists, Op, WriteAt};
-use pactfs_types::{ErrorKind, FsPath, TaskLabel};
+use pactfs_types::{ErrorKind, FsPath, TaskLabel, Writer};
 use parking_lot::Mutex;
 use tokio::sync::SemaphorePermit;
 
@@ -37,7 +37,7 @@ use crate::protocol::{Assignment, Ending, Input, Progress, Recomputation, Usage,
 use crate::shuffle::{Recipe, ReduceInput, Run};
 use crate::spec::Program;
 use crate::waypoint::waypoint;
-use crate::{Stage, shuffle};
+use crate::{Rival, Stage, shuffle};
 
 /// An attempt that has waited this long for a slot goes back to the scheduler, which may know of a free one. A duplicate
 /// runs without one instead, or a cluster whose slots were all held by sleepers would wait for them.
@@ -122,12 +122,12 @@ impl Attempt {
             Err(Setback::Starved(starved)) => return Some(Verdict::Starved(starved)),
             Err(Setback::CutShort(why)) => return Some(Verdict::CutShort(brief(why))),
             Err(Setback::Interrupted(why)) => return Some(Verdict::Interrupted(brief(why))),
-            Err(Setback::Conflicted(why) | Setback::Failed(why) | Setback::OutOfMemory(why))
+            Err(Setback::Conflicted(why, _) | Setback::Failed(why) | Setback::OutOfMemory(why))
                 if self.assignment.recomputation.is_some() =>
             {
                 return Some(Verdict::Mismatched(brief(why)));
             }
-            Err(Setback::Conflicted(why)) => Verdict::Conflicted(brief(why)),
+            Err(Setback::Conflicted(why, winner)) => Verdict::Conflicted(self.rival(winner), brief(why)),
             Err(Setback::Failed(why)) => Verdict::Failed(brief(why)),
             Err(Setback::Clashed(why)) => Verdict::Clashed(brief(why)),
             Err(Setback::OutOfMemory(why)) => Verdict::OutOfMemory(brief(why)),
@@ -139,6 +139,14 @@ impl Attempt {
             Err(error) if error.kind == ErrorKind::Corrupt => Verdict::Failed(format!("met an error: {error}")),
             Ok(None) | Err(_) => verdict,
         })
+    }
+
+    fn rival(&self, winner: Option<Writer>) -> Rival {
+        match winner.map(|winner| winner.task) {
+            Some(Some(task)) if task.job_id == self.job.job.id.to_string() => Rival::OwnJob,
+            Some(_) => Rival::Outsider,
+            None => Rival::Unknown,
+        }
     }
 
     async fn find_win(&self) -> pactfs_types::Result<Option<Win>> {
@@ -206,7 +214,7 @@ impl Attempt {
 
         let slot = self.take_slot().await?;
         *self.started.lock() = Some(Instant::now());
-        self.report(Progress::Running { asleep: false });
+        self.report(Progress::Running { asleep: false, moved_bytes: 0 });
         let setting = Setting { txn: &txn, sharing: &sharing, folder: &folder, account, number };
         // When a transaction ends under a command, the command fails too, and is not to blame.
         let ran = tokio::select! {
@@ -271,14 +279,13 @@ impl Attempt {
     }
 
     async fn take_slot(&self) -> Fallible<Option<SemaphorePermit<'_>>> {
-        match self
-            .shop
-            .host
-            .timeout(SLOT_WAIT_MAX, self.shop.slots.acquire_many(self.assignment.attempt.allowance.cores))
-            .await
-        {
+        let attempt = self.assignment.attempt;
+        if attempt.spare {
+            return Ok(None);
+        }
+        match self.shop.host.timeout(SLOT_WAIT_MAX, self.shop.slots.acquire_many(attempt.allowance.cores)).await {
             Ok(slot) => Ok(slot.ok()),
-            Err(_) if self.assignment.attempt.duplicate => Ok(None),
+            Err(_) if attempt.duplicate => Ok(None),
             Err(_) => Err(Setback::NoSlot),
         }
     }
@@ -329,14 +336,20 @@ impl Attempt {
         let ((stdout, stdout_end), (stderr, stderr_end)) = (wide_pipe()?, std::io::pipe()?);
         let streams = [feed.stdin, stdout_end.into(), stderr_end.into()];
         let earlier = *self.usage.lock();
-        let note_usage = |Usage { cpu_ms, peak_memory_bytes }| {
+        let note_usage = |Usage { cpu_ms, peak_memory_bytes, moved_bytes }| {
             let peak_memory_bytes = peak_memory_bytes.max(earlier.peak_memory_bytes);
-            *self.usage.lock() = Usage { cpu_ms: earlier.cpu_ms + cpu_ms, peak_memory_bytes };
+            *self.usage.lock() = Usage {
+                cpu_ms: earlier.cpu_ms + cpu_ms,
+                peak_memory_bytes,
+                moved_bytes: earlier.moved_bytes + moved_bytes,
+            };
         };
         let seen = |Sighting { asleep, usage, .. }| {
             note_usage(usage);
             // A command that waits for the filesystem is not at fault, and its duplicate would wait too.
-            self.report(Progress::Running { asleep: asleep && !setting.sharing.is_busy() });
+            let asleep = asleep && !setting.sharing.is_busy() && !self.timeout.is_held_up();
+            let moved_bytes = roughly(self.usage.lock().moved_bytes);
+            self.report(Progress::Running { asleep, moved_bytes });
         };
         let command = async { Ok(self.shop.wardens.run(self.launch(setting, program), streams, seen).await?) };
         // A feed that fails looks to the command like the end of its input, so the exit alone proves nothing.
@@ -507,6 +520,12 @@ impl Attempt {
     fn report(&self, progress: Progress) {
         self.shop.holdings.report(self.assignment.attempt.id, progress);
     }
+}
+
+/// Whole mebibytes, to three binary digits, so that a long task has news for the scheduler only now and then.
+fn roughly(bytes: u64) -> u64 {
+    let dropped = bytes.checked_ilog2().unwrap_or(0).saturating_sub(2).max(20);
+    bytes >> dropped << dropped
 }
 
 /// Reasons may quote paths and data, and end up in notes.

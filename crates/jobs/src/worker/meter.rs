@@ -46,8 +46,9 @@ pub(super) struct Meter<'a> {
     cgroup: Option<&'a Cgroup>,
     oom_kills: OomKills,
     next_scratch_look: Instant,
-    /// Of the living processes, and of those that they have waited for.
+    /// These two are of the living processes, and of those that they have waited for.
     pub cpu: Duration,
+    pub moved_bytes: u64,
     pub is_runnable: bool,
     pub peak_memory_bytes: u64,
     /// The least time that should pass before the next look.
@@ -63,6 +64,7 @@ impl<'a> Meter<'a> {
             oom_kills: OomKills::default(),
             next_scratch_look: Instant::now(),
             cpu: Duration::ZERO,
+            moved_bytes: 0,
             is_runnable: true,
             peak_memory_bytes: 0,
             rest: Duration::ZERO,
@@ -75,6 +77,7 @@ impl<'a> Meter<'a> {
         let mut processes = list();
         let stats: Vec<_> = processes.iter().copied().filter_map(procfs::stat).collect();
         self.cpu = stats.iter().map(|stat| stat.cpu).sum();
+        self.moved_bytes = processes.iter().map(|pid| procfs::moved_bytes(pid.as_raw_pid())).sum();
         self.is_runnable = stats.iter().any(|stat| stat.is_runnable);
         self.check_processes(stats.iter().map(|stat| stat.threads).sum())?;
         processes.retain(|&pid| Some(pid) != wrapper);

@@ -101,3 +101,9 @@ fn read(pid: Pid, file: &str) -> String {
 fn path(pid: Pid, file: &str) -> PathBuf {
     format!("/proc/{}/{file}", pid.as_raw_pid()).into()
 }
+
+/// What a process has read and written, through pipes too. `process` is its folder's name in `/proc`.
+pub(super) fn moved_bytes(process: impl std::fmt::Display) -> u64 {
+    let counters = fs::read_to_string(format!("/proc/{process}/io")).unwrap_or_default();
+    ["rchar:", "wchar:"].into_iter().filter_map(|name| counter(&counters, name)).sum()
+}

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use pactfs_types::{Error, ErrorKind};
+use pactfs_types::{Error, ErrorKind, Writer};
 
 use crate::shuffle::Starved;
 
@@ -15,7 +15,8 @@ pub(super) enum Setback {
     OutOfMemory(String),
     /// With another task's outputs.
     Clashed(String),
-    Conflicted(String),
+    /// With who won, if that is known.
+    Conflicted(String, Option<Writer>),
     CutShort(String),
     Interrupted(String),
     Starved(Starved),
@@ -26,7 +27,9 @@ pub(super) enum Setback {
 impl From<Error> for Setback {
     fn from(error: Error) -> Self {
         match error.kind {
-            ErrorKind::Conflict => Self::Conflicted(format!("lost a conflict: {error}")),
+            ErrorKind::Conflict => {
+                Self::Conflicted(format!("lost a conflict: {error}"), error.conflict.and_then(|it| it.by))
+            }
             ErrorKind::Expired | ErrorKind::Unavailable | ErrorKind::Unknown => {
                 Self::CutShort(format!("was cut short: {error}"))
             }

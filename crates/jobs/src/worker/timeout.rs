@@ -28,6 +28,11 @@ pub(super) struct Timeout {
 pub(super) struct Wait(Arc<Mutex<Option<Instant>>>);
 
 impl Timeout {
+    /// Whether the command's stdin or stdout is waiting for the cluster.
+    pub fn is_held_up(&self) -> bool {
+        [&self.fetching, &self.storing].iter().any(|wait| wait.0.lock().is_some())
+    }
+
     pub async fn run_out(&self, host: &Host, mut left: Duration, sharing: &Sharing) {
         while !left.is_zero() {
             let step = left.min(STEP);

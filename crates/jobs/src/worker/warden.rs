@@ -100,9 +100,10 @@ fn serve() -> io::Result<()> {
             Ok((command, descendants, cgroup)) => {
                 tripwire.aim_at(command);
                 let meter = Meter::new(launch.limits, launch.folder.as_ref(), cgroup.as_ref());
-                let (started, cpu_before) = (Instant::now(), reaped_cpu());
+                let (started, cpu_before, moved_before) = (Instant::now(), reaped_cpu(), reaped_moved_bytes());
                 let (worker, launch, last_report) = (&mut worker, &launch, (started, Duration::ZERO));
-                Watch { worker, launch, command, descendants, meter, started, cpu_before, last_report }.run()?
+                Watch { worker, launch, command, descendants, meter, started, cpu_before, moved_before, last_report }
+                    .run()?
             }
             Err(error) => News::Ended(Exit::NotStarted(error.to_string()), Usage::default()),
         };
@@ -165,6 +166,7 @@ struct Watch<'a> {
     started: Instant,
     /// That of earlier commands.
     cpu_before: Duration,
+    moved_before: u64,
     /// When the worker was last told of it, and the CPU time that it had used by then.
     last_report: (Instant, Duration),
 }
@@ -177,7 +179,7 @@ impl Watch<'_> {
             exceeded @ Exit::Excess(_) => exceeded,
             exit => self.meter.last_look().map_or_else(Exit::Excess, |()| exit),
         };
-        self.meter.cpu = Duration::ZERO;
+        (self.meter.cpu, self.meter.moved_bytes) = (Duration::ZERO, 0);
         Ok(News::Ended(exit, self.usage()))
     }
 
@@ -257,12 +259,18 @@ impl Watch<'_> {
     }
 
     fn usage(&self) -> Usage {
-        Usage { cpu_ms: self.cpu().as_millis() as u64, peak_memory_bytes: self.meter.peak_memory_bytes }
+        let moved_bytes = reaped_moved_bytes().saturating_sub(self.moved_before) + self.meter.moved_bytes;
+        Usage { cpu_ms: self.cpu().as_millis() as u64, peak_memory_bytes: self.meter.peak_memory_bytes, moved_bytes }
     }
 }
 
 fn exit_of(status: ExitStatus) -> Exit {
     status.code().map_or_else(|| Exit::Signal(status.signal().unwrap_or(0)), Exit::Code)
+}
+
+/// The kernel adds what a child has moved to its parent's process, but not to the parent's thread.
+fn reaped_moved_bytes() -> u64 {
+    procfs::moved_bytes("self").saturating_sub(procfs::moved_bytes("thread-self"))
 }
 
 /// The CPU time of all the descendants that have been waited for.

@@ -109,7 +109,7 @@ impl Dashboard {
             .iter()
             .chain(ended.iter().filter(is_listed))
             .take(JOBS_SHOWN)
-            .map(|job| JobStatus { error: job.error.clone().filter(|_| owns(viewer, &job.user)), ..job.clone() });
+            .map(|job| if owns(viewer, &job.user) { job.clone() } else { job.clone().without_secrets() });
         let jobs: Vec<_> = jobs.collect();
         let transactions = survey.transactions.iter().filter(|open| owns(viewer, &open.user)).take(TRANSACTIONS_SHOWN);
         let transactions: Vec<_> =

@@ -1,21 +1,28 @@
 //! The bookkeeping of live attempts: each counts with its worker, its task, its job and its user, from when it is opened
 //! until it is closed into the timeline.
 
+use std::time::Duration;
+
 use pactfs_host::Instant;
 use pactfs_types::NodeName;
 
 use super::Board;
 use crate::job::{AttemptId, JobId, TaskId};
 use crate::protocol::{Attempt, Ending, Order, Verdict};
-use crate::scheduler::progress::Share;
-use crate::{AttemptOutcome, AttemptReport, Interruption};
+use crate::{AttemptOutcome, AttemptReport, Interruption, Resources, Rival};
 
 pub(super) struct Live {
     pub attempt: Attempt,
     pub worker: NodeName,
     /// When it got its slot, or else when it was assigned.
     pub since: Instant,
+    pub assigned: Instant,
+    /// How long its task had waited by then.
+    pub queued: Duration,
     pub started: bool,
+    pub moved_bytes: u64,
+    /// It is committing, and was so short that others like it could outrun the coordinator.
+    pub crowds_coordinator: bool,
     pub asleep_since: Option<Instant>,
     /// Whether it counts in its worker's load and, unless it is doubted, in its owners' shares.
     pub needs_slot: bool,
@@ -26,20 +33,33 @@ pub(super) struct Live {
     pub called_off: bool,
 }
 
+impl Live {
+    /// What it takes of its worker. A sleeper's duplicate uses the cores that the sleeper does not.
+    fn footprint(&self) -> Resources {
+        let Attempt { allowance, duplicate, spare, .. } = self.attempt;
+        Resources { cores: if duplicate && spare { 0 } else { allowance.cores }, ..allowance }
+    }
+}
+
 /// What the timeline says became of an attempt.
 pub(super) struct Fate {
     outcome: AttemptOutcome,
     cause: Option<Interruption>,
+    rival: Option<Rival>,
     reason: String,
 }
 
 impl Fate {
     pub fn new(outcome: AttemptOutcome, reason: &str) -> Self {
-        Self { outcome, cause: None, reason: reason.to_owned() }
+        Self { outcome, cause: None, rival: None, reason: reason.to_owned() }
     }
 
     pub fn out_of_memory(reason: &str) -> Self {
         Self { cause: Some(Interruption::Memory), ..Self::new(AttemptOutcome::Failed, reason) }
+    }
+
+    pub fn conflicted(rival: Rival, reason: &str) -> Self {
+        Self { rival: Some(rival), ..Self::interrupted(Interruption::Conflict, reason) }
     }
 
     pub fn interrupted(cause: Interruption, reason: &str) -> Self {
@@ -54,42 +74,49 @@ impl Board {
     }
 
     pub(super) fn open(&mut self, attempt: Attempt, name: NodeName) {
-        let job = self.jobs.get_mut(&attempt.job).expect("the caller found it");
+        let now = self.now.instant;
+        let job = self.job(attempt.job);
+        let queued = if attempt.duplicate { Duration::ZERO } else { job.time_queued(attempt.task, now) };
         job.stop_waiting(attempt.task);
         job.note_number(attempt.task, attempt.number);
         job.task(attempt.task).live.push(attempt.id);
         job.live_attempts += 1;
         job.live_duplicates += u32::from(attempt.duplicate);
-        for share in [&mut job.share, self.users.get_mut(&job.job.user.name).expect("admitted with the job")] {
-            *share = Share { slots: share.slots + 1, last_served: self.serial };
-        }
         job.crew.members.insert(name);
-        let worker = self.worker(name);
-        worker.attempts.insert(attempt.id);
-        worker.load += 1;
-        let since = self.now.instant;
+        self.shares.take(attempt.job, attempt.allowance, attempt.spare);
         let live = Live {
             attempt,
             worker: name,
-            since,
+            since: now,
+            assigned: now,
+            queued,
             started: false,
+            moved_bytes: 0,
+            crowds_coordinator: false,
             asleep_since: None,
             needs_slot: true,
             told_to_stop: false,
             doubted: false,
             called_off: false,
         };
+        let worker = self.worker(name);
+        worker.attempts.insert(attempt.id);
+        worker.held = worker.held + live.footprint();
         self.live.insert(attempt.id, live);
     }
 
-    /// The attempt must not be doubted.
     pub(super) fn release_slot(&mut self, id: AttemptId) {
         let live = self.live.get_mut(&id).expect("live");
-        if std::mem::take(&mut live.needs_slot) {
-            let (worker, job) = (live.worker, live.attempt.job);
-            self.worker(worker).load -= 1;
-            self.add_to_shares(job, -1);
+        if !std::mem::take(&mut live.needs_slot) {
+            return;
         }
+        let (Attempt { job, allowance, spare, .. }, name, footprint) = (live.attempt, live.worker, live.footprint());
+        if !live.doubted {
+            self.shares.give_back(job, allowance, spare, self.now.instant);
+        }
+        let worker = self.worker(name);
+        (worker.held, worker.committing) = (worker.held - footprint, worker.committing + 1);
+        self.lift_reservation(name);
     }
 
     /// A doubted attempt stays on the board, but neither holds its task nor uses up its owners' shares.
@@ -98,20 +125,19 @@ impl Board {
         if std::mem::replace(&mut live.doubted, doubted) == doubted {
             return;
         }
-        let (Attempt { job, task, .. }, slots) = (live.attempt, i32::from(live.needs_slot));
-        self.add_to_shares(job, if doubted { -slots } else { slots });
-        let task = self.job(job).task(task);
+        let Attempt { job, task, allowance, spare, .. } = live.attempt;
+        match (live.needs_slot, doubted) {
+            (true, true) => self.shares.give_back(job, allowance, spare, self.now.instant),
+            (true, false) => self.shares.take(job, allowance, spare),
+            (false, _) => {}
+        }
+        let job = self.job(job);
+        job.doubted_attempts = if doubted { job.doubted_attempts + 1 } else { job.doubted_attempts - 1 };
+        let task = job.task(task);
         let (from, to) =
             if doubted { (&mut task.live, &mut task.doubted) } else { (&mut task.doubted, &mut task.live) };
         from.retain(|&other| other != id);
         to.push(id);
-    }
-
-    fn add_to_shares(&mut self, job: JobId, slots: i32) {
-        let job = self.jobs.get_mut(&job).expect("a job outlasts its attempts");
-        for share in [&mut job.share, self.users.get_mut(&job.job.user.name).expect("admitted with the job")] {
-            share.slots = share.slots.checked_add_signed(slots).expect("only counted slots are taken off");
-        }
     }
 
     /// The attempt never ran, and leaves no trace.
@@ -124,7 +150,9 @@ impl Board {
         self.set_doubted(id, false);
         self.release_slot(id);
         let live = self.live.remove(&id).expect("live");
-        self.worker(live.worker).attempts.remove(&id);
+        let worker = self.worker(live.worker);
+        worker.attempts.remove(&id);
+        worker.committing -= 1;
         let job = self.job(live.attempt.job);
         job.task(live.attempt.task).live.retain(|other| *other != id);
         job.live_attempts -= 1;
@@ -135,9 +163,8 @@ impl Board {
     pub(super) fn close(&mut self, id: AttemptId, fate: Fate, ending: Option<&Ending>) {
         let live = self.take(id);
         let report = self.report(&live, fate, ending);
-        let (now, job) = (self.now.instant, self.job(live.attempt.job));
-        job.last_ending = now;
-        job.record(id, report);
+        let now = self.now.instant;
+        self.job(live.attempt.job).record(id, report, now);
     }
 
     pub(super) fn stop(&mut self, id: AttemptId) {
@@ -172,7 +199,7 @@ impl Board {
             local: live.attempt.local,
             started_ms: self.now.wall_ms.saturating_sub(duration_ms),
             duration_ms,
-            queued_ms: 0,
+            queued_ms: (live.queued + (live.since - live.assigned)).as_millis() as u64,
             cores: live.attempt.allowance.cores,
             memory_bytes: live.attempt.allowance.memory_bytes,
             cpu_ms: usage.cpu_ms,
@@ -181,6 +208,7 @@ impl Board {
             output_bytes,
             outcome: fate.outcome,
             cause: fate.cause,
+            rival: fate.rival,
             reason: fate.reason,
             stderr: ending.map(|ending| ending.stderr.clone()).unwrap_or_default(),
         }

@@ -7,15 +7,20 @@
 //! | file | owns |
 //! |---|---|
 //! | `presence` | workers that come, fall silent, speak again or go |
-//! | `placing` | which task goes to which worker |
+//! | `placing`, with `eligibility` and `reservations` | which task goes to which worker |
+//! | `spare_slots`, `duplicates` | attempts beyond a worker's slots, and beside a slow one |
 //! | `updates` | what workers say of their attempts |
 //! | `runs` | runs that are wanted, saved or lost |
 //! | `attempts` | the bookkeeping of live attempts |
 
 mod attempts;
+mod duplicates;
+mod eligibility;
 mod placing;
 mod presence;
+mod reservations;
 mod runs;
+mod spare_slots;
 mod updates;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -26,12 +31,17 @@ use pactfs_host::Instant;
 use pactfs_types::NodeName;
 use rustc_hash::FxHashMap;
 
+use super::congestion::Congestion;
 use super::fleet::{Fleet, Worker};
 use super::grace::Grace;
-use super::progress::{Chore, JobProgress, Phase, Share};
+use super::progress::{Chore, JobProgress, Phase};
+use super::shares::Shares;
+use super::stragglers::Slowdown;
+use super::vacancies::Vacancies;
 use crate::AttemptOutcome;
 use crate::job::{AttemptId, Job, JobId, JobName, Term};
 use attempts::{Fate, Live};
+use reservations::Reservations;
 
 pub(super) const TICK: Duration = Duration::from_millis(50);
 
@@ -51,7 +61,16 @@ pub(super) struct Board {
     pub fleet: Fleet,
     pub jobs: BTreeMap<JobId, JobProgress>,
     names: FxHashMap<JobName, JobId>,
-    users: FxHashMap<String, Share>,
+    pub shares: Shares,
+    vacancies: Vacancies,
+    reservations: Reservations,
+    /// Those whose place in `vacancies` or `shares` may be out of date. Each tick lists them all, since time changes it too.
+    changed_workers: Vec<NodeName>,
+    changed_jobs: Vec<JobId>,
+    /// Whether a job may now want room that all have declined.
+    reconsider: bool,
+    congestion: Congestion,
+    slowdown: Slowdown,
     /// Each is also in its worker's `attempts` and its task's `live` or `doubted`.
     live: FxHashMap<AttemptId, Live>,
     /// Attempts whose worker spoke again, each with the time at which its stand-ins are to be called off.
@@ -69,7 +88,14 @@ impl Board {
             fleet: Fleet::default(),
             jobs: BTreeMap::new(),
             names: FxHashMap::default(),
-            users: FxHashMap::default(),
+            shares: Shares::default(),
+            vacancies: Vacancies::default(),
+            reservations: Reservations::default(),
+            changed_workers: Vec::new(),
+            changed_jobs: Vec::new(),
+            reconsider: false,
+            congestion: Congestion::default(),
+            slowdown: Slowdown::default(),
             live: FxHashMap::default(),
             reprieved: VecDeque::new(),
             chores: Vec::new(),
@@ -80,15 +106,28 @@ impl Board {
     pub fn step<T>(&mut self, now: Now, change: impl FnOnce(&mut Self) -> T) -> (T, Vec<(JobId, Chore)>) {
         self.now = now;
         let result = change(self);
-        while self.assign_one().is_some() {}
+        self.fill_room();
         (result, std::mem::take(&mut self.chores))
     }
 
     /// Call this every [`TICK`]. While the filesystem is not `flowing`, slow attempts are waiting for it, and a
     /// duplicate would only wait beside them.
     pub fn tick(&mut self, flowing: bool) {
-        self.fleet.tick();
+        self.fleet.tick(self.now.instant);
+        self.slowdown.tick();
+        let committing = self.live.values().filter(|live| live.crowds_coordinator && !live.doubted).count();
+        self.congestion.tick(committing, self.live.len() as f32 / self.fleet.workers.len().max(1) as f32);
         self.mind_silent_workers();
+        self.mind_confined_tasks();
+
+        self.lift_all_reservations();
+        self.shares.set_total(self.fleet.total());
+        self.changed_workers.extend(self.fleet.workers.keys());
+        self.changed_jobs.extend(self.jobs.keys());
+        self.reconsider = true;
+        self.update_indexes();
+        self.fill_spare_slots();
+        self.fill_room();
         if flowing {
             self.duplicate_stragglers();
         }
@@ -96,7 +135,7 @@ impl Board {
 
     pub fn admit(&mut self, job: Arc<Job>) {
         self.names.insert(job.name(), job.id);
-        self.users.entry(job.user.name.clone()).or_default();
+        self.shares.admit(job.id, &job.user.name, self.now.instant);
         let inherited = job.id.0 != self.term;
         self.jobs.insert(job.id, JobProgress::new(job, inherited, self.now.instant));
     }
@@ -127,12 +166,15 @@ impl Board {
 
     /// Changes a job, if it is still here.
     pub fn change_job(&mut self, id: JobId, change: impl FnOnce(&mut JobProgress) -> Option<Chore>) {
+        self.changed_jobs.push(id);
         self.chores.extend(self.jobs.get_mut(&id).and_then(change).map(|chore| (id, chore)));
     }
 
     /// Stops a job's attempts for good.
     pub fn halt(&mut self, job: JobId) -> Option<&JobProgress> {
         self.jobs.get_mut(&job)?.phase = Phase::Ending;
+        self.changed_jobs.push(job);
+        self.lift_all_reservations();
         let attempts: Vec<_> =
             self.live.values().filter(|live| live.attempt.job == job).map(|l| l.attempt.id).collect();
         for id in attempts {
@@ -149,16 +191,16 @@ impl Board {
         if self.names.get(&job.name()) == Some(&id) {
             self.names.remove(&job.name());
         }
-        if self.jobs.values().all(|other| other.job.user.name != job.user.name) {
-            self.users.remove(&job.user.name);
-        }
+        self.shares.remove(id);
     }
 
     fn job(&mut self, id: JobId) -> &mut JobProgress {
+        self.changed_jobs.push(id);
         self.jobs.get_mut(&id).expect("a job outlasts its attempts")
     }
 
     fn worker(&mut self, name: NodeName) -> &mut Worker {
+        self.changed_workers.push(name);
         self.fleet.workers.get_mut(&name).expect("a worker outlasts its attempts")
     }
 }

@@ -1,102 +1,150 @@
-//! Which task goes to which worker: fair shares, then crews, then nearness to the input; and duplicates for stragglers.
+//! Which task goes to which worker: fair shares, then packing by cores and memory, crews, and nearness to the input.
+//!
+//! Jobs are offered the workers' room in the order of their shares. Each takes some, or reserves some, or declines. So a
+//! slot that comes free is usually disposed of by the first job in that order, whatever the size of the cluster.
 
 use pactfs_types::NodeName;
 
 use super::Board;
-use super::attempts::Live;
-use crate::Stage;
+use super::eligibility::Eligibility;
 use crate::job::{AttemptId, JobId, TaskId};
 use crate::protocol::{Assignment, Attempt, Order};
-use crate::scheduler::crew::Place;
-use crate::scheduler::fleet::{Worker, least_loaded};
-use crate::scheduler::progress::{JobProgress, Phase};
-use crate::scheduler::stragglers;
+use crate::scheduler::crew;
+use crate::scheduler::progress::{JobProgress, Next};
+use crate::scheduler::shares::{Claim, Want};
+use crate::{Resources, Stage};
+
+/// How many jobs are asked whether they can use a worker in their crew, before a needier one recruits it.
+const LOOK_AHEAD_MAX: usize = 64;
+
+/// Why an attempt is made, and whether it gets one of its worker's slots.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Role {
+    pub duplicate: bool,
+    pub spare: bool,
+}
+
+/// What a job would do with the room that there is.
+#[derive(Clone, Copy)]
+pub(super) enum Bid {
+    Start { task: TaskId, worker: NodeName, recruits: bool },
+    Reserve { next: Next, worker: NodeName, needs: Resources },
+}
 
 impl Board {
-    /// Gives one task to a worker: of the user with the fewest slots, and of that user's job with the fewest,
-    /// unless one has runs to recompute.
-    pub(super) fn assign_one(&mut self) -> Option<()> {
-        let now = self.now.instant;
-        let in_grace = self.grace.lasts(now);
-        let wants = |job: &JobProgress| job.has_waiting_tasks() && !(job.inherited && in_grace);
-        self.jobs.values().find(|job| wants(job))?;
-        let mut welcome = Some(self.fleet.with_room(now)).filter(|workers| !workers.is_empty())?;
-        let wanting = self.jobs.values().filter(|job| wants(job));
-        let claims: Vec<_> = wanting.filter_map(|job| Some((job, job.place(&welcome, now)?))).collect();
-        let (neediest, _) = claims.iter().min_by_key(|(job, place)| place.weigh(self.users[&job.job.user.name]))?;
-        let of_user = claims.iter().filter(|(job, _)| job.job.user.name == neediest.job.user.name);
-        let &(job, place) = of_user.min_by_key(|(job, place)| (job.runs.lost().is_empty(), place.weigh(job.share)))?;
-        welcome.retain(|worker| place != Place::InCrew || job.crew.members.contains(&worker.name()));
-
-        let id = job.job.id;
-        let job = self.jobs.get_mut(&id)?;
-        let best = |suits: &dyn Fn(&Worker) -> bool| least_loaded(welcome.iter().copied().filter(|it| suits(it)));
-        let roomiest = best(&|_| true)?;
-        let task = job.next_task(&roomiest.host)?;
-        let better = match job.task(task).last_failure.as_ref().map(|(worker, _)| *worker) {
-            Some(failed_on) => best(&|worker| worker.name() != failed_on),
-            None if job.is_local(task, &roomiest.host) => None,
-            None => best(&|worker| worker.has_free_slot(now) && job.is_local(task, &worker.host)),
-        };
-        self.assign(id, task, better.unwrap_or(roomiest).name(), false);
-        Some(())
+    /// Starts tasks until no job can use what room is left.
+    pub(super) fn fill_room(&mut self) {
+        let mut declined = Vec::new();
+        self.update_indexes();
+        while self.vacancies.any_unoffered() || (self.reconsider && self.vacancies.count() > 0) {
+            let known = declined.len();
+            let chosen = self.choose(&mut declined);
+            // Room only shrinks from here on, so they need not be asked again.
+            declined[known..].iter().for_each(|&id| _ = self.shares.set_want(id, None));
+            match chosen {
+                Some((id, Bid::Start { task, worker, .. })) => self.assign(id, task, worker, Role::default()),
+                Some((id, Bid::Reserve { next, worker, needs })) => self.reserve(id, next, worker, needs),
+                None => {
+                    self.vacancies.note_all_declined();
+                    break;
+                }
+            }
+            self.update_indexes();
+        }
+        declined.into_iter().for_each(|id| _ = self.shares.set_want(id, self.want(id)));
+        self.reconsider = false;
     }
 
-    pub(super) fn duplicate_stragglers(&mut self) {
-        let now = self.now.instant;
-        // Free slots are filled before a step ends, so one that is still free is wanted by nobody.
-        let has_spare_slots = |board: &Self| board.fleet.workers.values().any(|worker| worker.has_free_slot(now));
-        let spare = has_spare_slots(self);
-        let overdue = self.live.values().filter(|live| self.is_overdue(live, spare));
-        let mut overdue: Vec<_> = overdue.map(|live| (live.since, live.attempt.job, live.attempt.task)).collect();
-        overdue.sort_unstable();
-        for (_, id, task) in overdue {
-            let job = self.job(id);
-            let (typical, failures_max) = (job.typical_time(task.stage), job.job.spec.max_attempts as usize);
-            if job.live_duplicates >= stragglers::duplicates_max(job.live_attempts)
-                || job.task(task).live.len() >= stragglers::attempts_max(typical)
-                || job.task(task).failures.len() >= failures_max
-                || job.is_done(task)
-            {
-                continue;
-            }
-            let (rivals, spare) = (job.task(task).live.clone(), has_spare_slots(self));
-            if rivals.iter().all(|rival| self.is_overdue(&self.live[rival], spare)) {
-                // The fault may be the worker's, so another is preferred.
-                let is_other = |worker: &Worker| rivals.iter().all(|rival| self.live[rival].worker != worker.name());
-                let worker = least_loaded(self.fleet.with_room(now).into_iter().filter(|worker| is_other(worker)))
-                    .or_else(|| least_loaded(self.fleet.trusted()));
-                self.assign(id, task, worker.expect("an overdue attempt has a trusted worker").name(), true);
+    /// Brings `vacancies` and the order of jobs up to date with the workers and jobs that may have changed.
+    pub(super) fn update_indexes(&mut self) {
+        while let Some(name) = self.changed_workers.pop() {
+            let worker = self.fleet.workers.get(&name);
+            let (reserved, open_max) = (self.reservations.on(name), self.congestion.open_max());
+            self.vacancies.set(name, worker.and_then(|worker| worker.vacancy(reserved, open_max, self.now.instant)));
+        }
+        while let Some(id) = self.changed_jobs.pop() {
+            if let Some(job) = self.jobs.get_mut(&id) {
+                job.note_time(self.now.instant);
+                self.reconsider |= self.shares.set_want(id, self.want(id));
             }
         }
     }
 
-    fn is_overdue(&self, live: &Live, slots_to_spare: bool) -> bool {
-        let (now, job, stage) = (self.now.instant, &self.jobs[&live.attempt.job], live.attempt.task.stage);
-        let asleep_for = live.asleep_since.map(|since| now - since);
-        job.job.spec.duplicates
-            && !live.doubted
-            && job.phase == Phase::Running(stage)
-            && job.may_have(live.attempt.task)
-            && stragglers::is_overdue(now - live.since, asleep_for, job.typical_time(stage), slots_to_spare)
+    fn want(&self, id: JobId) -> Option<Want> {
+        let job = &self.jobs[&id];
+        let awaits_workers = job.inherited && self.awaits_workers();
+        let wants = job.waiting_count() > self.reservations.count(id) && job.can_afford_conflicts() && !awaits_workers;
+        wants.then(|| if job.runs.lost().is_empty() { Want::Ordinary } else { Want::Urgent })
     }
 
-    fn assign(&mut self, id: JobId, task: TaskId, name: NodeName, duplicate: bool) {
+    /// The bid of the neediest job that makes one. It adds the jobs before it to `declined`.
+    fn choose(&self, declined: &mut Vec<JobId>) -> Option<(JobId, Bid)> {
+        let mut claims = self.shares.claims();
+        let (neediest, bid) = claims.find_map(|claim| {
+            let bid = self.bid(claim.job);
+            declined.extend(bid.is_none().then_some(claim.job));
+            Some((claim, bid?))
+        })?;
+        let recruits = |bid: &Bid| matches!(bid, Bid::Start { recruits: true, .. });
+        let goes_before_recruiter = |rival: &Claim| match rival.user == neediest.user {
+            true => crew::goes_before_recruiter(rival.job_rank, neediest.job_rank),
+            false => crew::goes_before_recruiter(rival.user_rank, neediest.user_rank),
+        };
+        let rivals = claims.take(if recruits(&bid) { LOOK_AHEAD_MAX } else { 0 }).filter(goes_before_recruiter);
+        let mut bids = rivals.filter_map(|rival| Some((rival.job, self.bid(rival.job)?)));
+        bids.find(|(_, bid)| !recruits(bid)).or(Some((neediest.job, bid)))
+    }
+
+    pub(super) fn bid(&self, id: JobId) -> Option<Bid> {
+        let job = &self.jobs[&id];
+        job.next_tasks(self.now.instant).filter(|&next| !self.reservations.cover(job, next)).find_map(|next| {
+            let eligibility = self.eligibility(job, next);
+            self.bid_to_start(job, next, &eligibility).or_else(|| self.bid_to_reserve(job, next, &eligibility))
+        })
+    }
+
+    fn bid_to_start(&self, job: &JobProgress, next: Next, eligibility: &Eligibility) -> Option<Bid> {
+        let (needs, members) = (eligibility.needs, &job.crew.members);
+        let eligible = || self.vacancies.admitting(needs).filter(|&name| eligibility.allows(name));
+        let (roomiest, in_crew, recruits) = if !job.keeps_to_crew() {
+            (eligible().next()?, false, false)
+        } else if let Some(member) = self.roomiest_member(job, eligibility) {
+            (member, true, false)
+        } else if job.may_recruit(self.shares.held(job.job.id).cores / needs.cores, self.now.instant) {
+            (eligible().next()?, false, true)
+        } else {
+            return None;
+        };
+        let host = &self.fleet.workers[&roomiest].host;
+        let task = job.pick(next, host)?;
+        let mut worker = roomiest;
+        if !job.is_local(task, host) {
+            let near = job.hosts(task).iter().flat_map(|host| self.fleet.on_host(host));
+            let near = near.filter_map(|name| Some((self.vacancies.of(name).filter(|it| it.holds(needs))?, name)));
+            let near = near.filter(|(_, name)| (!in_crew || members.contains(name)) && eligibility.allows(*name));
+            worker = near.max().map_or(roomiest, |(_, name)| name);
+        }
+        Some(Bid::Start { task, worker, recruits })
+    }
+
+    /// It searches the crew or the vacancies, whichever are fewer.
+    fn roomiest_member(&self, job: &JobProgress, eligibility: &Eligibility) -> Option<NodeName> {
+        let (needs, members) = (eligibility.needs, &job.crew.members);
+        if self.vacancies.count() <= members.len() {
+            return self.vacancies.admitting(needs).find(|name| members.contains(name) && eligibility.allows(*name));
+        }
+        let vacant = members.iter().filter_map(|&name| Some((self.vacancies.of(name)?, name)));
+        vacant.filter(|&(vacancy, name)| vacancy.admits(needs) && eligibility.allows(name)).max().map(|(_, name)| name)
+    }
+
+    pub(super) fn assign(&mut self, id: JobId, task: TaskId, name: NodeName, Role { duplicate, spare }: Role) {
         self.serial += 1;
+        let allowance = self.allowance(&self.jobs[&id], task);
         let job = self.jobs.get_mut(&id).expect("the caller found it");
         let worker = self.fleet.workers.get_mut(&name).expect("the caller found it");
-        let (number, local) = (job.next_number(task), job.is_local(task, &worker.host));
-        let (shuffle, allowance) = (job.job.shuffle, job.job.spec.needs(task.stage));
-        let attempt = Attempt {
-            id: AttemptId(self.term, self.serial),
-            job: id,
-            shuffle,
-            task,
-            number,
-            duplicate,
-            local,
-            allowance,
-        };
+        let (number, local, shuffle) = (job.next_number(task), job.is_local(task, &worker.host), job.job.shuffle);
+        let attempt_id = AttemptId(self.term, self.serial);
+        let attempt = Attempt { id: attempt_id, job: id, shuffle, task, number, duplicate, spare, local, allowance };
         worker.teach(&job.job);
         worker.order(Order::Run(Assignment {
             attempt,

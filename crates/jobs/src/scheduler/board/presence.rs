@@ -3,7 +3,8 @@
 //! Silence cannot tell a frozen worker from a starved one, so nothing is done about it that cannot be undone. A silent
 //! worker is *suspect*: it gets no new work, and its attempts and runs are *doubted*. A job that has nothing else to hand
 //! out starts *stand-ins* for them, which race for the same "won" records. If the suspect speaks again all that it holds
-//! counts as before, and the stand-ins are called off. So a mistake costs about as much as the silence lasted.
+//! counts as before, and the stand-ins are called off. So a mistake costs about as much as the silence lasted. A worker
+//! whose scratch disk hangs is suspect in the same way, until the disk answers.
 //!
 //! A worker is *given up*, and its attempts interrupted, only when its process has ended or after a very long silence.
 
@@ -34,16 +35,20 @@ impl Board {
         } else {
             self.grace.note_arrival(self.now.instant);
         }
-        self.fleet.capacities.insert(name, enrol.capacity);
+        // Its next heartbeat will say whether it is still sick.
+        self.fleet.workers.entry(name).and_modify(|former| former.health.sickness = None);
         self.trust(name);
         self.serial += 1;
         let enrolment = Enrolment { worker: name, term: self.term, number: self.serial };
-        let mut worker = Worker::new(enrolment, &enrol, self.now.instant);
+        let mut worker = Worker::new(enrolment, &enrol);
         if let Some(former) = self.fleet.workers.remove(&name) {
-            (worker.load, worker.attempts, worker.last_ended) = (former.load, former.attempts, former.last_ended);
+            (worker.held, worker.committing, worker.health) = (former.held, former.committing, former.health);
+            (worker.attempts, worker.last_ended) = (former.attempts, former.last_ended);
         }
         let mut undelivered = worker.attempts.clone();
-        self.fleet.workers.insert(name, worker);
+        self.fleet.add(worker);
+        self.changed_workers.push(name);
+        self.shares.set_total(self.fleet.total());
         let concerned = [self.strike_off(name), self.credit(name, enrol.shelves)].concat();
         concerned.into_iter().for_each(|job| self.mind_runs(job));
         for update in &enrol.held {
@@ -76,16 +81,21 @@ impl Board {
         }
     }
 
+    pub fn note_disk_wait(&mut self, name: NodeName, wait: Duration) {
+        self.fleet.workers.entry(name).and_modify(|worker| worker.health.disk_wait = wait);
+    }
+
     /// If it is alive after all it will enrol again, and its attempts may still win.
     pub fn give_up(&mut self, enrolment: Enrolment) {
         let Some(worker) = self.fleet.enrolled(enrolment) else { return };
         tracing::info!(worker = %enrolment.worker, attempts = worker.attempts.len(), "lost a worker");
         for id in worker.attempts.clone() {
             let Attempt { job, task, .. } = self.live[&id].attempt;
-            self.close(id, Fate::interrupted(Interruption::Worker, "its worker was lost"), None);
+            self.close(id, Fate::interrupted(Interruption::WorkerLost, "its worker was lost"), None);
             self.change_job(job, |job| job.retry(task));
         }
         self.fleet.workers.remove(&enrolment.worker);
+        self.changed_workers.push(enrolment.worker);
         self.leave_crews(enrolment.worker);
         self.strike_off(enrolment.worker).into_iter().for_each(|job| self.mind_runs(job));
     }
@@ -104,7 +114,7 @@ impl Board {
 
     fn suspect(&mut self, name: NodeName) {
         let worker = self.worker(name);
-        tracing::info!(worker = %name, attempts = worker.attempts.len(), "suspecting a silent worker");
+        tracing::info!(worker = %name, attempts = worker.attempts.len(), "suspecting a worker");
         worker.suspicion = Some(Vec::new());
         for id in worker.attempts.clone() {
             let Attempt { job, task, .. } = self.live[&id].attempt;

@@ -1,5 +1,7 @@
 //! What workers say of their attempts, and what follows from each way of ending.
 
+use std::time::Duration;
+
 use pactfs_types::NodeName;
 
 use super::Board;
@@ -7,7 +9,10 @@ use super::attempts::Fate;
 use crate::job::AttemptId;
 use crate::protocol::{Attempt, Ending, Order, Progress, Update, Verdict};
 use crate::scheduler::progress::{JobProgress, Phase};
-use crate::{AttemptOutcome, Interruption};
+use crate::{AttemptOutcome, Interruption, Rival};
+
+/// Tasks that run for longer cannot end faster than the coordinator commits, and may spend long in uploading.
+const SHORT_TASK_MAX: Duration = Duration::from_secs(10);
 
 impl Board {
     /// Takes one message of a worker's.
@@ -35,7 +40,8 @@ impl Board {
         }
         match progress {
             Progress::Waiting => {}
-            Progress::Running { asleep } => {
+            Progress::Running { asleep, moved_bytes } => {
+                live.moved_bytes = moved_bytes;
                 if !std::mem::replace(&mut live.started, true) {
                     live.since = now;
                 }
@@ -43,6 +49,7 @@ impl Board {
             }
             Progress::Committing => {
                 live.asleep_since = None;
+                live.crowds_coordinator |= now - live.since < SHORT_TASK_MAX;
                 self.note_exit(id);
             }
             Progress::Returned => {
@@ -56,6 +63,7 @@ impl Board {
     }
 
     fn end(&mut self, Attempt { id, job, task, .. }: Attempt, worker: NodeName, ending: &Ending) {
+        let has_run = !ending.duration.is_zero();
         let fate = match &ending.verdict {
             Verdict::Committed(_) => Fate::new(AttemptOutcome::Committed, ""),
             Verdict::Recomputed(_) => Fate::new(AttemptOutcome::Recomputed, ""),
@@ -68,17 +76,26 @@ impl Board {
             Verdict::Beaten(_) | Verdict::Stopped => Fate::new(AttemptOutcome::Superseded, "another attempt won"),
             Verdict::Failed(why) | Verdict::Clashed(why) => Fate::new(AttemptOutcome::Failed, why),
             Verdict::OutOfMemory(why) => Fate::out_of_memory(why),
-            Verdict::Conflicted(why) => Fate::interrupted(Interruption::Conflict, why),
+            // If nobody knows who won, it was most likely a task of the same job that committed meanwhile.
+            Verdict::Conflicted(Rival::Unknown, why)
+                if self.jobs[&job].last_commit >= Some(self.live[&id].assigned) =>
+            {
+                Fate::conflicted(Rival::OwnJob, why)
+            }
+            Verdict::Conflicted(rival, why) => Fate::conflicted(*rival, why),
+            Verdict::Interrupted(why) if has_run && self.job(job).task(task).setbacks.brings_trouble_to(worker) => {
+                Fate::new(AttemptOutcome::Failed, why)
+            }
             Verdict::CutShort(why) => Fate::interrupted(Interruption::Filesystem, why),
             Verdict::Interrupted(why) => Fate::interrupted(Interruption::Worker, why),
             Verdict::Mismatched(why) => Fate::interrupted(Interruption::Shuffle, why),
             Verdict::Starved(starved) => Fate::interrupted(Interruption::Shuffle, &starved.to_string()),
         };
+        self.learn_from(id, ending);
         self.note_exit(id);
         self.close(id, fate, Some(ending));
         match &ending.verdict {
             Verdict::Committed(win) | Verdict::Recomputed(win) => {
-                self.worker(worker).note_commit();
                 let (addr, job) = (self.worker(worker).addr.clone(), self.job(job));
                 job.note_win(task, win);
                 if win.shelved.is_some() {
@@ -91,15 +108,40 @@ impl Board {
             Verdict::Beaten(win) => self.job(job).note_win(task, win),
             Verdict::Clashed(why) => self.change_job(job, |job| job.fail_task(task, why)),
             Verdict::Mismatched(_) => self.change_job(job, |job| job.note_mismatch(task.index)),
-            Verdict::CutShort(_) | Verdict::Interrupted(_) => {
-                let now = self.now.instant;
-                self.worker(worker).rest(now);
+            _ => {}
+        }
+    }
+
+    /// Notes what an ending says of the attempt's worker, of its stage's pace, and of the whole cluster's.
+    fn learn_from(&mut self, id: AttemptId, Ending { verdict, duration, usage, .. }: &Ending) {
+        let (now, workers, live) = (self.now.instant, self.fleet.workers.len(), &self.live[&id]);
+        let (task, name) = (live.attempt.task, live.worker);
+        let job = self.jobs.get_mut(&live.attempt.job).expect("a job outlasts its attempts");
+        let health = &mut self.fleet.workers.get_mut(&name).expect("a worker outlasts its attempts").health;
+        let size = job.size(task, usage.moved_bytes.max(live.moved_bytes));
+        let lateness = job.pace(task.stage).lateness(*duration, size);
+        let is_slow = lateness.map(|lateness| self.slowdown.accuses(lateness, *duration));
+        match verdict {
+            Verdict::Committed(_) | Verdict::Recomputed(_) => {
+                self.congestion.note_commit();
+                job.standings.note_commit(name);
+                job.last_commit = Some(now);
+                health.note_commit();
+                is_slow.into_iter().for_each(|is_slow| health.note_time(*duration, is_slow, now));
+                if health.sickness.is_none() {
+                    job.note_pace(task, *duration, usage.moved_bytes);
+                    lateness.into_iter().for_each(|lateness| self.slowdown.note(lateness));
+                }
             }
-            Verdict::Stopped
-            | Verdict::Starved(_)
-            | Verdict::Failed(_)
-            | Verdict::OutOfMemory(_)
-            | Verdict::Conflicted(_) => {}
+            Verdict::Beaten(_) | Verdict::Stopped if is_slow == Some(true) && live.asleep_since.is_none() => {
+                health.note_time(*duration, true, now);
+            }
+            Verdict::Failed(_) => job.standings.note_failure(name, workers, now),
+            Verdict::CutShort(_) | Verdict::Interrupted(_) => {
+                job.standings.note_trouble(name, now);
+                health.note_trouble(&job.job.user.name, now);
+            }
+            _ => {}
         }
     }
 

@@ -42,7 +42,7 @@ impl JobProgress {
     /// Gives up on the tasks that an earlier scheduler had given up on.
     pub(super) fn give_up_again(&mut self) -> Option<Chore> {
         let Phase::Running(stage) = self.phase else { return None };
-        let tasks = (0..).zip(&self.stages[stage as usize].tasks).filter(|(_, task)| !task.failures.is_empty());
+        let tasks = (0..).zip(&self.stages[stage as usize].tasks).filter(|(_, task)| !task.setbacks.is_empty());
         let troubled = Vec::from_iter(tasks.map(|(index, _)| TaskId { stage, index }));
         troubled.into_iter().find_map(|task| self.retry(task))
     }

@@ -19,21 +19,23 @@ mod tally;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use pactfs_host::Instant;
 use pactfs_records::RunIndex;
-use pactfs_types::NodeName;
 use tokio::sync::watch;
 
 use super::budget::TASKS_MAX;
 use super::crew::Crew;
 use super::plan::MapTask;
+use super::setbacks::Setbacks;
+use super::standings::Standings;
+use super::stragglers::{Pace, Size};
 use super::whereabouts::Whereabouts;
 use crate::job::{AttemptId, DataRead, Job, TaskId, Win};
 use crate::protocol::Input;
 use crate::shuffle::Routes;
-use crate::{AttemptOutcome, AttemptReport, Counters, JobStatus, Stage};
+use crate::{AttemptOutcome, AttemptReport, Counters, Interruption, JobStatus, Stage};
+pub(super) use queue::Next;
 use queue::Queue;
 
 /// Slow work on a job, which is done outside the board's lock.
@@ -62,12 +64,15 @@ pub(super) struct JobProgress {
     /// Whether it waits to be planned, for want of room in the budget of tasks.
     pub lacks_room: bool,
     pub has_read_data: bool,
-    pub share: Share,
     pub live_attempts: u32,
     pub live_duplicates: u32,
+    pub doubted_attempts: u32,
     pub counters: Counters,
     pub runs: Whereabouts,
     pub crew: Crew,
+    pub standings: Standings,
+    /// When it last heard of a commit.
+    pub last_commit: Option<Instant>,
     /// When one of its attempts last ended, or else when it was admitted.
     pub last_ending: Instant,
     /// The end of the timeline, which the filesystem does not hold yet.
@@ -76,6 +81,8 @@ pub(super) struct JobProgress {
     pub verdict: watch::Sender<Option<JobStatus>>,
     attempts: u64,
     conflicts: u64,
+    conflicts_of_worst_task: u32,
+    last_conflict: Option<String>,
     peak_memory_bytes: u64,
     setbacks: u32,
     stages: [StageTasks; 3],
@@ -86,20 +93,13 @@ pub(super) struct JobProgress {
     given_up: BTreeMap<TaskId, String>,
 }
 
-/// A user's or a job's claim on the next slot. The least goes first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Share {
-    pub slots: u32,
-    /// Breaks ties in turn, so that nobody starves when there are more jobs than slots.
-    pub last_served: u64,
-}
-
 #[derive(Default)]
 struct StageTasks {
     tasks: Vec<Task>,
     won: u32,
-    /// The total time and the number of the commits that this scheduler has seen.
-    commit_times: (Duration, u32),
+    /// The attempts that have lost a conflict to another of the job's.
+    inner_conflicts: u32,
+    pace: Pace,
 }
 
 #[derive(Default)]
@@ -108,10 +108,10 @@ pub(super) struct Task {
     pub live: Vec<AttemptId>,
     /// Those on suspect workers, which are not in `live`.
     pub doubted: Vec<AttemptId>,
-    /// By id, since a report may be repeated.
-    pub failures: Vec<AttemptId>,
-    /// Where it last failed, and why.
-    pub last_failure: Option<(NodeName, String)>,
+    pub setbacks: Setbacks,
+    /// When its next attempt may start.
+    due: Instant,
+    conflicts: u32,
     attempts: u32,
     run: Option<RunIndex>,
 }
@@ -124,17 +124,21 @@ impl JobProgress {
             inherited,
             lacks_room: false,
             has_read_data: false,
-            share: Share::default(),
             live_attempts: 0,
             live_duplicates: 0,
+            doubted_attempts: 0,
             counters: Counters::default(),
             runs: Whereabouts::default(),
             crew: Crew::default(),
+            standings: Standings::default(),
+            last_commit: None,
             last_ending: now,
             unsaved: Vec::new(),
             verdict: watch::Sender::new(None),
             attempts: 0,
             conflicts: 0,
+            conflicts_of_worst_task: 0,
+            last_conflict: None,
             peak_memory_bytes: 0,
             setbacks: 0,
             stages: Default::default(),
@@ -156,6 +160,10 @@ impl JobProgress {
             tasks.resize_with(task.index as usize + 1, Task::default);
         }
         &mut tasks[task.index as usize]
+    }
+
+    pub fn known_task(&self, task: TaskId) -> Option<&Task> {
+        self.stages[task.stage as usize].tasks.get(task.index as usize)
     }
 
     /// Whether it needs no more attempts.
@@ -195,19 +203,17 @@ impl JobProgress {
             }
         }
         self.forgive_attempts_before_resuming(&mut timeline);
-        let mut committed = Vec::new();
-        // Pages are in no order, and an attempt's commit comes after all else that befell it.
-        timeline.sort_by_key(|(_, report)| report.outcome == AttemptOutcome::Committed);
+        // Pages are in no order. A commit comes last, and so clears its task's setbacks even if it has been revoked.
+        timeline.sort_by_key(|(id, report)| {
+            (report.outcome == AttemptOutcome::Committed, *id, report.cause != Some(Interruption::WorkerLost))
+        });
         for (id, report) in timeline {
             let task = TaskId { stage: report.stage, index: report.task };
             if self.may_have(task) {
                 self.note_number(task, report.attempt);
                 self.tally(id, &report);
-                committed.extend((report.outcome == AttemptOutcome::Committed).then_some(task));
             }
         }
-        // If a win has been revoked, that was not the task's fault.
-        committed.into_iter().for_each(|task| self.task(task).failures.clear());
         self.open(Stage::Setup).or_else(|| self.give_up_again())
     }
 
@@ -286,6 +292,19 @@ impl JobProgress {
     }
 
     pub fn is_local(&self, task: TaskId, host: &str) -> bool {
-        task.stage == Stage::Map && self.maps[task.index as usize].hosts.iter().any(|near| **near == *host)
+        self.hosts(task).iter().any(|near| **near == *host)
+    }
+
+    /// The machines that hold its input.
+    pub fn hosts(&self, task: TaskId) -> &[Arc<str>] {
+        self.map(task).map_or(&[], |map| &map.hosts)
+    }
+
+    pub fn size(&self, task: TaskId, moved_bytes: u64) -> Size {
+        Size { planned_bytes: self.map(task).map_or(0, |map| map.bytes), moved_bytes }
+    }
+
+    fn map(&self, task: TaskId) -> Option<&MapTask> {
+        self.maps.get(task.index as usize).filter(|_| task.stage == Stage::Map)
     }
 }

@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
+use pactfs_host::Instant;
+
 use super::JobProgress;
 use crate::job::{AttemptId, TaskId};
-use crate::{AttemptOutcome, AttemptReport, Interruption, JobState, JobStatus, Stage, StageStatus};
+use crate::scheduler::stragglers::Pace;
+use crate::{AttemptOutcome, AttemptReport, Interruption, JobState, JobStatus, Rival, Stage, StageStatus};
 
 impl JobProgress {
     pub fn next_number(&mut self, task: TaskId) -> u32 {
@@ -28,28 +31,28 @@ impl JobProgress {
         }
     }
 
-    /// Adds an attempt that has ended to the timeline.
-    pub fn record(&mut self, id: AttemptId, report: AttemptReport) {
-        if report.outcome == AttemptOutcome::Committed {
-            let (total, count) = &mut self.stages[report.stage as usize].commit_times;
-            (*total, *count) = (total.saturating_add(Duration::from_millis(report.duration_ms)), *count + 1);
-        }
+    /// Adds an attempt that has ended to the timeline. Call `retry` next.
+    pub fn record(&mut self, id: AttemptId, report: AttemptReport, now: Instant) {
+        let task = TaskId { stage: report.stage, index: report.task };
+        self.stop_waiting(task);
         self.tally(id, &report);
         self.unsaved.push((id, report));
+        self.last_ending = now;
+        let task = self.task(task);
+        task.due = now + task.setbacks.backoff();
     }
 
     pub(super) fn tally(&mut self, id: AttemptId, report: &AttemptReport) {
-        if report.outcome == AttemptOutcome::Failed {
-            let task = self.task(TaskId { stage: report.stage, index: report.task });
-            if task.failures.contains(&id) {
-                return;
-            }
-            task.failures.push(id);
-            let stderr = if report.stderr.is_empty() { "" } else { "; its stderr ended:\n" };
-            task.last_failure =
-                Some((report.worker, format!("{}{stderr}{}", report.reason, last_lines(&report.stderr))));
-            self.counters.failed_attempts += 1;
+        let task = TaskId { stage: report.stage, index: report.task };
+        // A report may be repeated.
+        if self.task(task).setbacks.has_failed(id) {
+            return;
         }
+        self.task(task).setbacks.note(id, report);
+        if report.cause == Some(Interruption::Conflict) {
+            self.tally_conflict(task, report);
+        }
+        self.counters.failed_attempts += u64::from(report.outcome == AttemptOutcome::Failed);
         let wasted_cpu_ms = if report.outcome == AttemptOutcome::Committed { 0 } else { report.cpu_ms };
         for (total, more) in [
             (&mut self.counters.cpu_ms, report.cpu_ms),
@@ -59,7 +62,6 @@ impl JobProgress {
         ] {
             *total = total.saturating_add(more);
         }
-        self.conflicts += u64::from(report.cause == Some(Interruption::Conflict));
         self.peak_memory_bytes = self.peak_memory_bytes.max(report.peak_memory_bytes);
         self.counters.local_attempts += u64::from(report.local);
         self.counters.duplicate_attempts += u64::from(report.duplicate);
@@ -67,9 +69,26 @@ impl JobProgress {
         self.counters.interrupted_attempts += u64::from(report.outcome == AttemptOutcome::Interrupted);
     }
 
-    pub fn typical_time(&self, stage: Stage) -> Option<Duration> {
-        let (total, count) = self.stages[stage as usize].commit_times;
-        total.checked_div(count)
+    fn tally_conflict(&mut self, task: TaskId, report: &AttemptReport) {
+        self.conflicts += 1;
+        self.task(task).conflicts += 1;
+        self.conflicts_of_worst_task = self.task(task).conflicts.max(self.conflicts_of_worst_task);
+        self.last_conflict = Some(format!("{} {}", self.describe(task), report.reason));
+        self.stages[task.stage as usize].inner_conflicts += u32::from(report.rival == Some(Rival::OwnJob));
+    }
+
+    pub fn pace(&self, stage: Stage) -> &Pace {
+        &self.stages[stage as usize].pace
+    }
+
+    pub fn note_pace(&mut self, task: TaskId, time: Duration, moved_bytes: u64) {
+        let size = self.size(task, moved_bytes);
+        self.stages[task.stage as usize].pace.note_commit(time, size);
+    }
+
+    /// How many of a stage's tasks have won, and how many it has.
+    pub fn tasks_done_of(&self, stage: Stage) -> (u32, u32) {
+        (self.stages[stage as usize].won, self.task_count(stage))
     }
 
     pub fn status(&self) -> JobStatus {
@@ -93,6 +112,8 @@ impl JobProgress {
             attempts: self.attempts,
             attempts_running: self.live_attempts.into(),
             conflicts: self.conflicts,
+            conflicts_of_worst_task: self.conflicts_of_worst_task,
+            last_conflict: self.last_conflict.clone(),
             duplicates: self.counters.duplicate_attempts,
             peak_memory_bytes: self.peak_memory_bytes,
             stages,
@@ -112,9 +133,4 @@ impl JobProgress {
             names => Some(format!("{} to publish", names.join(", "))),
         }
     }
-}
-
-fn last_lines(text: &str) -> &str {
-    let text = text.trim_end();
-    text.rmatch_indices('\n').nth(19).map_or(text, |(newline, _)| &text[newline + 1..])
 }

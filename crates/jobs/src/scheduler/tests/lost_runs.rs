@@ -75,7 +75,7 @@ fn a_reduce_that_waits_for_a_lost_holder_makes_way_for_the_recomputation() {
 #[test]
 fn a_reduce_that_has_its_input_may_finish_the_job_without_the_lost_runs() {
     let (mut script, reduce) = reducing();
-    script.report(reduce, Progress::Running { asleep: false });
+    script.report(reduce, Progress::Running { asleep: false, moved_bytes: 0 });
     script.lose(1);
     script.commit(reduce);
     assert!(matches!(script.chores[..], [Chore::Publish]));
@@ -250,10 +250,11 @@ fn tasks_that_a_job_lacks_are_never_handed_out_whatever_a_worker_says() {
         task,
         number: 0,
         duplicate: false,
+        spare: false,
         local: false,
         allowance: Resources::ONE_CORE,
     };
-    script.enrol("w0", 4, vec![Update { attempt, progress: Progress::Running { asleep: true } }]);
+    script.enrol("w0", 4, vec![Update { attempt, progress: Progress::Running { asleep: true, moved_bytes: 0 } }]);
     script.plan(JOB, 1, &[]);
     script.enrol_with_shelves("w1", 4, vec![], vec![(JOB, vec![7, u32::MAX])]);
     let mut given = script.pass(2000, true);

@@ -2,6 +2,8 @@
 
 mod crews;
 mod lost_runs;
+mod packing;
+mod retries;
 mod silence;
 
 use std::sync::Arc;
@@ -19,7 +21,7 @@ use crate::protocol::{
 };
 use crate::shuffle::Shuffle;
 use crate::spec::Spec;
-use crate::{Resources, Stage};
+use crate::{Resources, Rival, Stage};
 
 const TERM: Term = Term(2);
 
@@ -93,14 +95,8 @@ impl Script {
         self.step(|board| board.admit(Arc::new(job)));
     }
 
-    /// Map `n` has its input on `w{n % 2}`.
     fn plan(&mut self, id: JobId, maps: u32, won: &[u32]) {
-        let map = |n| MapTask {
-            path: format!("/in/{n}").parse().unwrap(),
-            part: Part::Name,
-            bytes: 0,
-            hosts: vec![format!("w{}", n % 2).into()],
-        };
+        let map = |n| map_task(n, 0);
         let wins = won.iter().map(|&index| (TaskId { stage: Stage::Map, index }, Win::default())).collect();
         self.step(|board| board.change_job(id, |job| job.install_plan((0..maps).map(map).collect(), wins, vec![])));
     }
@@ -158,9 +154,19 @@ impl Script {
         self.report(attempt, Progress::Ended(Arc::new(ending)));
     }
 
+    fn failure(&self) -> Option<&str> {
+        self.chores.iter().find_map(|chore| if let Chore::Fail(why) = chore { Some(&why[..]) } else { None })
+    }
+
     fn commit(&mut self, attempt: Attempt) {
         self.end(attempt, Verdict::Committed(Win::default()));
     }
+}
+
+/// Map `n` has its input on `w{n % 2}`.
+fn map_task(n: u32, bytes: u64) -> MapTask {
+    let hosts = vec![format!("w{}", n % 2).into()];
+    MapTask { path: format!("/in/{n}").parse().unwrap(), part: Part::Name, bytes, hosts }
 }
 
 /// Workers have a gibibyte for each slot.
@@ -242,7 +248,7 @@ fn only_a_tasks_own_failures_fail_the_job_and_each_counts_once() {
     script.submit(0, "ann", 1);
     for _ in 0..5 {
         let attempt = script.poll()[0];
-        script.end(attempt, Verdict::Conflicted(String::new()));
+        script.end(attempt, Verdict::Conflicted(Rival::Unknown, String::new()));
     }
     let first = script.poll()[0];
     script.end(first, Verdict::Failed("exited with status 1".into()));
@@ -275,7 +281,7 @@ fn a_sleeper_gets_a_duplicate_soon_and_the_loser_is_stopped() {
     let mut script = Script::new(&[1]);
     script.submit(0, "ann", 1);
     let sleeper = script.poll()[0];
-    script.report(sleeper, Progress::Running { asleep: true });
+    script.report(sleeper, Progress::Running { asleep: true, moved_bytes: 0 });
     assert!(script.pass(5000, false).is_empty(), "it may be waiting for the filesystem");
     let duplicates = script.pass(100, true);
     assert_eq!(tasks(&duplicates), [(0, 1)]);
@@ -288,10 +294,13 @@ fn a_sleeper_gets_a_duplicate_soon_and_the_loser_is_stopped() {
 
 #[test]
 fn long_tasks_are_not_all_duplicated() {
-    for (asleep, duplicates) in [(false, 0), (true, 4)] {
+    for (asleep, duplicates) in [(false, 0), (true, 3)] {
         let mut script = Script::new(&[40, 40]);
         script.submit(0, "ann", 40);
-        script.poll().into_iter().for_each(|attempt| script.report(attempt, Progress::Running { asleep }));
+        script
+            .poll()
+            .into_iter()
+            .for_each(|attempt| script.report(attempt, Progress::Running { asleep, moved_bytes: 0 }));
         assert_eq!(script.pass(60_000, true).len(), duplicates);
     }
 }
@@ -308,11 +317,13 @@ fn a_new_scheduler_runs_only_what_is_neither_won_nor_running() {
             task,
             number: 0,
             duplicate: false,
+            spare: false,
             local: false,
             allowance: Resources::ONE_CORE,
         }
     };
-    let running = |index| vec![Update { attempt: attempt(index), progress: Progress::Running { asleep: false } }];
+    let running =
+        |index| vec![Update { attempt: attempt(index), progress: Progress::Running { asleep: false, moved_bytes: 0 } }];
     script.admit(job, "ann");
     script.enrol("w0", 4, running(1));
     script.commit(attempt(1));
@@ -342,10 +353,15 @@ fn a_new_scheduler_waits_for_workers_that_enrol_slowly() {
             task,
             number: 0,
             duplicate: false,
+            spare: false,
             local: false,
             allowance: Resources::ONE_CORE,
         };
-        script.enrol(&format!("w{index}"), 2, vec![Update { attempt, progress: Progress::Running { asleep: false } }]);
+        script.enrol(
+            &format!("w{index}"),
+            2,
+            vec![Update { attempt, progress: Progress::Running { asleep: false, moved_bytes: 0 } }],
+        );
     }
     assert_eq!(tasks(&script.pass(10_000, true)), [(6, 0)]);
 }

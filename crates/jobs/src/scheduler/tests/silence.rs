@@ -5,7 +5,7 @@ use super::*;
 use crate::AttemptOutcome;
 use crate::shuffle::Saving;
 
-const RUNNING: Progress = Progress::Running { asleep: false };
+const RUNNING: Progress = Progress::Running { asleep: false, moved_bytes: 0 };
 
 impl Script {
     fn trusted(&self) -> usize {
@@ -69,7 +69,7 @@ fn a_suspect_whose_job_has_other_work_loses_nothing_and_nothing_is_done_twice() 
         given.extend(&running);
     }
     assert_eq!(script.trusted(), 1);
-    assert_eq!(script.board.jobs[&JOB].share.slots as usize, running.len(), "doubted attempts use up no share");
+    assert_eq!(script.board.shares.held(JOB).cores as usize, running.len(), "doubted attempts use up no share");
 
     script.workers.push(silent);
     running.push(slow[1]);
@@ -245,7 +245,7 @@ fn a_repeated_enrolment_changes_nothing_but_a_restart_loses_what_the_worker_held
 #[test]
 fn an_ending_that_is_told_again_since_our_answer_was_lost_counts_once() {
     let (mut script, attempt, _) = falling_silent();
-    let verdict = Verdict::Conflicted(String::new());
+    let verdict = Verdict::Conflicted(Rival::Unknown, String::new());
     let ending = Ending { verdict, duration: Duration::ZERO, usage: Default::default(), stderr: String::new() };
     let progress = Progress::Ended(Arc::new(ending));
     script.report(attempt, progress.clone());
