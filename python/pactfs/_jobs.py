@@ -3,6 +3,7 @@
 import builtins
 import json
 import os
+import warnings
 from collections.abc import Mapping
 from typing import Any
 
@@ -71,4 +72,6 @@ def _published(text: str) -> JobStatus:
     status = _status(text)
     if status.state != "published":
         raise JobFailed(status)
+    if status.warning:
+        warnings.warn(f"job {status.name}: {status.warning}", stacklevel=3)
     return status

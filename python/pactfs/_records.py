@@ -39,6 +39,10 @@ class JobStatus:
     """Why it failed. Only its owner is told."""
     queued_for: str | None
     """What a queued job waits for, if that is not just a slot."""
+    waiting_for: str | None
+    """From `status`: processes that keep an attempt from ending, though its command has exited."""
+    warning: str | None
+    """Of a published job that has probably not done what was meant."""
     kept_until_ms: int | None
     """Until when a failed job can be resumed."""
     joined: bool

@@ -108,6 +108,8 @@ pub struct Win {
     /// Of a reduce that committed while some runs were not in the filesystem. It changed nothing but its part.
     pub provisional: bool,
     pub data_read: DataRead,
+    /// It printed nothing, has no `outputs`, and left files in its working folder, which were thrown away.
+    pub left_files: bool,
 }
 
 /// The files that a task opened through `data`, and the links that it read there.

@@ -9,7 +9,9 @@ use pactfs_host::{Host, Network};
 use pactfs_types::config::Roster;
 use pactfs_types::{Error, ErrorKind, Result};
 
+use crate::job::AttemptId;
 use crate::link::SchedulerLink;
+use crate::log_follower::{LogFollower, LogNews};
 use crate::protocol::{Refusal, Request, Response, WhichJob};
 use crate::{AttemptOutcome, AttemptReport, JobStatus, SchedulerStatus, Submission};
 
@@ -92,6 +94,33 @@ impl JobClient {
 
     /// The timeline and the logs: every attempt, with the end of its stderr, in order of starting.
     pub async fn attempts(&self, name: &str) -> Result<Vec<AttemptReport>> {
+        Ok(self.timeline(name).await?.into_iter().map(|(_, report)| report).collect())
+    }
+
+    /// Tells of what attempts have written to stderr and how they ended, first so far and then as it happens. It returns
+    /// once the job has ended, or when `tell` says false.
+    pub async fn follow_logs(&self, name: &str, mut tell: impl FnMut(LogNews) -> bool + Send) -> Result<()> {
+        let mut follower = LogFollower::default();
+        let mut tell_all =
+            |attempts: Vec<_>| attempts.into_iter().filter_map(|(id, report)| follower.news(id, report)).all(&mut tell);
+        let mut after = None;
+        loop {
+            let Response::Logs { attempts, next_after } =
+                self.ask(Request::Logs { job: self.which(name), after }).await?
+            else {
+                return Err(unexpected());
+            };
+            // A feed begins when it is first asked for, and it ends with its job or its scheduler.
+            let is_unbroken = after.zip(next_after).is_some_and(|(after, next)| after.0 == next.0);
+            let has_ended = next_after.is_none() && self.status(name).await?.state.is_final();
+            if !(is_unbroken || tell_all(self.timeline(name).await?)) || !tell_all(attempts) || has_ended {
+                return Ok(());
+            }
+            after = next_after;
+        }
+    }
+
+    async fn timeline(&self, name: &str) -> Result<Vec<(AttemptId, AttemptReport)>> {
         let (mut all, mut after) = (BTreeMap::new(), None);
         loop {
             let request = Request::Attempts { job: self.which(name), after };
@@ -107,8 +136,8 @@ impl JobClient {
             }
             after = next_after;
             if after.is_none() {
-                let mut timeline: Vec<_> = all.into_values().collect();
-                timeline.sort_by_key(|attempt| attempt.started_ms);
+                let mut timeline: Vec<_> = all.into_iter().collect();
+                timeline.sort_by_key(|(_, attempt)| attempt.started_ms);
                 return Ok(timeline);
             }
         }

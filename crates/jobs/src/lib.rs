@@ -16,6 +16,7 @@ mod cancellation;
 mod job;
 mod job_client;
 mod link;
+mod log_follower;
 pub mod protocol;
 mod report;
 mod resources;
@@ -28,6 +29,7 @@ mod worker;
 
 pub use cancellation::cancel_without_scheduler;
 pub use job_client::JobClient;
+pub use log_follower::LogNews;
 pub use report::{
     AttemptOutcome, AttemptReport, Counters, Interruption, JobState, JobStatus, Rival, SchedulerStatus, Sickness,
     Stage, StageStatus, WorkerStatus,

@@ -49,6 +49,8 @@ pub enum Request {
     List { after: Option<String> },
     /// Answered by `Attempts`: those not yet saved, and the saved pages that follow `after`.
     Attempts { job: WhichJob, after: Option<String> },
+    /// Answered by `Logs` after [`HOLD_TIME`]: the attempts that have ended or written to stderr since `after`.
+    Logs { job: WhichJob, after: Option<LogPosition> },
     /// Answered by `Overview`.
     Overview,
 
@@ -64,6 +66,8 @@ pub enum Request {
     Poll { enrolment: Enrolment, received: u64 },
     /// Answered by `Done`.
     Report { enrolment: Enrolment, updates: Vec<Update> },
+    /// Answered by `Done`.
+    Glimpses { enrolment: Enrolment, glimpses: Vec<Glimpse> },
     /// For a reduce that cannot get these maps' runs from their holder. Answered by `Saving`.
     WantSaved { job: JobId, maps: Vec<u32> },
     /// What came of an [`Order::Save`]: the maps whose runs are saved, or why they are not. Answered by `Done`.
@@ -82,8 +86,19 @@ pub struct WhichJob {
 pub enum Response {
     Done,
     Job(JobStatus),
-    Jobs { jobs: Vec<JobStatus>, next_after: Option<String> },
-    Attempts { attempts: Vec<(AttemptId, AttemptReport)>, next_after: Option<String> },
+    Jobs {
+        jobs: Vec<JobStatus>,
+        next_after: Option<String>,
+    },
+    Attempts {
+        attempts: Vec<(AttemptId, AttemptReport)>,
+        next_after: Option<String>,
+    },
+    /// There is no `next_after` once the job has ended.
+    Logs {
+        attempts: Vec<(AttemptId, AttemptReport)>,
+        next_after: Option<LogPosition>,
+    },
     Overview(SchedulerStatus),
     Enrolled(Enrolment),
     Orders(Vec<Order>),
@@ -146,6 +161,11 @@ pub enum Order {
     Stop(AttemptId),
     /// Frees the job's runs too.
     Forget(JobId),
+    /// Send glimpses of the job's attempts whose stderr has grown, or of `all` that have any.
+    Show {
+        job: JobId,
+        all: bool,
+    },
     /// Put these maps' runs in the filesystem.
     Save {
         job: JobId,
@@ -236,7 +256,22 @@ pub struct Ending {
     pub duration: Duration,
     pub usage: Usage,
     pub stderr: String,
+    pub stderr_lines: u64,
 }
+
+/// Of a running attempt, for people to read.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Glimpse {
+    pub attempt: AttemptId,
+    pub stderr: String,
+    pub stderr_lines: u64,
+    /// If its command has exited: the descendants that have not.
+    pub waiting_for: Option<String>,
+}
+
+/// In one scheduler's feed of a job's logs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogPosition(pub Term, pub u64);
 
 /// What an attempt's commands used.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -64,6 +64,10 @@ pub struct JobStatus {
     pub error: Option<String>,
     /// What a queued job waits for, if that is not just a slot.
     pub queued_for: Option<String>,
+    /// Processes that keep an attempt from ending, though its command has exited. Only `status` tells of them.
+    pub waiting_for: Option<String>,
+    /// Of a published job that has probably not done what was meant.
+    pub warning: Option<String>,
     /// Until when a failed job can be resumed.
     pub kept_until_ms: Option<u64>,
     /// In the answer to a submission: the job existed already, so nothing new was started.
@@ -141,6 +145,8 @@ pub struct AttemptReport {
     pub reason: String,
     /// The end of what its commands wrote there.
     pub stderr: String,
+    /// How many whole lines they wrote there in all.
+    pub stderr_lines: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
-use pactfs_jobs::{AttemptOutcome, AttemptReport, JobState, JobStatus, Submission, cancel_without_scheduler};
+use pactfs_jobs::{AttemptOutcome, AttemptReport, JobState, JobStatus, LogNews, Submission, cancel_without_scheduler};
 use pactfs_types::{Error, ErrorKind};
 use serde_json::json;
 
@@ -49,11 +49,14 @@ pub enum Job {
         user: Option<String>,
     },
     /// Show each attempt, with the end of its stderr
-    #[command(after_help = "Example:\n  pactfs job logs --failed count")]
+    #[command(after_help = "Example:\n  pactfs job logs --failed count\n  pactfs job logs --follow count")]
     Logs {
         /// Only attempts that failed
         #[arg(long)]
         failed: bool,
+        /// Go on showing what running attempts write, until the job ends
+        #[arg(short, long, conflicts_with = "failed")]
+        follow: bool,
         #[command(flatten)]
         job: Which,
     },
@@ -115,7 +118,16 @@ impl Job {
                 let heading = row!["NAME", "USER", "STATE", "TASKS", "SUBMITTED", "OUTPUT"];
                 context.report(&all, || table([heading].into_iter().chain(rows)))
             }
-            Self::Logs { failed, job } => {
+            Self::Logs { follow: true, job, .. } => {
+                let mut printed = Ok(());
+                let print = |news: LogNews| {
+                    printed = context.report(&news, || describe_news(&news));
+                    printed.is_ok()
+                };
+                of(&job).follow_logs(&job.name, print).await?;
+                printed
+            }
+            Self::Logs { failed, job, .. } => {
                 let mut attempts = of(&job).attempts(&job.name).await?;
                 attempts.retain(|attempt| !failed || attempt.outcome == AttemptOutcome::Failed);
                 context.report(&attempts, || attempts.iter().map(describe_attempt).collect())
@@ -167,6 +179,9 @@ fn live_progress() -> impl FnMut(&JobStatus) + Send {
 fn report_end(context: &Context, job: &JobStatus) -> Result<()> {
     let (name, published) = (&job.name, job.state == JobState::Published);
     context.report(job, || if published { describe_publication(job) } else { String::new() })?;
+    if let Some(warning) = &job.warning {
+        output::note(format!("pactfs: {warning}"));
+    }
     let resuming = job.kept_until_ms.map_or(String::new(), |until_ms| {
         format!(
             "\n`pactfs job resume {name}` runs what is unfinished, until {}; --again starts afresh",
@@ -230,11 +245,20 @@ fn describe(job: &JobStatus) -> String {
         row!["cpu", units::duration(counted.cpu_ms)],
     ];
     let notes = [
-        ("waits for", job.queued_for.clone()),
+        ("waits for", job.queued_for.clone().or(job.waiting_for.clone())),
+        ("warning", job.warning.clone()),
         ("resumable until", job.kept_until_ms.map(units::date)),
         ("error", job.error.clone()),
     ];
     table(rows.into_iter().chain(notes.into_iter().filter_map(|(label, note)| Some(row![label, note?]))))
+}
+
+fn describe_news(news: &LogNews) -> String {
+    let attempt = format!("{} {} attempt {}", news.stage, news.task, news.attempt);
+    let skipped = (news.skipped > 0).then(|| format!("{attempt}: {} lines are left out here\n", news.skipped));
+    let reason = if news.reason.is_empty() { String::new() } else { format!(": {}", news.reason) };
+    let end = (news.outcome != AttemptOutcome::Running).then(|| format!("{attempt}: {}{reason}\n", news.outcome));
+    skipped.into_iter().chain(news.lines.iter().map(|line| format!("{attempt} | {line}\n"))).chain(end).collect()
 }
 
 fn describe_attempt(it: &AttemptReport) -> String {

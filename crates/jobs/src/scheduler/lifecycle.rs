@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use pactfs_types::op::Detail;
 use pactfs_types::{Error, Result};
 
 use super::active::{Active, now};
@@ -176,6 +177,15 @@ impl Active {
         self.ledger.publish(&submitter, job, inputs, read_data).await
     }
 
+    /// The commonest mistake in a first job is to write results to the working folder, which is thrown away.
+    async fn warn_of_lost_files(self: &Arc<Self>, job: &Job) -> Option<String> {
+        self.read(|board| board.jobs.get(&job.id).filter(|job| job.has_left_files).map(drop))?;
+        let listing = self.submitter(&job.user).list_page(&job.spec.output, None, Detail::Names).await.ok()?;
+        let warning = "the output is empty, and the files that tasks left in their working folders were thrown away; \
+                       to publish them, name them in the stage's `outputs`, as in outputs = [\"*.bam\"]";
+        listing.entries.is_empty().then(|| warning.to_owned())
+    }
+
     async fn fall_back(self: &Arc<Self>, job: &Job, map: u32) -> Result<()> {
         tracing::warn!(job = job.spec.name, map, "a lost run cannot be recomputed; redoing the work that rests on it");
         let Some(unsaved) = self.step(|board| board.halt(job.id).map(|job| job.unsaved.clone())) else { return Ok(()) };
@@ -192,6 +202,8 @@ impl Active {
         let halted = self.step(|board| board.halt(job.id).map(|job| (job.status(), job.unsaved.clone())));
         let Some((status, unsaved)) = halted else { return Ok(()) };
         let status = JobStatus { state, error, ended_ms: Some(now(&self.host).wall_ms), queued_for: None, ..status };
+        let warning = if state == JobState::Published { self.warn_of_lost_files(job).await } else { None };
+        let status = JobStatus { warning, ..status };
         let announce = |board: &Board, status: JobStatus| board.jobs.get(&job.id)?.verdict.send_replace(Some(status));
         if state == JobState::Published {
             // That is durable already, and the rest is tidying up.

@@ -21,6 +21,7 @@ mod congestion;
 mod crew;
 mod dependencies;
 mod fleet;
+mod followers;
 mod grace;
 mod health;
 mod inputs;

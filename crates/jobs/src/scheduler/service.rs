@@ -16,7 +16,7 @@ use super::progress::JobProgress;
 use super::registry::Named;
 use crate::job::JobName;
 use crate::protocol::{
-    Enrol, Enrolment, GIVE_UP_AFTER, HOLD_TIME, Refusal, Request, Response, Scheduling, Update, WhichJob,
+    Enrol, Enrolment, GIVE_UP_AFTER, HOLD_TIME, LogPosition, Refusal, Request, Response, Scheduling, Update, WhichJob,
 };
 use crate::spec::{Lines, Mistake, Spec};
 use crate::waypoint::waypoint;
@@ -41,6 +41,10 @@ impl Active {
             (Role::Worker, Request::Enrol(enrol)) => self.enrol(enrol, connection),
             (Role::Worker, Request::Poll { enrolment, received }) => self.poll(enrolment, received).await,
             (Role::Worker, Request::Report { enrolment, updates }) => self.report(enrolment, updates),
+            (Role::Worker, Request::Glimpses { enrolment, glimpses }) => {
+                self.step(|board| board.note_glimpses(enrolment.worker, glimpses));
+                Ok(Response::Done)
+            }
             (Role::Worker, Request::WantSaved { job, maps }) => {
                 Ok(Response::Saving(self.step(|board| board.want_saved(job, &maps))))
             }
@@ -53,6 +57,7 @@ impl Active {
                 Ok(Response::Done)
             }
             (_, Request::Enrol(_) | Request::Poll { .. } | Request::Report { .. } | Request::Watch)
+            | (_, Request::Glimpses { .. })
             | (_, Request::Heartbeat { .. } | Request::WantSaved { .. } | Request::Saved { .. }) => {
                 Err(refused().into())
             }
@@ -74,6 +79,7 @@ impl Active {
             }
             (_, Request::Cancel { job }) => Ok(Response::Job(self.cancel(&job.resolve(&user()?)?).await?)),
             (_, Request::Attempts { job, after }) => self.attempts(&job.resolve(&user()?)?, after).await,
+            (_, Request::Logs { job, after }) => Ok(self.logs(&job.resolve(&user()?)?, after).await),
             (_, Request::List { after }) => {
                 let (user, (names, next_after)) = (user()?, self.ledger.names(after).await?);
                 let jobs = names.iter().map(|named| shown_to(&user, self.newest_status(named)));
@@ -185,7 +191,8 @@ impl Active {
         let admitted = self.read(|board| board.named(name).map(|job| (job.status(), job.verdict.subscribe())));
         if let Some((status, mut verdict)) = admitted.filter(|(status, _)| is_meant(status)) {
             if !hold {
-                return Ok(status);
+                let waiting_for = self.read(|board| board.waiting_for(board.named(name)?.job.id));
+                return Ok(JobStatus { waiting_for, ..status });
             }
             let ended = self.host.timeout(HOLD_TIME, async { verdict.wait_for(Option::is_some).await.ok()?.clone() });
             let newest =
@@ -208,6 +215,24 @@ impl Active {
 
     pub(super) fn newest_status(&self, named: &Named) -> JobStatus {
         self.read(|board| Some(board.jobs.get(&named.id)?.status())).unwrap_or_else(|| named.status.clone())
+    }
+
+    async fn logs(self: &Arc<Self>, name: &JobName, after: Option<LogPosition>) -> Response {
+        let term = self.ledger.term;
+        let after = after.filter(|after| after.0 == term).map(|after| after.1);
+        let followed = self.step(|board| {
+            let (id, end) = board.named(name).map(|job| (job.job.id, job.log_feed.end()))?;
+            board.follow_logs(id, after.is_none());
+            Some((id, after.unwrap_or(end)))
+        });
+        self.host.sleep(HOLD_TIME).await;
+        let news = self.read(|board| {
+            let (id, after) = followed?;
+            let feed = &board.jobs.get(&id)?.log_feed;
+            Some((feed.since(after), Some(LogPosition(term, feed.end()))))
+        });
+        let (attempts, next_after) = news.unwrap_or_default();
+        Response::Logs { attempts, next_after }
     }
 
     async fn attempts(&self, name: &JobName, after: Option<String>) -> Answer {

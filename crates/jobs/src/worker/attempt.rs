@@ -49,7 +49,7 @@ pub(super) struct Attempt {
     assignment: Assignment,
     started: Mutex<Option<Instant>>,
     usage: Mutex<Usage>,
-    stderr: StderrTail,
+    stderr: Arc<StderrTail>,
     timeout: Timeout,
 }
 
@@ -88,12 +88,12 @@ enum Printed {
 impl Attempt {
     pub fn new(shop: Arc<Shop>, job: Arc<LocalJob>, assignment: Assignment) -> Self {
         Self {
+            stderr: shop.glimpses.open(&assignment.attempt),
             shop,
             job,
             assignment,
             started: Mutex::new(None),
             usage: Mutex::default(),
-            stderr: StderrTail::default(),
             timeout: Timeout::default(),
         }
     }
@@ -105,9 +105,10 @@ impl Attempt {
             verdict = self.reach_verdict() => verdict,
             () = stop => Some(Verdict::Stopped),
         };
+        self.shop.glimpses.close(self.assignment.attempt.id);
         self.report(verdict.map_or(Progress::Returned, |verdict| {
-            let (duration, usage, stderr) = (self.elapsed(), *self.usage.lock(), self.stderr.text());
-            Progress::Ended(Arc::new(Ending { verdict, duration, usage, stderr }))
+            let (duration, usage, (stderr, stderr_lines)) = (self.elapsed(), *self.usage.lock(), self.stderr.text());
+            Progress::Ended(Arc::new(Ending { verdict, duration, usage, stderr, stderr_lines }))
         }));
     }
 
@@ -191,6 +192,14 @@ impl Attempt {
             Err(setback) => Err(outputs.explain(setback).await),
             won => won,
         }
+    }
+
+    /// Whether it has no `outputs`, and made files in its working folder all the same.
+    async fn has_left_files(&self, folder: &AttemptFolder) -> bool {
+        let has_no_outputs = self.job.job.spec.outputs(self.assignment.attempt.task.stage).is_empty();
+        let Some(job_folder) = self.job.folder.get().filter(|_| has_no_outputs).cloned() else { return false };
+        let path = folder.folder.path.clone();
+        self.shop.host.blocking(move || job_folder.has_made_files(&path)).await
     }
 
     fn task_name(&self) -> String {
@@ -344,7 +353,8 @@ impl Attempt {
                 moved_bytes: earlier.moved_bytes + moved_bytes,
             };
         };
-        let seen = |Sighting { asleep, usage, .. }| {
+        let seen = |Sighting { asleep, usage, waiting_for }| {
+            self.shop.glimpses.note_wait(self.assignment.attempt.id, waiting_for);
             note_usage(usage);
             // A command that waits for the filesystem is not at fault, and its duplicate would wait too.
             let asleep = asleep && !setting.sharing.is_busy() && !self.timeout.is_held_up();
@@ -356,6 +366,7 @@ impl Attempt {
         let ((exit, usage), fed, printed, ()) =
             tokio::try_join!(command, feed.feeding, take_stdout(stdout), self.stderr.follow(stderr))?;
         note_usage(usage);
+        self.shop.glimpses.note_wait(self.assignment.attempt.id, None);
         match exit {
             Exit::Code(0) => Ok((fed, printed)),
             Exit::Code(code) => Err(Setback::Failed(format!("exited with status {code}"))),
@@ -427,7 +438,7 @@ impl Attempt {
 
     async fn commit(
         &self,
-        Ran { txn, used_txn, input_bytes, printed, output_bytes, last_ops, folder: _folder }: Ran,
+        Ran { txn, used_txn, input_bytes, printed, output_bytes, last_ops, folder }: Ran,
     ) -> Fallible<Win> {
         let create = |path| Op::Create { path, if_exists: IfExists::Refuse, mode: None };
         let write =
@@ -443,7 +454,7 @@ impl Attempt {
                 step.push(create(part.clone()));
                 step.extend(write(&part, staged));
             }
-            Printed::Part(_) | Printed::Nothing => {}
+            Printed::Part(_) | Printed::Nothing => win.left_files = self.has_left_files(&folder).await,
             Printed::ForReduces(sorter) if !used_txn && attempt.shuffle.shelves(sorter.bytes(), self.elapsed()) => {
                 let (run, index) = self.stow(sorter).await?;
                 win.shelved = Some(Recipe { attempt: attempt.number, fingerprint: run.fingerprint });

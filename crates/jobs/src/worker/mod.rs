@@ -8,7 +8,7 @@
 //! | `attempt`, with `streams`, `timeout` and `setback` | one attempt, from its input to its commit |
 //! | `outputs`, with `working_folder` | the files that a task leaves for its job's output |
 //! | `heartbeat` | showing that it lives, however busy it is |
-//! | `holdings` | what the scheduler must be told |
+//! | `holdings`, `glimpses` | what the scheduler must be told, and what it is shown for people to read |
 //! | `premises`, with `program` and `trees` | local folders, and the accounts that keep users apart |
 //! | `warden`, with `process`, `launch` and `shell` | starting a command's processes |
 //! | `descendants`, `strays` | when they have ended, and making sure that they do |
@@ -17,6 +17,7 @@
 mod attempt;
 mod cgroup;
 mod descendants;
+mod glimpses;
 mod heartbeat;
 mod holdings;
 mod launch;
@@ -56,6 +57,7 @@ use crate::shuffle::Depot;
 use crate::{Resources, WorkerStatus};
 use attempt::Attempt;
 pub use descendants::Descendants;
+use glimpses::Glimpses;
 pub use heartbeat::HeartbeatSide;
 use holdings::Holdings;
 pub use launch::restore_withheld;
@@ -141,6 +143,7 @@ struct Shop {
     premises: Premises,
     wardens: Wardens,
     holdings: Holdings,
+    glimpses: Glimpses,
     depot: Arc<Depot>,
 }
 
@@ -183,6 +186,7 @@ impl Worker {
             premises: Premises::open(&host, &config)?,
             wardens: Wardens::new()?,
             holdings: Holdings::default(),
+            glimpses: Glimpses::default(),
             depot: Arc::new(Depot::open(&host, &network, link(), config.name, runs, config.shelf_bytes)?),
         });
         // An attempt may hold hours of work, and nobody sits waiting for its requests.
@@ -243,6 +247,7 @@ impl Foreman {
             self.jobs.clear();
             tokio::select! {
                 () = self.take_orders(&link, enrolment) => {}
+                () = shop.glimpses.send(&link, enrolment) => {}
                 () = send_reports(&shop.holdings, &link, enrolment) => {}
             }
         }
@@ -275,6 +280,7 @@ impl Foreman {
                 self.shop.host.detach(Attempt::new(self.shop.clone(), job.clone(), assignment).run(stop));
             }
             Order::Stop(attempt) => self.shop.holdings.stop(attempt),
+            Order::Show { job, all } => self.shop.glimpses.show(job, all),
             Order::Forget(job) => {
                 self.jobs.remove(&job);
                 self.shop.depot.forget(job);

@@ -199,6 +199,13 @@ fn blame_name(name: &str, error: io::Error) -> io::Error {
 }
 
 impl JobFolder {
+    /// Whether a working folder holds a name that was not shipped and is not hidden. It blocks.
+    pub fn has_made_files(&self, working_folder: &Path) -> bool {
+        let is_shipped = |name: &str| self.shipped.iter().any(|shipped| shipped.split('/').next() == Some(name));
+        let mut names = fs::read_dir(working_folder).into_iter().flatten().flatten().map(|entry| entry.file_name());
+        names.any(|name| name.to_str().is_none_or(|name| !name.starts_with('.') && !is_shipped(name)))
+    }
+
     /// It blocks.
     pub fn attempt_folder(&self, attempt: AttemptId, mounts: bool) -> io::Result<AttemptFolder> {
         let folder = Scratch::create(&self.folder.host, self.folder.path.join(attempt.to_string()))?;

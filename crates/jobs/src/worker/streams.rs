@@ -167,13 +167,21 @@ pub(super) async fn store_all(stdout: PipeReader, mut stager: Stager, storing: &
 
 /// The end of what an attempt's commands wrote to stderr.
 #[derive(Default)]
-pub(super) struct StderrTail(Mutex<VecDeque<u8>>);
+pub(super) struct StderrTail(Mutex<Tail>);
+
+#[derive(Default)]
+struct Tail {
+    bytes: VecDeque<u8>,
+    /// Those that have been dropped too.
+    lines: u64,
+}
 
 impl StderrTail {
     pub async fn follow(&self, stderr: PipeReader) -> Fallible<()> {
         let (mut stderr, mut buffer) = (Receiver::from_owned_fd(stderr.into())?, Vec::with_capacity(STDERR_BYTES_MAX));
         while stderr.read_buf(&mut buffer).await? > 0 {
-            let mut tail = self.0.lock();
+            let Tail { bytes: tail, lines } = &mut *self.0.lock();
+            *lines += buffer.iter().filter(|&&byte| byte == b'\n').count() as u64;
             tail.extend(buffer.drain(..));
             let excess = tail.len().saturating_sub(STDERR_BYTES_MAX);
             tail.drain(..excess);
@@ -181,7 +189,13 @@ impl StderrTail {
         Ok(())
     }
 
-    pub fn text(&self) -> String {
-        String::from_utf8_lossy(self.0.lock().make_contiguous()).into_owned()
+    pub fn lines(&self) -> u64 {
+        self.0.lock().lines
+    }
+
+    /// With the number of lines by then.
+    pub fn text(&self) -> (String, u64) {
+        let mut tail = self.0.lock();
+        (String::from_utf8_lossy(tail.bytes.make_contiguous()).into_owned(), tail.lines)
     }
 }

@@ -87,6 +87,24 @@ fn outputs_that_cannot_be_collected_fail_the_attempt() {
 }
 
 #[test]
+fn a_job_that_leaves_files_and_publishes_nothing_is_told_of_outputs() {
+    let rig = rig_with_samples(Rig::new(1, 1));
+    rig.sh("touch local/tool");
+    let cases = [
+        ("pactfs get /one x", true),
+        ("mkdir .cache", false),
+        ("tee x", false),
+        ("cat > x; pactfs put x $PACTFS_OUT/x", false),
+    ];
+    for (name, (command, is_told)) in ["a", "b", "c", "d"].into_iter().zip(cases) {
+        let spec = rig.spec(name, "/one", &format!("map = {{ files = ['tool'], command = '{command}' }}"));
+        for command in [format!("pactfs job run {spec} 2>&1"), format!("pactfs job status {name}")] {
+            assert_eq!(rig.sh(&command).contains("`outputs`"), is_told, "{command}");
+        }
+    }
+}
+
+#[test]
 fn env_reaches_the_command_and_nothing_before_it() {
     let rig = rig_with_samples(Rig::without_accounts(1, 1));
     let command = "echo $REF $N ${PATH#*:}; grep -zc ^REF= /proc/$PPID/environ; pactfs cat /one";

@@ -4,8 +4,8 @@ use std::fs;
 
 use pactfs_types::Role;
 
-use super::rig::{Rig, succeeded};
-use crate::support::can_mount;
+use super::rig::{Rig, WAYPOINT, succeeded};
+use crate::support::{can_mount, eventually};
 
 fn rig_with_input(rig: Rig) -> Rig {
     rig.put("/in", "a\nb\n");
@@ -32,6 +32,37 @@ fn a_task_ends_when_all_its_descendants_have() {
     assert_eq!(rig.run("relay", "/in", &once(relay)), "last\n");
     check_fails(&rig, &once("sleep 1000 & exit 3"), "status 3");
     check_fails(&rig, &format!("timeout = '500ms'\n{}", once("sleep 1000 &")), "timed out");
+}
+
+#[test]
+fn status_names_what_a_task_waits_for() {
+    let rig = rig_with_input(Rig::without_accounts(1, 1));
+    for mount in [false, true].into_iter().filter(|&mount| !mount || can_mount()) {
+        let stages = format!("{}\nmount = {mount}", once("cat > >(cat; sleep 1000; true)"));
+        rig.sh(&format!("pactfs job submit {}", rig.spec("held", "/in", &stages)));
+        eventually("status named it", || rig.sh("pactfs job status held").contains("  sleep (process "));
+        assert!(rig.status("held").waiting_for.unwrap().contains("map task 0"));
+        rig.sh("pactfs job cancel held");
+    }
+}
+
+#[test]
+fn logs_can_be_followed_while_a_task_runs_and_across_a_takeover() {
+    let rig = rig_with_input(Rig::new(1, 1));
+    let command = format!("{WAYPOINT}; echo one >&2; waypoint first; echo two >&2; waypoint second; printf three >&2");
+    ["first", "second"].into_iter().for_each(|waypoint| rig.arm(waypoint));
+    rig.sh(&format!("pactfs job submit {}", rig.spec("chatty", "/in", &once(&command))));
+    let follower = rig.spawn("pactfs job logs --follow chatty > followed");
+    let followed = || fs::read_to_string(rig.scratch().join("followed")).unwrap_or_default();
+    eventually("the first line came", || followed().contains("one"));
+    rig.reach("first");
+    rig.kill(&rig.holder_of("scheduler")).unwrap();
+    rig.release("first");
+    eventually("the second line came", || followed().contains("two"));
+    rig.reach("second");
+    rig.release("second");
+    succeeded(follower);
+    assert_eq!(followed().replace("map 0 attempt 0", ""), " | one\n | two\n | three\n: committed\n");
 }
 
 #[test]

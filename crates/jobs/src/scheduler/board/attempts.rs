@@ -31,6 +31,8 @@ pub(super) struct Live {
     pub doubted: bool,
     /// It stood in for a doubted attempt, and has been stopped since that one is well.
     pub called_off: bool,
+    /// If its command has exited: the descendants that have not.
+    pub waiting_for: Option<String>,
 }
 
 impl Live {
@@ -70,7 +72,11 @@ impl Fate {
 impl Board {
     pub fn running_attempts(&self, job: JobId) -> impl Iterator<Item = (AttemptId, AttemptReport)> {
         let attempts = self.live.values().filter(move |live| live.attempt.job == job);
-        attempts.map(|live| (live.attempt.id, self.report(live, Fate::new(AttemptOutcome::Running, ""), None)))
+        attempts.map(|live| (live.attempt.id, self.report_running(live)))
+    }
+
+    pub(super) fn report_running(&self, live: &Live) -> AttemptReport {
+        self.report(live, Fate::new(AttemptOutcome::Running, ""), None)
     }
 
     pub(super) fn open(&mut self, attempt: Attempt, name: NodeName) {
@@ -98,6 +104,7 @@ impl Board {
             told_to_stop: false,
             doubted: false,
             called_off: false,
+            waiting_for: None,
         };
         let worker = self.worker(name);
         worker.attempts.insert(attempt.id);
@@ -163,8 +170,9 @@ impl Board {
     pub(super) fn close(&mut self, id: AttemptId, fate: Fate, ending: Option<&Ending>) {
         let live = self.take(id);
         let report = self.report(&live, fate, ending);
-        let now = self.now.instant;
-        self.job(live.attempt.job).record(id, report, now);
+        let (now, job) = (self.now.instant, self.job(live.attempt.job));
+        job.log_feed.add(now, id, &report);
+        job.record(id, report, now);
     }
 
     pub(super) fn stop(&mut self, id: AttemptId) {
@@ -211,6 +219,7 @@ impl Board {
             rival: fate.rival,
             reason: fate.reason,
             stderr: ending.map(|ending| ending.stderr.clone()).unwrap_or_default(),
+            stderr_lines: ending.map_or(0, |ending| ending.stderr_lines),
         }
     }
 }

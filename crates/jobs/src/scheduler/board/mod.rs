@@ -10,12 +10,14 @@
 //! | `placing`, with `eligibility` and `reservations` | which task goes to which worker |
 //! | `spare_slots`, `duplicates` | attempts beyond a worker's slots, and beside a slow one |
 //! | `updates` | what workers say of their attempts |
+//! | `glimpses` | what they show of them, for people to read |
 //! | `runs` | runs that are wanted, saved or lost |
 //! | `attempts` | the bookkeeping of live attempts |
 
 mod attempts;
 mod duplicates;
 mod eligibility;
+mod glimpses;
 mod placing;
 mod presence;
 mod reservations;

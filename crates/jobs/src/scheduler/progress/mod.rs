@@ -26,6 +26,7 @@ use tokio::sync::watch;
 
 use super::budget::TASKS_MAX;
 use super::crew::Crew;
+use super::followers::LogFeed;
 use super::plan::MapTask;
 use super::setbacks::Setbacks;
 use super::standings::Standings;
@@ -64,6 +65,9 @@ pub(super) struct JobProgress {
     /// Whether it waits to be planned, for want of room in the budget of tasks.
     pub lacks_room: bool,
     pub has_read_data: bool,
+    /// Whether any task has [left files](Win::left_files).
+    pub has_left_files: bool,
+    pub log_feed: LogFeed,
     pub live_attempts: u32,
     pub live_duplicates: u32,
     pub doubted_attempts: u32,
@@ -124,6 +128,8 @@ impl JobProgress {
             inherited,
             lacks_room: false,
             has_read_data: false,
+            has_left_files: false,
+            log_feed: LogFeed::default(),
             live_attempts: 0,
             live_duplicates: 0,
             doubted_attempts: 0,
@@ -272,6 +278,7 @@ impl JobProgress {
         self.task(id).run.clone_from(&win.run);
         self.stages[id.stage as usize].won += 1;
         self.given_up.remove(&id);
+        self.has_left_files |= win.left_files;
         self.has_read_data |= win.data_read != DataRead::default();
         let Counters { input_bytes, shuffle_bytes, output_bytes, .. } = &mut self.counters;
         *input_bytes = input_bytes.saturating_add(if id.stage == Stage::Map { win.input_bytes } else { 0 });

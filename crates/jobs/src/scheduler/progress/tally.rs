@@ -122,6 +122,8 @@ impl JobProgress {
             ended_ms: None,
             error: None,
             queued_for: self.queued_for(),
+            waiting_for: None,
+            warning: None,
             kept_until_ms: None,
             joined: false,
         }

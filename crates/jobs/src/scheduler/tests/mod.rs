@@ -123,7 +123,7 @@ impl Script {
                     Order::Stop(id) => self.stopped.push(id),
                     Order::Forget(job) => self.forgotten.push(job),
                     Order::Save { maps, .. } => self.savings.push((enrolment.worker.to_string(), maps)),
-                    Order::Learn(_) => {}
+                    Order::Learn(_) | Order::Show { .. } => {}
                 }
             }
         }
@@ -146,6 +146,7 @@ impl Script {
 
     fn end(&mut self, attempt: Attempt, verdict: Verdict) {
         let ending = Ending {
+            stderr_lines: 0,
             verdict,
             duration: Duration::from_millis(50),
             usage: Default::default(),
