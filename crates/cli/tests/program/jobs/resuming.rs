@@ -150,9 +150,8 @@ fn an_attempt_from_before_the_failure_cannot_commit_after_it() {
     rig.put("/in", "x\n");
     let [sleeper, other] = rig.nodes(Role::Worker).try_into().unwrap();
     rig.kill(&other).unwrap();
-    let command = format!(
-        "{WAYPOINT}; pactfs mkdir -p /marks/$PACTFS_ATTEMPT; waypoint running; [ $PACTFS_ATTEMPT = 0 -o -e $LOCAL/mended ]"
-    );
+    // It leaves its transaction alone, which so has no snapshot before its commit, and nothing to conflict on.
+    let command = format!("{WAYPOINT}; waypoint running; [ $PACTFS_ATTEMPT = 0 ] || cat $LOCAL/mended");
     let spec = rig.spec("job", "/in", &format!("{KEEP_GOING}\nmap.command = '''{command}'''"));
     rig.arm("task-committing");
     rig.sh(&format!("pactfs job submit {spec}"));
@@ -162,7 +161,7 @@ fn an_attempt_from_before_the_failure_cannot_commit_after_it() {
     rig.refused("pactfs job wait job");
 
     rig.arm("running");
-    let resuming = rig.spawn("touch local/mended; pactfs job resume job");
+    let resuming = rig.spawn("echo new > local/mended; pactfs job resume job");
     rig.reach("running");
     // With no scheduler, nobody can tell the old attempt to stop.
     let schedulers = rig.nodes(Role::Scheduler);
@@ -174,8 +173,7 @@ fn an_attempt_from_before_the_failure_cannot_commit_after_it() {
     schedulers.iter().for_each(|scheduler| rig.resume(scheduler).unwrap());
     rig.release("running");
     succeeded(resuming);
-    let marks = rig.sh("pactfs ls /marks");
-    assert!(marks.lines().count() == 1 && marks != "0\n", "{marks}");
+    assert_eq!(rig.output("job"), "new\n");
 }
 
 #[test]
