@@ -18,4 +18,4 @@ With twelve jobs of 990,000 tasks from six users, three were planned and nine wa
 (a debug build, one run).
 
 **Known gaps.** After a takeover, room goes to the jobs that ask first, which need not be those that had it. The budget counts plans. It does not count the
-notes of wins, which a scheduler reads whole when it inherits a job, and which the job's own tasks can make large.
+notes of wins, which a scheduler reads whole when it inherits a job. They hold each map's index of its run, and up to about 128 KiB of paths that it read through `data`.

@@ -26,8 +26,8 @@ class Jobs:
     def submit(self, spec: Spec, *, again: bool = False) -> JobStatus:
         """Returns once the job is durable. `spec` names a TOML file, or is a dict with the same keys.
 
-        The same job, running or published, is joined. That raises `Exists` if its input or output has changed since it
-        was published, or if it has failed and can be resumed. With `again`, one that has ended makes way for a new one.
+        The same job, running or published, is joined. That raises `FileExistsError` if its input or output has changed
+        since it was published, or if it has failed and keeps its work. With `again`, one that has ended is replaced.
         """
         return _status(self._submit(spec, again))
 

@@ -63,8 +63,8 @@ def test_a_failed_job_is_resumed_and_a_stale_one_is_not_joined(client, home):
     resumed = client.jobs.resume(name)
     assert resumed.attempts == 3 and client.jobs.run(spec).joined
     client.put(f"{home}/in/1", b"c\n")
-    with pytest.raises(pactfs.Exists):
+    with pytest.raises(pactfs.errors.Exists):
         client.jobs.run(spec)
     assert client.jobs.run(spec, again=True).id != resumed.id
-    with pytest.raises(pactfs.NotFound):
+    with pytest.raises(pactfs.errors.NotFound):
         client.jobs.status(name, user="nobody")
