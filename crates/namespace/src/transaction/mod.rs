@@ -32,7 +32,7 @@ pub use self::inspect::answer_bytes;
 pub(crate) use self::merge::Merge;
 use self::merge::Parents;
 pub use self::reads::Contested;
-use self::reads::{READS_MAX, Reads};
+use self::reads::{Checked, READS_MAX, Reads};
 use self::resolve::{STICKY, WRITE};
 pub(crate) use self::writes::Touch;
 use self::writes::Writes;
@@ -67,6 +67,8 @@ pub struct Transaction {
     label: Option<TaskLabel>,
     parents: Parents,
     reads: Reads,
+    /// Only early checks rely on this. A commit validates everything.
+    checked: Checked,
     pub(crate) writes: Writes,
 }
 
@@ -95,6 +97,7 @@ impl Transaction {
             label: None,
             parents: Parents::default(),
             reads: Reads::default(),
+            checked: Checked::default(),
             writes: Writes::new(),
         }
     }
@@ -266,7 +269,7 @@ impl Transaction {
     }
 
     fn first_conflict(&self, draft: &Draft, merge: &Merge) -> Option<Error> {
-        let stale = self.reads.stale(draft, self.snapshot(), merge).take(STALE_COMPARED_MAX);
+        let stale = self.reads.stale(draft, self.snapshot(), merge, Checked::default()).take(STALE_COMPARED_MAX);
         let blamed = stale.map(|stale| (draft.authors.of(&stale.what.authored_row(), &self.user), stale));
         // Taking a removed tree apart changes all its rows. The name that somebody removed tells what happened.
         let (by, stale) = blamed.min_by_key(|(by, stale)| (by.is_none(), stale.how != Read::Name))?;
@@ -276,10 +279,11 @@ impl Transaction {
     /// Whether [`Self::conflict`] is worth asking. A row that held at one call is looked up again only if it may have
     /// changed since, so a transaction that is open for hours can be asked every second.
     pub fn looks_stale(&mut self, lookout: &Lookout) -> bool {
-        let decided = lookout.store.applied();
-        let is_stale = self.reads.stale(lookout, self.snapshot(), &self.plan_merge(lookout)).next().is_some();
-        if !is_stale {
-            self.reads.held_at(decided);
+        let (decided, merge) = (lookout.store.applied(), self.plan_merge(lookout));
+        let is_stale = self.reads.stale(lookout, self.snapshot(), &merge, self.checked).next().is_some();
+        // A name that merges has changed, and a later step may rule the merge out.
+        if !is_stale && merge.is_empty() {
+            self.checked = self.reads.checked_at(decided);
         }
         is_stale
     }
@@ -287,7 +291,11 @@ impl Transaction {
     /// Up to `limit` things that this has read, and others have changed since.
     pub fn contested(&self, draft: &Draft, limit: usize) -> Vec<Contested> {
         let merge = self.plan_merge(draft);
-        self.reads.stale(draft, self.snapshot(), &merge).take(limit).map(|stale| stale.what).collect()
+        self.reads
+            .stale(draft, self.snapshot(), &merge, Checked::default())
+            .take(limit)
+            .map(|stale| stale.what)
+            .collect()
     }
 
     /// The owner of `contested`, if this user could change it too, whoever else has written there.

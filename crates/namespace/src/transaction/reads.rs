@@ -60,8 +60,13 @@ pub(super) struct Reads {
     files: FxHashMap<InodeId, FileReads>,
     count: usize,
     subject_bytes: usize,
-    /// So many of the first reads were found to hold at this position, so only later changes can have spoilt them.
-    held: (u32, Position),
+}
+
+/// So many of the first reads were found to hold at this position, so only later changes can have spoilt them.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Checked {
+    reads: u32,
+    at: Position,
 }
 
 struct RowRead {
@@ -108,9 +113,8 @@ impl Reads {
         self.rows.contains_key(key)
     }
 
-    /// Notes that nothing was stale at `position`.
-    pub fn held_at(&mut self, position: Position) {
-        self.held = (self.count as u32, position);
+    pub fn checked_at(&self, at: Position) -> Checked {
+        Checked { reads: self.count as u32, at }
     }
 
     pub fn row(&mut self, key: Key, present: bool) {
@@ -171,13 +175,14 @@ impl Reads {
         latest: &impl Latest,
         snapshot: Position,
         merge: &Merge,
+        checked: Checked,
     ) -> impl Iterator<Item = Stale<'a>> {
         let rows = self.rows.iter().filter(|(key, _)| !merge.drops(key)).filter_map(move |(key, read)| {
             let (key, how) = match merge.moved(key) {
                 Some(moved) if latest.view().row(&moved).is_some() => (moved, Read::Absence),
                 Some(moved) => merge.forbids(key).then(|| (Inode::key(moved.parts().take()), Read::Permissions))?,
                 None => {
-                    let since = if read.number < self.held.0 { self.held.1 } else { snapshot };
+                    let since = if read.number < checked.reads { checked.at } else { snapshot };
                     let changed = latest.may_have_changed(key, since)
                         && latest.view().row(key).map_or(read.present, |row| row.written > snapshot);
                     changed.then(|| (key.clone(), read.kind(key)))?

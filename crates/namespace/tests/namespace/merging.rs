@@ -1,6 +1,8 @@
 //! Transactions that make the same missing parents.
 
-use crate::script::check;
+use pactfs_types::ErrorKind;
+
+use crate::script::{Script, check, parse};
 
 #[test]
 fn both_commit_and_their_names_end_up_side_by_side() {
@@ -78,4 +80,17 @@ fn a_merge_that_adds_no_name_spoils_no_listing() {
         lister commit
     ",
     );
+}
+
+/// An early check once vouched for the name from then on, and the commit replaced the rival's folder with its own.
+#[test]
+fn a_merge_that_an_early_check_allowed_can_still_be_lost() {
+    let mut script = Script::new();
+    let mut txn = script.fs.begin("admin");
+    script.fs.run(&mut txn, &parse("mkdirs /x")).unwrap();
+    let fs = &mut script.play("now mkdirs /x; put /x/f 1").fs;
+    assert!(!txn.looks_stale(&fs.lookout()));
+    fs.run(&mut txn, &parse("ls /x")).unwrap();
+    assert!(txn.looks_stale(&fs.lookout()));
+    assert_eq!(fs.commit(&txn).unwrap_err().kind, ErrorKind::Conflict);
 }

@@ -236,7 +236,9 @@ impl World {
 
     fn check_everything_is_freed(&mut self) {
         let mut txn = self.fs.begin("admin");
-        for removal in ["rm-r /a", "rm-r /b", "rm-r /c", "unsnapshot x", "unsnapshot y"] {
+        for removal in
+            ["rm-r /a", "rm-r /b", "rm-r /c", "rm-r /d", "rm-r /e", "rm-r /f", "unsnapshot x", "unsnapshot y"]
+        {
             assert!(matches!(self.fs.run(&mut txn, &parse(removal)), Ok(_) | Err(ErrorKind::NotFound)));
         }
         self.fs.commit(&txn).unwrap();
