@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::backend::{Backend, Outside};
 use crate::cluster::unexpected;
 use crate::join::Participant;
-use crate::{Change, Client, ClientConfig, Options, Reader, Stager, TRANSACTION_VARIABLE, read};
+use crate::{Change, Client, ClientConfig, Options, PinnedFile, Reader, Stager, TRANSACTION_VARIABLE, read};
 
 /// A length that reaches the end of any file.
 pub const TO_THE_END: u64 = u64::MAX;
@@ -208,6 +208,11 @@ impl Files {
     /// Streams a range of any length at one snapshot, reading ahead in bounded memory.
     pub fn reader(&self, path: &FsPath, offset: u64, length: u64) -> Reader {
         Reader::new(self.0.clone(), FileRange { path: path.clone(), offset, length })
+    }
+
+    /// For many reads of one file. At a [named snapshot](Self::at), few of them need the coordinator.
+    pub fn pinned_file(&self, path: &FsPath) -> PinnedFile {
+        PinnedFile::new(self.0.clone(), path.clone())
     }
 
     /// The small value kept with a file's or folder's metadata. Empty if there is none.

@@ -155,9 +155,14 @@ pub async fn round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Vec<Res
 /// All of a range, if a [side read](crate::side_reads) locates it and a copy is where that says.
 async fn on_the_side(driver: &Driver, range: &FileRange) -> Result<Option<Portion>> {
     let Some(located) = driver.side_read(range).await else { return Ok(None) };
+    as_located(&driver.account.cluster, range, located).await
+}
+
+/// All of a range, if a copy is where `located` says.
+pub async fn as_located(cluster: &Cluster, range: &FileRange, located: Located) -> Result<Option<Portion>> {
     let mut plan = Plan::new(ROUND_BYTES_MAX);
     plan.add(range, Ok(vec![Answer::Located(located)]), None).await?;
-    Ok(plan.carry_out(&driver.account.cluster).await?.pop().and_then(Result::ok))
+    Ok(plan.carry_out(cluster).await?.pop().and_then(Result::ok))
 }
 
 pub fn locate(FileRange { path, offset, length }: FileRange) -> Step {

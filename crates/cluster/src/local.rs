@@ -24,6 +24,7 @@ use crate::{Blueprint, NodePlan, ready};
 const START_ORDER: [Role; 5] = [Role::Arbiter, Role::Namenode, Role::Datanode, Role::Scheduler, Role::Worker];
 const STARTING_AT_ONCE: usize = 64;
 const PATIENCE: Duration = Duration::from_secs(60);
+const UNMOUNT_TIME_MAX: Duration = Duration::from_secs(2);
 const LOG_LINES_QUOTED: usize = 6;
 
 /// The shape of a new local cluster.
@@ -135,7 +136,16 @@ impl LocalCluster {
     /// Stops every node, paused ones included, and keeps the data.
     pub fn down(&self) -> Result<()> {
         let _lock = lock(&self.dir)?;
-        end(&self.blueprint.nodes().iter().rev().filter_map(|node| self.process(node.name)).collect::<Vec<_>>())
+        end(&self.blueprint.nodes().iter().rev().filter_map(|node| self.process(node.name)).collect::<Vec<_>>())?;
+        // A helper unmounts each worker's `data` folder. Until then the cluster's folder cannot be removed.
+        let (mount_point, deadline) =
+            (format!(" {}/", self.dir.canonicalize()?.display()), Instant::now() + UNMOUNT_TIME_MAX);
+        let is_ours = |line: &str| line.contains(&mount_point) && line.contains("/tasks/data ");
+        let is_mounted = || fs::read_to_string("/proc/self/mounts").is_ok_and(|table| table.lines().any(is_ours));
+        while is_mounted() && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        Ok(())
     }
 
     pub fn ps(&self) -> Vec<NodeStatus> {

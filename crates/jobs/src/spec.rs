@@ -82,6 +82,7 @@ impl Format {
 pub struct Program {
     pub command: String,
     pub mount: bool,
+    pub data: bool,
     pub needs: Resources,
     /// Files, folders or globs below the working folder.
     pub outputs: Vec<String>,
@@ -165,6 +166,8 @@ struct WrittenStage {
     #[serde(default)]
     mount: bool,
     #[serde(default)]
+    data: bool,
+    #[serde(default)]
     outputs: Vec<Spanned<String>>,
     cores: Option<Spanned<i64>>,
     memory: Option<Spanned<toml::Value>>,
@@ -175,8 +178,17 @@ struct WrittenStage {
 impl Spec {
     /// Whether any stage asks for a mount.
     pub fn mounts(&self) -> bool {
+        self.programs().any(|program| program.mount)
+    }
+
+    /// Whether any stage asks for `$PACTFS_DATA`.
+    pub fn reads_data(&self) -> bool {
+        self.programs().any(|program| program.data)
+    }
+
+    fn programs(&self) -> impl Iterator<Item = &Program> {
         let reduce = self.reduce.as_ref().map(|reduce| &reduce.program);
-        self.setup.iter().chain([&self.map]).chain(&self.combine).chain(reduce).any(|program| program.mount)
+        self.setup.iter().chain([&self.map]).chain(&self.combine).chain(reduce)
     }
 
     pub fn outputs(&self, stage: Stage) -> &[String] {
@@ -333,7 +345,7 @@ impl Source {
             memory_bytes: stage.memory.as_ref().map_or(Ok(0), |memory| self.size("memory", memory))?,
         };
         let outputs = stage.outputs.iter().map(|output| self.output(output)).collect::<Result<_, _>>()?;
-        Ok(Program { outputs, command: command.clone(), mount: stage.mount, needs })
+        Ok(Program { outputs, command: command.clone(), mount: stage.mount, data: stage.data, needs })
     }
 
     fn output(&self, output: &Spanned<String>) -> Result<String, Mistake> {

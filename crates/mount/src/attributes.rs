@@ -83,6 +83,27 @@ impl Accounts {
     }
 }
 
+/// A folder of our own that stands for none in the cluster.
+pub fn bare_folder(ino: INodeNo, perm: u16) -> FileAttr {
+    FileAttr {
+        ino,
+        size: 0,
+        blocks: 0,
+        atime: UNIX_EPOCH,
+        mtime: UNIX_EPOCH,
+        ctime: UNIX_EPOCH,
+        crtime: UNIX_EPOCH,
+        kind: FileType::Directory,
+        perm,
+        nlink: 1,
+        uid: Uid::effective().into(),
+        gid: Gid::effective().into(),
+        rdev: 0,
+        blksize: TRANSFER_BYTES,
+        flags: 0,
+    }
+}
+
 pub fn file_type(kind: Kind) -> FileType {
     match kind {
         Kind::File => FileType::RegularFile,

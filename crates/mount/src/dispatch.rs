@@ -5,7 +5,7 @@
 //! without waiting, and stays awake for the next.
 
 use std::ffi::OsStr;
-use std::io;
+use std::io::{self, IoSlice};
 use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
@@ -105,7 +105,7 @@ impl Filesystem for Dispatch {
         let (transfers, fills_cache) = (self.transfers.clone(), owner.is_none());
         let work = async move {
             match transfers.read(handle, offset..offset + u64::from(size), fills_cache).await {
-                Ok(data) => reply.data(&data),
+                Ok(parts) => reply.data_vectored(&Vec::from_iter(parts.iter().map(|part| IoSlice::new(part)))),
                 Err(fault) => reply.error(fault.into()),
             }
         };

@@ -24,7 +24,7 @@ use crate::attributes::Accounts;
 use crate::draft::Draft;
 use crate::fault::{Fault, Result};
 use crate::nodes::Node;
-use crate::read_ahead::ReadAhead;
+use crate::read_ahead::{ReadAhead, Source};
 use crate::tree::{Tree, last_stat, stat_op};
 
 /// How long a file that is already open may go without noticing another's commit. At zero, every read(2) would cost
@@ -93,8 +93,12 @@ pub struct Version {
     expected: Option<InodeId>,
 }
 
-impl Version {
-    pub async fn read(&self, range: Range<u64>) -> pactfs_types::Result<Bytes> {
+impl Source for Version {
+    fn size(&self) -> u64 {
+        self.size
+    }
+
+    async fn read(&self, range: Range<u64>) -> pactfs_types::Result<Bytes> {
         let data = self.files.read_range(&self.path, range.start, range.end - range.start).await?;
         if let Some(inode) = self.expected {
             self.files.run(vec![Op::Expect { path: self.path.clone(), inode }]).await?;
@@ -134,7 +138,8 @@ pub struct OpenFile {
     pub node: Arc<Node>,
     pub access: Access,
     opened_at: u64,
-    read_ahead: Mutex<ReadAhead>,
+    /// With the serial of its version.
+    read_ahead: Mutex<(u64, ReadAhead)>,
 }
 
 impl OpenFile {
@@ -268,18 +273,24 @@ impl Tree {
         Ok(OpenFile { node: node.clone(), access, opened_at: self.tick(), read_ahead: Mutex::default() })
     }
 
-    pub async fn read(&self, file: &OpenFile, range: Range<u64>) -> Result<Bytes> {
+    pub async fn read(&self, file: &OpenFile, range: Range<u64>) -> Result<Vec<Bytes>> {
         let version = self.version_after(file, None).await?;
-        let fetched_ahead = file.read_ahead.lock().read(&version, range.clone(), &self.read_ahead_budget);
-        if let Some(data) = fetched_ahead.await {
-            return Ok(data);
+        let fetched = {
+            let (serial, read_ahead) = &mut *file.read_ahead.lock();
+            if std::mem::replace(serial, version.serial) != version.serial {
+                *read_ahead = ReadAhead::default();
+            }
+            read_ahead.read(&version, range.clone(), &self.read_ahead_budget)
+        };
+        if let Ok(parts) = fetched.await {
+            return Ok(parts);
         }
         if let Ok(data) = version.read(range.clone()).await {
-            return Ok(data);
+            return Ok(vec![data]);
         }
         // Its transaction may have expired while we were paused, or the file been renamed within a mounted one.
         let version = self.version_after(file, Some(version.serial)).await?;
-        version.read(range).await.map_err(Fault::of_known_file)
+        Ok(vec![version.read(range).await.map_err(Fault::of_known_file)?])
     }
 
     /// A version with all of this mount's writes, other than the one that failed.

@@ -13,9 +13,11 @@
 //! | `tree`, `nodes` | names, and the numbers by which the kernel knows them |
 //! | `file`, `draft`, `read_ahead` | open files: what they read, and what they have yet to commit |
 //! | `reservations` | opening a file that others keep replacing |
+//! | `data` | a second, read-only filesystem, which a worker serves to its tasks |
 //! | `attributes`, `fault` | stats, owners and errors as POSIX has them |
 
 mod attributes;
+mod data;
 mod dispatch;
 mod draft;
 mod fault;
@@ -35,6 +37,7 @@ mod tree;
 
 use pactfs_client::{Client, Files};
 
+pub use crate::data::{DataMount, DataView};
 pub use crate::isolation::isolate_mounts;
 pub use crate::session::Mount;
 

@@ -10,7 +10,7 @@ use std::process::{Command, Stdio};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail};
-use fuser::{Config, MountOption, Session, SessionUnmounter};
+use fuser::{Config, Filesystem, MountOption, Session, SessionUnmounter};
 use nix::unistd::Uid;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use tokio::sync::watch;
@@ -38,18 +38,10 @@ impl Mount {
     /// Serves `folder` on the caller's runtime, which must have several threads. Only this user can reach it.
     pub async fn start(scope: Scope, folder: &Path) -> Result<Self> {
         let folder = check_folder(folder).and_then(|()| Ok(folder.canonicalize()?))?;
-        check_device()?;
         let (tree, page_cache) = (Arc::new(Tree::new(scope).await?), Arc::new(PageCache::default()));
-        let janitor = Janitor::to_unmount(&folder).context("cannot start sh")?;
-
         let device = page_cache.device.clone();
         let kernel = Dispatch::new(Kernel::new(tree.clone(), page_cache.clone()), device.clone());
-        let mut config = Config::default();
-        config.mount_options = vec![MountOption::FSName("pactfs".into()), MountOption::NoAtime];
-        let mut session = tokio::task::block_in_place(|| Session::new(kernel, &folder, &config)).map_err(|error| {
-            let advice = "mounting takes a folder of your own, and root or fusermount3 (the package is fuse3)";
-            anyhow!("cannot mount {}: {}; {advice}", folder.display(), error.to_string().trim())
-        })?;
+        let (mut session, janitor) = tokio::task::block_in_place(|| mount(kernel, &folder, Config::default()))?;
         let connection = connection_number(&folder).ok();
         _ = connection.map(widen_read_ahead);
         _ = device.set(session.as_fd().try_clone_to_owned()?);
@@ -87,6 +79,27 @@ impl Drop for Mount {
         if let Err(error) = self.unmounter.unmount() {
             tracing::warn!("cannot unmount: {error}");
         }
+    }
+}
+
+/// It blocks. The janitor unmounts if we are killed.
+pub fn mount<F: Filesystem>(filesystem: F, folder: &Path, mut config: Config) -> Result<(Session<F>, Janitor)> {
+    check_device()?;
+    let janitor = Janitor::to_unmount(folder).context("cannot start sh")?;
+    config.mount_options.extend([MountOption::FSName("pactfs".into()), MountOption::NoAtime]);
+    config.mount_options.extend([MountOption::NoSuid, MountOption::NoDev]);
+    let session = Session::new(filesystem, folder, &config).map_err(|error| {
+        let advice = "mounting takes a folder of your own, and root or fusermount3 (the package is fuse3)";
+        anyhow!("cannot mount {}: {}; {advice}", folder.display(), error.to_string().trim())
+    })?;
+    Ok((session, janitor))
+}
+
+/// For a folder on which only we ever mount, in case a janitor was killed along with its process.
+pub fn clear_dead_mount(folder: &Path) {
+    if rustix::fs::statfs(folder).err() == Some(rustix::io::Errno::NOTCONN) {
+        let script = r#"fusermount3 -uz "$1" || umount -l "$1""#;
+        _ = Command::new("sh").args(["-c", script, "sh"]).arg(folder).stdin(Stdio::null()).output();
     }
 }
 

@@ -50,7 +50,7 @@ impl Transfers {
         self.files.lock().remove(&handle).ok_or(Fault(Errno::EBADF))
     }
 
-    pub async fn read(&self, handle: FileHandle, range: Range<u64>, fills_cache: bool) -> Result<Bytes> {
+    pub async fn read(&self, handle: FileHandle, range: Range<u64>, fills_cache: bool) -> Result<Vec<Bytes>> {
         let file = self.file(handle)?;
         if fills_cache {
             file.node.pages.note_filling(range.end);

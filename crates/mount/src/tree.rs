@@ -11,13 +11,13 @@ use pactfs_client::Files;
 use pactfs_types::op::{Answer, Detail, Listing, Op, PAGE_MAX, Removal, Stat, Step};
 use pactfs_types::{ErrorKind, FsPath};
 use parking_lot::Mutex;
-use tokio::sync::{MutexGuard, RwLock, Semaphore};
+use tokio::sync::{MutexGuard, RwLock};
 
 use crate::Scope;
 use crate::fault::{Fault, Result};
 use crate::file::State;
 use crate::nodes::{Name, Node, Nodes, join};
-use crate::read_ahead::WINDOWS_MAX;
+use crate::read_ahead::Budget;
 
 /// A transaction has no second one in which to keep a file that is removed while open, so it renames the file to
 /// this and a number. Such names are removed before it commits.
@@ -30,7 +30,7 @@ pub struct Tree {
     /// Held for reading while a path from `nodes` is in use, and for writing while the cluster and `nodes` disagree
     /// because we are moving or removing a name.
     pub names: RwLock<()>,
-    pub read_ahead_budget: Arc<Semaphore>,
+    pub read_ahead_budget: Budget,
     ticks: AtomicU64,
     has_ended: AtomicBool,
     first_failure: Mutex<Option<String>>,
@@ -55,7 +55,7 @@ impl Tree {
             scope,
             files,
             names: RwLock::default(),
-            read_ahead_budget: Arc::new(Semaphore::new(WINDOWS_MAX)),
+            read_ahead_budget: Budget::default(),
             ticks: AtomicU64::new(1),
             has_ended: AtomicBool::new(false),
             first_failure: Mutex::default(),

@@ -171,7 +171,7 @@ impl Serve {
             }
             Self::Datanode(flags) => node.start_datanode(flags)?,
             Self::Scheduler(flags) => node.start_scheduler(flags)?,
-            Self::Worker(flags) => node.start_worker(flags)?,
+            Self::Worker(flags) => node.start_worker(flags, context)?,
         };
         let dashboard = (role == Role::Scheduler)
             .then(|| Dashboard::start(Host::current(), node.network.clone(), node.config.roster.clone()));
@@ -299,7 +299,7 @@ impl Node {
         Ok(Arc::new(Scheduler::start(Host::current(), self.network.clone(), self.listen()?, config)?))
     }
 
-    fn start_worker(&self, flags: &WorkerFlags) -> Result<Running> {
+    fn start_worker(&self, flags: &WorkerFlags, context: &Context) -> Result<Running> {
         let disk = self.claim(&flags.data)?;
         if flags.task_accounts.is_some() {
             std::fs::set_permissions(&flags.data, PermissionsExt::from_mode(0o711))?;
@@ -309,6 +309,7 @@ impl Node {
         let (roster, addr) = (self.config.roster.clone(), self.advertised_addr.clone());
         let mut config = WorkerConfig::new(self.config.name, roster, folder, slots, host, addr);
         config.memory_bytes = flags.memory.unwrap_or(config.memory_bytes);
+        config.timeout = context.timeout;
         config.task_accounts.clone_from(&flags.task_accounts);
         (config.task_processes, config.task_scratch_bytes) = (flags.task_processes, flags.task_scratch);
         config.owns_cgroup = flags.own_cgroup;

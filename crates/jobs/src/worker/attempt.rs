@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use pactfs_client::{Sharing, Staged, TRANSACTION_VARIABLE, Transaction};
+use pactfs_mount::DataView;
 use pactfs_records::{Budget, Partitioning, RunIndex, Sorter};
 use pactfs_types::coordinator::Watch;
 use pactfs_types::op::{IfExists, Op, WriteAt};
@@ -31,8 +32,8 @@ use super::streams::{Feed, SplitSource, StderrTail, on_thread, store_all, wide_p
 use super::timeout::Timeout;
 use super::warden::{Exit, Sighting};
 use super::working_folder::WorkingFolder;
-use super::{LocalJob, Shop, shell};
-use crate::job::Win;
+use super::{LocalJob, Shop, data, shell};
+use crate::job::{DataRead, Win};
 use crate::protocol::{Assignment, Ending, Input, Progress, Recomputation, Usage, Verdict};
 use crate::shuffle::{Recipe, ReduceInput, Run};
 use crate::spec::Program;
@@ -59,8 +60,15 @@ struct Setting<'a> {
     sharing: &'a Sharing,
     folder: &'a AttemptFolder,
     account: Option<u32>,
+    data: Option<&'a DataView>,
     /// `PACTFS_ATTEMPT`.
     number: u32,
+}
+
+impl Setting<'_> {
+    fn data_unanswered_since(&self) -> Option<Instant> {
+        self.data?.unanswered_since()
+    }
 }
 
 /// What an attempt's commands have left, if all of them succeeded.
@@ -70,6 +78,7 @@ struct Ran {
     used_txn: bool,
     input_bytes: u64,
     printed: Printed,
+    data_read: DataRead,
     /// Of its `outputs`, once they are stored.
     output_bytes: u64,
     /// For the commit to include.
@@ -221,21 +230,26 @@ impl Attempt {
             chown(&folder.socket, account, account)?;
         }
 
+        let mut data = None;
+        if self.job.job.spec.reads_data() {
+            data = Some(self.shop.data.view(&self.shop.host, &self.job, account).await?);
+        }
+
         let slot = self.take_slot().await?;
         *self.started.lock() = Some(Instant::now());
         self.report(Progress::Running { asleep: false, moved_bytes: 0 });
-        let setting = Setting { txn: &txn, sharing: &sharing, folder: &folder, account, number };
+        let setting = Setting { txn: &txn, sharing: &sharing, folder: &folder, account, data: data.as_ref(), number };
         // When a transaction ends under a command, the command fails too, and is not to blame.
         let ran = tokio::select! {
             biased;
             Err(error) = txn.ended() => Err(error.into()),
-            ran = self.run_commands(&setting, feed) => ran,
-            timeout = self.time_out(&sharing) => Err(timeout),
+            ran = data::watch(setting.data, self.run_commands(&setting, feed)) => ran,
+            timeout = self.time_out(&setting) => Err(timeout),
         };
         drop(slot);
-        let (used_txn, (input_bytes, printed)) = (sharing.close(), ran?);
+        let (used_txn, ((input_bytes, printed), data_read)) = (sharing.close(), ran?);
         self.report(Progress::Committing);
-        Ok(Ran { txn, used_txn, input_bytes, printed, output_bytes: 0, last_ops: Vec::new(), folder })
+        Ok(Ran { txn, used_txn, input_bytes, printed, data_read, output_bytes: 0, last_ops: Vec::new(), folder })
     }
 
     async fn begin(&self) -> Fallible<Transaction> {
@@ -299,9 +313,11 @@ impl Attempt {
         }
     }
 
-    async fn time_out(&self, sharing: &Sharing) -> Setback {
+    async fn time_out(&self, setting: &Setting<'_>) -> Setback {
         let Some(timeout) = self.job.job.spec.timeout else { return std::future::pending().await };
-        self.timeout.run_out(&self.shop.host, timeout, sharing).await;
+        let unanswered_since =
+            || setting.sharing.unanswered_since().into_iter().chain(setting.data_unanswered_since()).min();
+        self.timeout.run_out(&self.shop.host, timeout, unanswered_since).await;
         Setback::Failed(format!("timed out after {timeout:?}"))
     }
 
@@ -358,6 +374,7 @@ impl Attempt {
             note_usage(usage);
             // A command that waits for the filesystem is not at fault, and its duplicate would wait too.
             let asleep = asleep && !setting.sharing.is_busy() && !self.timeout.is_held_up();
+            let asleep = asleep && setting.data_unanswered_since().is_none();
             let moved_bytes = roughly(self.usage.lock().moved_bytes);
             self.report(Progress::Running { asleep, moved_bytes });
         };
@@ -393,6 +410,9 @@ impl Attempt {
         }
         if let Input::Line { line, .. } = &self.assignment.input {
             set("PACTFS_LINE", OsString::from_vec(line.to_vec()));
+        }
+        if let Some(data) = setting.data.filter(|_| program.data) {
+            set("PACTFS_DATA", data.path().into());
         }
         if setting.account.is_some() {
             // The account has no name that a program could look up.
@@ -438,7 +458,7 @@ impl Attempt {
 
     async fn commit(
         &self,
-        Ran { txn, used_txn, input_bytes, printed, output_bytes, last_ops, folder }: Ran,
+        Ran { txn, used_txn, input_bytes, printed, data_read, output_bytes, last_ops, folder }: Ran,
     ) -> Fallible<Win> {
         let create = |path| Op::Create { path, if_exists: IfExists::Refuse, mode: None };
         let write =
@@ -446,7 +466,7 @@ impl Attempt {
         let (attempt, win_path) = (self.assignment.attempt, self.win_path());
         // Whichever attempt comes second finds this name taken, or conflicts on having seen it free.
         let mut step = vec![create(win_path.clone())];
-        let (mut win, mut run_to_shelve) = (Win { input_bytes, ..Win::default() }, None);
+        let (mut win, mut run_to_shelve) = (Win { input_bytes, data_read, ..Win::default() }, None);
         match printed {
             Printed::Part(staged) if staged.bytes > 0 => {
                 let part = attempt.job.part(attempt.task.index);

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `attempt`, with `streams`, `timeout` and `setback` | one attempt, from its input to its commit |
 //! | `outputs`, with `working_folder` | the files that a task leaves for its job's output |
+//! | `data` | the read-only folder that shows a job's snapshot |
 //! | `heartbeat` | showing that it lives, however busy it is |
 //! | `holdings`, `glimpses` | what the scheduler must be told, and what it is shown for people to read |
 //! | `premises`, with `program` and `trees` | local folders, and the accounts that keep users apart |
@@ -16,6 +17,7 @@
 
 mod attempt;
 mod cgroup;
+mod data;
 mod descendants;
 mod glimpses;
 mod heartbeat;
@@ -56,6 +58,7 @@ use crate::protocol::{Application, Enrol, Enrolment, Order, Request, Response, S
 use crate::shuffle::Depot;
 use crate::{Resources, WorkerStatus};
 use attempt::Attempt;
+use data::Data;
 pub use descendants::Descendants;
 use glimpses::Glimpses;
 pub use heartbeat::HeartbeatSide;
@@ -90,6 +93,8 @@ pub struct WorkerConfig {
     pub task_scratch_bytes: Option<u64>,
     /// Whether the cgroup that it starts in has been delegated to it.
     pub owns_cgroup: bool,
+    /// How long its client rides out a failure of the filesystem, after which an attempt is cut short.
+    pub timeout: Duration,
     /// The memory that one sort or merge may use before it turns to the disk.
     pub sort_bytes: usize,
     /// The memory for maps' runs that wait for their reduces. Further ones go to the disk.
@@ -111,6 +116,7 @@ impl WorkerConfig {
             host,
             addr,
             task_accounts: None,
+            timeout: Options::default().timeout,
             task_processes: Self::TASK_PROCESSES,
             task_scratch_bytes: None,
             owns_cgroup: false,
@@ -141,6 +147,7 @@ struct Shop {
     sort_bytes: usize,
     commands: Commands,
     premises: Premises,
+    data: Data,
     wardens: Wardens,
     holdings: Holdings,
     glimpses: Glimpses,
@@ -184,13 +191,19 @@ impl Worker {
             sort_bytes: config.sort_bytes,
             commands,
             premises: Premises::open(&host, &config)?,
+            data: Data::new(config.folder.canonicalize()?.join("data")),
             wardens: Wardens::new()?,
             holdings: Holdings::default(),
             glimpses: Glimpses::default(),
             depot: Arc::new(Depot::open(&host, &network, link(), config.name, runs, config.shelf_bytes)?),
         });
         // An attempt may hold hours of work, and nobody sits waiting for its requests.
-        let options = Options { near: Some(config.host.clone()), overload_stretch: 10, ..Options::from_env() };
+        let options = Options {
+            near: Some(config.host.clone()),
+            timeout: config.timeout,
+            overload_stretch: 10,
+            ..Options::from_env()
+        };
         let client = Client::new(host.clone(), network.clone(), &config.roster, options);
         let foreman =
             Foreman { shop: shop.clone(), client, jobs: FxHashMap::default(), submitters: FxHashMap::default() };

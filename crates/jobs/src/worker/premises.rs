@@ -3,6 +3,7 @@
 //! ```text
 //! FOLDER/accounts         the submitters seen so far, one a line; the line's number picks the account
 //! FOLDER/bin/             first on the tasks' PATH: see `program`
+//! FOLDER/data/N/          one attempt's `$PACTFS_DATA`, in a mount that the worker serves and so must never enter
 //! FOLDER/runs/            maps' output that does not fit in memory: see `shuffle`
 //! FOLDER/jobs/N/          one job; only its account may enter
 //!     files/              what it ships

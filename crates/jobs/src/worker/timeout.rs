@@ -8,7 +8,6 @@ use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pactfs_client::Sharing;
 use pactfs_host::Host;
 use parking_lot::Mutex;
 
@@ -33,11 +32,11 @@ impl Timeout {
         [&self.fetching, &self.storing].iter().any(|wait| wait.0.lock().is_some())
     }
 
-    pub async fn run_out(&self, host: &Host, mut left: Duration, sharing: &Sharing) {
+    pub async fn run_out(&self, host: &Host, mut left: Duration, unanswered_since: impl Fn() -> Option<Instant>) {
         while !left.is_zero() {
             let step = left.min(STEP);
             host.sleep(step).await;
-            let waits = [*self.fetching.0.lock(), *self.storing.0.lock(), sharing.unanswered_since()];
+            let waits = [*self.fetching.0.lock(), *self.storing.0.lock(), unanswered_since()];
             match waits.into_iter().flatten().min().map(|since| since.elapsed()) {
                 Some(waited) if waited >= step => {}
                 _ => left -= step,

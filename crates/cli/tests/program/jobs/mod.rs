@@ -5,6 +5,7 @@ mod answers;
 mod courier;
 mod crashes;
 mod cut_links;
+mod data;
 mod doomed;
 mod endings;
 mod inputs;
