@@ -247,6 +247,13 @@ fn describe(job: &JobStatus) -> String {
     let notes = [
         ("waits for", job.queued_for.clone().or(job.waiting_for.clone())),
         ("warning", job.warning.clone()),
+        ("peak memory", (job.peak_memory_bytes > 0).then(|| units::size(job.peak_memory_bytes))),
+        (
+            "conflicts",
+            (job.conflicts > 0)
+                .then(|| format!("{}, and at most {} in one task", job.conflicts, job.conflicts_of_worst_task)),
+        ),
+        ("last conflict", job.last_conflict.clone()),
         ("resumable until", job.kept_until_ms.map(units::date)),
         ("error", job.error.clone()),
     ];

@@ -90,9 +90,9 @@ impl Active {
     }
 
     /// Returns once another scheduler has the lease.
-    pub async fn serve_term(self: &Arc<Self>, history: Duration) {
+    pub async fn serve_term(self: &Arc<Self>, lease_client: &Client, history: Duration) {
         tokio::select! {
-            () = self.hold_lease() => {}
+            () = self.hold_lease(lease_client) => {}
             () = self.tick() => {}
             () = self.save_timelines() => {}
             () = self.prune_history(history) => {}
@@ -134,11 +134,11 @@ impl Active {
         self.host.now() - self.contact.lock().lease_seen < OUT_OF_TOUCH_MIN
     }
 
-    async fn hold_lease(&self) {
+    async fn hold_lease(&self, client: &Client) {
         loop {
             waypoint("checking-lease").await;
             let asked = self.host.now();
-            match lease::check(&self.ledger.client, self.ledger.term).await {
+            match lease::check(client, self.ledger.term).await {
                 Ok(true) => {
                     let (mut contact, now) = (self.contact.lock(), self.host.now());
                     if now - contact.lease_seen >= OUT_OF_TOUCH_MIN {

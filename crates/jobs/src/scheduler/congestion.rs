@@ -21,26 +21,31 @@ pub(super) struct Congestion {
     open_max: f32,
     commits_this_tick: u32,
     commits_per_tick: f32,
-    congested: bool,
+    /// As counted at the last tick, and estimated since.
+    committing: usize,
 }
 
 impl Default for Congestion {
     fn default() -> Self {
-        Self { open_max: f32::INFINITY, commits_this_tick: 0, commits_per_tick: 0.0, congested: false }
+        Self { open_max: f32::INFINITY, commits_this_tick: 0, commits_per_tick: 0.0, committing: 0 }
     }
 }
 
 impl Congestion {
+    pub fn note_committing(&mut self) {
+        self.committing += 1;
+    }
+
     pub fn note_commit(&mut self) {
+        self.committing = self.committing.saturating_sub(1);
         self.commits_this_tick += 1;
     }
 
     pub fn tick(&mut self, committing: usize, open_per_worker: f32) {
         let commits = std::mem::take(&mut self.commits_this_tick) as f32;
         self.commits_per_tick = self.commits_per_tick * RATE_DECAY + commits * (1.0 - RATE_DECAY);
-        let places = self.commits_per_tick * COMMIT_WAIT_MAX.div_duration_f32(TICK);
-        self.congested = committing > COMMITTING_MIN.max(places as usize);
-        self.open_max = match self.congested {
+        self.committing = committing;
+        self.open_max = match self.is_congested() {
             true => (self.open_max.min(open_per_worker) * SHRINKING).max(1.0),
             false => self.open_max * GROWTH,
         };
@@ -52,6 +57,15 @@ impl Congestion {
     }
 
     pub fn is_congested(&self) -> bool {
-        self.congested
+        self.committing > self.places()
+    }
+
+    /// Whether nothing is to start at all. When thousands of tasks end together, the next tick would come too late.
+    pub fn is_jammed(&self) -> bool {
+        self.committing > 2 * self.places()
+    }
+
+    fn places(&self) -> usize {
+        COMMITTING_MIN.max((self.commits_per_tick * COMMIT_WAIT_MAX.div_duration_f32(TICK)) as usize)
     }
 }

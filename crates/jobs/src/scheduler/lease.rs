@@ -14,24 +14,41 @@ use pactfs_host::{Host, Network};
 use pactfs_net::{CallError, Channel};
 use pactfs_types::op::{Detail, Op, Removal};
 use pactfs_types::{Error, ErrorKind, NodeName, Result, Role, wire};
+use parking_lot::Mutex;
 
 use super::SchedulerConfig;
 use crate::job::{self, Term};
-use crate::protocol::{Request, SILENCE_MAX, Scheduling};
+use crate::protocol::{HOLD_TIME, Request, SILENCE_MAX, Scheduling};
 
 /// How often the holder looks at its lease.
 pub(super) const CHECK_GAP: Duration = Duration::from_millis(100);
-const CHALLENGE_TIME_MIN: Duration = Duration::from_millis(600);
-const CHALLENGE_TIME_MAX: Duration = Duration::from_secs(10);
-/// To answer a challenge the holder may have to finish one look, make another, and commit. On a slow filesystem each
-/// takes about as long as it took to make the challenge.
-const CHALLENGE_CALLS: u32 = 4;
+/// To answer a challenge the holder may have to finish one look, make another, and commit. It has as long as the
+/// challenger takes for this many commits of its own, so a filesystem that is slow for both accuses neither.
+const COMMITS_FOR_SILENT_HOLDER: u32 = 24;
+/// A holder that says that it is out of touch is alive, and its client may only be backing off after a stall.
+const COMMITS_FOR_LIVING_HOLDER: u32 = 80;
+const COMMIT_GAP: Duration = Duration::from_millis(25);
+/// A holder may be silent for this many times longer than it has lately been late, up to a limit.
+const LATENESS_MARGIN: u32 = 4;
+const LATENESS_MAX: Duration = Duration::from_secs(2);
+/// For each answer. It is halved in about ten seconds.
+const LATENESS_DECAY: f32 = 0.98;
+
+/// How a holder has stopped answering as the active scheduler.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Absence {
+    Dead,
+    Silent,
+    OutOfTouch,
+}
 
 pub(super) struct Candidate<'a> {
     pub host: &'a Host,
     pub network: &'a Arc<dyn Network>,
     pub client: &'a Client,
     pub config: &'a SchedulerConfig,
+    /// The most by which the holder has lately been late, and yet answered.
+    pub lateness: Mutex<Duration>,
 }
 
 impl Candidate<'_> {
@@ -49,8 +66,9 @@ impl Candidate<'_> {
     async fn try_to_acquire(&self) -> Result<Term> {
         let Some((term, holder)) = self.holder().await? else { return self.found().await };
         let (next, mut takeover) = (Term(term.0 + 1), Vec::new());
-        if holder != self.config.name && !self.watch_die(holder).await {
-            self.challenge(term, holder).await?;
+        let absence = if holder == self.config.name { Absence::Dead } else { self.watch(holder).await };
+        if absence != Absence::Dead {
+            self.challenge(term, holder, absence).await?;
             takeover.push(Op::Remove { path: job::challenge(term), what: Removal::EmptyFolder });
         }
         takeover.push(Op::Rename { from: job::lease(term), to: job::lease(next), replace: false });
@@ -59,21 +77,43 @@ impl Candidate<'_> {
     }
 
     /// Returns once the holder has had time to answer, or fails as soon as it is seen to be at work.
-    async fn challenge(&self, term: Term, holder: NodeName) -> Result<()> {
-        let began = self.host.now();
-        self.client.mkdir(&job::challenge(term)).await.or_else(|error| ignore(ErrorKind::Exists, error))?;
-        let time = ((self.host.now() - began) * CHALLENGE_CALLS).clamp(CHALLENGE_TIME_MIN, CHALLENGE_TIME_MAX);
-        tracing::info!(%holder, ?time, "challenging a scheduler that does not answer");
+    async fn challenge(&self, term: Term, holder: NodeName, absence: Absence) -> Result<()> {
+        let challenge = job::challenge(term);
+        self.client.mkdir(&challenge).await.or_else(|error| ignore(ErrorKind::Exists, error))?;
+        tracing::info!(%holder, ?absence, "challenging a scheduler that does not answer");
         let answers = async {
             let Some(channel) = self.channel_to(holder) else { return std::future::pending().await };
-            while !matches!(channel.call(&Request::Watch, time).await, Ok(Ok(_))) {
+            while !matches!(channel.call(&Request::Watch, self.patience()).await, Ok(Ok(_))) {
                 self.host.sleep(CHECK_GAP).await;
             }
         };
-        match self.host.timeout(time, answers).await {
-            Ok(()) => Err(Error::unavailable(format!("{holder} is at work after all"))),
-            Err(_) => Ok(()),
+        let outwait = async {
+            let commits =
+                if absence == Absence::Silent { COMMITS_FOR_SILENT_HOLDER } else { COMMITS_FOR_LIVING_HOLDER };
+            for _ in 0..commits {
+                self.host.sleep(COMMIT_GAP).await;
+                // The look fails once the holder has removed the challenge. Nobody reads the note.
+                let look = Op::Stat { path: challenge.clone(), follow: false };
+                let note = Op::WriteNote { path: job::leases(), note: wire::encode(&self.host.random()) };
+                self.client.run(vec![look, note]).await?;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            biased;
+            () = answers => Err(Error::unavailable(format!("{holder} is at work after all"))),
+            outwaited = outwait => outwaited,
         }
+    }
+
+    fn patience(&self) -> Duration {
+        SILENCE_MAX + *self.lateness.lock() * LATENESS_MARGIN
+    }
+
+    /// The holder has answered after this long.
+    fn note_lateness(&self, waited: Duration) {
+        let mut lateness = self.lateness.lock();
+        *lateness = lateness.mul_f32(LATENESS_DECAY).max(waited.saturating_sub(HOLD_TIME)).min(LATENESS_MAX);
     }
 
     fn channel_to(&self, scheduler: NodeName) -> Option<Channel<Scheduling>> {
@@ -107,14 +147,16 @@ impl Candidate<'_> {
         self.client.run(step).await.map(|_| term)
     }
 
-    /// Returns when the holder stops answering as the active scheduler: true if we saw its process end.
-    async fn watch_die(&self, holder: NodeName) -> bool {
-        let Some(channel) = self.channel_to(holder) else { return false };
+    /// Returns when the holder stops answering as the active scheduler.
+    async fn watch(&self, holder: NodeName) -> Absence {
+        let Some(channel) = self.channel_to(holder) else { return Absence::Silent };
         loop {
-            match channel.call(&Request::Watch, SILENCE_MAX).await {
-                Ok(Ok(_)) => {}
-                Err(CallError::Closed) => return true,
-                _ => return false,
+            let asked = self.host.now();
+            match channel.call(&Request::Watch, self.patience()).await {
+                Ok(Ok(_)) => self.note_lateness(self.host.now() - asked),
+                Ok(Err(_)) => return Absence::OutOfTouch,
+                Err(CallError::Closed) => return Absence::Dead,
+                Err(_) => return Absence::Silent,
             }
         }
     }

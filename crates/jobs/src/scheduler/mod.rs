@@ -97,14 +97,16 @@ impl Scheduler {
             }
         });
         let scheduling = host.clone().spawn(async move {
-            let client = Client::new(host.clone(), network.clone(), &config.roster, Options::from_env());
+            // The lease has a client of its own, so that a look at it never waits behind the scheduler's other requests.
+            let [client, lease_client] =
+                [(); 2].map(|()| Client::new(host.clone(), network.clone(), &config.roster, Options::from_env()));
             loop {
-                let term =
-                    Candidate { host: &host, network: &network, client: &client, config: &config }.acquire().await;
-                match Active::begin(&host, &client, &config, term).await {
+                let (host, network, config, lateness) = (&host, &network, &config, Mutex::default());
+                let term = Candidate { host, network, client: &lease_client, config, lateness }.acquire().await;
+                match Active::begin(host, &client, config, term).await {
                     Ok((active, _term_guard)) => {
                         *current.lock() = Some(active.clone());
-                        active.serve_term(config.history).await;
+                        active.serve_term(&lease_client, config.history).await;
                         *current.lock() = None;
                         tracing::warn!(term = term.0, "deposed; standing by");
                     }

@@ -17,3 +17,4 @@ mod processes;
 mod resuming;
 mod rig;
 mod rights;
+mod scheduling;

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use pactfs_types::NodeName;
+use rustc_hash::FxHashSet;
 
 use super::{Board, TICK};
 
 use crate::Resources;
 use crate::job::TaskId;
-use crate::scheduler::progress::{JobProgress, Next, Task};
+use crate::scheduler::progress::{JobProgress, Next, Phase, Task};
 use crate::scheduler::setbacks::WORKERS_RISKED_MAX;
 
 /// A task that may kill workers fails if none of those that it is confined to has come back in this time.
@@ -70,6 +71,15 @@ impl Board {
                 let most = able.map(|worker| worker.capacity.memory_bytes).max().unwrap_or_default();
                 asked.max(Resources { cores: 1, memory_bytes: wanted.min(most) })
             }
+        }
+    }
+
+    /// Has each job's status say so if no worker could run its tasks.
+    pub(super) fn mind_missing_workers(&mut self) {
+        let sizes = FxHashSet::from_iter(self.fleet.workers.values().map(|worker| worker.capacity));
+        for job in self.jobs.values_mut() {
+            let needs = if let Phase::Running(stage) = job.phase { Some(job.job.spec.needs(stage)) } else { None };
+            job.lacks_worker = needs.filter(|&needs| !sizes.iter().any(|size| size.holds(needs)));
         }
     }
 

@@ -121,6 +121,7 @@ impl Board {
         self.congestion.tick(committing, self.live.len() as f32 / self.fleet.workers.len().max(1) as f32);
         self.mind_silent_workers();
         self.mind_confined_tasks();
+        self.mind_missing_workers();
 
         self.lift_all_reservations();
         self.shares.set_total(self.fleet.total());

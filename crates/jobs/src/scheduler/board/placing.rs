@@ -36,6 +36,9 @@ impl Board {
     pub(super) fn fill_room(&mut self) {
         let mut declined = Vec::new();
         self.update_indexes();
+        if self.congestion.is_jammed() {
+            return;
+        }
         while self.vacancies.any_unoffered() || (self.reconsider && self.vacancies.count() > 0) {
             let known = declined.len();
             let chosen = self.choose(&mut declined);

@@ -114,7 +114,7 @@ impl Board {
 
     fn suspect(&mut self, name: NodeName) {
         let worker = self.worker(name);
-        tracing::info!(worker = %name, attempts = worker.attempts.len(), "suspecting a worker");
+        tracing::info!(worker = %name, attempts = worker.attempts.len(), "suspecting a silent worker or disk");
         worker.suspicion = Some(Vec::new());
         for id in worker.attempts.clone() {
             let Attempt { job, task, .. } = self.live[&id].attempt;

@@ -52,7 +52,8 @@ impl Board {
     fn start_in_spare_slot(&mut self, id: JobId, next: Next, hosts: &mut Vec<NodeName>) -> Option<()> {
         let job = &self.jobs[&id];
         let has_enough = self.shares.user(&job.job.user.name).in_spare_slots >= PER_USER_MAX;
-        if hosts.is_empty() || has_enough || matches!(self.bid(id), Some(Bid::Start { .. })) {
+        let has_ordinary_slot = || !self.congestion.is_jammed() && matches!(self.bid(id), Some(Bid::Start { .. }));
+        if hosts.is_empty() || has_enough || has_ordinary_slot() {
             return None;
         }
         let eligibility = self.eligibility(job, next);

@@ -49,7 +49,9 @@ impl Board {
             }
             Progress::Committing => {
                 live.asleep_since = None;
-                live.crowds_coordinator |= now - live.since < SHORT_TASK_MAX;
+                if now - live.since < SHORT_TASK_MAX && !std::mem::replace(&mut live.crowds_coordinator, true) {
+                    self.congestion.note_committing();
+                }
                 self.note_exit(id);
             }
             Progress::Returned => {

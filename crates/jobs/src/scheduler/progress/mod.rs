@@ -35,7 +35,7 @@ use super::whereabouts::Whereabouts;
 use crate::job::{AttemptId, DataRead, Job, TaskId, Win};
 use crate::protocol::Input;
 use crate::shuffle::Routes;
-use crate::{AttemptOutcome, AttemptReport, Counters, Interruption, JobStatus, Stage};
+use crate::{AttemptOutcome, AttemptReport, Counters, Interruption, JobStatus, Resources, Stage};
 pub(super) use queue::Next;
 use queue::Queue;
 
@@ -64,6 +64,8 @@ pub(super) struct JobProgress {
     pub inherited: bool,
     /// Whether it waits to be planned, for want of room in the budget of tasks.
     pub lacks_room: bool,
+    /// What its waiting tasks need, if no worker has that much.
+    pub lacks_worker: Option<Resources>,
     pub has_read_data: bool,
     /// Whether any task has [left files](Win::left_files).
     pub has_left_files: bool,
@@ -127,6 +129,7 @@ impl JobProgress {
             phase: Phase::Planning,
             inherited,
             lacks_room: false,
+            lacks_worker: None,
             has_read_data: false,
             has_left_files: false,
             log_feed: LogFeed::default(),

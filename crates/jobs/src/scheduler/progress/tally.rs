@@ -131,7 +131,8 @@ impl JobProgress {
 
     fn queued_for(&self) -> Option<String> {
         match &Vec::from_iter(self.job.awaited.iter().map(|awaited| &awaited.name[..]))[..] {
-            [] => self.lacks_room.then(|| "other jobs to end, since the scheduler holds too many tasks".to_owned()),
+            [] if self.lacks_room => Some("other jobs to end, since the scheduler holds too many tasks".to_owned()),
+            [] => self.lacks_worker.map(|needs| format!("a worker with {needs}")),
             names => Some(format!("{} to publish", names.join(", "))),
         }
     }

@@ -5,6 +5,7 @@ mod lost_runs;
 mod packing;
 mod retries;
 mod silence;
+mod slowness;
 
 use std::sync::Arc;
 use std::time::Duration;

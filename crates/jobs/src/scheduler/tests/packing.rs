@@ -72,6 +72,7 @@ fn a_job_that_no_worker_can_hold_delays_nobody() {
     script.submit_needing(1, "bob", 100, "");
     script.enrol("w0", 4, vec![]);
     assert_eq!(count_by_job(&script.pass(2000, true)), [0, 4]);
+    assert_eq!(script.board.jobs[&JOB].status().queued_for.unwrap(), "a worker with 64 cores");
     script.enrol("w1", 64, vec![]);
     assert_eq!(count_by_job(&script.poll()), [1, 0]);
 }
