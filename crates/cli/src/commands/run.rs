@@ -199,13 +199,13 @@ impl Running {
     }
 
     async fn wait_for_descendants(&mut self) -> Result<()> {
-        // `ps` shows this name, and so a task's warden can tell `job status`.
-        _ = rustix::thread::set_name(WAITING_NAME);
         let mut silent_since = Some(Instant::now());
         loop {
             if let Some(finished) = self.descendants.try_finish() {
                 return finished.map_err(|why| anyhow!("the command {why}"));
             }
+            // `ps` shows this name, and so a task's warden can tell `job status`.
+            _ = rustix::thread::set_name(WAITING_NAME);
             if silent_since.take_if(|since| since.elapsed() > SILENT_WAIT_MAX).is_some() {
                 output::note(format!("pactfs: the command has exited; waiting for {}", self.descendants.awaited()));
             }

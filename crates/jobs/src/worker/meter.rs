@@ -45,7 +45,8 @@ pub(super) struct Meter<'a> {
     folder: PathBuf,
     cgroup: Option<&'a Cgroup>,
     oom_kills: OomKills,
-    next_scratch_look: Instant,
+    peak_looks: Throttle,
+    scratch_looks: Throttle,
     /// These two are of the living processes, and of those that they have waited for.
     pub cpu: Duration,
     pub moved_bytes: u64,
@@ -62,7 +63,8 @@ impl<'a> Meter<'a> {
             folder: folder.to_owned(),
             cgroup,
             oom_kills: OomKills::default(),
-            next_scratch_look: Instant::now(),
+            peak_looks: Throttle::default(),
+            scratch_looks: Throttle::default(),
             cpu: Duration::ZERO,
             moved_bytes: 0,
             is_runnable: true,
@@ -73,7 +75,7 @@ impl<'a> Meter<'a> {
 
     /// Takes one sample. The memory of a `wrapper` is not the command's.
     pub fn look(&mut self, list: impl FnOnce() -> Vec<Pid>, wrapper: Option<Pid>) -> Result<(), Excess> {
-        let began = own_cpu();
+        let (began, peak_cpu_before) = (own_cpu(), self.peak_looks.cpu);
         let mut processes = list();
         let stats: Vec<_> = processes.iter().copied().filter_map(procfs::stat).collect();
         self.cpu = stats.iter().map(|stat| stat.cpu).sum();
@@ -82,18 +84,16 @@ impl<'a> Meter<'a> {
         self.check_processes(stats.iter().map(|stat| stat.threads).sum())?;
         processes.retain(|&pid| Some(pid) != wrapper);
         self.check_memory(&processes)?;
-        self.rest = (own_cpu() - began) * REST_FACTOR;
-        if Instant::now() >= self.next_scratch_look {
-            let began = Instant::now();
-            self.check_scratch(&processes)?;
-            self.next_scratch_look = Instant::now() + began.elapsed() * REST_FACTOR;
-        }
-        Ok(())
+        self.rest = (own_cpu() - began).saturating_sub(self.peak_looks.cpu - peak_cpu_before) * REST_FACTOR;
+        let (folder, limit) = (&self.folder, self.limits.scratch_bytes);
+        self.scratch_looks.if_rested(|| check_scratch(folder, limit, &processes)).unwrap_or(Ok(()))
     }
 
     /// For when no process is left.
     pub fn last_look(&mut self) -> Result<(), Excess> {
-        self.check_processes(0).and_then(|()| self.check_memory(&[])).and_then(|()| self.check_scratch(&[]))
+        self.check_processes(0)?;
+        self.check_memory(&[])?;
+        check_scratch(&self.folder, self.limits.scratch_bytes, &[])
     }
 
     fn check_processes(&self, threads: u32) -> Result<(), Excess> {
@@ -107,16 +107,18 @@ impl<'a> Meter<'a> {
 
     fn check_memory(&mut self, processes: &[Pid]) -> Result<(), Excess> {
         let sizes: Vec<(Pid, u64)> = processes.iter().map(|&pid| (pid, procfs::memory_bytes(pid))).collect();
-        let (limit, mut bytes) = (self.limits.memory_bytes.unwrap_or(u64::MAX), sizes.iter().map(|it| it.1).sum());
-        let largest = sizes.iter().map(|it| it.1).max().unwrap_or(0);
+        let (limit, bound) = (self.limits.memory_bytes.unwrap_or(u64::MAX), sizes.iter().map(|it| it.1).sum::<u64>());
         // A forked child shares its parent's pages, so the cheap sum is only a bound. Mostly that is enough.
-        if bytes > limit.min(largest + largest / 16).max(self.peak_memory_bytes) {
+        let mut bytes = sizes.iter().map(|it| it.1).max().unwrap_or(0);
+        if bound > limit {
             bytes = proportional_sum(processes);
             if bytes > limit {
-                // Between vfork and exec a child seems to have all of its parent's memory.
+                // Processes that fork or exit between our reads can have a page counted twice.
                 std::thread::sleep(Duration::from_millis(20));
                 bytes = bytes.min(proportional_sum(processes));
             }
+        } else if bound - bound / 16 > bytes.max(self.peak_memory_bytes) {
+            bytes = self.peak_looks.if_rested(|| proportional_sum(processes)).unwrap_or(bytes);
         }
         self.peak_memory_bytes = self.peak_memory_bytes.max(bytes);
         if bytes > limit {
@@ -136,26 +138,44 @@ impl<'a> Meter<'a> {
         }
         Ok(())
     }
+}
 
-    fn check_scratch(&self, processes: &[Pid]) -> Result<(), Excess> {
-        let limit = self.limits.scratch_bytes;
-        let disk = rustix::fs::statvfs(&self.folder);
-        if disk.is_ok_and(|disk| disk.f_blocks.saturating_sub(disk.f_bfree) * disk.f_frsize <= limit) {
-            return Ok(());
+fn check_scratch(folder: &Path, limit: u64, processes: &[Pid]) -> Result<(), Excess> {
+    let disk = rustix::fs::statvfs(folder);
+    if disk.is_ok_and(|disk| disk.f_blocks.saturating_sub(disk.f_bfree) * disk.f_frsize <= limit) {
+        return Ok(());
+    }
+    // Many programs remove a temporary file as soon as they have opened it.
+    let open = processes.iter().flat_map(|&pid| procfs::files_open_for_writing(pid));
+    let open = open.filter(|file| file.name.starts_with(folder)).flat_map(|file| fs::metadata(file.link));
+    let removed = BTreeMap::from_iter(open.filter(|file| file.nlink() == 0).map(|file| (file.ino(), file.blocks())));
+    match trees::disk_bytes(folder) + 512 * removed.values().sum::<u64>() {
+        bytes if bytes > limit => Err(Excess::Other(format!(
+            "kept {} in its working folder, and its worker's --task-scratch is {}",
+            mib(bytes),
+            mib(limit)
+        ))),
+        _ => Ok(()),
+    }
+}
+
+/// For a costly kind of measurement, which must not delay the others.
+#[derive(Default)]
+struct Throttle {
+    rests_until: Option<Instant>,
+    /// Spent on them all.
+    cpu: Duration,
+}
+
+impl Throttle {
+    fn if_rested<T>(&mut self, measure: impl FnOnce() -> T) -> Option<T> {
+        if self.rests_until.is_some_and(|until| Instant::now() < until) {
+            return None;
         }
-        // Many programs remove a temporary file as soon as they have opened it.
-        let open = processes.iter().flat_map(|&pid| procfs::files_open_for_writing(pid));
-        let open = open.filter(|file| file.name.starts_with(&self.folder)).flat_map(|file| fs::metadata(file.link));
-        let removed =
-            BTreeMap::from_iter(open.filter(|file| file.nlink() == 0).map(|file| (file.ino(), file.blocks())));
-        match trees::disk_bytes(&self.folder) + 512 * removed.values().sum::<u64>() {
-            bytes if bytes > limit => Err(Excess::Other(format!(
-                "kept {} in its working folder, and its worker's --task-scratch is {}",
-                mib(bytes),
-                mib(limit)
-            ))),
-            _ => Ok(()),
-        }
+        let began = own_cpu();
+        let (measured, took) = (measure(), own_cpu() - began);
+        (self.rests_until, self.cpu) = (Some(Instant::now() + took * REST_FACTOR), self.cpu + took);
+        Some(measured)
     }
 }
 
@@ -186,7 +206,8 @@ fn machine_oom_kills() -> Option<u64> {
 }
 
 fn proportional_sum(processes: &[Pid]) -> u64 {
-    processes.iter().copied().map(procfs::proportional_memory_bytes).sum()
+    let owners = processes.iter().copied().filter(|&pid| !procfs::has_its_parents_memory(pid));
+    owners.map(procfs::proportional_memory_bytes).sum()
 }
 
 fn own_cpu() -> Duration {

@@ -57,6 +57,15 @@ pub(super) fn proportional_memory_bytes(pid: Pid) -> u64 {
     sum_of_sizes(&read(pid, "smaps_rollup"), ["Pss_Anon", "Pss_Shmem", "SwapPss"]).unwrap_or_else(|| memory_bytes(pid))
 }
 
+/// As between vfork and exec, when all that it seems to have is its parent's. Not every kernel can tell.
+pub(super) fn has_its_parents_memory(pid: Pid) -> bool {
+    /// From `linux/kcmp.h`.
+    const KCMP_VM: libc::c_int = 1;
+    // SAFETY: this kind of comparison takes only integers.
+    stat(pid)
+        .is_some_and(|stat| unsafe { libc::syscall(libc::SYS_kcmp, pid.as_raw_pid(), stat.parent, KCMP_VM, 0, 0) } == 0)
+}
+
 fn sum_of_sizes(text: &str, names: [&str; 3]) -> Option<u64> {
     let kib = |name| {
         let size = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'))?;
