@@ -21,7 +21,7 @@ use pactfs_types::coordinator::Watch;
 use pactfs_types::op::{IfExists, Op, WriteAt};
 use pactfs_types::{ErrorKind, FsPath, TaskLabel, Writer};
 use parking_lot::Mutex;
-use tokio::sync::SemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, SemaphorePermit};
 
 use super::launch::{Launch, withhold};
 use super::meter::{Excess, Limits};
@@ -52,6 +52,8 @@ pub(super) struct Attempt {
     usage: Mutex<Usage>,
     stderr: Arc<StderrTail>,
     timeout: Timeout,
+    /// From before it gives up its slot, if it has `outputs`.
+    upload_permit: Mutex<Option<OwnedSemaphorePermit>>,
 }
 
 /// What an attempt's commands run in.
@@ -104,6 +106,7 @@ impl Attempt {
             started: Mutex::new(None),
             usage: Mutex::default(),
             timeout: Timeout::default(),
+            upload_permit: Mutex::default(),
         }
     }
 
@@ -246,6 +249,10 @@ impl Attempt {
             ran = data::watch(setting.data, self.run_commands(&setting, feed)) => ran,
             timeout = self.time_out(&setting) => Err(timeout),
         };
+        if ran.is_ok() && !self.job.job.spec.outputs(self.assignment.attempt.task.stage).is_empty() {
+            let permit = self.shop.uploads.clone().acquire_owned().await;
+            *self.upload_permit.lock() = permit.ok();
+        }
         drop(slot);
         let (used_txn, ((input_bytes, printed), data_read)) = (sharing.close(), ran?);
         self.report(Progress::Committing);

@@ -144,6 +144,8 @@ pub struct Worker {
 struct Shop {
     host: Host,
     slots: Semaphore,
+    /// For attempts that store their `outputs`. Tasks that outrun the network would otherwise fill the scratch disk.
+    uploads: Arc<Semaphore>,
     sort_bytes: usize,
     commands: Commands,
     premises: Premises,
@@ -188,6 +190,7 @@ impl Worker {
         let shop = Arc::new(Shop {
             host: host.clone(),
             slots: Semaphore::new(config.slots as usize),
+            uploads: Arc::new(Semaphore::new(config.slots as usize)),
             sort_bytes: config.sort_bytes,
             commands,
             premises: Premises::open(&host, &config)?,

@@ -17,14 +17,15 @@ use pactfs_client::{Files, Staged, Stager, Transaction};
 use pactfs_host::Host;
 use pactfs_types::op::{Answer, AttributeChange, IfExists, Kind, Op, Stat, WriteAt};
 use pactfs_types::{ErrorKind, FsPath};
+use tokio::sync::Mutex;
 
 use super::meter::mib;
 use super::setback::{Fallible, Setback};
 use super::working_folder::{Entries, Entry, WorkingFolder, permissions};
 use crate::job::JobId;
+use crate::waypoint::waypoint;
 
-/// A file's blocks also upload side by side. Each file in progress may hold one block in memory.
-const FILES_AT_ONCE: usize = 4;
+const FILES_AT_ONCE: usize = 8;
 const CHUNK_BYTES: u64 = 4 << 20;
 const ENTRIES_PER_REQUEST: usize = 512;
 
@@ -70,14 +71,22 @@ impl<'a> Outputs<'a> {
             let why = format!("left {} of outputs, and its worker's --task-scratch is {}", mib(bytes), mib(bytes_max));
             return Err(Setback::Failed(why));
         }
-        let (folder, mut placed) = (Arc::new(folder), Vec::new());
+        waypoint("storing-outputs").await;
+        let (large_files, folder, mut placed) = (&Mutex::new(()), Arc::new(folder), Vec::new());
         for (name, entry) in entries {
             let path = self.job.out().join(&name)?;
             self.paths.push((path.clone(), matches!(entry, Entry::Folder { .. })));
             placed.push((name, path, entry));
         }
-        let stored =
-            stream::iter(placed).map(|(name, path, entry)| store_entry(host, txn, folder.clone(), name, path, entry));
+        let stored = stream::iter(placed).map(|(name, path, entry)| {
+            let folder = folder.clone();
+            async move {
+                // A large file holds a whole block in memory, and its own blocks already upload side by side.
+                let is_large = matches!(entry, Entry::File { bytes } if bytes > CHUNK_BYTES);
+                let _turn = if is_large { Some(large_files.lock().await) } else { None };
+                store_entry(host, txn, folder, name, path, entry).await
+            }
+        });
         let ops: Vec<Vec<Op>> = stored.buffered(FILES_AT_ONCE).try_collect().await?;
         for some in ops.chunks(ENTRIES_PER_REQUEST) {
             txn.run(some.concat()).await?;

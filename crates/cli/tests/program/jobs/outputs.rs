@@ -1,6 +1,6 @@
 //! `outputs` and `env`.
 
-use super::rig::Rig;
+use super::rig::{Rig, succeeded};
 use crate::support::can_mount;
 
 /// One task for each sample. None ends before all have begun, so all of them commit at about the same time.
@@ -84,6 +84,19 @@ fn outputs_that_cannot_be_collected_fail_the_attempt() {
             &[says],
         );
     }
+}
+
+#[test]
+fn tasks_that_outrun_their_uploads_are_held_back() {
+    let rig = rig_with_samples(Rig::new(1, 1));
+    let stages = "format = 'each-line'\nduplicates = false\nmap = { outputs = ['*'], command = 'tee $PACTFS_LINE >> $LOCAL/ran' }";
+    rig.arm("storing-outputs");
+    let submitter = rig.spawn(&format!("pactfs job run {}", rig.spec("quick", "/samples", stages)));
+    rig.reach("storing-outputs");
+    let ran = rig.sh("sleep 0.5; wc -l < local/ran");
+    rig.release("storing-outputs");
+    succeeded(submitter);
+    assert!(matches!(ran.trim(), "1" | "2"), "{ran} tasks ran");
 }
 
 #[test]
