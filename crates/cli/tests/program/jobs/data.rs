@@ -8,7 +8,7 @@ use pactfs_types::Role;
 use super::rig::{Rig, WAYPOINT, succeeded};
 use crate::support::{eventually, random_bytes};
 
-fn can_mount() -> bool {
+pub fn can_mount() -> bool {
     let device = std::fs::File::options().read(true).write(true).open("/dev/fuse");
     device.inspect_err(|error| _ = writeln!(std::io::stderr(), "SKIPPED a test of `data`: /dev/fuse: {error}")).is_ok()
 }

@@ -195,3 +195,57 @@ fn work_is_kept_for_its_own_time_however_short_the_history() {
     rig.put("/week/1", "b\n");
     rig.sh("pactfs job resume week");
 }
+
+#[test]
+fn a_task_that_has_failed_for_good_stays_so_across_a_takeover() {
+    let rig = Rig::new(1, 2);
+    rig.put("/in", "bad\nslow\n");
+    let command = format!("{WAYPOINT}; echo $PACTFS_TASK >> $LOCAL/job.runs; grep -v bad && waypoint running");
+    let spec = rig.spec("job", "/in", &format!("{KEEP_GOING}\nformat = 'each-line'\nmap.command = '''{command}'''"));
+    rig.arm("running");
+    rig.sh(&format!("pactfs job submit {spec}"));
+    rig.reach("running");
+    eventually("the bad task had failed", || rig.status("job").counters.failed_attempts == 2);
+    // The round of saving that begins now has both failures, and has ended when the next begins.
+    for _ in 0..2 {
+        rig.arm("saving-timelines");
+        rig.reach("saving-timelines");
+        rig.release("saving-timelines");
+    }
+    rig.kill(&rig.holder_of("scheduler")).unwrap();
+    eventually("the successor had planned it", || rig.status("job").tasks == 2);
+    rig.release("running");
+    check_says(&rig.refused("pactfs job wait job"), &["1 of 2 map tasks failed", "failed 2 times"]);
+    assert_eq!(runs(&rig, "job"), "001");
+}
+
+#[test]
+fn what_finished_tasks_read_through_data_must_be_unchanged_to_resume_or_join() {
+    if !super::data::can_mount() {
+        return;
+    }
+    let rig = Rig::new(1, 2);
+    rig.put("/samples", "a\nb\n");
+    for (path, text) in [("/reads/a", "a\n"), ("/reads/b", "bad\n"), ("/refs/1", "one\n"), ("/refs/2", "two\n")] {
+        rig.put(path, text);
+    }
+    rig.sh("pactfs ln -s 1 /refs/current");
+    let stages = format!(
+        "{KEEP_GOING}\nformat = 'each-line'\n[map]\ndata = true\n\
+         command = 'cd $PACTFS_DATA; cat refs/current; grep -v bad reads/$PACTFS_LINE*'"
+    );
+    let spec = rig.spec("job", "/samples", &stages);
+    rig.refused(&format!("pactfs job run {spec}"));
+    rig.sh("pactfs rm /reads/b; echo b | pactfs put - /reads/b; pactfs cp /refs/2 /reads/unrelated");
+    for (path, other) in [("/reads/a", "cp /refs/2"), ("/refs/1", "cp /refs/2"), ("/refs/current", "ln -s 2")] {
+        rig.sh(&format!("pactfs mv {path} /away; pactfs {other} {path}"));
+        check_says(&rig.refused("pactfs job resume job"), &[path, "through `data`"]);
+        rig.sh(&format!("pactfs mv /away {path}"));
+    }
+    rig.sh("pactfs job resume job");
+    assert_eq!(rig.output("job"), "one\na\none\nb\n");
+
+    check_says(&rig.sh(&format!("pactfs rm /reads/unrelated; pactfs job run {spec}")), &["nothing ran"]);
+    rig.sh("echo A | pactfs write --offset 0 /reads/a");
+    check_says(&rig.refused(&format!("pactfs job run {spec}")), &["/reads/a has changed", "--again"]);
+}

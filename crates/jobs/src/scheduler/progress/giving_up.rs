@@ -14,6 +14,9 @@ impl JobProgress {
             self.phase = Phase::Ending;
             return Some(Chore::Fail(format!("{} {why}", self.describe(task))));
         }
+        if self.is_done(task) {
+            return None;
+        }
         self.stop_waiting(task);
         // Only the first reason is told, and each may be long.
         let is_first = self.given_up.keys().next().is_none_or(|&first| task <= first);
