@@ -9,6 +9,9 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [election](election.md) | How do we go on without a node, if not by a majority vote? |
 | [log-and-catch-up](log-and-catch-up.md) | How does a checked protocol survive real disks and long logs? |
 | [concurrency-control](concurrency-control.md) | How are transactions serializable with no locks? |
+| [fewer-conflicts](fewer-conflicts.md) | How do two `mkdir -p` both commit, and how is a doomed attempt stopped at no cost to commits? |
+| [removing-a-tree](removing-a-tree.md) | How is every folder's permission checked without visiting every folder? |
+| [snapshot-rights](snapshot-rights.md) | How does closing a file close it in old snapshots too? |
 | [database](database.md) | A B-tree or a merge tree? |
 | [disk-waits](disk-waits.md) | What does a commit's fsync wait behind, and how does the store keep up? |
 | [sessions-and-pins](sessions-and-pins.md) | What shows a transaction open, and keeps its snapshot, with no write to begin it? |

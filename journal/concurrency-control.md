@@ -88,4 +88,4 @@ each of three workloads made 105,080 commits, 93,773 conflicts and 7,891 compact
 - An inode is one row, so changing a folder's copies conflicts with those who use a path through it, as a chmod does.
 - Truncating, unlike removing, costs the sequencer time in proportion to the extents that go.
 - By the estimate, one transaction can write about 60,000 small files. One that has made over a million reads cannot write.
-- Removing a tree does not visit it, so only the permissions of its top folder are checked.
+- Removing a tree once checked only its top folder. [That is mended](removing-a-tree.md).

@@ -77,7 +77,7 @@ All by reading, unless a figure is given.
 - **A worker's or scheduler's key is a superuser's**, and a datanode's can read every block. Without `--task-accounts`,
   as on a local cluster, a task can read its worker's key.
 - **A named snapshot keeps the modes that it was made with**, and any user can make one. A later `chmod` does not reach it.
-- **Removing a tree checks only its top folder.**
+- Removing a tree checked only its top folder. [That is mended](removing-a-tree.md).
 - **Someone with no credentials can hold all 2,048 handshakes** of a port for 5 s at a time, and so delay new connections.
 - **Namenodes and arbiters are not fuzzed with well-formed messages from each other**, nor disks with damage that keeps its
   checksum. Their decoders are.

@@ -4,10 +4,10 @@
 //! much as the tree is large. So each folder has a summary that names users who certainly may. Whoever is not among
 //! them looks inside, and again skips each subfolder whose summary names them. See `transaction/removal.rs`.
 //!
-//! The invariant is that a folder's summary names nobody whom a subfolder's leaves out. A summary only ever narrows,
-//! so it is seldom written, but a folder that once held a stranger's is looked inside from then on.
-//! A folder whose subfolders are all like itself has no row at all.
-//! Commits narrow summaries against the newest rows, so keeping them causes no conflicts.
+//! The invariant is that a folder's summary names nobody whom a subfolder's leaves out. A folder whose subfolders are
+//! all like itself has no row at all. A summary only ever narrows, so it is seldom written; the price is that a folder
+//! which once held a stranger's is looked inside from then on. Commits narrow summaries against the newest rows, so
+//! keeping them causes no conflicts.
 
 use pactfs_types::{InodeId, User};
 use serde::{Deserialize, Serialize};

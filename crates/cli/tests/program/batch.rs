@@ -107,3 +107,19 @@ fn a_label_that_keeps_losing_gets_a_turn() {
     });
     assert!(has_won);
 }
+
+#[test]
+fn missing_parents_merge_and_a_conflict_says_what_was_read() {
+    let cluster = Cluster::new();
+    let mut batch = cluster.batch();
+    for (txn, name) in [("a", "one"), ("b", "two"), ("c", "one")] {
+        batch.ok(json!({"op": "begin", "txn": txn}));
+        batch.ok(json!({"op": "mkdir", "txn": txn, "path": "/new/folder", "parents": true}));
+        batch.ok(json!({"op": "create", "txn": txn, "path": format!("/new/folder/{name}")}));
+    }
+    batch.ok(json!({"op": "commit", "txn": "a"}));
+    batch.ok(json!({"op": "commit", "txn": "b"}));
+    let conflict = json!({"path": "/new/folder/one", "read": "absence", "by": {"user": "admin", "task": null}});
+    assert_eq!(batch.call(json!({"op": "commit", "txn": "c"}))["conflict"], conflict);
+    assert_eq!(cluster.sh("pactfs ls /new/folder"), "one\ntwo\n");
+}
