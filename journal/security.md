@@ -67,7 +67,7 @@ All by reading, unless a figure is given.
 
 - **An interactive transaction could starve.** One that read, thought for 0.1 s and then wrote lost 21 times of 21 to four
   writers. Such work has since been given [turns](sessions-and-pins.md#a-turn-for-losers), of two seconds at most. Slower work can still starve.
-- **A worker parses its tasks' commands**, since [the courier](courier.md). A panic there would stop it, and [cannot simply be contained](last-review.md#from-ee60aef-to-ef8a573).
+- **A worker parses its tasks' commands**, since [the courier](courier.md). A panic there would stop it, and [could not simply be contained](last-review.md#from-ee60aef-to-ef8a573). [It now is](ending-a-command.md#a-panic-in-a-couriers-arguments).
 - **No quotas, and no fair share of the coordinator's time.** A user can fill the disks, open any number of connections
   (each may hold a few hundred MiB), send paths through 40 long links, or have thousands of receipts checked in the
   sequencer again and again. One user can take all the snapshots that users share, or plan 1,000 jobs of 2 million

@@ -32,10 +32,6 @@ struct Arguments {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    if cfg!(panic = "abort") {
-        eprintln!("a simulated process stops by unwinding, which this build cannot; use scripts/simulate");
-        return ExitCode::FAILURE;
-    }
     if let Some(filter) = &arguments.log {
         let timer: fn(&mut Writer<'_>) -> fmt::Result = write_whereabouts;
         tracing_subscriber::fmt().with_env_filter(filter).with_timer(timer).with_ansi(false).init();
