@@ -10,11 +10,13 @@
 //!         data-read             what the tasks of a published job read through `data`
 //!         kept/                 what was `active/ID`, while a failed job may be resumed
 //!     active/ID/                note: the `Job`, which only schedulers can read or change
+//!         mapping               if it has reduces: there for as long as maps may commit
+//!         seal                  takes its place: which run counts for each map, and which keys each reduce gets
 //!         work/                 the submitter's, and closed to other users
 //!             bundle            the files that the job ships
 //!             out/              $PACTFS_OUT
-//!             won/map-00017     made by the one attempt at that task that commits; note: its `Win`
-//!                               (the folder is `won-so-far` while the job may yet fall back: see `shuffle`)
+//!             won-0/map-00017   made by the one attempt at that task that commits; note: its `Win`
+//!                               (the number is the job's generation; a map that changed nothing needs none: see `shuffle`)
 //!             by-TXID           if the job has `outputs`: a link whose text is the task that committed that transaction
 //!             published/        made by the transaction that renames `out`
 //!             cancelled/        made by a user who cancels the job with no scheduler
@@ -27,18 +29,17 @@
 use std::fmt;
 
 use bytes::Bytes;
-use pactfs_records::RunIndex;
 use pactfs_types::op::SYSTEM_FOLDER;
 use pactfs_types::{Error, FsPath, InodeId, Position, Result, TxnId, User, check_name, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::Stage;
-use crate::shuffle::{Recipe, Shuffle};
+use crate::shuffle::{Generation, RunId, RunSummary, Shuffle};
 use crate::spec::Spec;
 
-/// Begins the note of a [`Win`]. A job may outlive the program that began it, and an index of another format may well
-/// decode, to other offsets.
-const WIN_FORMAT: &[u8] = b"win 2";
+/// Begins the note of a [`Win`]. A job may outlive the program that began it, and a note of another format may well
+/// decode, to something else.
+const WIN_FORMAT: &[u8] = b"win 3";
 
 /// Names within a job's `work`.
 pub const PUBLISHED: &str = "published";
@@ -79,6 +80,7 @@ pub struct Job {
     pub ships_files: bool,
     pub submitted_ms: u64,
     pub shuffle: Shuffle,
+    pub generation: Generation,
 }
 
 /// Another job of the same user.
@@ -102,11 +104,10 @@ pub struct Win {
     pub input_bytes: u64,
     pub output_bytes: u64,
     /// Of a map whose output goes to reduces.
-    pub run: Option<RunIndex>,
-    /// Of such a map, while its run is not in the filesystem.
-    pub shelved: Option<Recipe>,
-    /// Of a reduce that committed while some runs were not in the filesystem. It changed nothing but its part.
-    pub provisional: bool,
+    pub run: Option<RunSummary>,
+    /// Of a reduce that committed while some runs were not in the filesystem, and changed nothing but its part: the one
+    /// generation in which it counts.
+    pub provisional: Option<Generation>,
     pub data_read: DataRead,
     /// It printed nothing, has no `outputs`, and left files in its working folder, which were thrown away.
     pub left_files: bool,
@@ -139,8 +140,29 @@ impl Win {
         })
     }
 
-    pub fn is_revoked_by_falling_back(&self) -> bool {
-        self.shelved.is_some() || self.provisional
+    /// Whether the task has a "won" record.
+    pub fn is_recorded(&self) -> bool {
+        self.run.as_ref().is_none_or(|run| run.saved)
+    }
+
+    /// Unless it has no run, or an empty one.
+    pub fn run_id(&self, map: u32) -> Option<RunId> {
+        let run = self.run.as_ref().filter(|_| self.output_bytes > 0)?;
+        Some(RunId { map, bytes: self.output_bytes, fingerprint: run.recipe.fingerprint })
+    }
+
+    pub fn saved(self) -> Self {
+        Self { run: self.run.map(|run| RunSummary { saved: true, ..run }), ..self }
+    }
+
+    /// For keeping in memory. What a recorded task read may be a long list, and its record has that.
+    pub fn abridged(&self) -> Self {
+        let data_read = if self.is_recorded() { DataRead::default() } else { self.data_read.clone() };
+        Self { run: self.run.clone(), data_read, ..*self }
+    }
+
+    pub fn without_sample(self) -> Self {
+        Self { run: self.run.map(|run| RunSummary { sample: Default::default(), ..run }), ..self }
     }
 }
 
@@ -168,6 +190,14 @@ pub fn active_jobs() -> FsPath {
 impl JobId {
     pub fn folder(self) -> FsPath {
         path(format_args!("active/{self}"))
+    }
+
+    pub fn mapping(self) -> FsPath {
+        path(format_args!("active/{self}/mapping"))
+    }
+
+    pub fn seal(self) -> FsPath {
+        path(format_args!("active/{self}/seal"))
     }
 
     pub fn work(self) -> FsPath {
@@ -263,6 +293,7 @@ impl Job {
             ships_files: false,
             submitted_ms: 0,
             shuffle,
+            generation: Generation::default(),
         }
     }
 
@@ -271,23 +302,19 @@ impl Job {
     }
 
     pub fn wins(&self) -> FsPath {
-        path(format_args!("active/{}/work/{}", self.id, self.wins_name()))
+        path(format_args!("active/{}/work/{WINS_PREFIX}-{}", self.id, self.generation.0))
     }
 
-    pub fn win(&self, task: TaskId) -> FsPath {
-        path(format_args!("active/{}/work/{}/{}-{:05}", self.id, self.wins_name(), task.stage, task.index))
-    }
-
-    /// Begins with [`WINS_PREFIX`].
-    fn wins_name(&self) -> &'static str {
-        match self.shuffle {
-            Shuffle::Workers => "won-so-far",
-            Shuffle::Filesystem => "won",
-        }
+    pub fn win(&self, TaskId { stage, index }: TaskId) -> FsPath {
+        path(format_args!("active/{}/work/{WINS_PREFIX}-{}/{stage}-{index:05}", self.id, self.generation.0))
     }
 }
 
 impl TaskId {
+    pub fn map(index: u32) -> Self {
+        Self { stage: Stage::Map, index }
+    }
+
     /// The task whose [`Job::win`] has this name.
     pub fn of_win(name: &str) -> Option<Self> {
         let (stage, index) = name.split_once('-')?;
@@ -320,18 +347,11 @@ fn path(below_root: fmt::Arguments) -> FsPath {
 mod tests {
     use super::*;
 
-    /// Offsets were once stored whole. Read as differences, they would send each reduce to another's lines.
+    /// A record of another version may well decode, to something else.
     #[test]
     fn a_win_of_an_older_format_is_refused() {
-        let (section_ends, no_samples) = (vec![100u64, 200, 300], Vec::<u8>::new());
-        let older = wire::encode(&(
-            1000u64,
-            300u64,
-            Some((section_ends, no_samples)),
-            None::<Recipe>,
-            false,
-            DataRead::TooMany,
-        ));
+        let older = wire::encode(&Win { input_bytes: 1000, output_bytes: 300, ..Win::default() });
+        assert!(Win::from_note(&[b"win 2", &older[..]].concat()).is_err());
         assert!(Win::from_note(&older).unwrap_err().message.contains("another version"));
 
         let win: Win = wire::decode(&older).unwrap();

@@ -7,7 +7,8 @@
 //! 2. Publication is one transaction, which renames the output and marks the job published.
 //! 3. Both read the job's folder, which goes when the job ends and never comes back.
 //!
-//! Maps' output mostly stays on the workers, and `shuffle` says why losing it cannot change an answer.
+//! A short map that only prints for reduces commits nothing, and its output stays on its worker. `shuffle` says how it
+//! still counts once, and why losing that output cannot change an answer.
 //!
 //! Everything else here, such as who runs what and when a task is run twice, affects only how long a job takes.
 //! Read `job.rs` first, then `scheduler/ledger.rs` and `worker/attempt.rs`.

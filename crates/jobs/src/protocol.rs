@@ -13,7 +13,7 @@ use pactfs_types::{Error, FsPath, NodeName, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::job::{AttemptId, Job, JobId, TaskId, Term, Win};
-use crate::shuffle::{ReduceInput, Saving, Shuffle, Starved};
+use crate::shuffle::{Generation, Recipe, Routes, RunId, Saving, Starved};
 use crate::spec::Mistake;
 use crate::{AttemptReport, JobStatus, Resources, Rival, SchedulerStatus};
 
@@ -24,8 +24,8 @@ pub const SILENCE_MAX: Duration = Duration::from_millis(1200);
 /// A worker that is silent for this long is given up.
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(30);
 
-/// The maps whose runs a worker has.
-pub type Shelves = Vec<(JobId, Vec<u32>)>;
+/// The runs that a worker has, each with its map and what that reported.
+pub type Shelves = Vec<(JobId, Vec<(u32, Arc<Win>)>)>;
 
 pub struct Scheduling;
 
@@ -68,10 +68,10 @@ pub enum Request {
     Report { enrolment: Enrolment, updates: Vec<Update> },
     /// Answered by `Done`.
     Glimpses { enrolment: Enrolment, glimpses: Vec<Glimpse> },
-    /// For a reduce that cannot get these maps' runs from their holder. Answered by `Saving`.
-    WantSaved { job: JobId, maps: Vec<u32> },
-    /// What came of an [`Order::Save`]: the maps whose runs are saved, or why they are not. Answered by `Done`.
-    Saved { job: JobId, holder: NodeName, saved: Result<Vec<u32>, String> },
+    /// For a reduce that cannot get these maps' runs from their holder, or needs all runs saved. Answered by `Saving`.
+    WantSaved { job: JobId, generation: Generation, maps: Option<Vec<u32>> },
+    /// What came of an [`Order::Save`]: the runs that are saved, or why they are not. Answered by `Done`.
+    Saved { job: JobId, generation: Generation, holder: NodeName, saved: Result<Vec<RunId>, String> },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -154,8 +154,10 @@ pub struct Enrolment {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
-    /// Precedes an enrolment's first `Run` for this job.
+    /// Precedes an enrolment's first `Run` for this job, and comes again if the job falls back.
     Learn(Arc<Job>),
+    /// For the job's reduces that follow.
+    Route(JobId, Arc<Routes>),
     Run(Assignment),
     /// Another attempt has won, or the job has ended.
     Stop(AttemptId),
@@ -166,10 +168,10 @@ pub enum Order {
         job: JobId,
         all: bool,
     },
-    /// Put these maps' runs in the filesystem.
+    /// Put these runs in the filesystem.
     Save {
         job: JobId,
-        maps: Vec<u32>,
+        runs: Vec<RunId>,
     },
 }
 
@@ -178,7 +180,7 @@ pub struct Attempt {
     pub id: AttemptId,
     pub job: JobId,
     /// As it was when the attempt was made. If the job has fallen back since, nothing that the attempt did counts.
-    pub shuffle: Shuffle,
+    pub generation: Generation,
     pub task: TaskId,
     /// `PACTFS_ATTEMPT`.
     pub number: u32,
@@ -196,13 +198,18 @@ pub struct Assignment {
     pub input: Input,
     /// Whether an earlier attempt may have committed unheard, which is worth a look before running the command.
     pub maybe_won: bool,
-    pub recomputation: Option<Recomputation>,
+    pub run: RunPolicy,
 }
 
-/// The map has won, and only its run is wanted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Recomputation {
+/// What a map whose output goes to reduces is to do with its run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunPolicy {
+    /// How many maps the job has, which says how large a sample each reports.
+    pub maps: u32,
+    /// Even if the map changes nothing.
     pub save: bool,
+    /// The job's seal names this run, and the attempt is only to make it again.
+    pub recompute: Option<Recipe>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -218,7 +225,8 @@ pub enum Input {
         path: FsPath,
         line: Bytes,
     },
-    Shuffle(ReduceInput),
+    /// As the last [`Order::Route`] says.
+    Shuffle,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -284,11 +292,11 @@ pub struct Usage {
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub enum Verdict {
-    /// If the run is shelved, this worker holds it.
+    /// Or, of a map that changed nothing, it has shelved its run. This worker answers for a map's run in either case.
     Committed(Win),
-    /// Likewise.
+    /// This worker holds the run, which may differ from the one that was wanted.
     Recomputed(Win),
-    /// A recomputation failed, or printed something else.
+    /// A recomputation failed.
     Mismatched(String),
     /// Of a reduce.
     Starved(Starved),

@@ -71,7 +71,8 @@ impl BareJob {
         );
         let runs: Arc<[Run]> = runs.await?.into_iter().flatten().collect();
         if self.job.reduces > 0 {
-            let partitions = self.partitioning().partitions(runs.iter().map(|(_, index)| index));
+            let sample = |(map, (_, index)): (u32, &Run)| index.sample(map, runs.len() as u32, self.job.reduces as u32);
+            let partitions = self.partitioning().partitions(&Vec::from_iter((0..).zip(&*runs).map(sample)));
             let reduces = partitions.into_iter().enumerate().map(|(task, partition)| {
                 let runs = runs.clone();
                 self.in_slot(move |this| this.reduce(task, &partition, &runs))

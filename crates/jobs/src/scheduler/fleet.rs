@@ -1,7 +1,8 @@
 //! The enrolled workers: how much each can take, and the orders on their way to it.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use pactfs_host::Instant;
 use pactfs_types::NodeName;
@@ -11,14 +12,16 @@ use tokio::sync::Notify;
 use super::health::{Census, Health};
 use super::pulse::{Patience, Pulse};
 use super::vacancies::Vacancy;
+use super::whereabouts::Location;
 use crate::job::{AttemptId, Job, JobId};
-use crate::protocol::{Application, Assignment, Enrol, Enrolment, Input, Order, Shelves};
+use crate::protocol::{Application, Enrol, Enrolment, Order, Shelves};
+use crate::shuffle::Routes;
 use crate::{Resources, Sickness};
 
 /// What is left of `Worker::recent_exits` after a tick.
 const EXITS_DECAY: f32 = 0.8;
 const ORDERS_AT_ONCE_MAX: usize = 64;
-/// A reduce's order names every map's run, and an answer must fit one frame.
+/// A job's routes name every map's run, and an answer must fit one frame.
 const RUNS_NAMED_AT_ONCE: usize = 100_000;
 
 #[derive(Default)]
@@ -27,14 +30,14 @@ pub(super) struct Fleet {
     /// Of every worker that has enrolled in this term, since one that is gone may only be restarting.
     pub capacities: BTreeMap<NodeName, Resources>,
     /// It may name workers that have gone.
-    by_host: FxHashMap<String, Vec<NodeName>>,
+    by_host: FxHashMap<Arc<str>, Vec<NodeName>>,
     patience: Patience,
 }
 
 pub(super) struct Worker {
     pub enrolment: Enrolment,
     pub application: Application,
-    pub host: String,
+    pub host: Arc<str>,
     pub addr: Arc<str>,
     pub capacity: Resources,
     /// By its attempts that have a slot or wait for one.
@@ -52,7 +55,8 @@ pub(super) struct Worker {
     pub wake: Arc<Notify>,
     /// About how many commands exited in the last quarter of a second.
     recent_exits: f32,
-    known_jobs: FxHashSet<JobId>,
+    /// Each with the routes that it was last sent.
+    known_jobs: FxHashMap<JobId, Weak<Routes>>,
     unconfirmed_orders: VecDeque<Order>,
     confirmed_orders: u64,
 }
@@ -126,8 +130,17 @@ impl Fleet {
 
     pub fn forget(&mut self, job: JobId) {
         for worker in self.workers.values_mut() {
-            if worker.known_jobs.remove(&job) {
+            if worker.known_jobs.remove(&job).is_some() {
                 worker.order(Order::Forget(job));
+            }
+        }
+    }
+
+    /// Tells the workers that know a job what has become of it.
+    pub fn teach_again(&mut self, job: &Arc<Job>) {
+        for worker in self.workers.values_mut() {
+            if worker.known_jobs.remove(&job.id).is_some() {
+                worker.teach(job);
             }
         }
     }
@@ -138,7 +151,7 @@ impl Worker {
         Self {
             enrolment,
             application: enrol.application,
-            host: enrol.host.clone(),
+            host: enrol.host.as_str().into(),
             addr: enrol.addr.clone(),
             capacity: Resources { cores: enrol.capacity.cores.clamp(1, Resources::CORES_MAX), ..enrol.capacity },
             held: Resources::default(),
@@ -150,7 +163,7 @@ impl Worker {
             suspicion: None,
             wake: Arc::default(),
             recent_exits: 0.0,
-            known_jobs: FxHashSet::default(),
+            known_jobs: FxHashMap::default(),
             unconfirmed_orders: VecDeque::new(),
             confirmed_orders: 0,
         }
@@ -158,6 +171,10 @@ impl Worker {
 
     pub fn name(&self) -> NodeName {
         self.enrolment.worker
+    }
+
+    pub fn location(&self) -> Location {
+        Location { host: self.host.clone(), addr: self.addr.clone() }
     }
 
     /// What it can take on, given the reservation on it and the cluster's limit on each worker's open attempts.
@@ -219,8 +236,17 @@ impl Worker {
     }
 
     pub fn teach(&mut self, job: &Arc<Job>) {
-        if self.known_jobs.insert(job.id) {
+        if let Entry::Vacant(unknown) = self.known_jobs.entry(job.id) {
+            unknown.insert(Weak::new());
             self.order(Order::Learn(job.clone()));
+        }
+    }
+
+    /// Of a job that it has been taught. It is sent them once, however many reduces it runs.
+    pub fn route(&mut self, job: JobId, routes: Arc<Routes>) {
+        let sent = Arc::downgrade(&routes);
+        if !self.known_jobs.insert(job, sent.clone()).is_some_and(|former| former.ptr_eq(&sent)) {
+            self.order(Order::Route(job, routes));
         }
     }
 
@@ -238,9 +264,11 @@ impl Worker {
         let mut runs_named = 0;
         let has_room = |order: &&Order| {
             let had_room = runs_named < RUNS_NAMED_AT_ONCE;
-            if let Order::Run(Assignment { input: Input::Shuffle(input), .. }) = order {
-                runs_named += input.runs_named();
-            }
+            runs_named += match order {
+                Order::Route(_, routes) => routes.holders.iter().map(|holder| holder.runs.len()).sum(),
+                Order::Save { runs, .. } => runs.len(),
+                _ => 0,
+            };
             had_room
         };
         self.unconfirmed_orders.iter().take(ORDERS_AT_ONCE_MAX).take_while(has_room).cloned().collect()

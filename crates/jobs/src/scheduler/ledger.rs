@@ -8,7 +8,8 @@
 //! | `create` | the job, its name, and its pin unless it waits for others | waits, plans it, reads its wins, runs the rest |
 //! | `stop_awaiting` | the job with one less to wait for, and its pin after the last | likewise |
 //! | `resume` | a kept job under a new id, with a new pin | checks what has changed, resumes its dependents, runs the rest |
-//! | `fall_back` | the job with another shuffle, and wins that no longer count | revokes those, and runs the rest |
+//! | `seal` | which run counts for each map, and each reduce's keys | learns from workers where the runs are, and runs the reduces |
+//! | `fall_back` | the job in a new generation, unsealed, and wins that no longer count | revokes those, and runs the rest |
 //! | `publish` | the output, and `work/published` | retires it as published |
 //! | `retire` | the final status, the timeline, and any work that is kept | never sees it |
 //! | `prune` | nothing of it but its output | |
@@ -25,16 +26,14 @@ use serde::de::DeserializeOwned;
 
 use super::provenance::Provenance;
 use super::registry::{Named, Remains};
-use crate::job::{self, AttemptId, Job, JobId, JobName, TaskId, Term, Win};
-use crate::shuffle::Shuffle;
+use crate::job::{self, AttemptId, Job, JobId, JobName, Term};
 use crate::waypoint::waypoint;
-use crate::{AttemptOutcome, AttemptReport, JobState, JobStatus, Stage};
+use crate::{AttemptOutcome, AttemptReport, JobState, JobStatus};
 
 /// Begins each of the scheduler's records, since one of another form may well decode, to something else.
 const RECORD_FORMAT: &[u8] = b"jobs 2";
 const RETRY_GAP: Duration = Duration::from_millis(100);
 const PAGES_AT_ONCE: u32 = 16;
-const REVOCATIONS_AT_ONCE: usize = 1024;
 /// Of a timeline. With the longest stderr that each can have, they fill half of a commit.
 const LINES_AT_ONCE: usize = 400;
 
@@ -50,54 +49,6 @@ pub(super) struct Ledger {
 
 /// Writing.
 impl Ledger {
-    /// Gives up on the runs that workers hold, unless the one that was lost, of `map`, has been saved after all. Returns
-    /// the job as it then is, if it still runs.
-    pub async fn fall_back(&self, job: &Job, map: u32, unsaved: &Timeline) -> Result<Option<Job>> {
-        let unsaved = self.save_excess(job, unsaved).await;
-        let name = &job.name().timeline();
-        self.transact(&self.client, |txn| async move {
-            let notes = [job.id.folder(), job.win(TaskId { stage: Stage::Map, index: map })];
-            let [job_note, win_note] = notes.map(|path| Op::ReadNote { path });
-            let [Some(current), win, published] =
-                self.look(&txn, [job_note, win_note, stat(job.id.published())]).await?
-            else {
-                return Ok(None);
-            };
-            let (mut current, mut step) = (note_in::<Job>(current)?, pages(name, unsaved)?);
-            let win = win.map(|win| Win::from_note(bytes_in(&win))).transpose()?;
-            let is_saved = win.is_some_and(|win| win.shelved.is_none());
-            if current.shuffle == Shuffle::Workers && !is_saved && published.is_none() {
-                current.shuffle = Shuffle::Filesystem;
-                step.push(Op::Rename { from: job.wins(), to: current.wins(), replace: false });
-                step.push(Op::WriteNote { path: job.id.folder(), note: encode(&current) });
-            }
-            waypoint("falling-back").await;
-            txn.commit_with(step).await?;
-            waypoint("fell-back").await;
-            Ok(Some(current))
-        })
-        .await
-    }
-
-    /// A job's wins, after removing with the submitter's rights those that it has revoked by falling back. Nothing is
-    /// handed out until this returns, so no task can win again while its old record or part is there.
-    pub async fn standing_wins(&self, submitter: &Client, job: &Job) -> Result<Vec<(TaskId, Win)>> {
-        let entries = self.client.list(&job.wins(), Detail::StatsAndNotes).await?;
-        let win_of = |entry: &Entry| Win::from_note(entry.note.as_deref()?).ok();
-        let wins = entries.iter().filter_map(|entry| TaskId::of_win(&entry.name).zip(win_of(entry)));
-        let (revoked, standing): (Vec<_>, _) =
-            wins.partition(|(_, win)| job.shuffle == Shuffle::Filesystem && win.is_revoked_by_falling_back());
-        for wins in revoked.chunks(REVOCATIONS_AT_ONCE) {
-            let parts = wins.iter().filter(|(_, win)| win.provisional && win.output_bytes > 0);
-            let paths =
-                wins.iter().map(|(task, _)| job.win(*task)).chain(parts.map(|(task, _)| job.id.part(task.index)));
-            let mut step = vec![stat(job::lease(self.term))];
-            step.extend(paths.map(|path| Op::Remove { path, what: Removal::File }));
-            submitter.run(step).await?;
-        }
-        Ok(standing)
-    }
-
     /// Ends a job as `status` says, unless it has been published, cancelled or retired, and returns how it did end.
     /// Its pin goes in the same commit, and so does its folder, which is set aside if the job may be resumed.
     pub async fn retire(&self, job: &Job, status: &JobStatus, unsaved: &Timeline) -> Result<Option<JobStatus>> {
@@ -152,7 +103,7 @@ impl Ledger {
     }
 
     /// Returns as much of `unsaved` as can ride with another commit, having saved the rest.
-    async fn save_excess<'a>(&self, job: &Job, unsaved: &'a [Line]) -> &'a [Line] {
+    pub async fn save_excess<'a>(&self, job: &Job, unsaved: &'a [Line]) -> &'a [Line] {
         let (excess, rest) = unsaved.split_at(unsaved.len().saturating_sub(LINES_AT_ONCE));
         // It fails if the job or the term has ended, which that other commit will find too.
         _ = persist(&self.host, || self.save(job, excess)).await;
@@ -258,7 +209,7 @@ pub(super) async fn persist<T, F: Future<Output = Result<T>>>(host: &Host, work:
 }
 
 /// The operations that save `timeline` below `name`. A page is named by what it holds, so saving it twice does no harm.
-fn pages(name: &FsPath, mut timeline: &[Line]) -> Result<Vec<Op>> {
+pub(super) fn pages(name: &FsPath, mut timeline: &[Line]) -> Result<Vec<Op>> {
     let mut step = Vec::new();
     while let Some((first, _)) = timeline.first() {
         let mut bytes = 0;

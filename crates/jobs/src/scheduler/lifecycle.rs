@@ -16,7 +16,6 @@ use super::plan::{MapTask, Planner};
 use super::progress::Chore;
 use super::provenance::{self, InputDigest, Manifest};
 use crate::job::{Job, JobId, TaskId, Win};
-use crate::shuffle::Routes;
 use crate::waypoint::waypoint;
 use crate::{JobState, JobStatus};
 
@@ -64,13 +63,17 @@ impl Active {
     async fn prepare(self: &Arc<Self>, job: &Job, has_past: bool) -> Result<()> {
         self.planned.lock().remove(&job.id);
         let Some((inputs, maps, room)) = self.plan(job).await? else { return Ok(()) };
-        let (mut wins, mut timeline) = (Vec::new(), Vec::new());
+        let (mut wins, mut seal, mut timeline) = (Vec::new(), None, Vec::new());
         if has_past {
             wins = self.ledger.standing_wins(&self.submitter(&job.user), job).await?;
+            seal = self.ledger.seal_of(job).await?;
             timeline = self.ledger.whole_timeline(&job.name()).await?;
         }
         if job.spec.keep_going {
             self.renew_manifest(job, &inputs, &maps, &wins).await?;
+        }
+        if seal.as_ref().is_some_and(|seal| seal.wins.len() != maps.len()) {
+            return Err(Error::corrupt("its input makes other maps than those that have run"));
         }
         if job.resumed_after.is_some() {
             waypoint("resuming-dependents").await;
@@ -81,7 +84,7 @@ impl Active {
             if board.jobs.contains_key(&job.id) {
                 self.planned.lock().insert(job.id, planned);
             }
-            board.change_job(job.id, |job| job.install_plan(maps, wins, timeline));
+            board.change_job(job.id, |job| job.install_plan(maps, wins, seal, timeline));
         });
         Ok(())
     }
@@ -139,11 +142,11 @@ impl Active {
 
     pub async fn do_chore(self: Arc<Self>, job: Arc<Job>, chore: Chore) {
         let (state, error) = match chore {
-            Chore::Route(runs) => {
-                let partitioning = job.spec.reduce.as_ref().expect("only then is a job routed").partitioning();
-                let routes = self.host.blocking(move || Routes::new(partitioning, runs)).await;
-                return self.step(|board| board.change_job(job.id, |job| job.install_routes(routes)));
-            }
+            Chore::Seal(wins) => match self.ledger.seal(&job, &wins).await {
+                Ok(Some(seal)) => return self.step(|board| board.change_job(job.id, |job| job.install_seal(seal))),
+                Ok(None) => (JobState::Cancelled, None),
+                Err(error) => (JobState::Failed, Some(format!("cannot record the maps' output: {error}"))),
+            },
             Chore::FallBack(map) => match self.fall_back(&job, map).await {
                 Ok(()) => return,
                 Err(error) => (JobState::Failed, Some(format!("cannot make good the output of map {map}: {error}"))),
@@ -168,7 +171,10 @@ impl Active {
         let submitter = self.submitter(&job.user);
         if read_data {
             let keep = async || {
-                let read = provenance::data_read_by(&self.ledger.standing_wins(&submitter, job).await?);
+                let mut wins = self.ledger.standing_wins(&submitter, job).await?;
+                let sealed = self.ledger.seal_of(job).await?.into_iter().flat_map(|seal| seal.wins);
+                wins.extend((0..).map(TaskId::map).zip(sealed));
+                let read = provenance::data_read_by(&wins);
                 self.ledger.store(job, &job.name().data_read(), &read).await
             };
             // Without it, nobody can join the job later. That is no reason to fail it.
@@ -187,7 +193,7 @@ impl Active {
     }
 
     async fn fall_back(self: &Arc<Self>, job: &Job, map: u32) -> Result<()> {
-        tracing::warn!(job = job.spec.name, map, "a lost run cannot be recomputed; redoing the work that rests on it");
+        tracing::warn!(job = job.spec.name, map, "a lost run cannot be recomputed; redoing the reduces that read it");
         let Some(unsaved) = self.step(|board| board.halt(job.id).map(|job| job.unsaved.clone())) else { return Ok(()) };
         if let Some(job) = self.ledger.fall_back(job, map, &unsaved).await?.map(Arc::new)
             && self.step(|board| board.readmit(job.clone()))

@@ -3,7 +3,7 @@
 //! | file | owns |
 //! |---|---|
 //! | `lease` | who is active |
-//! | `ledger`, with `registry` and `publication` | the transactions that make, publish and retire a job |
+//! | `ledger`, with `registry`, `sealing` and `publication` | the transactions that make, seal, publish and retire a job |
 //! | `admission`, with `provenance` | whether a submission makes a job, joins one or is refused |
 //! | `lifecycle`, with `dependencies` | a job's steps, from waiting for others to its end |
 //! | `inputs`, `plan`, `budget` | finding the input and cutting it into tasks, in bounded memory |
@@ -34,6 +34,7 @@ mod provenance;
 mod publication;
 mod pulse;
 mod registry;
+mod sealing;
 mod service;
 mod setbacks;
 mod shares;

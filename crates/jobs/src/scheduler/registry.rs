@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::ledger::{Ledger, decode, encode, folder, note_in, note_of, read_note, stat};
 use super::provenance::Provenance;
 use super::publication::OutputGroup;
+use super::sealing::open_for_maps;
 use crate::job::{self, AttemptId, Job, JobId, JobName};
 use crate::waypoint::{barrier, waypoint};
 use crate::{JobState, JobStatus};
@@ -307,7 +308,7 @@ fn make_folder(job: &Job, output_group: Option<&OutputGroup>) -> Vec<Op> {
         }
         None => submitters.clone(),
     };
-    vec![
+    let mut step = vec![
         folder(job.id.folder(), 0o711),
         Op::WriteNote { path: job.id.folder(), note: encode(job) },
         folder(job.id.work(), 0o700),
@@ -316,7 +317,9 @@ fn make_folder(job: &Job, output_group: Option<&OutputGroup>) -> Vec<Op> {
         Op::SetAttributes { path: job.id.out(), change: out },
         folder(job.wins(), 0o700),
         Op::SetAttributes { path: job.wins(), change: AttributeChange { copies: Some(COPIES_MIN), ..submitters } },
-    ]
+    ];
+    step.extend(job.spec.reduce.as_ref().map(|_| open_for_maps(job)));
+    step
 }
 
 fn id_in(record: Option<&Answer>) -> Result<Option<JobId>> {

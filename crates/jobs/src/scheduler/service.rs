@@ -45,11 +45,11 @@ impl Active {
                 self.step(|board| board.note_glimpses(enrolment.worker, glimpses));
                 Ok(Response::Done)
             }
-            (Role::Worker, Request::WantSaved { job, maps }) => {
-                Ok(Response::Saving(self.step(|board| board.want_saved(job, &maps))))
+            (Role::Worker, Request::WantSaved { job, generation, maps }) => {
+                Ok(Response::Saving(self.step(|board| board.want_saved(job, generation, maps.as_deref()))))
             }
-            (Role::Worker, Request::Saved { job, holder, saved }) => {
-                self.step(|board| board.note_saving(job, holder, saved));
+            (Role::Worker, Request::Saved { job, generation, holder, saved }) => {
+                self.step(|board| board.note_saving(job, generation, holder, saved));
                 Ok(Response::Done)
             }
             (Role::Scheduler, Request::Watch) => {

@@ -1,26 +1,33 @@
-//! A reduce's input: fetching its segments and merging them, in bounded memory.
+//! A reduce's input: fetching its share of every run and merging them, in bounded memory.
 //!
-//! A partition that fits in memory is fetched whole, with one request to each holder for every few MiB. A larger one is
-//! merged in groups, whose readers each fetch their next share of the memory as they run dry.
+//! It first asks for each holder's [`Cut`], which for a small partition brings the bytes too. If the rest fits in memory it
+//! is fetched whole, with one request to each holder for every few MiB. Otherwise it is merged in groups, whose readers each
+//! fetch their next share of the memory as they run dry. Lines with equal keys always come in the order of their maps.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
+use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use pactfs_client::{FileRange, Files};
-use pactfs_records::{Budget, merge};
+use pactfs_client::FileRange;
+use pactfs_records::{Budget, Partition, merge};
 use pactfs_types::{Error, NodeName};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::runtime::Handle;
 
-use super::depot::{Depot, FETCH_BYTES_MAX, HOLDERS_AT_ONCE, total_bytes};
+use super::cut::{Cut, Source, length};
+use super::depot::{Depot, FETCH_BYTES_MAX};
 use super::detour::Starved;
-use super::routes::{Holder, ReduceInput, Segment};
-use crate::Stage;
+use super::grid::Grid;
+use super::routes::{Holder, Routes, RunId};
+use super::shelf::Shelf;
 use crate::job::{Job, TaskId};
 
+const REQUESTS_AT_ONCE: usize = 32;
 /// The most saved runs that are asked for in one request.
 const SAVED_RUNS_AT_ONCE: usize = 512;
 /// How many runs of a partition larger than memory are merged at a time. More would make each read too small.
@@ -28,153 +35,236 @@ const FAN_IN: usize = 256;
 /// What `merge` reckons for each run that it has open.
 const MERGE_BYTES_PER_RUN: usize = 32 << 10;
 
-impl ReduceInput {
-    /// Writes a reduce's sorted lines to `out`, and returns how many bytes that was. It blocks.
-    pub fn merge_into(
-        &self,
-        runtime: &Handle,
-        depot: &Depot,
-        files: &Files,
-        job: &Job,
-        budget: &Budget,
-        out: &mut dyn Write,
-    ) -> pactfs_records::Result<u64> {
-        let (read_bytes, merge_budget, batch) = if total_bytes(&self.segments) <= budget.memory_bytes as u64 {
-            (FETCH_BYTES_MAX, budget.clone(), self.segments.len().max(1))
-        } else {
-            let read_bytes = (budget.memory_bytes / self.segments.len().min(FAN_IN)).max(MERGE_BYTES_PER_RUN);
-            let merge_budget = Budget { memory_bytes: FAN_IN * MERGE_BYTES_PER_RUN, ..budget.clone() };
-            (FETCH_BYTES_MAX.min(read_bytes as u64), merge_budget, FAN_IN)
-        };
-        let holder_of = self.holders.iter().flat_map(|holder| holder.maps.iter().map(move |&map| (map, holder)));
-        let (holder_of, bypassed) = (holder_of.collect(), RefCell::default());
-        let sources = &Sources { runtime, depot, files, job, holder_of, bypassed, read_bytes };
-        let open = |segments: &[Segment]| -> Vec<Box<dyn Read>> {
-            let reader = |(segment, first): (&Segment, _)| -> Box<dyn Read> {
-                let mut reader = RunReader { sources, unread: segment.clone(), ready: Bytes::new() };
-                reader.accept(first);
-                Box::new(reader)
-            };
-            match sources.read_starts(segments) {
-                Ok(starts) => segments.iter().zip(starts).map(reader).collect(),
-                Err(error) => vec![Box::new(Unreadable(Some(error)))],
-            }
-        };
-        merge(self.segments.chunks(batch).flat_map(open), &self.partition, &merge_budget, out)
-    }
+pub struct ReduceInput {
+    pub job: Arc<Job>,
+    pub routes: Arc<Routes>,
+    pub reduce: u32,
+}
+
+/// The reduce's share of one run.
+struct Piece<'a> {
+    run: RunId,
+    /// With none, what is unread comes from the filesystem.
+    holder: Option<&'a Holder>,
+    ready: Bytes,
+    unread: Range<u64>,
 }
 
 struct Sources<'a> {
     runtime: &'a Handle,
     depot: &'a Depot,
-    files: &'a Files,
-    job: &'a Job,
-    holder_of: FxHashMap<u32, &'a Holder>,
+    shelf: Arc<Shelf>,
+    input: &'a ReduceInput,
+    partition: &'a Partition,
+    /// The most that one holder may enclose in its cut.
+    enclosed_max: u64,
     /// The holders whose runs are read from the filesystem after all.
     bypassed: RefCell<FxHashSet<NodeName>>,
-    /// The most of one run that is fetched at a time.
-    read_bytes: u64,
+}
+
+impl ReduceInput {
+    /// Writes the reduce's sorted lines to `out`, and returns how many bytes that was. It blocks.
+    pub fn merge_into(
+        &self,
+        runtime: &Handle,
+        depot: &Depot,
+        budget: &Budget,
+        out: &mut dyn Write,
+    ) -> pactfs_records::Result<u64> {
+        let unreadable = |why: String| pactfs_records::Error::Read(io::Error::other(Error::unavailable(why)));
+        let shelf = depot.shelf(self.job.id).map_err(unreadable)?;
+        let partition = self.routes.partitions.get(self.reduce as usize);
+        let partition = partition.ok_or_else(|| unreadable("its job has no such partition".to_owned()))?;
+        let enclosed_max = FETCH_BYTES_MAX.min((budget.memory_bytes / 2 / self.routes.holders.len().max(1)) as u64);
+        let bypassed = RefCell::default();
+        let sources = &Sources { runtime, depot, shelf, input: self, partition, enclosed_max, bypassed };
+        let mut pieces = runtime.block_on(sources.pieces()).map_err(pactfs_records::Error::Read)?;
+        pieces.sort_unstable_by_key(|piece| piece.run.map);
+
+        let spare_bytes = budget.memory_bytes.saturating_sub(pieces.iter().map(|piece| piece.ready.len()).sum());
+        let unread_bytes = pieces.iter().fold(0, |sum: u64, piece| sum.saturating_add(length(&piece.unread)));
+        let (read_bytes, merge_budget, batch) = if unread_bytes <= spare_bytes as u64 {
+            (FETCH_BYTES_MAX, budget.clone(), pieces.len().max(1))
+        } else {
+            let read_bytes = (spare_bytes / pieces.len().min(FAN_IN)).max(MERGE_BYTES_PER_RUN);
+            let merge_budget = Budget { memory_bytes: FAN_IN * MERGE_BYTES_PER_RUN, ..budget.clone() };
+            (FETCH_BYTES_MAX.min(read_bytes as u64), merge_budget, FAN_IN)
+        };
+        let open = |mut pieces: Vec<_>| -> Vec<Box<dyn Read>> {
+            let reader = |piece| -> Box<dyn Read> { Box::new(PieceReader { sources, piece, read_bytes }) };
+            match sources.refill(&mut pieces, read_bytes) {
+                Ok(()) => pieces.into_iter().map(reader).collect(),
+                Err(error) => vec![Box::new(Unreadable(Some(error)))],
+            }
+        };
+        let mut pieces = pieces.into_iter();
+        let batches =
+            std::iter::from_fn(|| Some(Vec::from_iter(pieces.by_ref().take(batch))).filter(|b| !b.is_empty()));
+        merge(batches.flat_map(open), partition, &merge_budget, out)
+    }
+}
+
+/// Finding the pieces.
+impl<'a> Sources<'a> {
+    async fn pieces(&self) -> io::Result<Vec<Piece<'a>>> {
+        let Routes { holders, grid, .. } = &*self.input.routes;
+        let requests = grid.map_or(holders.len(), |grid| grid.rows().len());
+        let first = self.depot.any_of(requests);
+        let ask = async |nth| match grid {
+            Some(grid) => self.pieces_of_row(*grid, nth).await,
+            None => self.pieces_of(&holders[nth], false).await,
+        };
+        stream::iter((first..requests).chain(0..first)).map(ask).buffer_unordered(REQUESTS_AT_ONCE).try_concat().await
+    }
+
+    async fn pieces_of_row(&self, grid: Grid, row: usize) -> io::Result<Vec<Piece<'a>>> {
+        let (Routes { holders, partitions, .. }, reduce) = (&*self.input.routes, self.input.reduce as usize);
+        let (relay, slice) = (&holders[grid.relay(row, reduce)], grid.slice_of(reduce));
+        let members = Vec::from_iter(grid.members(row).map(|member| holders[member].clone()));
+        let wanted = (&partitions[slice.clone()], reduce - slice.start);
+        let relayed = self.depot.cut_through(relay, self.input.job.id, &members, wanted, self.enclosed_max);
+        // The relay may itself be waiting for a holder.
+        let relayed = self.depot.detours.patiently(2, relayed).await;
+        let was_relayed = relayed.is_ok();
+        let cuts = relayed.unwrap_or_else(|_| vec![None; members.len()]);
+        let pieces_of = async |(member, cut): (usize, Option<Cut>)| match (&holders[member], cut) {
+            (holder, Some(cut)) => pieces_in(holder, cut),
+            (holder, None) => self.pieces_of(holder, was_relayed || holder.name == relay.name).await,
+        };
+        Ok(try_join_all(grid.members(row).zip(cuts).map(pieces_of)).await?.into_iter().flatten().collect())
+    }
+
+    async fn pieces_of(&self, holder: &'a Holder, has_been_silent: bool) -> io::Result<Vec<Piece<'a>>> {
+        let (job, partitions) = (&self.input.job, std::slice::from_ref(self.partition));
+        let direct = self.depot.cut(holder, job.id, partitions, self.enclosed_max);
+        let cut = match self.depot.detours.race(job, holder, has_been_silent, direct).await.map_err(io::Error::other)? {
+            Some(mut cuts) => cuts.remove(0),
+            None => self.shelf.cut_saved(&holder.runs, self.partition).await.map_err(io::Error::other)?,
+        };
+        pieces_in(holder, cut)
+    }
+}
+
+fn pieces_in(holder: &Holder, Cut { segments, mut enclosed }: Cut) -> io::Result<Vec<Piece<'_>>> {
+    let mut pieces = Vec::with_capacity(segments.len());
+    for segment in segments {
+        let unknown = || Starved(format!("was given a run by {} that it had not asked for", holder.name));
+        let run = *holder.runs.get(segment.run as usize).ok_or_else(|| io::Error::other(unknown()))?;
+        let holder = (segment.source != Source::Filesystem).then_some(holder);
+        let mut piece = Piece { run, holder, ready: Bytes::new(), unread: segment.bytes };
+        if segment.source == Source::Enclosed {
+            piece.accept(enclosed.split_to(length(&piece.unread) as usize));
+        }
+        pieces.push(piece);
+    }
+    Ok(pieces)
 }
 
 /// One request: to a holder, or else to the filesystem.
 struct Errand<'a> {
     holder: Option<&'a Holder>,
-    segments: Vec<Segment>,
+    ranges: Vec<(RunId, Range<u64>)>,
     bytes: u64,
 }
 
-impl Sources<'_> {
-    /// At least a byte of each segment.
-    fn read_starts(&self, segments: &[Segment]) -> io::Result<Vec<Bytes>> {
-        let errands = stream::iter(self.errands(segments)).map(|errand| self.run(errand));
-        let mut starts: FxHashMap<u32, Bytes> = FxHashMap::default();
-        let keep = |fetched| {
-            starts.extend(fetched);
-            std::future::ready(Ok(()))
-        };
-        self.runtime.block_on(errands.buffer_unordered(HOLDERS_AT_ONCE).try_for_each(keep))?;
-        let start_of = |segment: &Segment| {
-            let short = || Error::corrupt(format!("the run of map {} is shorter than its index", segment.map));
-            starts.remove(&segment.map).filter(|start| !start.is_empty()).ok_or_else(|| io::Error::other(short()))
-        };
-        segments.iter().map(start_of).collect()
+/// Reading the pieces.
+impl<'a> Sources<'a> {
+    /// Fetches from 1 to `read_bytes` for each piece that has run dry before its end.
+    fn refill(&self, pieces: &mut [Piece<'a>], read_bytes: u64) -> io::Result<()> {
+        let errands = self.errands(pieces.iter().filter(|piece| piece.is_dry()), read_bytes);
+        let errands = stream::iter(errands).map(|errand| self.run(errand)).buffer_unordered(REQUESTS_AT_ONCE);
+        let mut fetched = FxHashMap::from_iter(self.runtime.block_on(errands.try_concat())?);
+        for piece in pieces.iter_mut().filter(|piece| piece.is_dry()) {
+            let short = || Error::corrupt(format!("the run of map {} is shorter than its index", piece.run.map));
+            let next = fetched.remove(&piece.run.map).filter(|next| !next.is_empty());
+            piece.accept(next.ok_or_else(|| io::Error::other(short()))?);
+        }
+        Ok(())
     }
 
-    fn errands(&self, segments: &[Segment]) -> Vec<Errand<'_>> {
+    fn errands<'p>(&self, pieces: impl Iterator<Item = &'p Piece<'a>>, read_bytes: u64) -> Vec<Errand<'a>>
+    where
+        'a: 'p,
+    {
         let (mut errands, mut newest) = (Vec::<Errand>::new(), BTreeMap::new());
-        for segment in segments.iter().map(|segment| segment.first(self.read_bytes)) {
-            let holder = self.holder_of.get(&segment.map).copied();
+        for &Piece { run, holder, ref unread, .. } in pieces {
+            let bytes = length(unread).min(read_bytes);
             let has_room = |errand: &Errand| match holder {
-                Some(_) => errand.bytes + segment.length() <= FETCH_BYTES_MAX,
-                None => errand.segments.len() < SAVED_RUNS_AT_ONCE,
+                Some(_) => errand.bytes + bytes <= FETCH_BYTES_MAX,
+                None => errand.ranges.len() < SAVED_RUNS_AT_ONCE,
             };
             let index = newest.entry(holder.map(|holder| holder.name)).or_insert(errands.len());
             if !errands.get(*index).is_some_and(has_room) {
                 *index = errands.len();
-                errands.push(Errand { holder, segments: Vec::new(), bytes: 0 });
+                errands.push(Errand { holder, ranges: Vec::new(), bytes: 0 });
             }
-            errands[*index].bytes += segment.length();
-            errands[*index].segments.push(segment);
+            errands[*index].bytes += bytes;
+            errands[*index].ranges.push((run, unread.start..unread.start + bytes));
         }
         let first = self.depot.any_of(errands.len());
         errands.rotate_left(first);
         errands
     }
 
-    async fn run(&self, Errand { holder, segments, .. }: Errand<'_>) -> io::Result<Vec<(u32, Bytes)>> {
-        let fetched = match self.fetch_shelved(holder, &segments).await.map_err(io::Error::other)? {
+    async fn run(&self, Errand { holder, ranges, .. }: Errand<'_>) -> io::Result<Vec<(u32, Bytes)>> {
+        let fetched = match self.read_shelved(holder, &ranges).await.map_err(io::Error::other)? {
             Some(fetched) => fetched,
-            None => self.read_saved(&segments).await.map_err(io::Error::other)?,
+            None => self.read_saved(&ranges).await.map_err(io::Error::other)?,
         };
-        Ok(segments.iter().map(|segment| segment.map).zip(fetched).collect())
+        Ok(ranges.iter().map(|(run, _)| run.map).zip(fetched).collect())
     }
 
-    async fn fetch_shelved(
+    async fn read_shelved(
         &self,
         holder: Option<&Holder>,
-        segments: &[Segment],
+        ranges: &[(RunId, Range<u64>)],
     ) -> Result<Option<Vec<Bytes>>, Starved> {
         let Some(holder) = holder.filter(|holder| !self.bypassed.borrow().contains(&holder.name)) else {
             return Ok(None);
         };
-        let fetched = self.depot.fetch(holder, self.job.id, segments).await?;
+        let direct = self.depot.read(holder, self.input.job.id, ranges);
+        let fetched = self.depot.detours.race(&self.input.job, holder, false, direct).await?;
         self.bypassed.borrow_mut().extend(fetched.is_none().then_some(holder.name));
         Ok(fetched)
     }
 
-    async fn read_saved(&self, segments: &[Segment]) -> Result<Vec<Bytes>, Error> {
-        let range = |segment: &Segment| {
-            let path = self.job.win(TaskId { stage: Stage::Map, index: segment.map });
-            FileRange { path, offset: segment.bytes.start, length: segment.length() }
+    async fn read_saved(&self, ranges: &[(RunId, Range<u64>)]) -> Result<Vec<Bytes>, Error> {
+        let in_file = |(run, bytes): &(RunId, Range<u64>)| FileRange {
+            path: self.input.job.win(TaskId::map(run.map)),
+            offset: bytes.start,
+            length: length(bytes),
         };
-        let mut read = Vec::with_capacity(segments.len());
-        for segments in segments.chunks(SAVED_RUNS_AT_ONCE) {
-            read.extend(self.files.read_many(&Vec::from_iter(segments.iter().map(range))).await?);
+        let mut read = Vec::with_capacity(ranges.len());
+        for ranges in ranges.chunks(SAVED_RUNS_AT_ONCE) {
+            read.extend(self.shelf.client().read_many(&Vec::from_iter(ranges.iter().map(in_file))).await?);
         }
         read.into_iter().collect()
     }
 }
 
-struct RunReader<'a> {
-    sources: &'a Sources<'a>,
-    unread: Segment,
-    ready: Bytes,
-}
+impl Piece<'_> {
+    fn is_dry(&self) -> bool {
+        self.ready.is_empty() && !self.unread.is_empty()
+    }
 
-impl RunReader<'_> {
     fn accept(&mut self, bytes: Bytes) {
-        self.unread.bytes.start += bytes.len() as u64;
+        self.unread.start += bytes.len() as u64;
         self.ready = bytes;
     }
 }
 
-impl Read for RunReader<'_> {
+struct PieceReader<'a> {
+    sources: &'a Sources<'a>,
+    piece: Piece<'a>,
+    read_bytes: u64,
+}
+
+impl Read for PieceReader<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.ready.is_empty() && self.unread.length() > 0 {
-            let next = self.sources.read_starts(std::slice::from_ref(&self.unread))?.remove(0);
-            self.accept(next);
+        if self.piece.is_dry() {
+            self.sources.refill(std::slice::from_mut(&mut self.piece), self.read_bytes)?;
         }
-        (&mut self.ready).reader().read(buffer)
+        (&mut self.piece.ready).reader().read(buffer)
     }
 }
 

@@ -15,8 +15,14 @@ use pactfs_records::{Error, RunIndex, Sorter};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use xxhash_rust::xxh3::Xxh3Default;
 
+use super::routes::RunId;
+
 /// What one checksum covers. A reduce often wants less than this of a run.
 const PAGE_BYTES: usize = 8 << 10;
+/// A larger run goes straight to the filesystem, since a shelved one is held whole before it is uploaded.
+const SHELVED_BYTES_MAX: u64 = 128 << 20;
+/// Shelves leave a tenth of the disk to tasks, or this much if that is less.
+const RESERVE_BYTES_MAX: u64 = 16 << 30;
 
 /// Where a worker has room for runs.
 pub(super) struct Room {
@@ -28,8 +34,8 @@ pub(super) struct Room {
 
 /// Dropping it frees its room, which may block.
 pub struct Run {
-    pub fingerprint: u128,
-    bytes: u64,
+    pub fingerprint: u64,
+    pub index: RunIndex,
     place: Place,
 }
 
@@ -51,30 +57,45 @@ impl Room {
         Ok(Self { memory: Arc::new(Semaphore::new(memory_bytes)), folder, files_made: AtomicU64::new(0) })
     }
 
-    /// It blocks.
-    pub fn stow(&self, sorter: Sorter) -> pactfs_records::Result<(Run, RunIndex)> {
+    /// Gives the sorter back if there is no room. It blocks.
+    pub fn stow(&self, sorter: Sorter) -> pactfs_records::Result<Result<Run, Box<Sorter>>> {
         // The sorter may add a last newline.
-        let bytes_max = u32::try_from(sorter.bytes() + 1).ok();
-        if let Some(budget) = bytes_max.and_then(|bytes| self.memory.clone().try_acquire_many_owned(bytes).ok()) {
+        let bytes_max = sorter.bytes() + 1;
+        if bytes_max > SHELVED_BYTES_MAX {
+            return Ok(Err(Box::new(sorter)));
+        }
+        if let Ok(budget) = self.memory.clone().try_acquire_many_owned(bytes_max as u32) {
             let mut content = Vec::with_capacity(budget.num_permits());
             let index = sorter.finish(&mut content)?;
-            let fingerprint = xxhash_rust::xxh3::xxh3_128(&content);
+            let fingerprint = xxhash_rust::xxh3::xxh3_64(&content);
             let place = Place::Memory { content: content.into(), _budget: budget };
-            return Ok((Run { fingerprint, bytes: index.run_bytes(), place }, index));
+            return Ok(Ok(Run { fingerprint, index, place }));
+        }
+        if !self.disk_has_room(bytes_max) {
+            return Ok(Err(Box::new(sorter)));
         }
         let path = self.folder.join(self.files_made.fetch_add(1, Ordering::Relaxed).to_string());
         let file = File::create(&path).map_err(Error::Scratch)?;
         let made = RunFile { path, page_sums: Vec::new() };
         let mut writer = FileWriter { file, made, bytes: 0, fingerprint: Xxh3Default::new() };
         let index = sorter.finish(&mut writer)?;
-        let FileWriter { made, bytes, fingerprint, .. } = writer;
-        Ok((Run { fingerprint: fingerprint.digest128(), bytes, place: Place::File(made) }, index))
+        Ok(Ok(Run { fingerprint: writer.fingerprint.digest(), index, place: Place::File(writer.made) }))
+    }
+
+    fn disk_has_room(&self, bytes: u64) -> bool {
+        rustix::fs::statvfs(&self.folder).is_ok_and(|disk| {
+            disk.f_bavail * disk.f_frsize >= bytes + (disk.f_blocks * disk.f_frsize / 10).min(RESERVE_BYTES_MAX)
+        })
     }
 }
 
 impl Run {
+    pub fn id(&self, map: u32) -> RunId {
+        RunId { map, bytes: self.bytes(), fingerprint: self.fingerprint }
+    }
+
     pub(super) fn bytes(&self) -> u64 {
-        self.bytes
+        self.index.run_bytes()
     }
 
     pub(super) fn is_in_memory(&self) -> bool {
@@ -83,21 +104,21 @@ impl Run {
 
     /// It blocks, unless the run is in memory.
     pub(super) fn read(&self, Range { start, end }: Range<u64>) -> io::Result<Bytes> {
-        if start > end || end > self.bytes {
-            return Err(io::Error::other(format!("a run of {} bytes has no bytes {start} to {end}", self.bytes)));
+        if start > end || end > self.bytes() {
+            return Err(io::Error::other(format!("a run of {} bytes has no bytes {start} to {end}", self.bytes())));
         }
         let (start, end) = (start as usize, end as usize);
         match &self.place {
             Place::Memory { content, .. } => Ok(content.slice(start..end)),
             Place::File(RunFile { path, page_sums }) => {
                 let from = start / PAGE_BYTES * PAGE_BYTES;
-                let mut pages = vec![0; end.next_multiple_of(PAGE_BYTES).min(self.bytes as usize) - from];
+                let mut pages = vec![0; end.next_multiple_of(PAGE_BYTES).min(self.bytes() as usize) - from];
                 File::open(path)?.read_exact_at(&mut pages, from as u64)?;
                 let mut sums = pages.chunks(PAGE_BYTES).zip(&page_sums[from / PAGE_BYTES..]);
                 if sums.any(|(page, &sum)| crc32fast::hash(page) != sum) {
                     return Err(io::Error::other(format!("{} fails its checksum", path.display())));
                 }
-                // Copied, or a reduce would hold a page of memory for each of its thousands of tiny segments.
+                // Copied, or a reduce would hold a page of memory for each of its thousands of tiny pieces.
                 Ok(Bytes::copy_from_slice(&pages[start - from..end - from]))
             }
         }
@@ -150,7 +171,7 @@ mod tests {
         let budget = Budget { memory_bytes: 1 << 20, scratch: room.folder.clone() };
         let mut sorter = Sorter::new(Partitioning::WHOLE, budget);
         (0..RUN_BYTES / 7).for_each(|line| sorter.push(format!("{line:06}\n").as_bytes()).unwrap());
-        room.stow(sorter).unwrap().0
+        room.stow(sorter).unwrap().ok().expect("there is room")
     }
 
     #[test]

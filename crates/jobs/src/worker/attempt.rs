@@ -2,9 +2,11 @@
 //!
 //! Only the commands need a slot. Before that the attempt fetches the start of its input, and afterwards it uploads and
 //! commits, while the slot serves others. The transaction begins at no cost, and unless the task itself uses the
-//! filesystem its only request is its commit.
+//! filesystem its only request is its commit, which a short map that feeds reduces does without.
 //!
 //! Dropping an attempt at any point kills its processes and aborts its transaction, unless the commit has been sent.
+
+mod commit;
 
 use std::ffi::OsString;
 use std::io::PipeReader;
@@ -16,29 +18,26 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use pactfs_client::{Sharing, Staged, TRANSACTION_VARIABLE, Transaction};
 use pactfs_mount::DataView;
-use pactfs_records::{Budget, Partitioning, RunIndex, Sorter};
+use pactfs_records::{Budget, Partitioning, Sorter};
 use pactfs_types::coordinator::Watch;
-use pactfs_types::op::{IfExists, Op, WriteAt};
-use pactfs_types::{ErrorKind, FsPath, TaskLabel, Writer};
+use pactfs_types::op::Op;
+use pactfs_types::{ErrorKind, FsPath, Writer};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, SemaphorePermit};
 
 use super::launch::{Launch, withhold};
 use super::meter::{Excess, Limits};
-use super::outputs::Outputs;
 use super::premises::AttemptFolder;
 use super::setback::{Fallible, Setback};
 use super::streams::{Feed, SplitSource, StderrTail, on_thread, store_all, wide_pipe};
 use super::timeout::Timeout;
 use super::warden::{Exit, Sighting};
-use super::working_folder::WorkingFolder;
 use super::{LocalJob, Shop, data, shell};
-use crate::job::{DataRead, Win};
-use crate::protocol::{Assignment, Ending, Input, Progress, Recomputation, Usage, Verdict};
-use crate::shuffle::{Recipe, ReduceInput, Run};
+use crate::job::{DataRead, Job, Win};
+use crate::protocol::{Assignment, Ending, Input, Progress, Usage, Verdict};
+use crate::shuffle::{ReduceInput, Routes};
 use crate::spec::Program;
-use crate::waypoint::waypoint;
-use crate::{Rival, Stage, shuffle};
+use crate::{Rival, Stage};
 
 /// An attempt that has waited this long for a slot goes back to the scheduler, which may know of a free one. A duplicate
 /// runs without one instead, or a cluster whose slots were all held by sleepers would wait for them.
@@ -48,6 +47,8 @@ pub(super) struct Attempt {
     shop: Arc<Shop>,
     job: Arc<LocalJob>,
     assignment: Assignment,
+    /// Of a reduce.
+    routes: Option<Arc<Routes>>,
     started: Mutex<Option<Instant>>,
     usage: Mutex<Usage>,
     stderr: Arc<StderrTail>,
@@ -97,12 +98,13 @@ enum Printed {
 }
 
 impl Attempt {
-    pub fn new(shop: Arc<Shop>, job: Arc<LocalJob>, assignment: Assignment) -> Self {
+    pub fn new(shop: Arc<Shop>, job: Arc<LocalJob>, assignment: Assignment, routes: Option<Arc<Routes>>) -> Self {
         Self {
             stderr: shop.glimpses.open(&assignment.attempt),
             shop,
             job,
             assignment,
+            routes,
             started: Mutex::new(None),
             usage: Mutex::default(),
             timeout: Timeout::default(),
@@ -125,8 +127,8 @@ impl Attempt {
     }
 
     async fn reach_verdict(&self) -> Option<Verdict> {
-        let tried = match self.assignment.recomputation {
-            Some(recomputation) => self.recompute(recomputation).await,
+        let tried = match self.assignment.run.recompute {
+            Some(recipe) => self.recompute(recipe).await,
             None => self.try_to_win().await,
         };
         let verdict = match tried {
@@ -136,7 +138,7 @@ impl Attempt {
             Err(Setback::CutShort(why)) => return Some(Verdict::CutShort(brief(why))),
             Err(Setback::Interrupted(why)) => return Some(Verdict::Interrupted(brief(why))),
             Err(Setback::Conflicted(why, _) | Setback::Failed(why) | Setback::OutOfMemory(why))
-                if self.assignment.recomputation.is_some() =>
+                if self.assignment.run.recompute.is_some() =>
             {
                 return Some(Verdict::Mismatched(brief(why)));
             }
@@ -150,6 +152,7 @@ impl Attempt {
         Some(match self.find_win().await {
             Ok(Some(win)) => Verdict::Beaten(win),
             Err(error) if error.kind == ErrorKind::Corrupt => Verdict::Failed(format!("met an error: {error}")),
+            Ok(None) if self.is_sealed_out().await => Verdict::Stopped,
             Ok(None) | Err(_) => verdict,
         })
     }
@@ -169,6 +172,13 @@ impl Attempt {
         }
     }
 
+    /// Whether it is a map whose job has gone on to its reduces, with the run of another attempt.
+    async fn is_sealed_out(&self) -> bool {
+        let Job { id, spec, .. } = &*self.job.job;
+        let has_run = self.assignment.attempt.task.stage == Stage::Map && spec.reduce.is_some();
+        has_run && self.job.client.exists(&id.seal()).await.is_ok_and(|is_sealed| is_sealed)
+    }
+
     async fn try_to_win(&self) -> Fallible<Verdict> {
         if self.assignment.maybe_won
             && let Ok(Some(win)) = self.find_win().await
@@ -179,49 +189,6 @@ impl Attempt {
         let has_outputs = Stage::ALL.into_iter().any(|stage| !self.job.job.spec.outputs(stage).is_empty());
         let won = if has_outputs { self.commit_with_outputs(ran).await } else { self.commit(ran).await };
         won.map(Verdict::Committed)
-    }
-
-    async fn commit_with_outputs(&self, mut ran: Ran) -> Fallible<Win> {
-        let (attempt, host) = (self.assignment.attempt, &self.shop.host);
-        let mut outputs = Outputs::new(&self.job.client, attempt.job, self.task_name());
-        if matches!(&ran.printed, Printed::Part(staged) if staged.bytes > 0) {
-            outputs.include(attempt.job.part(attempt.task.index));
-        }
-        ran.last_ops.push(outputs.signature(&ran.txn));
-        let wanted = self.job.job.spec.outputs(attempt.task.stage).to_vec();
-        let committed = async {
-            if !wanted.is_empty() {
-                let (path, account) = (ran.folder.folder.path.clone(), ran.folder.account);
-                let find = move || WorkingFolder::open(&path, account).and_then(|it| Ok((it.find(&wanted)?, it)));
-                let ((entries, folder), bytes_max) =
-                    (host.blocking(find).await?, self.shop.premises.limits.scratch_bytes);
-                ran.output_bytes = outputs.store(host, &ran.txn, folder, entries, bytes_max).await?;
-                ran.used_txn = true;
-            }
-            self.commit(ran).await
-        };
-        match committed.await {
-            Err(setback) => Err(outputs.explain(setback).await),
-            won => won,
-        }
-    }
-
-    /// Whether it has no `outputs`, and made files in its working folder all the same.
-    async fn has_left_files(&self, folder: &AttemptFolder) -> bool {
-        let has_no_outputs = self.job.job.spec.outputs(self.assignment.attempt.task.stage).is_empty();
-        let Some(job_folder) = self.job.folder.get().filter(|_| has_no_outputs).cloned() else { return false };
-        let path = folder.folder.path.clone();
-        self.shop.host.blocking(move || job_folder.has_made_files(&path)).await
-    }
-
-    fn task_name(&self) -> String {
-        let task = self.assignment.attempt.task;
-        let input = match &self.assignment.input {
-            Input::File { path, .. } => format!(" ({:.200})", path.as_str()),
-            Input::Line { line, .. } => format!(" ({:.200})", String::from_utf8_lossy(line)),
-            Input::Nothing | Input::Shuffle(_) => String::new(),
-        };
-        format!("{} task {}{input}", task.stage, task.index)
     }
 
     async fn run_task(&self, number: u32) -> Fallible<Ran> {
@@ -262,7 +229,7 @@ impl Attempt {
     async fn begin(&self) -> Fallible<Transaction> {
         let txn = self.job.client.begin().await?;
         // Even a task that only reads commits its "won" record. A recomputation commits nothing.
-        if self.assignment.recomputation.is_none() {
+        if self.assignment.run.recompute.is_none() {
             txn.watch(Watch::WillWrite);
         }
         Ok(txn)
@@ -294,12 +261,11 @@ impl Attempt {
                 let line = [&line[..], b"\n"].concat();
                 Feed::start(move |_, stdin| stdin.write_all(&line).map_err(pactfs_records::Error::Write)).await
             }
-            (Input::Shuffle(input), _) => {
-                let depot = self.shop.depot.clone();
+            (Input::Shuffle, _) => {
+                let (depot, routes) = (self.shop.depot.clone(), self.routes()?.clone());
+                let input = ReduceInput { job: job.job.clone(), routes, reduce: self.assignment.attempt.task.index };
                 Feed::start(move |runtime, stdin| {
-                    fetching.between_writes(stdin, |stdin| {
-                        input.merge_into(runtime, &depot, &job.client, &job.job, &budget, stdin).map(drop)
-                    })
+                    fetching.between_writes(stdin, |stdin| input.merge_into(runtime, &depot, &budget, stdin).map(drop))
                 })
                 .await
             }
@@ -463,83 +429,8 @@ impl Attempt {
         }
     }
 
-    async fn commit(
-        &self,
-        Ran { txn, used_txn, input_bytes, printed, data_read, output_bytes, last_ops, folder }: Ran,
-    ) -> Fallible<Win> {
-        let create = |path| Op::Create { path, if_exists: IfExists::Refuse, mode: None };
-        let write =
-            |path: &FsPath, staged: Staged| (staged.bytes > 0).then(|| staged.write_op(path, WriteAt::Offset(0)));
-        let (attempt, win_path) = (self.assignment.attempt, self.win_path());
-        // Whichever attempt comes second finds this name taken, or conflicts on having seen it free.
-        let mut step = vec![create(win_path.clone())];
-        let (mut win, mut run_to_shelve) = (Win { input_bytes, data_read, ..Win::default() }, None);
-        match printed {
-            Printed::Part(staged) if staged.bytes > 0 => {
-                let part = attempt.job.part(attempt.task.index);
-                win.output_bytes = staged.bytes;
-                step.push(create(part.clone()));
-                step.extend(write(&part, staged));
-            }
-            Printed::Part(_) | Printed::Nothing => win.left_files = self.has_left_files(&folder).await,
-            Printed::ForReduces(sorter) if !used_txn && attempt.shuffle.shelves(sorter.bytes(), self.elapsed()) => {
-                let (run, index) = self.stow(sorter).await?;
-                win.shelved = Some(Recipe { attempt: attempt.number, fingerprint: run.fingerprint });
-                (win.output_bytes, win.run, run_to_shelve) = (index.run_bytes(), Some(index), Some(run));
-            }
-            Printed::ForReduces(sorter) => {
-                let files = txn.files();
-                let (staged, index) = on_thread(move |runtime| shuffle::store_run(runtime, &files, sorter)).await?;
-                (win.output_bytes, win.run) = (staged.bytes, Some(index));
-                step.extend(write(&win_path, staged));
-            }
-        }
-        if let Input::Shuffle(ReduceInput { holders, .. }) = &self.assignment.input {
-            if used_txn {
-                // What it changed cannot be taken back, so neither may the runs that it read.
-                self.shop.depot.have_saved(attempt.job, holders).await.map_err(Setback::Starved)?;
-            }
-            win.provisional = !used_txn && !holders.is_empty();
-        }
-        win.output_bytes += if win.run.is_none() { output_bytes } else { 0 };
-        step.extend(last_ops);
-        step.push(Op::WriteNote { path: win_path, note: win.to_note() });
-        let (job_id, job) = (attempt.job.to_string(), self.job.job.spec.name.clone());
-        step.push(Op::Label(TaskLabel { job_id, job, task: format!("{} {}", attempt.task.stage, attempt.task.index) }));
-        waypoint("task-committing").await;
-        txn.commit_with(step).await?;
-        waypoint("task-committed").await;
-        run_to_shelve.into_iter().for_each(|run| self.shelve(run));
-        Ok(win)
-    }
-
-    /// Runs a map that has won, for its run alone. Whatever it does in its transaction is dropped.
-    async fn recompute(&self, Recomputation { save }: Recomputation) -> Fallible<Verdict> {
-        let (job, task) = (self.job.job.id, self.assignment.attempt.task);
-        let gone = || Setback::Failed("found no record of the attempt that won".to_owned());
-        let mut win = self.find_win().await?.ok_or_else(gone)?;
-        let Some(recipe) = win.shelved else { return Ok(Verdict::Beaten(win)) };
-        let run = match self.run_task(recipe.attempt).await?.printed {
-            Printed::ForReduces(sorter) => Some(self.stow(sorter).await?.0),
-            Printed::Nothing | Printed::Part(_) => None,
-        };
-        let differs = || Setback::Failed("printed something other than the attempt that won".to_owned());
-        self.shelve(run.filter(|run| run.fingerprint == recipe.fingerprint).ok_or_else(differs)?);
-        if save {
-            let unsaved = |why| Setback::Failed(format!("could not save its output: {why}"));
-            self.shop.depot.save(job, vec![task.index]).await.map_err(unsaved)?;
-            win.shelved = None;
-        }
-        Ok(Verdict::Recomputed(win))
-    }
-
-    async fn stow(&self, sorter: Sorter) -> Fallible<(Run, RunIndex)> {
-        let depot = self.shop.depot.clone();
-        Ok(self.shop.host.blocking(move || depot.stow(sorter)).await?)
-    }
-
-    fn shelve(&self, run: Run) {
-        self.shop.depot.shelve(&self.job.job, &self.job.client, self.assignment.attempt.task.index, run);
+    fn routes(&self) -> Fallible<&Arc<Routes>> {
+        self.routes.as_ref().ok_or_else(|| Setback::Interrupted("was not told where its input is".to_owned()))
     }
 
     /// Since it got its slot.

@@ -55,7 +55,7 @@ use tokio::sync::{OnceCell, Semaphore};
 use crate::job::{Job, JobId, Term};
 use crate::link::SchedulerLink;
 use crate::protocol::{Application, Enrol, Enrolment, Order, Request, Response, SILENCE_MAX};
-use crate::shuffle::Depot;
+use crate::shuffle::{Depot, Routes};
 use crate::{Resources, WorkerStatus};
 use attempt::Attempt;
 use data::Data;
@@ -169,6 +169,7 @@ struct Foreman {
     shop: Arc<Shop>,
     client: Client,
     jobs: FxHashMap<JobId, Arc<LocalJob>>,
+    routes: FxHashMap<JobId, Arc<Routes>>,
     /// Each with the last time at which it had a job.
     submitters: FxHashMap<User, (Client, pactfs_host::Instant)>,
 }
@@ -208,8 +209,13 @@ impl Worker {
             ..Options::from_env()
         };
         let client = Client::new(host.clone(), network.clone(), &config.roster, options);
-        let foreman =
-            Foreman { shop: shop.clone(), client, jobs: FxHashMap::default(), submitters: FxHashMap::default() };
+        let foreman = Foreman {
+            shop: shop.clone(),
+            client,
+            jobs: FxHashMap::default(),
+            routes: FxHashMap::default(),
+            submitters: FxHashMap::default(),
+        };
         Ok(Self {
             name: config.name,
             capacity: config.capacity(),
@@ -261,6 +267,7 @@ impl Foreman {
             term_seen = enrolment.term;
             // Some may have ended unheard, and the others will be taught again.
             self.jobs.clear();
+            self.routes.clear();
             tokio::select! {
                 () = self.take_orders(&link, enrolment) => {}
                 () = shop.glimpses.send(&link, enrolment) => {}
@@ -286,22 +293,30 @@ impl Foreman {
                 self.tidy();
                 let acting = || (self.client.acting_for(job.user.clone()), self.shop.host.now());
                 let client = self.submitters.entry(job.user.clone()).or_insert_with(acting).0.clone();
+                self.shop.depot.learn(&job, &client);
                 self.jobs.insert(job.id, Arc::new(LocalJob { job, client, folder: OnceCell::new() }));
             }
+            Order::Route(job, routes) => _ = self.routes.insert(job, routes),
             Order::Run(assignment) => {
                 let Some(job) = self.jobs.get(&assignment.attempt.job) else {
                     return tracing::error!(job = %assignment.attempt.job, "told to run a task of an unknown job");
                 };
                 let stop = self.shop.holdings.hold(assignment.attempt);
-                self.shop.host.detach(Attempt::new(self.shop.clone(), job.clone(), assignment).run(stop));
+                let routes = self.routes.get(&job.job.id).cloned();
+                self.shop.host.detach(Attempt::new(self.shop.clone(), job.clone(), assignment, routes).run(stop));
             }
             Order::Stop(attempt) => self.shop.holdings.stop(attempt),
             Order::Show { job, all } => self.shop.glimpses.show(job, all),
             Order::Forget(job) => {
                 self.jobs.remove(&job);
+                self.routes.remove(&job);
                 self.shop.depot.forget(job);
             }
-            Order::Save { job, maps } => self.shop.host.detach(self.shop.depot.clone().save_and_report(job, maps)),
+            Order::Save { job, runs } => {
+                if let Some(job) = self.jobs.get(&job) {
+                    self.shop.host.detach(self.shop.depot.clone().save_and_report(job.job.clone(), runs));
+                }
+            }
         }
     }
 

@@ -18,7 +18,7 @@ mod tournament;
 use std::path::PathBuf;
 
 pub use merge::merge;
-pub use partition::{Partition, Partitioning, RunIndex};
+pub use partition::{KeySample, Partition, Partitioning, RunIndex};
 pub use sorter::Sorter;
 
 /// What one sort or merge may use.

@@ -40,14 +40,17 @@ fn shuffle(maps: &[Vec<u8>], partitioning: Partitioning, memory_bytes: usize, pi
             let range = index.locate(partition);
             &run[range.start as usize..range.end as usize]
         });
-        let mut input = Vec::new();
+        let trimmed_bytes: usize = located.clone().map(|lines| partition.trim(lines).len()).sum();
+        let (mut input, mut from_trimmed) = (Vec::new(), Vec::new());
+        let trimmed = located.clone().map(|lines| &lines[partition.trim(lines)]);
+        merge(trimmed, partition, &budget(memory_bytes), &mut from_trimmed).unwrap();
         assert_eq!(merge(located, partition, &budget(memory_bytes), &mut input).unwrap(), input.len() as u64);
+        assert!(from_trimmed == input && trimmed_bytes == input.len());
         input
     };
-    let partitions = partitioning.partitions(runs.iter().map(|(_, index)| index));
-    for (_, index) in &runs {
-        assert!(index.locate_all(&partitions).eq(partitions.iter().map(|partition| index.locate(partition))));
-    }
+    let (Partitioning::Hash { parts } | Partitioning::Range { parts }) = partitioning;
+    let samples = Vec::from_iter((0..).zip(&runs).map(|(map, (_, index))| index.sample(map, runs.len() as u32, parts)));
+    let partitions = partitioning.partitions(&samples);
     partitions.iter().map(reduce).collect()
 }
 
@@ -166,7 +169,7 @@ fn ranges_are_even_when_so_many_maps_are_alike_that_their_samples_are_thinned() 
     assert!(parts.iter().all(|part| part.len().abs_diff(even_bytes) < even_bytes / 5));
 }
 
-/// Each map commits its index. At 29 KB for such a run, they were most of what the coordinator had to replicate.
+/// An index is stored with a saved run, and whoever locates that run's partitions must fetch it.
 #[test]
 fn an_index_is_small_beside_its_run_however_many_ranges_there_are() {
     let (mut sorter, mut random) =

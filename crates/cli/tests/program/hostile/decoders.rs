@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use pactfs_client::ClientConfig;
 use pactfs_fuzz::{Fuzzer, rounds};
 use pactfs_jobs::Submission;
-use pactfs_records::{Format, HEAD_BYTES, Partitioning, RunIndex, plan_splits};
+use pactfs_records::{Format, HEAD_BYTES, KeySample, Partitioning, RunIndex, plan_splits};
 use pactfs_store::{Page, PageCursor, Store};
 use pactfs_types::batch::{Batch, Mutation};
 use pactfs_types::{Position, wire};
@@ -119,7 +119,10 @@ fn inputs_of_jobs() {
 #[test]
 fn a_long_sample_is_not_copied_into_every_partition() {
     let run: RunIndex = wire::decode(&wire::encode(&(vec![9u64], vec![(0u8, vec![0u8; 200_000], 0u64)]))).unwrap();
-    assert!(wire::encode(&Partitioning::Range { parts: 100 }.partitions([&run])).len() < 100_000);
+    let forged: KeySample = wire::decode(&wire::encode(&(9u64, vec![0u8; 200_000]))).unwrap();
+    for sample in [run.sample(0, 1, 100), forged] {
+        assert!(wire::encode(&Partitioning::Range { parts: 100 }.partitions([&sample])).len() < 100_000);
+    }
 }
 
 /// A submitter can write these in place of a map's own.
@@ -129,10 +132,11 @@ fn indexes_of_runs() {
     for _ in rounds(5000) {
         let runs: Vec<RunIndex> = fuzzer.invent();
         let partitions = fuzzer.pick(&[Partitioning::Hash { parts: 7 }, Partitioning::Range { parts: 7 }]);
-        let partitions = partitions.partitions(&runs);
+        let mut samples: Vec<KeySample> = fuzzer.invent();
+        samples.extend(runs.iter().map(|run| run.sample(0, 1, 7)));
+        let partitions = partitions.partitions(&samples);
         for run in &runs {
             partitions.iter().for_each(|partition| _ = run.locate(partition));
-            run.locate_all(&partitions).for_each(drop);
         }
     }
 }

@@ -17,7 +17,7 @@ enum Party {
 }
 
 /// A waypoint, and whether the commit that follows it is first sent to namenodes that cannot answer.
-const STEPS: [(&str, bool); 12] = [
+const STEPS: [(&str, bool); 15] = [
     ("submitting", false),
     ("submitting", true),
     ("submitted", false),
@@ -25,6 +25,9 @@ const STEPS: [(&str, bool); 12] = [
     ("task-committing", false),
     ("task-committing", true),
     ("task-committed", false),
+    ("sealing", false),
+    ("sealing", true),
+    ("sealed", false),
     ("publishing", false),
     ("publishing", true),
     ("published", false),

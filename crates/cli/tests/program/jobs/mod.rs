@@ -18,3 +18,4 @@ mod resuming;
 mod rig;
 mod rights;
 mod scheduling;
+mod sealing;

@@ -41,7 +41,7 @@ use super::shares::Shares;
 use super::stragglers::Slowdown;
 use super::vacancies::Vacancies;
 use crate::AttemptOutcome;
-use crate::job::{AttemptId, Job, JobId, JobName, Term};
+use crate::job::{AttemptId, Job, JobId, JobName, TaskId, Term};
 use attempts::{Fate, Live};
 use reservations::Reservations;
 
@@ -122,6 +122,7 @@ impl Board {
         self.mind_silent_workers();
         self.mind_confined_tasks();
         self.mind_missing_workers();
+        self.save_runs_at_risk();
 
         self.lift_all_reservations();
         self.shares.set_total(self.fleet.total());
@@ -145,11 +146,18 @@ impl Board {
 
     /// Begins a job afresh that has fallen back. Returns false if it has ended meanwhile.
     pub fn readmit(&mut self, job: Arc<Job>) -> bool {
-        let Some(verdict) = self.halt(job.id).map(|former| former.verdict.clone()) else { return false };
-        let mut afresh = JobProgress::new(job, true, self.now.instant);
-        afresh.verdict = verdict;
-        self.fleet.forget(afresh.job.id);
-        self.jobs.insert(afresh.job.id, afresh);
+        if self.halt(job.id).is_none() {
+            return false;
+        }
+        self.fleet.teach_again(&job);
+        let afresh = JobProgress::new(job, true, self.now.instant);
+        let (id, former) = (afresh.job.id, self.jobs.insert(afresh.job.id, afresh).expect("just halted"));
+        self.job(id).verdict = former.verdict;
+        // A run that can be had need not be made again, whatever became of the others.
+        for (holder, map, win) in former.runs.copies() {
+            let location = self.worker(holder).location();
+            self.job(id).note_held_win(TaskId::map(map), win, holder, &location);
+        }
         true
     }
 

@@ -1,5 +1,7 @@
 //! Runs that workers hold: having them saved, doing without those of a silent or lost holder, and finding them again.
 
+use std::sync::Arc;
+
 use pactfs_types::NodeName;
 use rustc_hash::FxHashSet;
 
@@ -9,35 +11,54 @@ use crate::Stage;
 use crate::job::{JobId, TaskId};
 use crate::protocol::{Order, Shelves};
 use crate::scheduler::progress::{JobProgress, Phase};
-use crate::shuffle::Saving;
+use crate::shuffle::{Generation, Routes, RunId, Saving};
+
+/// How many saved runs without a holder are given to one worker at a time.
+const ADOPTED_AT_ONCE: usize = 64;
 
 impl Board {
-    /// A reduce cannot get these runs from their holder, and waits until they are saved.
-    pub fn want_saved(&mut self, id: JobId, maps: &[u32]) -> Saving {
+    /// A reduce waits until these maps' runs, or all, are saved.
+    pub fn want_saved(&mut self, id: JobId, generation: Generation, maps: Option<&[u32]>) -> Saving {
         self.set_aside_doubted_runs(|job| job.job.id == id);
-        match self.jobs.get(&id) {
+        match self.jobs.get_mut(&id).filter(|job| job.job.generation == generation) {
             Some(job) if job.phase == Phase::Planning => Saving::UnderWay,
             Some(job) if job.phase != Phase::Ending => {
-                let saving = maps.iter().map(|&map| job.saving(map)).max().unwrap_or(Saving::Done);
-                self.order_saving(id, maps.iter().copied());
+                let saving = job.runs.saving(maps);
+                job.reduces_need_runs_saved |= maps.is_none();
+                if maps.is_some() || job.is_due_to_save_all(self.now.instant) {
+                    self.order_saving(id, maps);
+                }
                 saving
             }
             _ => Saving::Lost,
         }
     }
 
-    pub(super) fn order_saving(&mut self, job: JobId, maps: impl IntoIterator<Item = u32>) {
+    pub(super) fn save_runs_at_risk(&mut self) {
         let now = self.now.instant;
-        for (holder, maps) in self.job(job).runs.begin_saving(maps, now) {
-            self.worker(holder).order(Order::Save { job, maps });
+        let due =
+            Vec::from_iter(self.jobs.iter_mut().filter_map(|(&id, job)| job.is_due_to_save_all(now).then_some(id)));
+        due.into_iter().for_each(|job| self.order_saving(job, None));
+    }
+
+    fn order_saving(&mut self, job: JobId, maps: Option<&[u32]>) {
+        let now = self.now.instant;
+        for (holder, runs) in self.job(job).runs.begin_saving(maps, now) {
+            self.worker(holder).order(Order::Save { job, runs });
         }
     }
 
     /// Only a holder's own word, or its silence, loses its runs. That others cannot reach it does not.
-    pub fn note_saving(&mut self, id: JobId, holder: NodeName, saved: Result<Vec<u32>, String>) {
-        let Some(job) = self.jobs.get_mut(&id) else { return };
+    pub fn note_saving(
+        &mut self,
+        id: JobId,
+        generation: Generation,
+        holder: NodeName,
+        saved: Result<Vec<RunId>, String>,
+    ) {
+        let Some(job) = self.jobs.get_mut(&id).filter(|job| job.job.generation == generation) else { return };
         match saved {
-            Ok(maps) => job.note_saved(holder, maps),
+            Ok(runs) => job.note_saved(holder, &runs),
             Err(why) => {
                 tracing::warn!(job = job.job.spec.name, %holder, why, "a holder cannot save its runs");
                 job.runs.strike_off(holder);
@@ -46,14 +67,40 @@ impl Board {
         self.mind_runs(id);
     }
 
+    /// For a reduce that is about to be handed out. Saved runs that have lost their holder get another first: one of the
+    /// job's own if they are enough, since reduces call those anyway.
+    pub(super) fn routes(&mut self, id: JobId) -> Arc<Routes> {
+        let orphans = self.jobs[&id].runs.orphans();
+        if !orphans.is_empty() {
+            let is_trusted = |name: &NodeName| self.fleet.workers[name].suspicion.is_none();
+            let mut adopters = Vec::from_iter(self.jobs[&id].runs.holders().filter(is_trusted));
+            if adopters.len() < orphans.len().div_ceil(ADOPTED_AT_ONCE) {
+                adopters = self.fleet.trusted().map(|worker| worker.name()).collect();
+            }
+            let turns = adopters.iter().cycle().skip(self.serial as usize % adopters.len());
+            for (runs, &adopter) in orphans.chunks(ADOPTED_AT_ONCE).zip(turns) {
+                self.remind(adopter, id);
+                let location = self.worker(adopter).location();
+                runs.iter().for_each(|(map, win)| self.job(id).runs.note_copy(*map, win, adopter, &location));
+            }
+        }
+        self.job(id).runs.routes()
+    }
+
     /// Believes that `holder` has these runs, and returns their jobs.
     pub(super) fn credit(&mut self, holder: NodeName, shelves: Shelves) -> Vec<JobId> {
-        let (addr, mut concerned) = (self.worker(holder).addr.clone(), Vec::new());
-        for (id, maps) in shelves {
+        let (location, mut concerned) = (self.worker(holder).location(), Vec::new());
+        for (id, runs) in shelves {
             self.remind(holder, id);
-            let Some(job) = self.jobs.get_mut(&id) else { continue };
-            let maps = Vec::from_iter(maps.into_iter().filter(|&map| job.note_holder(map, holder, &addr)));
-            maps.into_iter().for_each(|index| self.stop_needless(id, TaskId { stage: Stage::Map, index }));
+            if !self.jobs.contains_key(&id) {
+                continue;
+            }
+            for (map, win) in runs.into_iter().map(|(map, win)| (TaskId::map(map), win)) {
+                if self.job(id).may_have(map) {
+                    self.job(id).note_held_win(map, &win, holder, &location);
+                    self.stop_needless(id, map);
+                }
+            }
             concerned.push(id);
         }
         concerned
@@ -70,7 +117,7 @@ impl Board {
         let starving = FxHashSet::from_iter(self.live.values().filter(lacks_input).map(|live| live.attempt.job));
         self.set_aside_doubted_runs(|job| match job.phase {
             Phase::Running(Stage::Map) => !job.has_undoubted_tasks_waiting(),
-            Phase::Routing => true,
+            Phase::Sealing => true,
             Phase::Running(Stage::Reduce) => job.has_waiting_tasks() || starving.contains(&job.job.id),
             Phase::Planning | Phase::Running(Stage::Setup) | Phase::Ending => false,
         });
@@ -81,8 +128,8 @@ impl Board {
         let (mut suspects, mut concerned) = (Vec::from_iter(self.fleet.suspects_mut()), Vec::new());
         for (&id, job) in self.jobs.iter_mut().filter(|(_, job)| needs_them(job)) {
             for (holder, set_aside) in &mut suspects {
-                if let Some(maps) = job.runs.strike_off(*holder) {
-                    set_aside.push((id, maps));
+                if let Some(runs) = job.runs.strike_off(*holder) {
+                    set_aside.push((id, runs));
                     concerned.push(id);
                 }
             }

@@ -9,7 +9,7 @@ use super::attempts::Fate;
 use crate::job::AttemptId;
 use crate::protocol::{Attempt, Ending, Order, Progress, Update, Verdict};
 use crate::scheduler::progress::{JobProgress, Phase};
-use crate::{AttemptOutcome, Interruption, Rival};
+use crate::{AttemptOutcome, Interruption, Rival, Stage};
 
 /// Tasks that run for longer cannot end faster than the coordinator commits, and may spend long in uploading.
 const SHORT_TASK_MAX: Duration = Duration::from_secs(10);
@@ -27,7 +27,7 @@ impl Board {
         let Attempt { id, job, task, .. } = attempt;
         if !self.live.contains_key(&id) {
             self.remind(worker, job);
-            let wants = |job: &JobProgress| job.phase != Phase::Ending && job.job.shuffle == attempt.shuffle;
+            let wants = |job: &JobProgress| job.phase != Phase::Ending && job.job.generation == attempt.generation;
             if self.jobs.get(&job).is_some_and(|job| wants(job) && job.may_have(task)) {
                 self.open(attempt, worker);
             } else {
@@ -64,10 +64,13 @@ impl Board {
         self.change_job(job, |job| job.retry(task).or_else(|| job.advance()));
     }
 
-    fn end(&mut self, Attempt { id, job, task, .. }: Attempt, worker: NodeName, ending: &Ending) {
+    fn end(&mut self, Attempt { id, job, task, number, .. }: Attempt, worker: NodeName, ending: &Ending) {
         let has_run = !ending.duration.is_zero();
         let fate = match &ending.verdict {
-            Verdict::Committed(_) => Fate::new(AttemptOutcome::Committed, ""),
+            Verdict::Committed(win) => match self.job(job).outcome_of(task, number, win) {
+                AttemptOutcome::Superseded => Fate::new(AttemptOutcome::Superseded, "another attempt won"),
+                outcome => Fate::new(outcome, ""),
+            },
             Verdict::Recomputed(_) => Fate::new(AttemptOutcome::Recomputed, ""),
             Verdict::Stopped if self.live[&id].called_off => {
                 Fate::new(AttemptOutcome::Superseded, "it stood in for an attempt whose worker spoke again")
@@ -98,18 +101,17 @@ impl Board {
         self.close(id, fate, Some(ending));
         match &ending.verdict {
             Verdict::Committed(win) | Verdict::Recomputed(win) => {
-                let (addr, job) = (self.worker(worker).addr.clone(), self.job(job));
-                job.note_win(task, win);
-                if win.shelved.is_some() {
-                    job.note_holder(task.index, worker, &addr);
-                }
-                if matches!(ending.verdict, Verdict::Recomputed(_)) {
-                    job.runs.note_recomputed(task.index);
+                let (location, progress) = (self.worker(worker).location(), self.job(job));
+                let was_lost = task.stage == Stage::Map && progress.runs.is_lost(task.index);
+                progress.note_held_win(task, win, worker, &location);
+                if was_lost {
+                    let is_recomputation = matches!(ending.verdict, Verdict::Recomputed(_));
+                    self.change_job(job, |job| job.note_made_again(task.index, is_recomputation));
                 }
             }
             Verdict::Beaten(win) => self.job(job).note_win(task, win),
             Verdict::Clashed(why) => self.change_job(job, |job| job.fail_task(task, why)),
-            Verdict::Mismatched(_) => self.change_job(job, |job| job.note_mismatch(task.index)),
+            Verdict::Mismatched(_) => self.change_job(job, |job| job.note_failed_recomputation(task.index)),
             _ => {}
         }
     }

@@ -60,8 +60,8 @@ impl JobProgress {
                 self.note_number(task, report.attempt);
                 self.tally(id, &report);
                 let task = self.task(task);
-                let Task { won, live, doubted, attempts, run, .. } = std::mem::take(task);
-                *task = Task { won, live, doubted, attempts, run, ..Task::default() };
+                let Task { won, live, doubted, attempts, .. } = std::mem::take(task);
+                *task = Task { won, live, doubted, attempts, ..Task::default() };
             }
         }
     }

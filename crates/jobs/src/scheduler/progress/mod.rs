@@ -21,7 +21,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pactfs_host::Instant;
-use pactfs_records::RunIndex;
 use tokio::sync::watch;
 
 use super::budget::TASKS_MAX;
@@ -34,14 +33,15 @@ use super::stragglers::{Pace, Size};
 use super::whereabouts::Whereabouts;
 use crate::job::{AttemptId, DataRead, Job, TaskId, Win};
 use crate::protocol::Input;
-use crate::shuffle::Routes;
+use crate::shuffle::Seal;
 use crate::{AttemptOutcome, AttemptReport, Counters, Interruption, JobStatus, Resources, Stage};
 pub(super) use queue::Next;
 use queue::Queue;
 
 /// Slow work on a job, which is done outside the board's lock.
 pub(super) enum Chore {
-    Route(Vec<RunIndex>),
+    /// With the win that counts for each map, unless its record says otherwise.
+    Seal(Vec<Arc<Win>>),
     Publish,
     /// The run of this map cannot be recomputed.
     FallBack(u32),
@@ -52,7 +52,7 @@ pub(super) enum Chore {
 pub(super) enum Phase {
     Planning,
     Running(Stage),
-    Routing,
+    Sealing,
     /// No attempt is wanted any more: the job ends, or falls back and begins afresh.
     Ending,
 }
@@ -75,6 +75,8 @@ pub(super) struct JobProgress {
     pub doubted_attempts: u32,
     pub counters: Counters,
     pub runs: Whereabouts,
+    /// Whether a reduce waits to commit until all runs are saved.
+    pub reduces_need_runs_saved: bool,
     pub crew: Crew,
     pub standings: Standings,
     /// When it last heard of a commit.
@@ -93,7 +95,10 @@ pub(super) struct JobProgress {
     setbacks: u32,
     stages: [StageTasks; 3],
     maps: Vec<MapTask>,
-    routes: Option<Routes>,
+    /// By reduce, if they have relays: the machines of those.
+    relay_hosts: Vec<Arc<[Arc<str>]>>,
+    reducing_since: Option<Instant>,
+    next_saving_sweep: Instant,
     queue: Queue,
     /// With `keep_going`: the running stage's tasks that have failed for good, and why.
     given_up: BTreeMap<TaskId, String>,
@@ -119,7 +124,6 @@ pub(super) struct Task {
     due: Instant,
     conflicts: u32,
     attempts: u32,
-    run: Option<RunIndex>,
 }
 
 impl JobProgress {
@@ -138,6 +142,7 @@ impl JobProgress {
             doubted_attempts: 0,
             counters: Counters::default(),
             runs: Whereabouts::default(),
+            reduces_need_runs_saved: false,
             crew: Crew::default(),
             standings: Standings::default(),
             last_commit: None,
@@ -152,7 +157,9 @@ impl JobProgress {
             setbacks: 0,
             stages: Default::default(),
             maps: Vec::new(),
-            routes: None,
+            relay_hosts: Vec::new(),
+            reducing_since: None,
+            next_saving_sweep: now,
             queue: Queue::default(),
             given_up: BTreeMap::new(),
         }
@@ -193,6 +200,7 @@ impl JobProgress {
         &mut self,
         maps: Vec<MapTask>,
         wins: Vec<(TaskId, Win)>,
+        seal: Option<Seal>,
         mut timeline: Vec<(AttemptId, AttemptReport)>,
     ) -> Option<Chore> {
         if self.phase != Phase::Planning {
@@ -205,12 +213,14 @@ impl JobProgress {
             stage.tasks.resize_with(count, Task::default);
             stage.won = stage.tasks.iter().filter(|task| task.won).count() as u32;
         }
+        self.runs.keep_only(self.task_count(Stage::Map));
         for (task, win) in wins {
             if self.may_have(task) {
                 self.note_number(task, 0);
                 self.note_win(task, &win);
             }
         }
+        seal.into_iter().for_each(|seal| self.take_seal(seal));
         self.forgive_attempts_before_resuming(&mut timeline);
         // Pages are in no order. A commit comes last, and so clears its task's setbacks even if it has been revoked.
         timeline.sort_by_key(|(id, report)| {
@@ -226,13 +236,11 @@ impl JobProgress {
         self.open(Stage::Setup).or_else(|| self.give_up_again())
     }
 
-    pub fn install_routes(&mut self, routes: Routes) -> Option<Chore> {
-        self.routes = Some(routes);
-        (self.phase == Phase::Routing).then(|| self.open(Stage::Reduce)).flatten()
-    }
-
     fn open(&mut self, stage: Stage) -> Option<Chore> {
         self.phase = Phase::Running(stage);
+        if stage == Stage::Reduce {
+            self.relay_hosts = self.runs.relay_hosts();
+        }
         self.fill_queue(stage);
         self.advance()
     }
@@ -251,11 +259,11 @@ impl JobProgress {
             _ if !all_won(stage) => self.fail_if_all_have_ended(stage),
             Stage::Setup => self.open(Stage::Map),
             Stage::Map if lacks_runs => None,
-            Stage::Map if needs_runs && self.routes.is_some() => self.open(Stage::Reduce),
+            Stage::Map if needs_runs && self.runs.is_sealed() => self.open(Stage::Reduce),
             Stage::Map if needs_runs => {
-                self.phase = Phase::Routing;
-                let maps = &mut self.stages[Stage::Map as usize].tasks;
-                Some(Chore::Route(maps.iter_mut().map(|map| map.run.take().unwrap_or_default()).collect()))
+                self.phase = Phase::Sealing;
+                let win_of = |map| self.runs.win(map).expect("it has won, and its run is not lost").clone();
+                Some(Chore::Seal((0..self.task_count(Stage::Map)).map(win_of).collect()))
             }
             Stage::Map | Stage::Reduce => {
                 self.phase = Phase::Ending;
@@ -265,24 +273,24 @@ impl JobProgress {
     }
 
     pub fn note_win(&mut self, id: TaskId, win: &Win) {
-        let is_news = !std::mem::replace(&mut self.task(id).won, true);
-        match (id.stage, win.shelved) {
-            (Stage::Map, None) => self.runs.note_saved(id.index),
-            // Otherwise it may have been saved since.
-            (Stage::Map, Some(_)) if is_news => self.runs.note_shelved(id.index),
-            _ => {}
+        if id.stage == Stage::Map && self.job.spec.reduce.is_some() {
+            self.runs.note_win(id.index, win);
         }
+        self.count_win(id, win);
         if self.is_done(id) {
             self.stop_waiting(id);
         }
-        if !is_news {
+    }
+
+    fn count_win(&mut self, id: TaskId, win: &Win) {
+        // Another attempt may have read what the first did not.
+        self.has_read_data |= win.data_read != DataRead::default();
+        if std::mem::replace(&mut self.task(id).won, true) {
             return;
         }
-        self.task(id).run.clone_from(&win.run);
         self.stages[id.stage as usize].won += 1;
         self.given_up.remove(&id);
         self.has_left_files |= win.left_files;
-        self.has_read_data |= win.data_read != DataRead::default();
         let Counters { input_bytes, shuffle_bytes, output_bytes, .. } = &mut self.counters;
         *input_bytes = input_bytes.saturating_add(if id.stage == Stage::Map { win.input_bytes } else { 0 });
         let produced = if win.run.is_some() { shuffle_bytes } else { output_bytes };
@@ -290,14 +298,11 @@ impl JobProgress {
     }
 
     /// Of a task of the running stage.
-    pub fn input(&mut self, task: TaskId) -> Input {
+    pub fn input(&self, task: TaskId) -> Input {
         match task.stage {
             Stage::Setup => Input::Nothing,
             Stage::Map => self.maps[task.index as usize].input(),
-            Stage::Reduce => {
-                let routes = self.routes.as_ref().expect("routed before reducing");
-                Input::Shuffle(routes.input(task.index, self.runs.directory()))
-            }
+            Stage::Reduce => Input::Shuffle,
         }
     }
 
@@ -305,9 +310,12 @@ impl JobProgress {
         self.hosts(task).iter().any(|near| **near == *host)
     }
 
-    /// The machines that hold its input.
+    /// The machines that hold or relay its input.
     pub fn hosts(&self, task: TaskId) -> &[Arc<str>] {
-        self.map(task).map_or(&[], |map| &map.hosts)
+        match task.stage {
+            Stage::Reduce => self.relay_hosts.get(task.index as usize).map_or(&[], |hosts| hosts),
+            Stage::Setup | Stage::Map => self.map(task).map_or(&[], |map| &map.hosts),
+        }
     }
 
     pub fn size(&self, task: TaskId, moved_bytes: u64) -> Size {

@@ -17,7 +17,6 @@ use crate::Stage;
 use crate::job::TaskId;
 use crate::scheduler::crew;
 use crate::scheduler::setbacks::WORKERS_RISKED_MAX;
-use crate::shuffle::Shuffle;
 
 /// Each retry may want different workers, but only the first few are asked.
 const LOOK_AHEAD_MAX: usize = 16;
@@ -131,7 +130,7 @@ impl JobProgress {
     }
 
     pub fn keeps_to_crew(&self) -> bool {
-        self.job.shuffle == Shuffle::Workers && self.crew.members.len() >= crew::SIZE_GRANTED
+        self.job.spec.reduce.is_some() && self.crew.members.len() >= crew::SIZE_GRANTED
     }
 
     /// Whether its stage would end much sooner with more workers. `at_once` is how many of its tasks run now.
@@ -163,10 +162,10 @@ impl JobProgress {
             return;
         }
         let (place, due) = (self.place_in_line(task), self.task(task).due);
-        if self.queue.fresh.remove(&place) && task.stage == Stage::Map {
-            for host in &self.maps[task.index as usize].hosts {
-                self.queue.by_host.get_mut(host).expect("filled together").remove(&place);
-            }
+        if self.queue.fresh.remove(&place) {
+            let mut by_host = std::mem::take(&mut self.queue.by_host);
+            self.hosts(task).iter().for_each(|host| _ = by_host.get_mut(host).expect("filled together").remove(&place));
+            self.queue.by_host = by_host;
         }
         self.queue.retries.remove(&(due, task.index));
         self.queue.doubted.remove(&task.index);
@@ -183,9 +182,9 @@ impl JobProgress {
         if self.given_up.contains_key(&id) {
             return None;
         }
-        let task = self.task(id);
-        // A duplicate may have failed after its task won, which says nothing of a recomputation.
-        let verdict = task.setbacks.final_verdict(if task.won { u32::MAX } else { failures_max });
+        // A recomputation that keeps failing makes its job fall back, and only then counts against the map.
+        let is_recomputation = id.stage == Stage::Map && self.runs.is_sealed();
+        let verdict = self.task(id).setbacks.final_verdict(if is_recomputation { u32::MAX } else { failures_max });
         self.stop_waiting(id);
         match verdict {
             Some(verdict) => return self.fail_task(id, &verdict),

@@ -48,7 +48,10 @@ impl JobProgress {
         if self.task(task).setbacks.has_failed(id) {
             return;
         }
-        self.task(task).setbacks.note(id, report);
+        // A duplicate may fail after its task has won, which says nothing of an attempt to make a lost run again.
+        if !self.is_done(task) || report.outcome != AttemptOutcome::Failed {
+            self.task(task).setbacks.note(id, report);
+        }
         if report.cause == Some(Interruption::Conflict) {
             self.tally_conflict(task, report);
         }

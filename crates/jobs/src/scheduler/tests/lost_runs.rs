@@ -1,19 +1,22 @@
 //! What the board does when runs that workers hold are lost.
 
 use pactfs_host::FRAME_BYTES_MAX;
-use pactfs_records::{Budget, Partitioning, Sorter};
 use pactfs_types::wire;
 
 use super::*;
-use crate::protocol::{Assignment, Input};
 use crate::scheduler::progress::JobProgress;
-use crate::scheduler::whereabouts::Whereabouts;
-use crate::shuffle::{Recipe, Routes, Saving, Starved};
+use crate::shuffle::{Holder, Recipe, RunId, RunSummary, Saving, Seal, Starved};
 
 pub const JOB: JobId = JobId(TERM, 0);
 
 pub fn shelved() -> Win {
-    Win { shelved: Some(Recipe { attempt: 0, fingerprint: 0 }), ..Win::default() }
+    printed(0, 0)
+}
+
+/// Of a map that changed nothing.
+pub fn printed(attempt: u32, fingerprint: u64) -> Win {
+    let run = RunSummary { recipe: Recipe { attempt, fingerprint }, ..Default::default() };
+    Win { output_bytes: 1, run: Some(run), ..Win::default() }
 }
 
 /// `w0` holds map 0's run and `w1` map 1's. Returns the one reduce, which `w0` has been given.
@@ -22,9 +25,7 @@ pub fn reducing() -> (Script, Attempt) {
     script.admit_stages(JOB, "ann", "map.command = 'cat'\nreduce = { command = 'cat', tasks = 1 }");
     script.plan(JOB, 2, &[]);
     script.poll().into_iter().for_each(|map| script.end(map, Verdict::Committed(shelved())));
-    let Some(Chore::Route(runs)) = script.chores.pop() else { panic!("the maps have not all won") };
-    let routes = Routes::new(Partitioning::WHOLE, runs);
-    script.step(|board| board.change_job(JOB, |job| job.install_routes(routes)));
+    script.seal();
     let reduce = script.only(Stage::Reduce);
     (script, reduce)
 }
@@ -37,12 +38,30 @@ impl Script {
         attempt
     }
 
-    pub fn want_saved(&mut self, map: u32) -> Saving {
-        self.step(|board| board.want_saved(JOB, &[map]))
+    /// Does the chore, as if no map had a record.
+    #[track_caller]
+    pub fn seal(&mut self) -> Seal {
+        let Some(Chore::Seal(wins)) = self.chores.pop() else { panic!("the maps have not all won") };
+        let seal = Seal::new(self.board.jobs[&JOB].job.spec.reduce.as_ref().unwrap().partitioning(), &wins);
+        self.step(|board| board.change_job(JOB, |job| job.install_seal(seal.clone())));
+        seal
     }
 
-    fn report_saving(&mut self, holder: &str, saved: Result<Vec<u32>, String>) {
-        self.step(|board| board.note_saving(JOB, holder.parse().unwrap(), saved));
+    /// Does the chore, and plans the job's maps again.
+    pub fn fall_back(&mut self, maps: u32) {
+        let job = Job::clone(&self.board.jobs[&JOB].job);
+        let job = Job { shuffle: Shuffle::Filesystem, generation: Generation(job.generation.0 + 1), ..job };
+        self.step(|board| board.readmit(Arc::new(job)));
+        self.plan(JOB, maps, &[]);
+    }
+
+    pub fn want_saved(&mut self, map: u32) -> Saving {
+        self.step(|board| board.want_saved(JOB, Generation(0), Some(&[map])))
+    }
+
+    pub fn report_saving(&mut self, holder: &str, saved: Result<Vec<u32>, String>) {
+        let saved = saved.map(|maps| maps.into_iter().filter_map(|map| shelved().run_id(map)).collect());
+        self.step(|board| board.note_saving(JOB, Generation(0), holder.parse().unwrap(), saved));
     }
 
     /// `w1` turns out to lack map 1's run.
@@ -50,10 +69,10 @@ impl Script {
         assert_eq!(self.want_saved(1), Saving::UnderWay);
         self.report_saving("w1", Err("it lacks the run".into()));
         assert_eq!(self.want_saved(1), Saving::Lost);
-        self.end(reduce, Verdict::Starved(Starved { holder: "w1".parse().unwrap(), why: String::new() }));
+        self.end(reduce, Verdict::Starved(Starved(String::new())));
     }
 
-    fn lose(&mut self, worker: usize) {
+    pub fn lose(&mut self, worker: usize) {
         let (enrolment, _) = self.workers.remove(worker);
         self.step(|board| board.give_up(enrolment));
     }
@@ -67,7 +86,7 @@ fn a_reduce_that_waits_for_a_lost_holder_makes_way_for_the_recomputation() {
     assert_eq!(script.stopped, [reduce.id]);
     script.end(reduce, Verdict::Stopped);
     let map = script.only(Stage::Map);
-    assert_eq!((map.task.index, &script.recomputations[..]), (1, &[Recomputation { save: false }][..]));
+    assert!(map.task.index == 1 && matches!(script.recomputations[..], [RunPolicy { save: false, .. }]));
     script.end(map, Verdict::Recomputed(shelved()));
     script.only(Stage::Reduce);
 }
@@ -136,20 +155,27 @@ fn a_scheduler_that_has_not_heard_of_a_win_never_says_that_its_run_is_saved() {
     let mut script = Script::new(&[1, 1]);
     script.admit_stages(JOB, "ann", "map.command = 'cat'\nreduce = { command = 'cat', tasks = 1 }");
     script.plan(JOB, 2, &[0]);
-    assert_eq!([0, 1, u32::MAX].map(|map| script.want_saved(map)), [Saving::Done, Saving::Lost, Saving::Lost]);
+    assert_eq!([1, u32::MAX].map(|map| script.want_saved(map)), [Saving::Lost; 2]);
+    assert_eq!(script.step(|board| board.want_saved(JOB, Generation(0), None)), Saving::Lost);
+
+    let map = script.only(Stage::Map);
+    script.end(map, Verdict::Committed(shelved()));
+    script.seal();
+    assert_eq!([0, 1, u32::MAX].map(|map| script.want_saved(map)), [Saving::Done, Saving::UnderWay, Saving::Lost]);
+    assert_eq!(script.step(|board| board.want_saved(JOB, Generation(1), Some(&[0]))), Saving::Lost);
 }
 
 #[test]
 fn a_run_that_no_holder_can_keep_ends_up_in_the_filesystem() {
     let (mut script, mut reduce) = reducing();
-    for win in [shelved(), Win::default()] {
+    for win in [shelved(), shelved().saved()] {
         script.starve(reduce);
         let map = script.only(Stage::Map);
         assert_eq!(script.holders[&map.id].to_string(), "w1");
         script.end(map, Verdict::Recomputed(win));
         reduce = script.only(Stage::Reduce);
     }
-    assert_eq!(script.recomputations, [false, true].map(|save| Recomputation { save }));
+    assert_eq!(Vec::from_iter(script.recomputations.iter().map(|policy| policy.save)), [false, true]);
 }
 
 #[test]
@@ -164,15 +190,20 @@ fn a_job_whose_holder_keeps_coming_and_going_has_all_of_its_runs_saved() {
         maps.into_iter().for_each(|needless| script.end(needless, Verdict::Stopped));
         reduce = reduces[0];
     }
+    script.pass(50, true);
     assert_eq!(script.savings, [("w0".to_owned(), vec![0]), ("w1".to_owned(), vec![1])]);
 }
 
 #[test]
-fn a_run_from_before_the_job_fell_back_is_never_fetched() {
-    let mut runs = Whereabouts::default();
-    runs.note_holder(0, "w0".parse().unwrap(), &"w0".into());
-    runs.note_saved(0);
-    assert!(runs.directory().is_empty());
+fn a_run_of_another_attempt_than_the_one_that_counts_is_never_fetched() {
+    let mut script = Script::new(&[]);
+    script.admit_stages(JOB, "ann", "map.command = 'cat'\nreduce = { command = 'cat', tasks = 1 }");
+    script.enrol_with_shelves("w0", 1, vec![], vec![(JOB, vec![0])]);
+    let recorded = vec![(TaskId::map(0), printed(1, 7).saved())];
+    script.step(|board| board.change_job(JOB, |job| job.install_plan(vec![map_task(0, 0)], recorded, None, vec![])));
+    script.seal();
+    script.only(Stage::Reduce);
+    assert_eq!(script.routes[0].holders[0].runs, [RunId { map: 0, bytes: 1, fingerprint: 7 }]);
 }
 
 #[test]
@@ -185,11 +216,10 @@ fn after_falling_back_no_earlier_win_is_believed() {
     }
     assert!(matches!(script.chores.pop(), Some(Chore::FallBack(1))));
 
-    let job = Job { shuffle: Shuffle::Filesystem, ..Job::clone(&script.board.jobs[&JOB].job) };
-    script.step(|board| board.readmit(Arc::new(job)));
-    script.plan(JOB, 2, &[]);
+    script.fall_back(2);
     script.commit(reduce);
-    assert_eq!(script.board.jobs[&JOB].status().tasks_done, 0);
+    // The run of map 0 is still there, and is as good as any that could be made now.
+    assert_eq!(Vec::from_iter(script.board.jobs[&JOB].status().stages.iter().map(|stage| stage.tasks_done)), [1, 0]);
 }
 
 #[test]
@@ -208,7 +238,7 @@ fn a_duplicate_that_failed_is_not_held_against_a_task_whose_win_is_revoked() {
     let map =
         MapTask { path: "/in".parse().unwrap(), part: crate::scheduler::plan::Part::Name, bytes: 0, hosts: vec![] };
     script.step(|board| board.readmit(Arc::new(job)));
-    script.step(|board| board.change_job(JOB, |job| job.install_plan(vec![map], vec![], timeline)));
+    script.step(|board| board.change_job(JOB, |job| job.install_plan(vec![map], vec![], None, timeline)));
 
     let [again] = script.pass(1000, true).try_into().expect("one attempt");
     script.end(again, Verdict::Interrupted(String::new()));
@@ -217,18 +247,14 @@ fn a_duplicate_that_failed_is_not_held_against_a_task_whose_win_is_revoked() {
 }
 
 #[test]
-fn the_reduces_of_a_huge_job_are_sent_a_few_at_a_time() {
-    const MAPS: u32 = 400_000;
-    let mut sorter = Sorter::new(Partitioning::WHOLE, Budget { memory_bytes: 1 << 20, scratch: "unused".into() });
-    sorter.push(b"line\n").unwrap();
-    let routes = Routes::new(Partitioning::WHOLE, vec![sorter.finish(&mut Vec::new()).unwrap(); MAPS as usize]);
-    let (mut script, attempt) = reducing();
-    let input = Input::Shuffle(routes.input(0, Arc::default()));
+fn the_routes_of_huge_jobs_are_sent_a_few_at_a_time() {
+    let runs = (0..400_000).map(|map| RunId { map, bytes: 1 << 20, fingerprint: u64::MAX }).collect();
+    let holder = Holder { name: "w0".parse().unwrap(), addr: "w0".into(), runs };
+    let routes = Arc::new(Routes::new(Arc::default(), vec![holder], false));
+    let (mut script, _) = reducing();
     let (enrolment, mut received) = script.workers[0];
     let worker = script.board.hear_from(enrolment).unwrap();
-    for _ in 0..64 {
-        worker.order(Order::Run(Assignment { attempt, input: input.clone(), maybe_won: false, recomputation: None }));
-    }
+    (0..64).for_each(|job| worker.route(JobId(TERM, job), routes.clone()));
     let mut orders_left = 64;
     while orders_left > 0 {
         let orders = worker.orders_after(received);
@@ -246,7 +272,7 @@ fn tasks_that_a_job_lacks_are_never_handed_out_whatever_a_worker_says() {
     let attempt = Attempt {
         id,
         job: JOB,
-        shuffle: Shuffle::Workers,
+        generation: Generation::default(),
         task,
         number: 0,
         duplicate: false,

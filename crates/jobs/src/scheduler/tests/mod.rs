@@ -4,6 +4,7 @@ mod crews;
 mod lost_runs;
 mod packing;
 mod retries;
+mod sealing;
 mod silence;
 mod slowness;
 
@@ -17,10 +18,8 @@ use super::board::{Board, Now, TICK};
 use super::plan::{MapTask, Part};
 use super::progress::Chore;
 use crate::job::{AttemptId, Job, JobId, TaskId, Term, Win};
-use crate::protocol::{
-    Application, Attempt, Ending, Enrol, Enrolment, Order, Progress, Recomputation, Update, Verdict,
-};
-use crate::shuffle::Shuffle;
+use crate::protocol::{Application, Attempt, Ending, Enrol, Enrolment, Order, Progress, RunPolicy, Update, Verdict};
+use crate::shuffle::{Generation, Routes, Shuffle};
 use crate::spec::Spec;
 use crate::{Resources, Rival, Stage};
 
@@ -35,7 +34,8 @@ struct Script {
     holders: FxHashMap<AttemptId, NodeName>,
     applications: u64,
     stopped: Vec<AttemptId>,
-    recomputations: Vec<Recomputation>,
+    recomputations: Vec<RunPolicy>,
+    routes: Vec<Arc<Routes>>,
     forgotten: Vec<JobId>,
     /// Who was told to save which runs.
     savings: Vec<(String, Vec<u32>)>,
@@ -53,6 +53,7 @@ impl Script {
             applications: 0,
             stopped: vec![],
             recomputations: vec![],
+            routes: vec![],
             forgotten: vec![],
             savings: vec![],
         };
@@ -74,6 +75,8 @@ impl Script {
 
     fn enrol_with_shelves(&mut self, name: &str, slots: u32, held: Vec<Update>, shelves: Vec<(JobId, Vec<u32>)>) {
         let worker = name.parse().unwrap();
+        let runs = |maps: Vec<u32>| maps.into_iter().map(|map| (map, Arc::new(lost_runs::shelved()))).collect();
+        let shelves = shelves.into_iter().map(|(job, maps)| (job, runs(maps))).collect();
         self.holders.extend(held.iter().map(|update| (update.attempt.id, worker)));
         let (host, addr) = (name.into(), name.into());
         self.applications += 1;
@@ -99,7 +102,9 @@ impl Script {
     fn plan(&mut self, id: JobId, maps: u32, won: &[u32]) {
         let map = |n| map_task(n, 0);
         let wins = won.iter().map(|&index| (TaskId { stage: Stage::Map, index }, Win::default())).collect();
-        self.step(|board| board.change_job(id, |job| job.install_plan((0..maps).map(map).collect(), wins, vec![])));
+        self.step(|board| {
+            board.change_job(id, |job| job.install_plan((0..maps).map(map).collect(), wins, None, vec![]))
+        });
     }
 
     fn submit(&mut self, number: u64, user: &str, maps: u32) {
@@ -119,11 +124,14 @@ impl Script {
                     Order::Run(assignment) => {
                         self.holders.insert(assignment.attempt.id, enrolment.worker);
                         attempts.push(assignment.attempt);
-                        self.recomputations.extend(assignment.recomputation);
+                        self.recomputations.extend(assignment.run.recompute.map(|_| assignment.run));
                     }
                     Order::Stop(id) => self.stopped.push(id),
                     Order::Forget(job) => self.forgotten.push(job),
-                    Order::Save { maps, .. } => self.savings.push((enrolment.worker.to_string(), maps)),
+                    Order::Route(_, routes) => self.routes.push(routes),
+                    Order::Save { runs, .. } => {
+                        self.savings.push((enrolment.worker.to_string(), runs.iter().map(|run| run.map).collect()))
+                    }
                     Order::Learn(_) | Order::Show { .. } => {}
                 }
             }
@@ -315,7 +323,7 @@ fn a_new_scheduler_runs_only_what_is_neither_won_nor_running() {
         Attempt {
             id,
             job,
-            shuffle: Shuffle::Workers,
+            generation: Generation::default(),
             task,
             number: 0,
             duplicate: false,
@@ -351,7 +359,7 @@ fn a_new_scheduler_waits_for_workers_that_enrol_slowly() {
         let attempt = Attempt {
             id,
             job,
-            shuffle: Shuffle::Workers,
+            generation: Generation::default(),
             task,
             number: 0,
             duplicate: false,

@@ -82,7 +82,7 @@ fn the_largest_inputs_start_first() {
     let mut script = Script::new(&[1]);
     script.admit(JOB, "ann");
     let maps = Vec::from_iter((0..).zip([10, 5000, 100, 700]).map(|(n, bytes)| map_task(n, bytes)));
-    script.step(|board| board.change_job(JOB, |job| job.install_plan(maps, vec![], vec![])));
+    script.step(|board| board.change_job(JOB, |job| job.install_plan(maps, vec![], None, vec![])));
     let mut order = Vec::new();
     while let [attempt] = script.pass(1000, true)[..] {
         order.push(attempt.task.index);

@@ -17,7 +17,7 @@ impl Script {
         self.board = Board::new(Term(self.board.last_attempt_id().0.0 + 1), self.now);
         self.step(|board| board.admit(job));
         let maps = vec![map_task(0, 0)];
-        self.step(|board| board.change_job(JOB, |job| job.install_plan(maps, vec![], timeline)));
+        self.step(|board| board.change_job(JOB, |job| job.install_plan(maps, vec![], None, timeline)));
         for (enrolment, _) in std::mem::take(&mut self.workers) {
             self.enrol(&enrolment.worker, 1, vec![]);
         }
@@ -148,8 +148,9 @@ fn a_task_that_shared_workers_with_a_killer_is_parted_from_it() {
     for (job, user) in ["bob", "ann"].into_iter().enumerate() {
         script.admit_stages(JobId(TERM, job as u64), user, "duplicates = false\nmap.command = 'cat'");
         let map = MapTask { hosts: vec![], ..map_task(0, 0) };
-        script
-            .step(|board| board.change_job(JobId(TERM, job as u64), |job| job.install_plan(vec![map], vec![], vec![])));
+        script.step(|board| {
+            board.change_job(JobId(TERM, job as u64), |job| job.install_plan(vec![map], vec![], None, vec![]))
+        });
     }
     script.run_poison(|_, _| {});
     assert_eq!((script.chores.len(), script.board.jobs[&JobId(TERM, 1)].live_attempts), (1, 1));

@@ -79,7 +79,7 @@ fn a_suspect_whose_job_has_other_work_loses_nothing_and_nothing_is_done_twice() 
         given.extend(&running);
     }
     assert!(given.iter().all(|attempt| attempt.number == 0) && script.stopped.is_empty());
-    assert!(matches!(script.chores[..], [Chore::Route(_)]));
+    assert!(matches!(script.chores[..], [Chore::Seal(_)]));
     assert_eq!(script.interrupted(), 0);
 }
 

@@ -131,7 +131,7 @@ fn a_large_task_is_no_straggler_but_a_stuck_one_is() {
         let (mut model, scale) = (Model::new(&[16, 16]), |task: u32| if task < 3 { 10 } else { 1 });
         let maps = Vec::from_iter((0..24).map(|n| map_task(n, if size_is_planned { scale(n) << 30 } else { 0 })));
         model.script.admit(JOB, "ann");
-        model.script.step(|board| board.change_job(JOB, |job| job.install_plan(maps, vec![], vec![])));
+        model.script.step(|board| board.change_job(JOB, |job| job.install_plan(maps, vec![], None, vec![])));
         model.run(3_600_000, |attempt, _| match (attempt.task.index, attempt.number) {
             (7, 0) => busy(3_600_000),
             (task, _) => {

@@ -2,24 +2,27 @@
 //!
 //! Hash partitions are laid out one after another in each run. Range partitions need split points, which nobody knows
 //! until the maps have run, and a sampling pass would run user commands twice. So each map sorts its whole output and
-//! notes a key every so many bytes. The split points are the quantiles of all those samples; a reduce reads from the
-//! sample before its range to the sample after it, and the merge drops the few lines outside.
+//! notes a key every so many bytes in its [`RunIndex`], which stays with the run. It reports a few of those keys as its
+//! [`KeySample`], and the split points are the quantiles of all maps' samples. A reduce's lines lie between the indexed
+//! key before its range and the one after it; [`Partition::trim`], or else the merge, drops the few lines outside.
 
 mod packed;
+mod sample;
 
 use std::io::{self, Write};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::key::{Digit, key_of};
+use super::key::key_of;
+pub use sample::KeySample;
+use sample::split_points;
 
 /// Reduces together read about one part in this many twice, unless the limits below allow fewer samples.
 const SAMPLES_PER_PARTITION: u64 = 8;
 /// Keeps an encoded index below 220 KiB.
 const SAMPLES_MAX: u64 = 1536;
-/// An index is committed, and so passes through the one coordinator; what reduces read twice is spread over all workers.
-/// So a run has no more than a sample for this many bytes, once it has `SAMPLES_FREE`.
+/// An index is kept in memory, so a run has no more than a sample for this many bytes, once it has `SAMPLES_FREE`.
 const SAMPLE_GAP_BYTES_MIN: u64 = 2 << 10;
 const SAMPLES_FREE: u64 = 256;
 /// Keys that agree on this many bytes go to the same range partition.
@@ -49,13 +52,13 @@ impl Partitioning {
     /// One partition, so a run that is sorted as a whole: what a combiner is fed.
     pub const WHOLE: Partitioning = Partitioning::Hash { parts: 1 };
 
-    /// The partitions in order, given every map's index. The same indexes, in any order, give the same answer, so
-    /// each reduce may work this out for itself. Hash partitioning does not look at them.
-    pub fn partitions<'a>(self, runs: impl IntoIterator<Item = &'a RunIndex>) -> Vec<Partition> {
+    /// The partitions in order. Whatever the samples, they cover every key once; good samples only make them even. Hash
+    /// partitioning does not look at them.
+    pub fn partitions<'a>(self, samples: impl IntoIterator<Item = &'a KeySample>) -> Vec<Partition> {
         match self {
             Partitioning::Hash { parts } => (0..parts).map(|number| Partition::Hash { number }).collect(),
             Partitioning::Range { parts } => {
-                let points = split_points(runs, parts);
+                let points = split_points(samples, parts);
                 let starts = std::iter::once(Vec::new()).chain(points.iter().cloned());
                 let ends = points.iter().cloned().map(Some).chain([None]);
                 starts.zip(ends).map(|(from, until)| Partition::Range { from, until }).collect()
@@ -72,35 +75,35 @@ impl Partitioning {
     }
 }
 
+impl Partition {
+    /// Where this partition's lines are within `lines`, which are the bytes that [`RunIndex::locate`] named.
+    pub fn trim(&self, lines: &[u8]) -> Range<usize> {
+        let Partition::Range { from, until } = self else { return 0..lines.len() };
+        let start = first_line_from(lines, from);
+        start..until.as_ref().map_or(lines.len(), |until| start + first_line_from(&lines[start..], until))
+    }
+}
+
+/// Binary search in sorted lines: the offset of the first whose key is at least `key`.
+fn first_line_from(lines: &[u8], key: &[u8]) -> usize {
+    // Both are always the start of a line, or the end of the last.
+    let (mut low, mut high) = (0, lines.len());
+    while low < high {
+        let middle = low.midpoint(high);
+        let start = memchr::memrchr(b'\n', &lines[low..middle]).map_or(low, |newline| low + newline + 1);
+        if key_of(&lines[start..]) < key {
+            low = memchr::memchr(b'\n', &lines[middle..high]).map_or(high, |newline| middle + newline + 1);
+        } else {
+            high = start;
+        }
+    }
+    low
+}
+
 /// Maps of one job may run on different versions of this program, so this function can never change.
 #[inline]
 pub(super) fn section_of(key: &[u8], sections: usize) -> usize {
     if sections == 1 { 0 } else { (((xxhash_rust::xxh3::xxh3_64(key) >> 32) * sections as u64) >> 32) as usize }
-}
-
-/// `parts - 1` ascending keys that cut the runs' bytes evenly. A hot key repeats, leaving empty partitions.
-fn split_points<'a>(runs: impl IntoIterator<Item = &'a RunIndex>, parts: u32) -> Vec<Vec<u8>> {
-    /// Enough to even the parts within a few percent. All samples together grow as maps times reduces.
-    const SAMPLES_PER_PART: usize = 1024;
-    let runs = Vec::from_iter(runs);
-    let samples: usize = runs.iter().map(|run| run.samples.len()).sum();
-    let stride = (samples / (SAMPLES_PER_PART * parts.max(1) as usize)).max(1);
-    // Each run starts elsewhere, or runs that are alike would all offer the same few keys.
-    let thinned =
-        runs.iter().enumerate().flat_map(|(nth, run)| run.weighted_samples().skip(nth % stride).step_by(stride));
-    // The keys lie all over the heap, and their digits spare most comparisons a visit.
-    let mut weighted = Vec::from_iter(thinned.map(|(key, bytes)| (Digit::new(key, key.len()), key, bytes)));
-    weighted.sort_unstable();
-    let total: u128 = weighted.iter().map(|&(.., bytes)| u128::from(bytes)).sum();
-    let (mut next, mut passed) = (0, 0);
-    let quantile = |part: u32| {
-        while next + 1 < weighted.len() && passed * u128::from(parts) < total * u128::from(part) {
-            passed += u128::from(weighted[next].2);
-            next += 1;
-        }
-        weighted.get(next).map_or_else(Vec::new, |(_, key, _)| key.to_vec())
-    };
-    (1..parts).map(quantile).collect()
 }
 
 /// Where things are in one map's run. It takes about 2 bytes for each hash partition, or up to 8 keys for each range.
@@ -124,21 +127,7 @@ impl RunIndex {
 
     /// The bytes of the run to give to [`merge`](super::merge()) for `partition`. Often empty.
     pub fn locate(&self, partition: &Partition) -> Range<u64> {
-        self.locate_by(partition, |key| self.samples.partition_point(|sample| *sample.key < *key))
-    }
-
-    /// The same for each of `partitions`, which are in order, in one pass over the samples.
-    pub fn locate_all(&self, partitions: &[Partition]) -> impl Iterator<Item = Range<u64>> {
-        let mut passed = 0;
-        partitions.iter().map(move |partition| {
-            self.locate_by(partition, |key| {
-                passed += self.samples[passed..].iter().take_while(|sample| *sample.key < *key).count();
-                passed
-            })
-        })
-    }
-
-    fn locate_by(&self, partition: &Partition, mut samples_below: impl FnMut(&[u8]) -> usize) -> Range<u64> {
+        let samples_below = |key: &[u8]| self.samples.partition_point(|sample| *sample.key < *key);
         match partition {
             Partition::Hash { number } => {
                 let end_of =
@@ -153,12 +142,6 @@ impl RunIndex {
                 start..after.map_or(self.run_bytes(), |sample| sample.line_offset)
             }
         }
-    }
-
-    /// Each sample, with the bytes that it stands for.
-    fn weighted_samples(&self) -> impl Iterator<Item = (&[u8], u64)> {
-        let ends = self.samples.iter().skip(1).map(|sample| sample.line_offset).chain([self.run_bytes()]);
-        self.samples.iter().zip(ends).map(|(sample, end)| (&sample.key[..], end.saturating_sub(sample.line_offset)))
     }
 }
 
