@@ -25,6 +25,7 @@ mod holdings;
 mod launch;
 mod meter;
 mod outputs;
+mod pausing;
 mod premises;
 mod process;
 mod procfs;
@@ -146,6 +147,8 @@ struct Shop {
     slots: Semaphore,
     /// For attempts that store their `outputs`. Tasks that outrun the network would otherwise fill the scratch disk.
     uploads: Arc<Semaphore>,
+    /// The oldest first.
+    pausables: parking_lot::Mutex<Vec<std::sync::Weak<pausing::Pausable>>>,
     sort_bytes: usize,
     commands: Commands,
     premises: Premises,
@@ -190,6 +193,7 @@ impl Worker {
         let (link, runs) = (|| SchedulerLink::new(&host, &network, &config.roster), config.folder.join("runs"));
         let shop = Arc::new(Shop {
             host: host.clone(),
+            pausables: Default::default(),
             slots: Semaphore::new(config.slots as usize),
             uploads: Arc::new(Semaphore::new(config.slots as usize)),
             sort_bytes: config.sort_bytes,
