@@ -33,7 +33,7 @@ pub use job_client::JobClient;
 pub use log_follower::LogNews;
 pub use report::{
     AttemptOutcome, AttemptReport, Counters, Interruption, JobState, JobStatus, Rival, SchedulerStatus, Sickness,
-    Stage, StageStatus, WorkerStatus,
+    Stage, StageStatus, UserStatus, Waste, WorkerStatus,
 };
 pub use resources::Resources;
 pub use scheduler::{Scheduler, SchedulerConfig};

@@ -64,7 +64,7 @@ pub enum Request {
     Enrol(Enrol),
     /// `received` counts this enrolment's orders so far. Answered by `Orders`, which follow those.
     Poll { enrolment: Enrolment, received: u64 },
-    /// Answered by `Done`.
+    /// Answered by `Noted`.
     Report { enrolment: Enrolment, updates: Vec<Update> },
     /// Answered by `Done`.
     Glimpses { enrolment: Enrolment, glimpses: Vec<Glimpse> },
@@ -102,6 +102,7 @@ pub enum Response {
     Overview(SchedulerStatus),
     Enrolled(Enrolment),
     Orders(Vec<Order>),
+    Noted(Backup),
     Saving(Saving),
 }
 
@@ -135,6 +136,22 @@ pub struct Enrol {
     pub term_seen: Term,
     pub held: Vec<Update>,
     pub shelves: Shelves,
+    pub lines: Vec<KeptLine>,
+}
+
+/// A line of a timeline, which the attempt's worker keeps in case the scheduler dies before it has saved it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeptLine {
+    pub job: JobId,
+    pub id: AttemptId,
+    pub report: AttemptReport,
+}
+
+/// Changes to the lines that a worker keeps.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Backup {
+    pub keep: Vec<KeptLine>,
+    pub drop: Vec<AttemptId>,
 }
 
 /// Tells a worker that has restarted from one that has only dialed again, and a new [`Enrol`] from a repeat.

@@ -1,5 +1,6 @@
 //! What users are told about jobs. The field names are those of `--json`.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use pactfs_types::{FsPath, NodeName};
@@ -57,8 +58,11 @@ pub struct JobStatus {
     pub peak_memory_bytes: u64,
     pub stages: Vec<StageStatus>,
     pub counters: Counters,
+    pub wasted_slot_ms: Waste,
     /// Milliseconds since 1970, and advisory, as are all times here.
     pub submitted_ms: u64,
+    /// When its first attempt was handed to a worker.
+    pub started_ms: Option<u64>,
     pub ended_ms: Option<u64>,
     /// Why a failed job failed: the task, its input and the end of its stderr. Only its owner is told.
     pub error: Option<String>,
@@ -95,6 +99,8 @@ pub struct Counters {
     pub input_bytes: u64,
     pub shuffle_bytes: u64,
     pub output_bytes: u64,
+    /// Read and written by the processes of committed attempts, in files and pipes alike.
+    pub moved_bytes: u64,
     /// Spent by the commands of all attempts.
     pub cpu_ms: u64,
     /// The part of that spent by attempts that did not commit.
@@ -115,6 +121,34 @@ pub struct Counters {
     pub recomputed_maps: u64,
 }
 
+/// The part of [`Counters::slot_ms`] that went to attempts that did not commit, by why they did not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waste {
+    pub failures: u64,
+    pub memory: u64,
+    pub conflicts: u64,
+    /// Another attempt won, or the job ended.
+    pub superseded: u64,
+    /// Lost, or in trouble. It includes making their maps' output again.
+    pub workers: u64,
+    pub filesystem: u64,
+}
+
+impl Waste {
+    pub(crate) fn note(&mut self, attempt: &AttemptReport) {
+        let total = match (attempt.outcome, attempt.cause) {
+            (AttemptOutcome::Running | AttemptOutcome::Committed, _) => return,
+            (_, Some(Interruption::Memory)) => &mut self.memory,
+            (_, Some(Interruption::Conflict)) => &mut self.conflicts,
+            (_, Some(Interruption::Filesystem)) => &mut self.filesystem,
+            (AttemptOutcome::Failed, _) => &mut self.failures,
+            (AttemptOutcome::Superseded, _) => &mut self.superseded,
+            (AttemptOutcome::Interrupted | AttemptOutcome::Recomputed, _) => &mut self.workers,
+        };
+        *total = total.saturating_add(attempt.slot_ms());
+    }
+}
+
 /// One line of a job's timeline.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AttemptReport {
@@ -133,6 +167,8 @@ pub struct AttemptReport {
     pub memory_bytes: u64,
     pub cpu_ms: u64,
     pub peak_memory_bytes: u64,
+    /// Read and written by its processes, in files and pipes alike.
+    pub moved_bytes: u64,
     /// Both are 0 unless it committed.
     pub input_bytes: u64,
     pub output_bytes: u64,
@@ -149,7 +185,18 @@ pub struct AttemptReport {
     pub stderr_lines: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+impl AttemptReport {
+    pub(crate) fn slot_ms(&self) -> u64 {
+        self.duration_ms.saturating_mul(self.cores.into())
+    }
+
+    /// No less than it takes when encoded.
+    pub(crate) fn about_bytes(&self) -> usize {
+        256 + self.reason.len() + self.stderr.len()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AttemptOutcome {
     Running,
@@ -196,6 +243,16 @@ pub struct SchedulerStatus {
     pub workers: Vec<WorkerStatus>,
     /// Those that have not ended.
     pub jobs: Vec<JobStatus>,
+    /// Those who have such jobs.
+    pub users: BTreeMap<String, UserStatus>,
+}
+
+/// What one user's jobs hold now, and what they wait for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UserStatus {
+    pub slots: u32,
+    pub memory_bytes: u64,
+    pub tasks_waiting: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -21,9 +21,12 @@ use super::progress::{JobProgress, Phase};
 use super::{SchedulerConfig, lease};
 use crate::job::{JobId, Term};
 use crate::waypoint::waypoint;
+use crate::{AttemptOutcome, AttemptReport};
 
-/// A crash forgets about this much of a timeline, and of the failures counted against `max_attempts`.
+/// Setbacks count against a task's attempts, and so are saved this soon.
 const SAVE_GAP: Duration = Duration::from_millis(500);
+/// The lines of attempts that committed decide nothing, and wait for up to this many such gaps.
+const ROUNDS_FOR_COMMITS: u32 = 10;
 /// A look at the lease that takes this long shows the filesystem stalled; tasks then get as long again to catch up.
 const STALL_MIN: Duration = Duration::from_millis(200);
 /// A scheduler that has not seen its lease for this long turns everybody away. The standby then challenges it, and
@@ -171,23 +174,21 @@ impl Active {
     }
 
     async fn save_timelines(self: &Arc<Self>) {
-        loop {
+        for round in (0..ROUNDS_FOR_COMMITS).rev().cycle() {
             self.host.sleep(SAVE_GAP).await;
             waypoint("saving-timelines").await;
             let unsaved = self.read(|board| {
+                let is_urgent = |(_, report): &(_, AttemptReport)| report.outcome != AttemptOutcome::Committed;
                 // While a job is planned, its saved timeline is being read and added up.
                 let due = |job: &&JobProgress| {
-                    !job.unsaved.is_empty() && !matches!(job.phase, Phase::Planning | Phase::Ending)
+                    job.unsaved.iter().any(|line| round == 0 || is_urgent(line))
+                        && !matches!(job.phase, Phase::Planning | Phase::Ending)
                 };
                 Vec::from_iter(board.jobs.values().filter(due).map(|job| (job.job.clone(), job.unsaved.clone())))
             });
             let saves = unsaved.iter().map(|(job, unsaved)| async move {
                 if self.ledger.save(job, unsaved).await.is_ok() {
-                    self.step(|board| {
-                        // If it has fallen back meanwhile, it has another list.
-                        let same = board.jobs.get_mut(&job.id).filter(|now| Arc::ptr_eq(&now.job, job));
-                        same.map(|job| drop(job.unsaved.drain(..unsaved.len())))
-                    });
+                    self.step(|board| board.note_saved_lines(job, unsaved));
                 }
             });
             join_all(saves).await;

@@ -214,7 +214,7 @@ pub(super) fn pages(name: &FsPath, mut timeline: &[Line]) -> Result<Vec<Op>> {
     while let Some((first, _)) = timeline.first() {
         let mut bytes = 0;
         let fits = |(_, report): &&Line| {
-            bytes += 128 + report.reason.len() + report.stderr.len();
+            bytes += report.about_bytes();
             bytes < NOTE_BYTES_MAX
         };
         let (page, rest) = timeline.split_at(timeline.iter().take_while(fits).count().max(1));

@@ -3,12 +3,14 @@
 //! A scheduler that inherits a job takes it through the same steps, and each step finds what was done before.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::FutureExt;
 use pactfs_types::op::Detail;
 use pactfs_types::{Error, Result};
 
 use super::active::{Active, now};
-use super::board::Board;
+use super::board::{Board, TICK};
 use super::budget::Reservation;
 use super::inputs::Found;
 use super::ledger::persist;
@@ -18,6 +20,8 @@ use super::provenance::{self, InputDigest, Manifest};
 use crate::job::{Job, JobId, TaskId, Win};
 use crate::waypoint::waypoint;
 use crate::{JobState, JobStatus};
+
+const WAIT_FOR_LINES_MAX: Duration = Duration::from_secs(2);
 
 /// What is held for a job from its planning to its end.
 pub(super) struct Planned {
@@ -152,13 +156,21 @@ impl Active {
                 Err(error) => (JobState::Failed, Some(format!("cannot make good the output of map {map}: {error}"))),
             },
             Chore::Fail(why) => (JobState::Failed, Some(why)),
-            Chore::Publish => match self.publish(&job).await {
+            Chore::Publish => match self.await_workers_lines(&job).then(|()| self.publish(&job)).await {
                 Ok(state) => (state, None),
                 Err(error) => (JobState::Failed, Some(format!("cannot publish: {error}"))),
             },
         };
         if let Err(error) = self.retire(&job, state, error).await {
             tracing::error!(job = job.spec.name, %error, "cannot retire a job");
+        }
+    }
+
+    /// A job that is found finished at a takeover would otherwise end before workers could hand in its timeline.
+    async fn await_workers_lines(&self, job: &Job) {
+        let deadline = self.host.now() + WAIT_FOR_LINES_MAX;
+        while job.id.0 != self.ledger.term && self.host.now() < deadline && self.read(Board::awaits_workers) {
+            self.host.sleep(TICK).await;
         }
     }
 

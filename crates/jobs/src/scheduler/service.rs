@@ -139,7 +139,7 @@ impl Active {
         self.step(|board| {
             board.hear_from(enrolment).ok_or(Refusal::NotEnrolled)?;
             board.note_updates(enrolment.worker, updates);
-            Ok(Response::Done)
+            Ok(Response::Noted(board.take_backup(enrolment.worker)))
         })
     }
 
@@ -178,6 +178,7 @@ impl Active {
                     sickness: worker.health.sickness,
                 })
                 .collect(),
+            users: board.shares_of_users(),
             jobs: board.jobs.values().map(|job| job.status()).filter(|job| !job.state.is_final()).collect(),
         })
     }

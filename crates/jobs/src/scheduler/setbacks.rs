@@ -62,10 +62,6 @@ enum Kind {
 }
 
 impl Setbacks {
-    pub fn has_failed(&self, attempt: AttemptId) -> bool {
-        self.of(Kind::Failure).any(|failure| failure.attempt == attempt)
-    }
-
     pub fn note(&mut self, attempt: AttemptId, report: &AttemptReport) {
         // A worker that was given up may speak again, and tell what really became of its attempt.
         self.list.retain(|earlier| earlier.attempt != attempt);

@@ -22,6 +22,7 @@ mod descendants;
 mod glimpses;
 mod heartbeat;
 mod holdings;
+mod kept_lines;
 mod launch;
 mod meter;
 mod outputs;
@@ -64,6 +65,7 @@ pub use descendants::Descendants;
 use glimpses::Glimpses;
 pub use heartbeat::HeartbeatSide;
 use holdings::Holdings;
+use kept_lines::KeptLines;
 pub use launch::restore_withheld;
 use premises::{JobFolder, Premises};
 use process::Wardens;
@@ -155,6 +157,7 @@ struct Shop {
     data: Data,
     wardens: Wardens,
     holdings: Holdings,
+    kept_lines: KeptLines,
     glimpses: Glimpses,
     depot: Arc<Depot>,
 }
@@ -202,6 +205,7 @@ impl Worker {
             data: Data::new(config.folder.canonicalize()?.join("data")),
             wardens: Wardens::new()?,
             holdings: Holdings::default(),
+            kept_lines: KeptLines::default(),
             glimpses: Glimpses::default(),
             depot: Arc::new(Depot::open(&host, &network, link(), config.name, runs, config.shelf_bytes)?),
         });
@@ -260,6 +264,7 @@ impl Foreman {
                 term_seen,
                 held: held.clone(),
                 shelves,
+                lines: shop.kept_lines.all(),
             });
             let Ok(Response::Enrolled(enrolment)) = link.call(&request, Bytes::new(), 4 * SILENCE_MAX).await else {
                 tracing::warn!("no scheduler will enrol this worker; trying on");
@@ -275,7 +280,7 @@ impl Foreman {
             tokio::select! {
                 () = self.take_orders(&link, enrolment) => {}
                 () = shop.glimpses.send(&link, enrolment) => {}
-                () = send_reports(&shop.holdings, &link, enrolment) => {}
+                () = send_reports(&shop, &link, enrolment) => {}
             }
         }
     }
@@ -315,6 +320,7 @@ impl Foreman {
                 self.jobs.remove(&job);
                 self.routes.remove(&job);
                 self.shop.depot.forget(job);
+                self.shop.kept_lines.forget(job);
             }
             Order::Save { job, runs } => {
                 if let Some(job) = self.jobs.get(&job) {
@@ -334,12 +340,12 @@ impl Foreman {
     }
 }
 
-async fn send_reports(holdings: &Holdings, link: &SchedulerLink, enrolment: Enrolment) {
+async fn send_reports(Shop { holdings, kept_lines, .. }: &Shop, link: &SchedulerLink, enrolment: Enrolment) {
     loop {
         let updates = holdings.news().await;
-        if link.call_same(&Request::Report { enrolment, updates: updates.clone() }).await.is_none() {
-            return;
-        }
+        let report = Request::Report { enrolment, updates: updates.clone() };
+        let Some(Response::Noted(backup)) = link.call_same(&report).await else { return };
+        kept_lines.update(backup);
         holdings.confirm(&updates);
     }
 }

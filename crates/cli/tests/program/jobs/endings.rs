@@ -197,3 +197,32 @@ fn a_job_ends_though_its_unsaved_logs_are_too_much_for_one_commit() {
     rig.await_tidiness();
     assert_eq!(rig.attempts("noisy").iter().filter(|attempt| attempt.stderr.len() == 3 * 8192).count(), 1100);
 }
+
+/// The first scheduler saves none of it, as when the coordinator is too slow, so only the workers can tell the next.
+#[test]
+fn a_timeline_survives_the_death_of_its_scheduler() {
+    let rig = Rig::new(2, 2);
+    rig.put("/in", "\n".repeat(20));
+    rig.arm("saving-timelines");
+    rig.reach("saving-timelines");
+    let command = "[ $PACTFS_TASK.$PACTFS_ATTEMPT != 3.0 ] || { echo unlucky >&2; exit 1; }; echo done";
+    // In the first job a task is still running, and the second is about to be published.
+    let waiting = format!("[ $PACTFS_TASK != 19 ] || until [ -e $LOCAL/go ]; do sleep 0.02; done; {command}");
+    rig.arm("publishing");
+    for (job, command) in [("running", &waiting[..]), ("finished", command)] {
+        let stages = format!("split = 1\nduplicates = false\nmap.command = '{command}'");
+        rig.sh(&format!("pactfs job submit {}", rig.spec(job, "/in", &stages)));
+    }
+    rig.reach("publishing");
+    eventually("all tasks but one were done", || rig.status("running").tasks_done == 19);
+    let first = rig.holder_of("scheduler");
+    rig.kill(&first).unwrap();
+    eventually("another took over", || rig.holder_of("scheduler") != first);
+    rig.sh("touch local/go; pactfs job wait running; pactfs job wait finished");
+    for job in ["running", "finished"] {
+        let (attempts, counters) = (rig.attempts(job), rig.status(job).counters);
+        assert_eq!((attempts.len(), counters.failed_attempts), (21, 1), "{job}");
+        assert_eq!(attempts.iter().filter(|attempt| attempt.stderr == "unlucky\n").count(), 1);
+        assert_eq!(counters.slot_ms, attempts.iter().map(|attempt| attempt.duration_ms).sum::<u64>());
+    }
+}

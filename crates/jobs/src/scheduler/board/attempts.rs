@@ -8,7 +8,7 @@ use pactfs_types::NodeName;
 
 use super::Board;
 use crate::job::{AttemptId, JobId, TaskId};
-use crate::protocol::{Attempt, Ending, Order, Verdict};
+use crate::protocol::{Attempt, Ending, KeptLine, Order, Verdict};
 use crate::{AttemptOutcome, AttemptReport, Interruption, Resources, Rival};
 
 pub(super) struct Live {
@@ -81,11 +81,12 @@ impl Board {
 
     pub(super) fn open(&mut self, attempt: Attempt, name: NodeName) {
         let now = self.now.instant;
-        let job = self.job(attempt.job);
+        let (now_ms, job) = (self.now.wall_ms, self.job(attempt.job));
         let queued = if attempt.duplicate { Duration::ZERO } else { job.time_queued(attempt.task, now) };
         job.stop_waiting(attempt.task);
         job.note_number(attempt.task, attempt.number);
         job.task(attempt.task).live.push(attempt.id);
+        job.note_start(now_ms);
         job.live_attempts += 1;
         job.live_duplicates += u32::from(attempt.duplicate);
         job.crew.members.insert(name);
@@ -170,6 +171,9 @@ impl Board {
     pub(super) fn close(&mut self, id: AttemptId, fate: Fate, ending: Option<&Ending>) {
         let live = self.take(id);
         let report = self.report(&live, fate, ending);
+        if ending.is_some() {
+            self.back_up(KeptLine { job: live.attempt.job, id, report: report.clone() });
+        }
         let (now, job) = (self.now.instant, self.job(live.attempt.job));
         job.log_feed.add(now, id, &report);
         job.record(id, report, now);
@@ -212,6 +216,7 @@ impl Board {
             memory_bytes: live.attempt.allowance.memory_bytes,
             cpu_ms: usage.cpu_ms,
             peak_memory_bytes: usage.peak_memory_bytes,
+            moved_bytes: usage.moved_bytes,
             input_bytes,
             output_bytes,
             outcome: fate.outcome,

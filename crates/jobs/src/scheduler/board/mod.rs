@@ -12,6 +12,7 @@
 //! | `updates` | what workers say of their attempts |
 //! | `glimpses` | what they show of them, for people to read |
 //! | `runs` | runs that are wanted, saved or lost |
+//! | `timelines` | the backup that workers keep of lines that are not saved yet |
 //! | `attempts` | the bookkeeping of live attempts |
 
 mod attempts;
@@ -23,6 +24,7 @@ mod presence;
 mod reservations;
 mod runs;
 mod spare_slots;
+mod timelines;
 mod updates;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -40,8 +42,9 @@ use super::progress::{Chore, JobProgress, Phase};
 use super::shares::Shares;
 use super::stragglers::Slowdown;
 use super::vacancies::Vacancies;
-use crate::AttemptOutcome;
 use crate::job::{AttemptId, Job, JobId, JobName, TaskId, Term};
+use crate::protocol::Backup;
+use crate::{AttemptOutcome, UserStatus};
 use attempts::{Fate, Live};
 use reservations::Reservations;
 
@@ -77,6 +80,7 @@ pub(super) struct Board {
     live: FxHashMap<AttemptId, Live>,
     /// Attempts whose worker spoke again, each with the time at which its stand-ins are to be called off.
     reprieved: VecDeque<(Instant, AttemptId)>,
+    backups: FxHashMap<NodeName, Backup>,
     chores: Vec<(JobId, Chore)>,
 }
 
@@ -100,6 +104,7 @@ impl Board {
             slowdown: Slowdown::default(),
             live: FxHashMap::default(),
             reprieved: VecDeque::new(),
+            backups: FxHashMap::default(),
             chores: Vec::new(),
         }
     }
@@ -173,6 +178,18 @@ impl Board {
 
     pub fn named(&self, name: &JobName) -> Option<&JobProgress> {
         self.jobs.get(self.names.get(name)?)
+    }
+
+    /// What each user who has a job holds and waits for.
+    pub fn shares_of_users(&self) -> BTreeMap<String, UserStatus> {
+        let mut users = BTreeMap::<_, UserStatus>::new();
+        for (&id, job) in &self.jobs {
+            let (user, held) = (users.entry(job.job.user.name.clone()).or_default(), self.shares.held(id));
+            user.slots = user.slots.saturating_add(held.cores);
+            user.memory_bytes = user.memory_bytes.saturating_add(held.memory_bytes);
+            user.tasks_waiting += job.waiting_count() as u64;
+        }
+        users
     }
 
     /// Changes a job, if it is still here.

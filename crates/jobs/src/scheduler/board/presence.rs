@@ -59,6 +59,7 @@ impl Board {
                 self.stop(update.attempt.id);
             }
         }
+        self.restore_lines(name, enrol.lines);
         self.note_updates(name, enrol.held);
         for id in undelivered {
             let Attempt { job, task, .. } = self.live[&id].attempt;

@@ -27,7 +27,12 @@ impl Board {
         let Attempt { id, job, task, .. } = attempt;
         if !self.live.contains_key(&id) {
             self.remind(worker, job);
-            let wants = |job: &JobProgress| job.phase != Phase::Ending && job.job.generation == attempt.generation;
+            // After a takeover a job may be found finished before its last attempts are heard of.
+            let completes_timeline = self.awaits_workers()
+                && matches!(&progress, Progress::Ended(ending) if matches!(ending.verdict, Verdict::Committed(_)));
+            let wants = |job: &JobProgress| {
+                (job.phase != Phase::Ending || completes_timeline) && job.job.generation == attempt.generation
+            };
             if self.jobs.get(&job).is_some_and(|job| wants(job) && job.may_have(task)) {
                 self.open(attempt, worker);
             } else {

@@ -21,6 +21,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pactfs_host::Instant;
+use rustc_hash::FxHashSet;
 use tokio::sync::watch;
 
 use super::budget::TASKS_MAX;
@@ -34,7 +35,7 @@ use super::whereabouts::Whereabouts;
 use crate::job::{AttemptId, DataRead, Job, TaskId, Win};
 use crate::protocol::Input;
 use crate::shuffle::Seal;
-use crate::{AttemptOutcome, AttemptReport, Counters, Interruption, JobStatus, Resources, Stage};
+use crate::{AttemptOutcome, AttemptReport, Counters, Interruption, JobStatus, Resources, Stage, Waste};
 pub(super) use queue::Next;
 use queue::Queue;
 
@@ -87,6 +88,12 @@ pub(super) struct JobProgress {
     pub unsaved: Vec<(AttemptId, AttemptReport)>,
     /// The final status, once that is durable.
     pub verdict: watch::Sender<Option<JobStatus>>,
+    /// Lines that workers handed in while it was being planned.
+    restored: BTreeMap<AttemptId, AttemptReport>,
+    /// The attempts whose ends are counted. A worker and the saved timeline may both tell of one.
+    counted: FxHashSet<AttemptId>,
+    started_ms: Option<u64>,
+    waste: Waste,
     attempts: u64,
     conflicts: u64,
     conflicts_of_worst_task: u32,
@@ -149,6 +156,10 @@ impl JobProgress {
             last_ending: now,
             unsaved: Vec::new(),
             verdict: watch::Sender::new(None),
+            restored: BTreeMap::new(),
+            counted: FxHashSet::default(),
+            started_ms: None,
+            waste: Waste::default(),
             attempts: 0,
             conflicts: 0,
             conflicts_of_worst_task: 0,
@@ -221,6 +232,13 @@ impl JobProgress {
             }
         }
         seal.into_iter().for_each(|seal| self.take_seal(seal));
+        let saved = FxHashSet::from_iter(timeline.iter().map(|(id, report)| (*id, report.outcome)));
+        for (id, report) in std::mem::take(&mut self.restored) {
+            if !saved.contains(&(id, report.outcome)) && !self.counted.contains(&id) {
+                timeline.push((id, report.clone()));
+                self.unsaved.push((id, report));
+            }
+        }
         self.forgive_attempts_before_resuming(&mut timeline);
         // Pages are in no order. A commit comes last, and so clears its task's setbacks even if it has been revoked.
         timeline.sort_by_key(|(id, report)| {

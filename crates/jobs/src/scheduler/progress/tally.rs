@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pactfs_host::Instant;
 
-use super::JobProgress;
+use super::{JobProgress, Phase};
 use crate::job::{AttemptId, TaskId};
 use crate::scheduler::stragglers::Pace;
 use crate::{AttemptOutcome, AttemptReport, Interruption, JobState, JobStatus, Rival, Stage, StageStatus};
@@ -42,10 +42,29 @@ impl JobProgress {
         task.due = now + task.setbacks.backoff();
     }
 
+    pub fn note_start(&mut self, at_ms: u64) {
+        self.started_ms = Some(self.started_ms.map_or(at_ms, |first| first.min(at_ms)));
+    }
+
+    /// Takes a line that a worker has kept, and that may well be known already.
+    pub fn restore(&mut self, id: AttemptId, report: AttemptReport) {
+        let task = TaskId { stage: report.stage, index: report.task };
+        if self.counted.contains(&id) || !self.may_have(task) {
+            return;
+        }
+        if self.phase == Phase::Planning {
+            self.restored.insert(id, report);
+            return;
+        }
+        self.note_number(task, report.attempt);
+        self.tally(id, &report);
+        self.unsaved.push((id, report));
+    }
+
     pub(super) fn tally(&mut self, id: AttemptId, report: &AttemptReport) {
         let task = TaskId { stage: report.stage, index: report.task };
-        // A report may be repeated.
-        if self.task(task).setbacks.has_failed(id) {
+        // A worker that was given up may yet tell how its attempt really ended.
+        if report.cause != Some(Interruption::WorkerLost) && !self.counted.insert(id) {
             return;
         }
         // A duplicate may fail after its task has won, which says nothing of an attempt to make a lost run again.
@@ -56,11 +75,15 @@ impl JobProgress {
             self.tally_conflict(task, report);
         }
         self.counters.failed_attempts += u64::from(report.outcome == AttemptOutcome::Failed);
-        let wasted_cpu_ms = if report.outcome == AttemptOutcome::Committed { 0 } else { report.cpu_ms };
+        self.waste.note(report);
+        self.note_start(report.started_ms);
+        let (wasted_cpu_ms, moved_bytes) =
+            if report.outcome == AttemptOutcome::Committed { (0, report.moved_bytes) } else { (report.cpu_ms, 0) };
         for (total, more) in [
             (&mut self.counters.cpu_ms, report.cpu_ms),
             (&mut self.counters.wasted_cpu_ms, wasted_cpu_ms),
-            (&mut self.counters.slot_ms, report.duration_ms.saturating_mul(report.cores.into())),
+            (&mut self.counters.slot_ms, report.slot_ms()),
+            (&mut self.counters.moved_bytes, moved_bytes),
             (&mut self.counters.queued_ms, report.queued_ms),
         ] {
             *total = total.saturating_add(more);
@@ -121,7 +144,9 @@ impl JobProgress {
             peak_memory_bytes: self.peak_memory_bytes,
             stages,
             counters: self.counters,
+            wasted_slot_ms: self.waste,
             submitted_ms: self.job.submitted_ms,
+            started_ms: self.started_ms,
             ended_ms: None,
             error: None,
             queued_for: self.queued_for(),

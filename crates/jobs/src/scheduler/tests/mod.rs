@@ -81,8 +81,17 @@ impl Script {
         let (host, addr) = (name.into(), name.into());
         self.applications += 1;
         let application = Application { process: 0, number: self.applications };
-        let enrol =
-            Enrol { worker, application, host, addr, capacity: capacity(slots), term_seen: TERM, held, shelves };
+        let enrol = Enrol {
+            worker,
+            application,
+            host,
+            addr,
+            capacity: capacity(slots),
+            term_seen: TERM,
+            held,
+            shelves,
+            lines: Vec::new(),
+        };
         let enrolment = self.step(|board| board.enrol(enrol));
         self.workers.push((enrolment, 0));
     }

@@ -19,6 +19,7 @@ impl Script {
     fn apply(&mut self, application: Application) -> Enrolment {
         let (worker, host, addr) = ("w0".parse().unwrap(), "w0".into(), "w0".into());
         let enrol = Enrol {
+            lines: Vec::new(),
             worker,
             application,
             host,
