@@ -1,15 +1,15 @@
-// The two kinds of picture: figures over time, and a job's attempts.
+// Drawing on a canvas, and two kinds of picture: figures over time, and a job's attempts.
 
 import { clock, count, duration, element } from "./words.js";
 
-const LEFT = 54, RIGHT = 6, BOTTOM = 18;
+export const LEFT = 54, RIGHT = 6, BOTTOM = 18;
 export const EVENT_TONES = { failover: "violet", loss: "red", recovery: "green" };
 const OUTCOME_TONES = { committed: "green", running: "blue", failed: "red", interrupted: "amber", superseded: "grey" };
 
-const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
+export const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
 
 // Fills `box` with a legend, and a blank canvas whose horizontal axis is the time from `from` to `to`.
-function begin(box, legend, from, to) {
+export function begin(box, legend, from, to) {
   if (!box.firstChild) box.append(element("div", "legend"), element("canvas", ""));
   const [heading, canvas] = box.children, { clientWidth: width, clientHeight: height } = canvas;
   heading.replaceChildren(...legend.map(([tone, value, label]) => element("span", `dot ${tone}`, element("b", "", value), label)));
@@ -21,12 +21,12 @@ function begin(box, legend, from, to) {
   return { canvas, pen, x, right: width - RIGHT, bottom: height - BOTTOM };
 }
 
-function write(pen, text, x, y, align, tone = "faint") {
+export function write(pen, text, x, y, align, tone = "faint") {
   Object.assign(pen, { textAlign: align, fillStyle: colour(tone) });
   pen.fillText(text, x, y);
 }
 
-function stroke(pen, points, tone, { width = 1, dash = [] } = {}) {
+export function stroke(pen, points, tone, { width = 1, dash = [] } = {}) {
   Object.assign(pen, { strokeStyle: colour(tone), lineWidth: width });
   pen.setLineDash(dash);
   pen.beginPath();
@@ -34,7 +34,7 @@ function stroke(pen, points, tone, { width = 1, dash = [] } = {}) {
   pen.stroke();
 }
 
-function timeAxis({ pen, x, right, bottom }, from, to, label) {
+export function timeAxis({ pen, x, right, bottom }, from, to, label) {
   const parts = right > 500 ? 4 : 2;
   for (let part = 0; part <= parts; part++) {
     const at = from + ((to - from) * part) / parts;
@@ -43,7 +43,7 @@ function timeAxis({ pen, x, right, bottom }, from, to, label) {
 }
 
 // Dashed lines for events. With `labelled`, failovers are named, and then as many others as have room.
-function mark({ pen, x, right, bottom }, events, labelled) {
+export function mark({ pen, x, right, bottom }, events, labelled) {
   const shown = events.filter((event) => x(event.at_ms) >= LEFT && x(event.at_ms) <= right);
   const failoversFirst = shown.toSorted((a, b) => (b.kind === "failover") - (a.kind === "failover"));
   const oneAMoment = [...Map.groupBy(failoversFirst, (event) => event.at_ms).values()].map(([first]) => first);
@@ -63,7 +63,7 @@ function mark({ pen, x, right, bottom }, events, labelled) {
   }
 }
 
-const roundUp = (value) => [1, 1.2, 1.6, 2, 3, 4, 6, 8, 10].map((n) => n * 10 ** Math.floor(Math.log10(value))).find((n) => n >= value);
+export const roundUp = (value) => [1, 1.2, 1.6, 2, 3, 4, 6, 8, 10].map((n) => n * 10 ** Math.floor(Math.log10(value))).find((n) => n >= value);
 
 // Each series is {key, label, tone}. A sample that lacks a figure leaves a gap, and time without writes is shaded.
 export function drawChart(box, { samples, events, from, to }, series, { format = count, labelled = false } = {}) {

@@ -1,13 +1,14 @@
-// Polls for the overview and for one job's attempts, and has them drawn.
+// Polls for the overview, for the night and for one job's attempts, and has them drawn.
 
 import { drawChart, drawTimeline } from "./charts.js";
+import { drawNight } from "./night.js";
 import { describeAttempt, drawCluster, drawJobs, drawTables, showHealth } from "./panels.js";
 import { byId, duration } from "./words.js";
 
-const POLL_MS = 1000, PATIENCE_MS = 10_000, KEPT_MS = 3_600_000;
+const POLL_MS = 1000, NIGHT_POLL_MS = 2000, PATIENCE_MS = 10_000, KEPT_MS = 3_600_000;
 const main = document.querySelector("main");
 
-let overview, samples = [];
+let overview, night, samples = [];
 // The job whose attempts are shown, the attempt described beneath them, and what was last fetched for that job.
 let chosen, pointed, timeline;
 
@@ -36,6 +37,7 @@ function draw() {
   drawCluster(overview);
   drawTables(overview);
   drawJobs(overview, chosen, choose);
+  if (night) drawNight(night, overview.events, chosen, choose);
   drawChart(byId("rate"), shown, [
     { key: "commits_per_s", label: "committed", tone: "blue" },
     { key: "conflicts_per_s", label: "conflicts", tone: "amber" },
@@ -52,8 +54,8 @@ function draw() {
   if (!timeline) return;
   const { job, attempts, refusal } = timeline;
   const note = () => {
-    const attempt = pointed ?? attempts.findLast((it) => it.outcome === "failed");
-    byId("attempt").textContent = refusal ?? (!pointed && job.error || (attempt ? describeAttempt(attempt) : "Point at an attempt to read about it."));
+    const attempt = pointed ?? attempts.findLast((it) => it.outcome === "failed" || it.cause === "conflict");
+    byId("attempt").textContent = refusal ?? (!pointed && (job.error ?? job.warning ?? (job.queued_for && `It waits for ${job.queued_for}.`)) || (attempt ? describeAttempt(attempt) : "Point at an attempt to read about it."));
   };
   byId("job-name").textContent = `of ${job.name}${job.stages.some((it) => it.stage === "reduce") ? "; reduces are darker" : ""}`;
   drawTimeline(byId("timeline"), job, attempts, shown, (attempt) => { pointed = attempt; note(); });
@@ -68,11 +70,16 @@ function choose(id) {
 async function fetchAttempts() {
   const { jobs, viewer } = overview;
   chosen ??= jobs.find((job) => viewer.superuser || job.user === viewer.name)?.id;
-  const job = jobs.find((job) => job.id === chosen);
+  const job = [...jobs, ...(night?.jobs ?? [])].find((job) => job.id === chosen);
   if (!job || (job.ended_ms && timeline?.job.id === job.id && timeline.job.ended_ms === job.ended_ms && !timeline.refusal)) return;
   const hex = (text) => Array.from(new TextEncoder().encode(text), (byte) => byte.toString(16).padStart(2, "0")).join("");
   const answer = await ask(`api/attempts?job=${hex(job.name)}&user=${hex(job.user)}`).then((attempts) => ({ attempts }), (error) => ({ attempts: [], refusal: error.message }));
   if (job.id === chosen) timeline = { job, ...answer };
+}
+
+// If that fails, so will the next overview, which says why.
+async function fetchNight() {
+  night = await ask(`api/night?span=${byId("night-span").value * 1000}`).catch(() => night);
 }
 
 async function poll() {
@@ -88,7 +95,7 @@ async function poll() {
   }
   [main.hidden, main.className, byId("gate").hidden] = [false, "", true];
   draw();
-  await fetchAttempts();
+  await Promise.all([fetchAttempts(), overview.now_ms - night?.now_ms < NIGHT_POLL_MS || fetchNight()]);
   draw();
 }
 
@@ -96,6 +103,7 @@ takePass();
 addEventListener("hashchange", () => { takePass(); location.reload(); });
 addEventListener("resize", draw);
 byId("span").onchange = draw;
+byId("night-span").onchange = () => fetchNight().then(draw);
 for (;;) {
   if (!document.hidden) await poll();
   await new Promise((wake) => setTimeout(wake, POLL_MS));

@@ -3,14 +3,20 @@
 import { EVENT_TONES } from "./charts.js";
 import { byId, clock, count, duration, element, size } from "./words.js";
 
-const STATE_TONES = { queued: "grey", running: "blue", published: "green", failed: "red", cancelled: "amber" };
+export const STATE_TONES = { queued: "grey", running: "blue", published: "green", failed: "red", cancelled: "amber" };
+const SICKNESSES = {
+  slow: "runs tasks several times as slowly as the other workers",
+  disk_hangs: "has a scratch disk that does not answer",
+  failing: "keeps interrupting the attempts of several users",
+};
+const ADVICE_SHOWN = 8;
 
-const fill = (id, children, otherwise) => byId(id).replaceChildren(...(children.length || !otherwise ? children : [otherwise]));
-const row = (...cells) => element("tr", "", ...cells.map((cell) => element("td", "", cell)));
-const faint = (text) => element("span", "faint", text);
+export const fill = (id, children, otherwise) => byId(id).replaceChildren(...(children.length || !otherwise ? children : [otherwise]));
+export const row = (...cells) => element("tr", "", ...cells.map((cell) => element("td", "", cell)));
+export const faint = (text) => element("span", "faint", text);
 const node = (name, tone, state, ...more) => element("div", `node ${tone}`, element("b", "", name), element("span", "", state), ...more);
 
-function bar(tone, part, whole) {
+export function bar(tone, part, whole) {
   const filled = element("div", "");
   filled.style.width = `${whole ? (100 * part) / whole : 0}%`;
   return element("div", `bar ${tone}`, filled);
@@ -20,12 +26,24 @@ export function showHealth(tone, text) {
   Object.assign(byId("health"), { className: `chip ${tone}`, textContent: text });
 }
 
-export function drawCluster({ status, roster, viewer, scheduler, workers, datanodes }) {
-  const degraded = status?.advice.length || status?.datanodes_dead || status?.members.length < roster.namenodes.length;
+// A conflict or two are ordinary.
+const isLosing = (job) => !job.ended_ms && job.conflicts_of_worst_task >= 3;
+
+function adviceOn(job) {
+  const detail = job.last_conflict ? `Last, ${job.last_conflict}` : `${job.user} or an administrator can see on which path.`;
+  return `A task of ${job.user}'s job ${job.name} has lost ${job.conflicts_of_worst_task} conflicts. ${detail}`;
+}
+
+export function drawCluster({ status, roster, viewer, scheduler, workers, datanodes, jobs }) {
+  const losing = jobs.filter(isLosing), sick = (workers ?? []).filter((it) => it.sickness);
+  const degraded = status?.advice.length || status?.datanodes_dead || status?.members.length < roster.namenodes.length || sick.length;
   if (!status?.writable) showHealth("red", status ? "writes are waiting" : "no namenode answers");
-  else showHealth(degraded || !scheduler ? "amber" : "green", degraded || !scheduler ? "writable, degraded" : "healthy");
+  else if (degraded || !scheduler) showHealth("amber", "writable, degraded");
+  else if (losing.length) showHealth("amber", "a task keeps losing conflicts");
+  else showHealth("green", "healthy");
   byId("viewer").textContent = `viewing as ${viewer.name}`;
-  fill("advice", (status?.advice ?? []).map((advice) => element("li", "", advice)));
+  const advice = [...(status?.advice ?? []), ...sick.map((it) => `${it.name} ${SICKNESSES[it.sickness]}.`), ...losing.map(adviceOn)];
+  fill("advice", advice.slice(0, ADVICE_SHOWN).map((text) => element("li", "", text)));
 
   const replica = ({ name }) =>
     !status ? node(name, "grey", "unknown")
@@ -45,9 +63,12 @@ export function drawCluster({ status, roster, viewer, scheduler, workers, datano
   byId("datanode-count").textContent = datanodes ? `${inOrder.filter((it) => it.live).length} of ${inOrder.length} live` : "";
   fill("datanodes", inOrder.map(datanode), faint(datanodes ? "none yet" : "unknown"));
 
-  const worker = (it) => node(it.name, "blue", `${it.busy_slots} of ${it.slots} busy`, bar("blue", it.busy_slots, it.slots));
+  const worker = (it) => {
+    const [tone, state] = it.sickness ? ["amber", it.sickness.replace("_", " ")] : ["blue", `${it.busy_slots} of ${it.slots} busy`];
+    return node(it.name, tone, state, bar(tone, it.busy_slots, it.slots));
+  };
   byId("scheduler").textContent = scheduler ? `scheduled by ${scheduler}` : "no scheduler is active";
-  fill("workers", (workers ?? []).toSorted(byName).map(worker), faint(workers ? "none yet" : "unknown"));
+  fill("workers", (workers ?? []).toSorted((a, b) => !a.sickness - !b.sickness || byName(a, b)).map(worker), faint(workers ? "none yet" : "unknown"));
 }
 
 export function drawTables({ transactions, space, events }) {
@@ -82,5 +103,6 @@ export function drawJobs({ jobs, jobs_running, now_ms }, chosen, choose) {
 
 export function describeAttempt(it) {
   const what = `${it.stage} ${it.task}, attempt ${it.attempt}${it.duplicate ? " (a duplicate)" : ""} on ${it.worker}`;
-  return `${what}: ${it.outcome} after ${duration(it.duration_ms)}${it.reason && `: ${it.reason}`}\n${it.stderr}`;
+  const used = `queued ${duration(it.queued_ms)}, ${duration(it.cpu_ms)} of CPU, ${size(it.peak_memory_bytes)} of memory, ${size(it.moved_bytes)} read and written`;
+  return `${what}: ${it.outcome} after ${duration(it.duration_ms)}${it.reason && `: ${it.reason}`}\n${it.outcome === "running" ? "" : `${used}\n`}${it.stderr}`;
 }

@@ -5,8 +5,11 @@
 //! However many watch, the cluster is asked for one survey at a time.
 
 mod history;
+mod occupancy;
+mod usage;
 
 use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +25,8 @@ use parking_lot::Mutex;
 use serde_json::json;
 
 use self::history::{History, SAMPLE_GAP};
+use self::occupancy::Occupancy;
+use self::usage::Usage;
 use crate::http::{Request, Response};
 
 /// The page must answer just when things are broken, so it goes without whatever takes longer.
@@ -30,6 +35,8 @@ const SURVEY_KEPT: Duration = Duration::from_millis(500);
 /// Listing jobs costs in proportion to all that ever ran, so its answer is kept for this many times its cost.
 const KEPT_FOR_COST: u32 = 10;
 const JOBS_SHOWN: usize = 200;
+const JOBS_DRAWN: usize = 500;
+const SPAN_MAX_MS: u64 = 2 * 86_400_000;
 const TRANSACTIONS_SHOWN: usize = 5;
 
 pub struct Dashboard {
@@ -38,9 +45,10 @@ pub struct Dashboard {
     client: Client,
     jobs: JobClient,
     history: Arc<Mutex<History>>,
+    occupancy: Arc<Mutex<Occupancy>>,
     survey: Kept<Survey>,
     ended_jobs: Kept<Vec<JobStatus>>,
-    _sampling: Task,
+    _sampling: [Task; 2],
 }
 
 /// What is asked for only while someone watches. Each part is missing if its node did not answer in time.
@@ -63,6 +71,7 @@ pub(crate) fn page_file(path: &str) -> Option<Response> {
         "/main.js" => ("text/javascript", include_str!("../../page/main.js")),
         "/panels.js" => ("text/javascript", include_str!("../../page/panels.js")),
         "/charts.js" => ("text/javascript", include_str!("../../page/charts.js")),
+        "/night.js" => ("text/javascript", include_str!("../../page/night.js")),
         "/words.js" => ("text/javascript", include_str!("../../page/words.js")),
         _ => return None,
     };
@@ -74,10 +83,13 @@ impl Dashboard {
     pub fn start(host: Host, network: Arc<dyn Network>, roster: Roster) -> Self {
         let jobs = JobClient::new(&host, &network, &roster, PATIENCE);
         let client = Client::new(host.clone(), network, &roster, Options { timeout: PATIENCE, ..Options::default() });
-        let history = Arc::default();
-        let sampling = host.spawn(keep_sampling(host.clone(), client.clone(), Arc::clone(&history)));
+        let (history, occupancy) = Default::default();
+        let sampling = [
+            host.spawn(keep_sampling(host.clone(), client.clone(), Arc::clone(&history))),
+            host.spawn(keep_sampling_occupancy(host.clone(), jobs.clone(), Arc::clone(&occupancy))),
+        ];
         let (survey, ended_jobs) = Default::default();
-        Self { host, roster, client, jobs, history, survey, ended_jobs, _sampling: sampling }
+        Self { host, roster, client, jobs, history, occupancy, survey, ended_jobs, _sampling: sampling }
     }
 
     pub(crate) async fn answer(&self, request: &Request, viewer: &Identity) -> Result<Response> {
@@ -86,6 +98,10 @@ impl Dashboard {
             "/api/overview" => {
                 let after_ms = request.parameter("after").and_then(|after| after.parse().ok());
                 Ok(self.overview(&viewer, after_ms.unwrap_or(0)).await)
+            }
+            "/api/night" => {
+                let span_ms = request.parameter("span").and_then(|span| span.parse().ok());
+                Ok(self.night(&viewer, span_ms.unwrap_or(SPAN_MAX_MS)).await)
             }
             "/api/attempts" => {
                 let text = |name| String::from_utf8(hex::decode(request.parameter(name)?).ok()?).ok();
@@ -97,20 +113,9 @@ impl Dashboard {
     }
 
     async fn overview(&self, viewer: &User, after_ms: u64) -> Response {
-        let (survey, ended) = tokio::join!(
-            self.kept(&self.survey, 0, self.take_survey()),
-            self.kept(&self.ended_jobs, KEPT_FOR_COST, self.list_ended_jobs())
-        );
-        // The list may be the older, and then has an earlier job of the same name.
+        let (survey, ended) = self.look_around().await;
         let running = survey.scheduling.as_ref().map_or(&[][..], |scheduling| &scheduling.jobs);
-        let is_listed =
-            |job: &&JobStatus| running.iter().all(|running| (&running.user, &running.name) != (&job.user, &job.name));
-        let jobs = running
-            .iter()
-            .chain(ended.iter().filter(is_listed))
-            .take(JOBS_SHOWN)
-            .map(|job| if owns(viewer, &job.user) { job.clone() } else { job.clone().without_secrets() });
-        let jobs: Vec<_> = jobs.collect();
+        let jobs = Vec::from_iter(all_jobs(&survey, &ended).take(JOBS_SHOWN).map(|job| shown_to(viewer, job)));
         let transactions = survey.transactions.iter().filter(|open| owns(viewer, &open.user)).take(TRANSACTIONS_SHOWN);
         let transactions: Vec<_> =
             transactions.map(|it| json!({"id": it.txn.to_string(), "user": it.user, "age_ms": it.age_ms})).collect();
@@ -136,6 +141,30 @@ impl Dashboard {
         }))
     }
 
+    /// All jobs that have run in the last `span_ms`, from the first one's submission on.
+    async fn night(&self, viewer: &User, span_ms: u64) -> Response {
+        let ((survey, ended), now_ms) = (self.look_around().await, wall_ms(&self.host));
+        let earliest_ms = now_ms.saturating_sub(span_ms);
+        let is_shown = |job: &&JobStatus| job.ended_ms.is_none_or(|ended_ms| ended_ms >= earliest_ms);
+        let mut jobs = Vec::from_iter(all_jobs(&survey, &ended).filter(is_shown));
+        let from_ms = jobs.iter().map(|job| job.submitted_ms).min().unwrap_or(0).max(earliest_ms);
+        let (mut total, mut users) = (Usage::default(), BTreeMap::<_, Usage>::new());
+        for job in &jobs {
+            total.add(job);
+            users.entry(&job.user).or_default().add(job);
+        }
+        jobs.sort_by_key(|job| (job.ended_ms.is_some(), Reverse(job.counters.slot_ms)));
+        let occupancy = self.occupancy.lock().between(from_ms, now_ms);
+        Response::json(&json!({
+            "now_ms": now_ms,
+            "from_ms": from_ms,
+            "jobs": Vec::from_iter(jobs.iter().take(JOBS_DRAWN).map(|job| shown_to(viewer, job))),
+            "total": total,
+            "users": users,
+            "occupancy": occupancy,
+        }))
+    }
+
     async fn attempts(&self, viewer: &User, user: &str, job: &str) -> Result<Response> {
         if !owns(viewer, user) {
             return Err(Error::denied(format!("only {user} or an administrator may see its attempts")));
@@ -144,6 +173,13 @@ impl Dashboard {
         // What went well is most of the bytes, and `pactfs job logs` has it.
         attempts.iter_mut().filter(|it| it.outcome == AttemptOutcome::Committed).for_each(|it| it.stderr.clear());
         Ok(Response::json(&attempts))
+    }
+
+    async fn look_around(&self) -> (Arc<Survey>, Arc<Vec<JobStatus>>) {
+        tokio::join!(
+            self.kept(&self.survey, 0, self.take_survey()),
+            self.kept(&self.ended_jobs, KEPT_FOR_COST, self.list_ended_jobs())
+        )
     }
 
     async fn take_survey(&self) -> Survey {
@@ -162,12 +198,13 @@ impl Dashboard {
         Survey { space, datanodes: datanodes.ok(), transactions, scheduling: scheduling.ok() }
     }
 
-    /// The latest first.
+    /// The latest first, and no more than any page shows.
     async fn list_ended_jobs(&self) -> Vec<JobStatus> {
         let mut jobs = self.jobs.list().await.unwrap_or_default();
         jobs.retain(|job| job.state.is_final());
         jobs.sort_by_key(|job| Reverse(job.ended_ms));
-        jobs.truncate(JOBS_SHOWN);
+        let earliest_ms = wall_ms(&self.host).saturating_sub(SPAN_MAX_MS);
+        jobs.truncate(jobs.partition_point(|job| job.ended_ms >= Some(earliest_ms)).max(JOBS_SHOWN));
         jobs
     }
 
@@ -182,6 +219,17 @@ impl Dashboard {
     }
 }
 
+/// Those that run come first. The list of ended ones may be the older, and then has an earlier job of the same name.
+fn all_jobs<'a>(survey: &'a Survey, ended: &'a [JobStatus]) -> impl Iterator<Item = &'a JobStatus> {
+    let running = survey.scheduling.iter().flat_map(|scheduling| &scheduling.jobs);
+    let names = HashSet::<_>::from_iter(running.clone().map(|job| (&job.user, &job.name)));
+    running.chain(ended.iter().filter(move |job| !names.contains(&(&job.user, &job.name))))
+}
+
+fn shown_to(viewer: &User, job: &JobStatus) -> JobStatus {
+    if owns(viewer, &job.user) { job.clone() } else { job.clone().without_secrets() }
+}
+
 fn owns(viewer: &User, owner: &str) -> bool {
     viewer.superuser || viewer.name == owner
 }
@@ -191,6 +239,15 @@ async fn keep_sampling(host: Host, client: Client, history: Arc<Mutex<History>>)
         let status = client.status().await.ok();
         history.lock().add(wall_ms(&host), status);
         host.sleep(SAMPLE_GAP).await;
+    }
+}
+
+async fn keep_sampling_occupancy(host: Host, jobs: JobClient, samples: Arc<Mutex<Occupancy>>) {
+    loop {
+        if let Ok(status) = jobs.scheduler_status().await {
+            samples.lock().add(wall_ms(&host), status);
+        }
+        host.sleep(occupancy::SAMPLE_GAP).await;
     }
 }
 
