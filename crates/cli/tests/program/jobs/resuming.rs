@@ -248,4 +248,11 @@ fn what_finished_tasks_read_through_data_must_be_unchanged_to_resume_or_join() {
     check_says(&rig.sh(&format!("pactfs rm /reads/unrelated; pactfs job run {spec}")), &["nothing ran"]);
     rig.sh("echo A | pactfs write --offset 0 /reads/a");
     check_says(&rig.refused(&format!("pactfs job run {spec}")), &["/reads/a has changed", "--again"]);
+
+    // These maps keep their runs on the worker, and commit nothing themselves.
+    let stages = "map = { data = true, command = 'cat $PACTFS_DATA/refs/2' }\nreduce.command = 'cat'";
+    let spec = rig.spec("shuffled", "/samples", stages);
+    check_says(&rig.sh(&format!("pactfs job run {spec}; pactfs job run {spec}")), &["nothing ran"]);
+    rig.sh("echo 2 | pactfs write --offset 0 /refs/2");
+    check_says(&rig.refused(&format!("pactfs job run {spec}")), &["/refs/2 has changed"]);
 }
