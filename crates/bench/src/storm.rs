@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -14,7 +14,7 @@ use tokio::sync::Notify;
 
 use crate::parallel::{computing, cores, in_parallel};
 use crate::report::Latencies;
-use crate::testbed::Testbed;
+use crate::testbed::{Testbed, await_start};
 use crate::{Report, noise, scaled};
 
 const TASKS: usize = 6000;
@@ -61,10 +61,7 @@ pub async fn run(testbed: &Testbed, options: Options, seed: u64, scale: f64) -> 
     }
     let coordinator = admin.status().await?.coordinator.context("the cluster has no coordinator")?;
 
-    if let Some(second) = options.start_at {
-        let start = SystemTime::UNIX_EPOCH + Duration::from_secs(second);
-        tokio::time::sleep(start.duration_since(SystemTime::now()).context("--start-at has passed")?).await;
-    }
+    await_start(options.start_at).await?;
 
     let start = Instant::now();
     let work = async {

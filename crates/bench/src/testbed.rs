@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use pactfs_client::{Client, ClientConfig, Options};
@@ -127,6 +127,14 @@ pub(crate) async fn run_job(jobs: &JobClient, job: &Submission) -> Result<JobSta
     let status = jobs.run(job, |_| ()).await?;
     ensure!(status.state == JobState::Published, "{} is {}: {:?}", status.name, status.state, status.error);
     Ok(status)
+}
+
+/// Waits for a second since 1970, if one is given.
+pub(crate) async fn await_start(second: Option<u64>) -> Result<()> {
+    if let Some(start) = second.map(|second| SystemTime::UNIX_EPOCH + Duration::from_secs(second)) {
+        tokio::time::sleep(start.duration_since(SystemTime::now()).context("--start-at has passed")?).await;
+    }
+    Ok(())
 }
 
 /// Drops `work` on Ctrl-C or SIGTERM, which stops its cluster.

@@ -30,7 +30,7 @@ use crate::faults::{self, Progress};
 use crate::parallel::{computing, cores, in_parallel};
 use crate::place::Place;
 use crate::report::write_timeline;
-use crate::testbed::{Testbed, run_job, submission};
+use crate::testbed::{Testbed, await_start, run_job, submission};
 
 #[derive(Args, Debug)]
 pub(crate) struct Options {
@@ -64,6 +64,9 @@ pub(crate) struct Options {
     /// Writes every attempt's start, duration and outcome to this file, as JSON lines
     #[arg(long, value_name = "FILE", conflicts_with = "bare")]
     timeline: Option<PathBuf>,
+    /// Submits the jobs at this second since 1970, so that faults on other machines can be timed by the clock
+    #[arg(long, value_name = "SECOND", conflicts_with = "bare")]
+    start_at: Option<u64>,
 }
 
 pub(crate) async fn run(
@@ -92,6 +95,7 @@ pub(crate) async fn run(
     let specs = specs.collect::<Result<Vec<_>>>()?;
     let tree = OptionFuture::from(options.tree.map(|chore| Tree::grow(&testbed, chore, scale))).await.transpose()?;
     testbed.settle(&admin).await?;
+    await_start(options.start_at).await?;
 
     eprintln!("running");
     let progress = Progress::new(plan.jobs.iter().map(|job| job.name.clone()), plan.tasks(), &testbed)?;
