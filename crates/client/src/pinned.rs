@@ -13,7 +13,7 @@ use tokio::sync::Mutex;
 
 use crate::backend::Backend;
 use crate::cluster::unexpected;
-use crate::{FileRange, read, tickets};
+use crate::{FileRange, Reader, read, tickets};
 
 const REGION_BYTES: u64 = 32 << 20;
 const REGIONS_MAX: usize = 8;
@@ -35,6 +35,13 @@ struct Region {
 impl PinnedFile {
     pub(crate) fn new(backend: Backend, path: FsPath) -> Self {
         Self { backend, path, regions: Mutex::default() }
+    }
+
+    /// Streams a range, reading ahead in bounded memory. Unlike [`Files::reader`](crate::Files::reader), it fails if the
+    /// snapshot is deleted meanwhile.
+    pub fn reader(self, offset: u64, length: u64) -> Reader {
+        let rest = FileRange { path: self.path.clone(), offset, length };
+        Reader::new(self.backend.clone(), rest).through(self)
     }
 
     /// The bytes of `range` in parts, cut short at the end of the file.

@@ -5,6 +5,7 @@
 //! whose snapshot keeps its blocks from being freed.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
@@ -13,7 +14,7 @@ use pactfs_types::{Error, Result};
 
 use crate::backend::Backend;
 use crate::cluster::unexpected;
-use crate::{FileRange, read};
+use crate::{FileRange, PinnedFile, read};
 
 const WINDOW_BYTES: u64 = 2 << 20;
 const WINDOWS_AHEAD_MAX: usize = 8;
@@ -30,6 +31,8 @@ pub struct Reader {
     windows_ahead: usize,
     ready: VecDeque<Bytes>,
     failure: Option<Error>,
+    /// If set, no transaction is needed, and one answer locates many windows.
+    pinned: Option<Arc<PinnedFile>>,
 }
 
 struct Window {
@@ -40,7 +43,20 @@ struct Window {
 
 impl Reader {
     pub(crate) fn new(backend: Backend, rest: FileRange) -> Self {
-        Self { backend, rest, windows: VecDeque::new(), windows_ahead: 0, ready: VecDeque::new(), failure: None }
+        Self {
+            backend,
+            rest,
+            windows: VecDeque::new(),
+            windows_ahead: 0,
+            ready: VecDeque::new(),
+            failure: None,
+            pinned: None,
+        }
+    }
+
+    pub(crate) fn through(self, file: PinnedFile) -> Self {
+        let is_named = matches!(&self.backend, Backend::Cluster(outside) if outside.at.is_some());
+        Self { pinned: is_named.then(|| Arc::new(file)), ..self }
     }
 
     /// The next bytes, never empty, or `None` at the end. Dropping this future loses nothing.
@@ -80,7 +96,9 @@ impl Reader {
                 self.windows_ahead = 1;
                 return Ok(());
             }
-            self.backend = outside.begin().await?.files().0;
+            if self.pinned.is_none() {
+                self.backend = outside.begin().await?.files().0;
+            }
         }
         self.windows_ahead = 1;
         self.start_window();
@@ -95,10 +113,12 @@ impl Reader {
         self.rest.length -= bytes;
 
         let (done, parts) = oneshot::channel();
-        let backend = self.backend.clone();
+        let (backend, pinned) = (self.backend.clone(), self.pinned.clone());
         let reading = self.backend.host().spawn(async move {
-            let read = read::whole(&backend, &[range]).await;
-            _ = done.send(read.and_then(|mut read| read.pop().ok_or_else(unexpected)?));
+            _ = done.send(match pinned {
+                Some(file) => file.read(range.offset..range.offset.saturating_add(range.length)).await,
+                None => read::whole(&backend, &[range]).await.and_then(|mut read| read.pop().ok_or_else(unexpected)?),
+            });
         });
         self.windows.push_back(Window { bytes, parts, _reading: reading });
     }

@@ -34,6 +34,7 @@ use crate::listings::Listings;
 use crate::locks::{Family, Lock};
 use crate::nodes::{Name, Node, usual_number};
 use crate::page_cache::PageCache;
+use crate::read_ahead::KERNEL_AHEAD_BYTES;
 use crate::reservations::Reservations;
 use crate::transfers::Transfers;
 use crate::tree::Tree;
@@ -189,6 +190,8 @@ impl AsyncFilesystem for Kernel {
         _ = config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
         if !self.tree.is_transaction() {
             _ = config.add_capabilities(InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS);
+        } else {
+            _ = config.set_max_readahead(KERNEL_AHEAD_BYTES);
         }
         _ = config.set_max_write(TRANSFER_BYTES);
         _ = config.set_max_background(BACKGROUND_REQUESTS_MAX);
@@ -250,7 +253,7 @@ impl AsyncFilesystem for Kernel {
     }
 
     async fn readlink(&self, _: &RequestContext, ino: INodeNo) -> Result<PathBuf> {
-        Ok(self.tree.lock(&*self.tree.node(ino)?).await?.shown().target.ok_or(Errno::EINVAL)?.into())
+        Ok(self.tree.read_link(&*self.tree.node(ino)?).await?.into())
     }
 
     async fn mkdir(

@@ -22,6 +22,10 @@ const BUDGET_BYTES: usize = 256 << 20;
 const AHEAD_BYTES_MAX: u64 = 16 << 20;
 /// A stream is fetched ahead by this fraction of its length so far.
 const READ_PER_AHEAD: u64 = 4;
+/// Its first bytes do not count. Most runs of a query are shorter.
+const STREAM_BYTES_MIN: u64 = 256 << 10;
+/// The kernel fetches up to twice this beyond each run. Its usual 128 KiB is too much for queries.
+pub const KERNEL_AHEAD_BYTES: u32 = 64 << 10;
 const STREAMS_MAX: usize = 8;
 /// The kernel's requests overtake each other, so a read within this many of its own lengths continues a stream.
 const DISORDER_READS_MAX: u64 = 4;
@@ -59,7 +63,7 @@ struct Stream {
 
 impl Stream {
     fn ahead_bytes(self) -> u64 {
-        (self.bytes / READ_PER_AHEAD).min(AHEAD_BYTES_MAX)
+        (self.bytes.saturating_sub(STREAM_BYTES_MIN) / READ_PER_AHEAD).min(AHEAD_BYTES_MAX)
     }
 }
 

@@ -42,12 +42,12 @@ impl Mount {
         let device = page_cache.device.clone();
         let kernel = Dispatch::new(Kernel::new(tree.clone(), page_cache.clone()), device.clone());
         let (mut session, janitor) = tokio::task::block_in_place(|| mount(kernel, &folder, Config::default()))?;
-        let connection = connection_number(&folder).ok();
+        let connection = connection_number(&folder).ok().filter(|_| !tree.is_transaction());
         _ = connection.map(widen_read_ahead);
         _ = device.set(session.as_fd().try_clone_to_owned()?);
         _ = page_cache.notifier.set(session.notifier());
         let (unmounter, (serves, serving)) = (session.unmount_callable(), watch::channel(()));
-        let may_hang = connection.filter(|_| !tree.is_transaction()).map(|connection| (folder.clone(), connection));
+        let may_hang = connection.map(|connection| (folder.clone(), connection));
         std::thread::spawn(move || {
             let _janitor = may_hang.map(|(folder, connection)| Janitor::to_abort(&folder, connection));
             if let Err(error) = session.run() {
@@ -136,7 +136,7 @@ fn connection_number(folder: &Path) -> io::Result<u32> {
     Ok(statx(CWD, folder, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?.stx_dev_minor)
 }
 
-/// Only root may. Everyone else's reads arrive 128 KiB at a time, which is slower.
+/// For mappings and `sendfile` on an everyday mount. Only root may. Everyone else's reads arrive 128 KiB at a time, which is slower.
 fn widen_read_ahead(connection: u32) -> io::Result<()> {
     fs::write(format!("/sys/class/bdi/0:{connection}/read_ahead_kb"), KERNEL_READ_AHEAD_KIB.to_string())
 }

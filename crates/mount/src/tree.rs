@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use fuser::{Errno, INodeNo};
 use pactfs_client::Files;
-use pactfs_types::op::{Answer, Detail, Listing, Op, PAGE_MAX, Removal, Stat, Step};
+use pactfs_types::op::{Answer, Detail, Listing, Op, PAGE_MAX, Removal, Stat, Step, StepResult};
 use pactfs_types::{ErrorKind, FsPath};
 use parking_lot::Mutex;
 use tokio::sync::{MutexGuard, RwLock};
@@ -22,6 +22,8 @@ use crate::read_ahead::Budget;
 /// A transaction has no second one in which to keep a file that is removed while open, so it renames the file to
 /// this and a number. Such names are removed before it commits.
 pub const HIDDEN_PREFIX: &str = ".pactfs-removed-";
+
+const STICKY_AND_OPEN: u16 = 0o1002;
 
 pub struct Tree {
     pub scope: Scope,
@@ -160,6 +162,20 @@ impl Tree {
         Ok(self.make(&name, link).await?.1)
     }
 
+    pub async fn read_link(&self, node: &Node) -> Result<String> {
+        let target = self.lock(node).await?.shown().target.ok_or(Fault(Errno::EINVAL))?;
+        let (path, folder) = {
+            let nodes = self.nodes.lock();
+            (nodes.path(node.number)?, nodes.get(nodes.folder_of(node.number))?)
+        };
+        // Only there is it worth a request, which in a transaction also reads the target.
+        let is_shared = self.lock(&folder).await?.shown().mode & STICKY_AND_OPEN == STICKY_AND_OPEN;
+        if is_shared && shows_planting(self.files.run_steps(planting_probes(&path)).await?) {
+            return Err(Fault(Errno::EACCES));
+        }
+        Ok(target)
+    }
+
     pub async fn list(&self, folder: INodeNo, after: Option<String>) -> Result<Listing> {
         let _names = self.names.read().await;
         let mut step = Step::new();
@@ -289,6 +305,21 @@ impl Tree {
 
 pub fn stat_op(path: &FsPath) -> Op {
     Op::Stat { path: path.clone(), follow: false }
+}
+
+/// The kernel follows links itself, so it must not be shown one that the cluster would refuse to follow: a stranger's, in
+/// a folder where anybody can plant one. These steps' results tell [`shows_planting`].
+pub fn planting_probes(link: &FsPath) -> Vec<Step> {
+    vec![
+        vec![stat_op(&link.parent().unwrap_or_else(FsPath::root))],
+        vec![Op::Stat { path: link.clone(), follow: true }],
+    ]
+}
+
+pub fn shows_planting(mut results: Vec<StepResult>) -> bool {
+    let is_refused = matches!(results.pop(), Some(Err(error)) if error.kind == ErrorKind::Denied);
+    let folder = results.pop().and_then(|answers| last_stat(answers.ok()?).ok());
+    is_refused && folder.is_none_or(|folder| folder.mode & STICKY_AND_OPEN == STICKY_AND_OPEN)
 }
 
 pub fn last_stat(answers: Vec<Answer>) -> Result<Stat> {

@@ -21,6 +21,10 @@ pub const PAGE_MAX: u32 = 4096;
 /// A name in the root folder that listings leave out, and that only a superuser may make, rename or remove.
 pub const SYSTEM_FOLDER: &str = ".pactfs";
 
+/// Begins the name of each job's snapshot. No user may take such a name, and so a worker that outlives a job never finds
+/// other files under it.
+pub const JOB_SNAPSHOT_PREFIX: &str = ".job-";
+
 /// Operations that take effect together or not at all. What a failed step read still counts as read.
 pub type Step = Vec<Op>;
 /// One answer for each operation of a step, or the first error.

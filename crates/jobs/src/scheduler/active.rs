@@ -211,7 +211,7 @@ impl Active {
     pub fn new_job_id(&self) -> (JobId, String) {
         let id = JobId(self.ledger.term, self.jobs_made.fetch_add(1, Ordering::Relaxed));
         // The random part keeps users, who may name snapshots too, from taking the name first.
-        (id, format!("job-{id}-{:08x}", self.host.random() as u32))
+        (id, format!("{}{id}-{:08x}", pactfs_types::op::JOB_SNAPSHOT_PREFIX, self.host.random() as u32))
     }
 
     pub fn submitter(&self, user: &User) -> Client {

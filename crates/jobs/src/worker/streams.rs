@@ -5,11 +5,12 @@
 
 use std::collections::VecDeque;
 use std::io::{self, PipeReader, PipeWriter, Write};
+use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use pactfs_client::{Files, Reader, Staged, Stager};
@@ -128,23 +129,33 @@ impl<'a> SplitSource<'a> {
             return Ok(bytes);
         }
         let length = self.expected_end.saturating_sub(self.offset).max(wanted);
-        let first = self.reader.insert(self.files.reader(self.path, self.offset, length)).next().await?;
+        let first = self.reader.insert(self.files.pinned_file(self.path).reader(self.offset, length)).next().await?;
         first.ok_or_else(|| Error::corrupt(format!("{} is shorter than when it was planned", self.path)))
     }
 }
 
 impl ReadAt for SplitSource<'_> {
     fn read_exact_at(&mut self, offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
-        if offset != self.offset {
-            (self.offset, self.reader, self.ready) = (offset, None, Bytes::new());
+        let range = offset..offset + buffer.len() as u64;
+        self.copy_to(range, &mut buffer).map_err(|error| match error {
+            pactfs_records::Error::Read(error) => error,
+            other => io::Error::other(other),
+        })
+    }
+
+    fn copy_to(&mut self, range: Range<u64>, out: &mut dyn Write) -> pactfs_records::Result<()> {
+        if range.start != self.offset {
+            (self.offset, self.reader, self.ready) = (range.start, None, Bytes::new());
         }
-        while !buffer.is_empty() {
+        while self.offset < range.end {
+            let wanted = range.end - self.offset;
             if self.ready.is_empty() {
-                self.ready = self.runtime.block_on(self.fetch(buffer.len() as u64)).map_err(io::Error::other)?;
+                let fetched = self.runtime.block_on(self.fetch(wanted));
+                self.ready = fetched.map_err(|error| pactfs_records::Error::Read(io::Error::other(error)))?;
             }
-            let copied = buffer.write(&self.ready)?;
-            self.ready.advance(copied);
-            self.offset += copied as u64;
+            let piece = self.ready.split_to(wanted.min(self.ready.len() as u64) as usize);
+            self.offset += piece.len() as u64;
+            out.write_all(&piece).map_err(pactfs_records::Error::Write)?;
         }
         Ok(())
     }

@@ -21,7 +21,7 @@ use super::table::{Body, Table};
 use crate::attributes::{TRANSFER_BYTES, file_type};
 use crate::fault::{Fault, Result};
 use crate::nodes::{Name, join, usual_number};
-use crate::read_ahead::Budget;
+use crate::read_ahead::{Budget, KERNEL_AHEAD_BYTES};
 
 const FOREVER: Duration = Duration::from_secs(1 << 30);
 /// Over all of a worker's tasks. Those that wait for a dead datanode must not hold up the rest.
@@ -103,6 +103,7 @@ impl Filesystem for Requests {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         _ = config.add_capabilities(InitFlags::FUSE_PARALLEL_DIROPS);
         _ = config.set_max_write(TRANSFER_BYTES);
+        _ = config.set_max_readahead(KERNEL_AHEAD_BYTES);
         _ = config.set_max_background(BACKGROUND_REQUESTS_MAX);
         Ok(())
     }
@@ -137,7 +138,7 @@ impl Filesystem for Requests {
             return reply.error(Errno::ESTALE);
         };
         view.note_read(&path, stat.inode);
-        let target = stat.target.unwrap_or_default();
+        let Some(target) = stat.target else { return reply.error(Errno::EACCES) };
         let top = if target.starts_with('/') { view.top.as_os_str().as_bytes() } else { b"" };
         reply.data(&[top, target.as_bytes()].concat());
     }

@@ -7,14 +7,14 @@ use std::time::Instant;
 
 use fuser::Errno;
 use pactfs_client::Files;
-use pactfs_types::op::{Answer, Detail, Entry, FILE_BYTES_MAX, Located, Op, Stat};
+use pactfs_types::op::{Answer, Detail, Entry, FILE_BYTES_MAX, Kind, Located, Op, Stat};
 use pactfs_types::{Error, ErrorKind, FsPath, InodeId, wire};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 
 use crate::fault::{Fault, Result};
-use crate::tree::{last_stat, stat_op};
+use crate::tree::{last_stat, planting_probes, shows_planting, stat_op};
 
 /// The record of what was read goes into a note.
 const RECORD_BYTES_MAX: usize = 96 << 10;
@@ -75,11 +75,18 @@ impl View {
             Err(error) if error.kind.ends_transaction() => return Err(self.fail(error)),
             _ => None,
         };
+        let is_planted = stat.kind == Kind::Symlink && self.is_planted(path).await?;
+        let stat = Stat { target: stat.target.filter(|_| !is_planted), ..stat };
         let mut remembered = self.found.lock();
         if remembered.len() >= REMEMBERED_PATHS_MAX {
             remembered.clear();
         }
         Ok(remembered.entry(path.clone()).or_insert(Found { stat, content }).clone())
+    }
+
+    async fn is_planted(self: &Arc<Self>, link: &FsPath) -> Result<bool> {
+        let answers = self.ask(self.files.run_steps(planting_probes(link))).await?;
+        Ok(shows_planting(answers))
     }
 
     /// A file that has too many extents for one answer is shared only within its snapshot.

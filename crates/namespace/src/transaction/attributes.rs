@@ -89,6 +89,9 @@ impl Transaction {
         if only_for.is_some() && !self.user.superuser {
             return Err(Error::denied("only a scheduler may pin a job's input"));
         }
+        if name.starts_with(pactfs_types::op::JOB_SNAPSHOT_PREFIX) && !self.user.superuser {
+            return Err(Error::denied(format!("the name {name} is kept for a job's snapshot; choose another")));
+        }
         only_for.map(|user| check_name(user)).transpose()?;
         if self.read_snapshot(name)?.is_some() {
             return Err(Error::exists(format!("a snapshot named {name} exists already")));

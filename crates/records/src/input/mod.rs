@@ -13,6 +13,7 @@ mod lines;
 mod text;
 
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use serde::{Deserialize, Serialize};
@@ -45,6 +46,17 @@ pub enum Format {
 pub trait ReadAt {
     /// Fills all of `buffer`. Callers stay within the file's size, ask for about 64 KiB at a time, and move forward.
     fn read_exact_at(&mut self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// A source that has the bytes in memory can spare this copy.
+    fn copy_to(&mut self, range: Range<u64>, out: &mut dyn Write) -> Result<()> {
+        let mut buffer = vec![0; PIECE_BYTES];
+        for offset in range.clone().step_by(PIECE_BYTES) {
+            let piece = &mut buffer[..(range.end - offset).min(PIECE_BYTES as u64) as usize];
+            self.read_exact_at(offset, piece).map_err(Error::Read)?;
+            out.write_all(piece).map_err(Error::Write)?;
+        }
+        Ok(())
+    }
 }
 
 impl ReadAt for &[u8] {
@@ -100,21 +112,11 @@ impl Split {
             Format::Lines => lines::copy,
             Format::Fastq => fastq::copy_reads,
             Format::FastqInterleaved => fastq::copy_pairs,
-            Format::Bytes => return self.copy_stored(source, out),
+            Format::Bytes => return source.copy_to(self.start..self.end, out).map(|()| self.end - self.start),
         };
         let mut text = Text::open(*self, source, out)?;
         copy(&mut text, self)?;
         text.finish()
-    }
-
-    fn copy_stored(&self, source: &mut dyn ReadAt, out: &mut dyn Write) -> Result<u64> {
-        let mut buffer = vec![0; PIECE_BYTES];
-        for offset in (self.start..self.end).step_by(PIECE_BYTES) {
-            let piece = &mut buffer[..(self.end - offset).min(PIECE_BYTES as u64) as usize];
-            source.read_exact_at(offset, piece).map_err(Error::Read)?;
-            out.write_all(piece).map_err(Error::Write)?;
-        }
-        Ok(self.end - self.start)
     }
 
     fn is_whole_file(&self) -> bool {

@@ -63,17 +63,21 @@ fn data_has_the_submitters_rights_and_is_closed_to_other_users_tasks() {
     rig.add_user("ann", "lab");
     rig.sh("echo public | pactfs put - /public; echo secret | pactfs put - /secret; pactfs chmod 600 /secret
         echo hidden | pactfs put - /closed/f; pactfs chmod 700 /closed; pactfs mkdir /out; pactfs chmod 777 /out");
+    rig.add_user("bob", "lab");
+    rig.sh("pactfs chmod 1777 /; pactfs --cluster bob.toml ln -s /public /planted");
     rig.arm("read");
     let owner = "cat $PACTFS_DATA/{public,secret,closed/f}; echo $PACTFS_DATA > $LOCAL/theirs; waypoint read";
     let owners = rig.spawn(&format!("pactfs job run {}", rig.spec("owner", "/public", &stage(owner))));
     rig.reach("read");
     let theirs = if rustix::process::geteuid().is_root() { "$(cat $LOCAL/theirs)/{public,secret}" } else { "" };
     let prying = format!(
-        "cat $PACTFS_DATA/public; for f in $PACTFS_DATA/{{secret,closed/f}} {theirs}; do
+        "cat $PACTFS_DATA/public; for f in $PACTFS_DATA/{{secret,closed/f,planted}} {theirs}; do
             (cat $f || ls $(dirname $f)/closed/) 2>&1 | grep -v 'Permission denied' || true; done"
     );
     rig.sh(&format!("pactfs --cluster ann.toml job run {}", rig.spec("prying", "/public", &stage(&prying))));
     assert_eq!(rig.output("prying"), "public\n");
+    // With it she could feed the shared cache through a task that had outlived its job.
+    rig.refused("pactfs --cluster ann.toml snapshot create .job-1-1-00000000");
     rig.release("read");
     succeeded(owners);
     assert_eq!(rig.output("owner"), "public\nsecret\nhidden\n");

@@ -227,6 +227,16 @@ fn a_mount_has_its_users_rights_and_no_more() {
 }
 
 #[test]
+fn a_link_that_a_stranger_planted_in_a_shared_folder_is_not_followed() {
+    let Some(cluster) = cluster(&[]) else { return };
+    ["ann", "bob"].into_iter().for_each(|user| _ = cluster.add_user(user, "lab"));
+    cluster.sh("echo x | pactfs put - /f; for user in ann bob; do pactfs --cluster $user.toml ln -s f /$user; done");
+    let _mounted = Mounted::with_flags(&cluster, "mount", &["--cluster", "ann.toml"]);
+    assert_eq!(cluster.sh("cat mount/ann"), "x\n");
+    cluster.try_sh("cat mount/bob").failed(1, "Permission denied");
+}
+
+#[test]
 fn it_ends_when_unmounted_and_commits_open_files_when_stopped() {
     let Some(cluster) = cluster(&[]) else { return };
     let mut mounted = Mounted::new(&cluster, "mount");
