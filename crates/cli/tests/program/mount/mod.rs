@@ -82,10 +82,19 @@ impl Drop for Mounted {
     }
 }
 
-/// Whether any process on this machine has something mounted at or below `folder`.
+/// Whether we, or any process that works in or was told of `folder`, have something mounted at or below it. Others are left
+/// out: where `/` is not a shared mount, another test's namespace keeps a copy of whatever was mounted when it was made.
 fn has_mounts(folder: &Path) -> bool {
-    let tables = std::fs::read_dir("/proc").unwrap().flatten().map(|process| process.path().join("mounts"));
-    tables.flat_map(std::fs::read_to_string).any(|table| table.contains(folder.to_str().unwrap()))
+    let names = |file: PathBuf| {
+        std::fs::read(file).is_ok_and(|text| String::from_utf8_lossy(&text).contains(folder.to_str().unwrap()))
+    };
+    let is_ours = |process: &PathBuf| {
+        names(process.join("environ"))
+            || names(process.join("cmdline"))
+            || process.join("cwd").read_link().is_ok_and(|cwd| cwd.starts_with(folder))
+    };
+    let processes = std::fs::read_dir("/proc").unwrap().flatten().map(|process| process.path()).filter(is_ours);
+    processes.chain(["/proc/self".into()]).any(|process| names(process.join("mounts")))
 }
 
 /// Runs a script in an empty folder on the local disk, under an everyday mount, and as a transaction, the last two as
