@@ -63,6 +63,20 @@ fn two_tasks_that_leave_the_same_name_fail_the_job_at_once() {
 }
 
 #[test]
+fn two_attempts_at_one_task_do_not_clash() {
+    let rig = rig_with_samples(Rig::new(2, 1));
+    // The first sleeps until it has a duplicate, and then they race.
+    let command = "mkdir d; echo $PACTFS_ATTEMPT | tee d/a d/b; m=$LOCAL/$PACTFS_JOB
+                   if [ $PACTFS_ATTEMPT = 0 ]; then mkfifo $m; cat $m; else until [ -p $m ]; do sleep 0.01; done; : > $m; fi";
+    for name in ["a", "b", "c"] {
+        let stages = format!("max_attempts = 1\n[map]\noutputs = ['d']\ncommand = '''{command}'''");
+        rig.sh(&format!("pactfs job run {}", rig.spec(name, "/one", &stages)));
+        assert_eq!(rig.sh(&format!("pactfs cat /out/{name}/{{d/a,d/b,part-00000}} | uniq | wc -l")), "1\n");
+        assert_eq!(rig.status(name).counters.failed_attempts, 0);
+    }
+}
+
+#[test]
 fn outputs_that_cannot_be_collected_fail_the_attempt() {
     let rig = rig_with_samples(Rig::new(1, 1));
     let mut cases = vec![
