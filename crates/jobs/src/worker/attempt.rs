@@ -63,7 +63,6 @@ struct Setting<'a> {
     txn: &'a Transaction,
     sharing: &'a Sharing,
     folder: &'a AttemptFolder,
-    account: Option<u32>,
     data: Option<&'a DataView>,
     /// `PACTFS_ATTEMPT`.
     number: u32,
@@ -195,7 +194,7 @@ impl Attempt {
 
     async fn run_task(&self, number: u32) -> Fallible<Ran> {
         let (txn, folder, feed) = tokio::try_join!(self.begin(), self.prepare_folder(), self.start_feed())?;
-        let (folder, account) = folder;
+        let account = folder.account;
         let sharing = txn.share_with_couriers(&folder.socket, self.shop.commands.clone());
         let sharing = sharing.map_err(|error| Setback::from(std::io::Error::other(error.message)))?;
         if account.is_some() {
@@ -210,7 +209,7 @@ impl Attempt {
         let slot = self.take_slot().await?;
         *self.started.lock() = Some(Instant::now());
         self.report(Progress::Running { asleep: false, moved_bytes: 0 });
-        let setting = Setting { txn: &txn, sharing: &sharing, folder: &folder, account, data: data.as_ref(), number };
+        let setting = Setting { txn: &txn, sharing: &sharing, folder: &folder, data: data.as_ref(), number };
         if slot.is_some() {
             let mut pausables = self.shop.pausables.lock();
             pausables.retain(|it| it.strong_count() > 0);
@@ -244,14 +243,10 @@ impl Attempt {
         Ok(txn)
     }
 
-    async fn prepare_folder(&self) -> Fallible<(AttemptFolder, Option<u32>)> {
+    async fn prepare_folder(&self) -> Fallible<AttemptFolder> {
         let (job_folder, id) = (self.job.folder(&self.shop).await?, self.assignment.attempt.id);
         let mounts = self.job.job.spec.mounts();
-        Ok(self
-            .shop
-            .host
-            .blocking(move || job_folder.attempt_folder(id, mounts).map(|made| (made, job_folder.account)))
-            .await?)
+        Ok(self.shop.host.blocking(move || job_folder.attempt_folder(id, mounts)).await?)
     }
 
     /// Input is read outside the attempt's transaction: it cannot change, so it belongs in no read set.
@@ -404,7 +399,7 @@ impl Attempt {
         if let Some(data) = setting.data.filter(|_| program.data) {
             set("PACTFS_DATA", data.path().into());
         }
-        if setting.account.is_some() {
+        if setting.folder.account.is_some() {
             // The account has no name that a program could look up.
             set("USER", self.job.job.user.name.clone().into());
             set("LOGNAME", self.job.job.user.name.clone().into());
@@ -428,7 +423,7 @@ impl Attempt {
             (&program.command).into(),
         ]);
         // Under another account it is for that account's shell to find the program.
-        let may_bypass = !program.mount && setting.account.is_none();
+        let may_bypass = !program.mount && setting.folder.account.is_none();
         let plain_words = shell::plain_words(&program.command, &environment).filter(|_| may_bypass);
         Launch {
             plain_words,
@@ -437,7 +432,7 @@ impl Attempt {
             is_wrapped: program.mount,
             environment,
             folder: folder.into(),
-            account: setting.account.map(|id| premises.account(id)),
+            account: setting.folder.account.map(|id| premises.account(id)),
             limits: Limits {
                 memory_bytes: Some(attempt.allowance.memory_bytes).filter(|&bytes| bytes > 0),
                 ..premises.limits
