@@ -12,7 +12,7 @@ use std::time::Duration;
 use pactfs_host::{Host, Instant};
 use pactfs_net::{Channel, CoordinatorLink};
 use pactfs_types::NodeName;
-use pactfs_types::coordinator::{Coordinator, Grant, Request, Response, SideRead};
+use pactfs_types::coordinator::{Coordinator, Grant, Request, Response, SIDE_READ_BYTES_MAX, SideRead};
 use pactfs_types::op::{IfExists, Located, Op, Step, WriteAt};
 use pactfs_types::ticket::{ReadTicket, Signed};
 use parking_lot::Mutex;
@@ -20,8 +20,6 @@ use rangemap::RangeSet;
 
 use crate::{FileRange, tickets};
 
-/// Longer reads are few for their bytes, and often meet the end of the file, of which only the coordinator can tell.
-const READ_BYTES_MAX: u64 = 256 << 10;
 /// How long a namenode's last answers speak for it. After that it is tried again, however slow it was.
 const PACE_LIFE: Duration = Duration::from_secs(1);
 /// The same for one that gave no answer, since trying a paused one costs a whole timeout.
@@ -132,7 +130,7 @@ impl Untouched {
     }
 
     pub fn allows(&self, range: &FileRange) -> bool {
-        let is_small = (1..=READ_BYTES_MAX).contains(&range.length);
+        let is_small = (1..=SIDE_READ_BYTES_MAX).contains(&range.length);
         let end = range.offset.checked_add(range.length).filter(|_| is_small);
         self.promising && !self.upset && end.is_some_and(|end| !self.written.overlaps(&(range.offset..end)))
     }

@@ -33,6 +33,10 @@ pub trait Runtime: Send + Sync + 'static {
     fn now(&self) -> Instant;
     /// Time since 1970. It may jump either way, so nothing but advisory times and retention may rest on it.
     fn wall_clock(&self) -> Duration;
+    /// The processor time that this process has used, for those who watch it. A simulated one uses none.
+    fn cpu_time(&self) -> Duration {
+        Duration::ZERO
+    }
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
     fn spawn(&self, task: BoxFuture<'static, ()>);
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
@@ -69,6 +73,11 @@ impl Host {
     /// See [`Runtime::wall_clock`].
     pub fn wall_clock(&self) -> Duration {
         self.0.wall_clock()
+    }
+
+    /// See [`Runtime::cpu_time`].
+    pub fn cpu_time(&self) -> Duration {
+        self.0.cpu_time()
     }
 
     pub fn random(&self) -> u64 {

@@ -34,6 +34,10 @@ impl Runtime for Tokio {
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
     }
 
+    fn cpu_time(&self) -> Duration {
+        rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+    }
+
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         let _entered = self.0.enter();
         match START.checked_add(deadline.0) {

@@ -239,6 +239,8 @@ pub enum Rival {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SchedulerStatus {
     pub scheduler: NodeName,
+    /// The processor time that it has used since it started.
+    pub cpu_us: u64,
     /// But for those that have fallen silent.
     pub workers: Vec<WorkerStatus>,
     /// Those that have not ended.

@@ -60,6 +60,7 @@ use pactfs_types::{BlockId, FilesystemId, Identity, NodeName, Position, Reign, T
 pub use crate::census::Census;
 pub use crate::config::Config;
 use crate::placement::Wish;
+pub use crate::receipts::Authentic;
 use crate::shared::Shared;
 
 /// A short change to the newest rows.
@@ -132,16 +133,16 @@ impl Keeper {
         placement::place(&self.shared.registry.read(), &wish, &mut self.shared.rng())
     }
 
+    /// The receipt, if the datanode that it names has signed it.
+    pub fn authenticate(&self, signed: &Signed<Receipt>) -> Option<Authentic> {
+        Authentic::new(&self.shared.key, signed)
+    }
+
     /// The block as it may be committed, if enough of `receipts` count. Those of other blocks are passed over.
     /// Call it inside the sequencer, in the same change as the commit.
-    pub fn judge_receipts<'a>(
-        &self,
-        block: BlockId,
-        receipts: impl IntoIterator<Item = &'a Signed<Receipt>>,
-    ) -> Option<NewBlock> {
-        let shared = &self.shared;
-        let authentic = receipts::authentic(&shared.key, block, receipts);
-        receipts::judge(&shared.registry.read(), &shared.bad_copies.lock(), authentic)
+    pub fn judge_receipts(&self, block: BlockId, receipts: &[Authentic]) -> Option<NewBlock> {
+        let of_block = receipts.iter().map(Authentic::claim).filter(|receipt| receipt.copy.block == block);
+        receipts::judge(&self.shared.registry.read(), &self.shared.bad_copies.lock(), of_block)
     }
 
     /// Moves the datanodes that are thought to be down to the end.

@@ -57,14 +57,17 @@ impl BadCopies {
     }
 }
 
-/// Those of `receipts` that are for `block`, and were signed by the datanode that they name.
-pub fn authentic<'a>(
-    master: &ticket::Key,
-    block: BlockId,
-    receipts: impl IntoIterator<Item = &'a Signed<Receipt>>,
-) -> SmallVec<[&'a Receipt; 4]> {
-    let of_block = receipts.into_iter().filter(|signed| signed.claim.copy.block == block);
-    of_block.filter_map(|signed| master.for_receipts_of(signed.claim.datanode).verify(signed)).collect()
+/// A receipt whose signature has been checked, which is done before the sequencer needs it.
+pub struct Authentic(Receipt);
+
+impl Authentic {
+    pub(crate) fn new(master: &ticket::Key, signed: &Signed<Receipt>) -> Option<Self> {
+        master.for_receipts_of(signed.claim.datanode).verify(signed).cloned().map(Self)
+    }
+
+    pub fn claim(&self) -> &Receipt {
+        &self.0
+    }
 }
 
 /// The block that authentic `receipts` describe, if two of them count, agree, and are as far apart as can be had.
@@ -180,17 +183,11 @@ mod tests {
     }
 
     #[test]
-    fn forged_receipts_and_those_of_other_blocks_are_passed_over() {
+    fn forged_receipts_are_passed_over() {
         let sign = |signer: &str, receipt| MASTER.for_receipts_of(signer.parse().unwrap()).sign(receipt);
-        let other = CopyId { block: BlockId { index: 1, ..BlockId::default() }, nonce: 5 };
         let mut altered = sign("c", receipt("c"));
         altered.claim.bytes += 1;
-        let receipts = [
-            sign("a", receipt("a")),
-            sign("a", receipt("b")),
-            altered,
-            sign("d", Receipt { copy: other, ..receipt("d") }),
-        ];
-        assert_eq!(authentic(&MASTER, BlockId::default(), &receipts)[..], [&receipt("a")]);
+        let receipts = [sign("a", receipt("a")), sign("a", receipt("b")), altered];
+        assert_eq!(receipts.map(|signed| Authentic::new(&MASTER, &signed).is_some()), [true, false, false]);
     }
 }

@@ -7,11 +7,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use pactfs_keeper::Authentic;
 use pactfs_namespace::{Draft, Transaction, View};
 use pactfs_types::config::COPIES_MAX;
 use pactfs_types::coordinator::{Execute, Executed, Grant, Outcome, Refusal, Start};
 use pactfs_types::op::{Step, StepResult};
-use pactfs_types::ticket::{Receipt, Signed};
 use pactfs_types::{BlockId, Error, ErrorKind, Identity, TxnId};
 use tokio::sync::OwnedMutexGuard;
 
@@ -41,20 +41,20 @@ pub(crate) struct Progress {
     /// The conflict that it has been told it would lose.
     pub doomed: Option<Error>,
     /// By block index; the last from each datanode.
-    receipts: BTreeMap<u32, Vec<Signed<Receipt>>>,
+    receipts: BTreeMap<u32, Vec<Authentic>>,
     /// Of the transactions that this one retries, and the turn that they have earned it.
     pub losses: Losses,
     _turn: Option<Turn>,
 }
 
 impl Progress {
-    fn keep(&mut self, txn: TxnId, receipts: Vec<Signed<Receipt>>) {
-        for receipt in receipts.into_iter().filter(|receipt| receipt.claim.copy.block.txn == txn) {
+    fn keep(&mut self, txn: TxnId, receipts: impl Iterator<Item = Authentic>) {
+        for receipt in receipts.filter(|receipt| receipt.claim().copy.block.txn == txn) {
             if self.receipts.len() >= BLOCKS_MAX {
                 return;
             }
-            let kept = self.receipts.entry(receipt.claim.copy.block.index).or_default();
-            kept.retain(|earlier| earlier.claim.datanode != receipt.claim.datanode);
+            let kept = self.receipts.entry(receipt.claim().copy.block.index).or_default();
+            kept.retain(|earlier| earlier.claim().datanode != receipt.claim().datanode);
             if kept.len() >= 2 * usize::from(COPIES_MAX) {
                 kept.remove(0);
             }
@@ -169,7 +169,7 @@ impl Coordinator {
             // An earlier copy of this request took it to its end, or was cut off on the way.
             None => return self.refuse(open.id, expired(open.id)).await,
         };
-        progress.keep(open.id, request.receipts);
+        progress.keep(open.id, request.receipts.iter().filter_map(|signed| self.keeper.authenticate(signed)));
         let steps: Arc<[Step]> = request.steps.into();
         let Ran { transaction, results, was_brief } =
             self.run_steps(transaction, steps.clone(), grant.claim.read_only, &mut place).await;
@@ -304,7 +304,7 @@ impl Coordinator {
             None => {
                 let (mut blocks, mut lacking) = (Vec::new(), Vec::new());
                 for index in transaction.blocks_named().into_iter().map(|named| named.index) {
-                    let receipts = progress.receipts.get(&index).into_iter().flatten();
+                    let receipts = progress.receipts.get(&index).map_or(&[][..], Vec::as_slice);
                     match self.keeper.judge_receipts(BlockId { txn, index }, receipts) {
                         Some(block) => blocks.push(block),
                         None => lacking.push(index),

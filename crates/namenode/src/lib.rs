@@ -192,6 +192,7 @@ impl Node {
             reign: Reign::default(),
             position: self.store.applied(),
             in_doubt_batches: replica.in_doubt_batches,
+            cpu_us: self.host.cpu_time().as_micros() as u64,
             replicating: Box::new(self.replica.figures()),
             batching: Box::default(),
             open_transactions: 0,

@@ -88,8 +88,9 @@ impl Pins {
         versions.retain(|version| !state.covers(life(version)));
     }
 
-    /// The versions superseded since the last call, and the older ones that a released pin may have set free.
-    pub fn worth_pruning(&self) -> (Span, Vec<Span>) {
+    /// The versions superseded since the last call, and the older ones that a released pin may have set free. Those that a
+    /// pin at `young` or later may see are left for a later call.
+    pub fn worth_pruning(&self, young: Position) -> (Span, Vec<Span>) {
         let mut state = self.0.state.lock();
         let offered = state.offered;
         let mut freed: Vec<Span> = Vec::new();
@@ -103,7 +104,8 @@ impl Pins {
                 freed.push(Span { after, through });
             }
         }
-        state.offered = self.0.store.applied();
+        let oldest_young = state.holders.range(young.max(offered)..).next().map(|(&pinned, _)| pinned);
+        state.offered = oldest_young.unwrap_or_else(|| self.0.store.applied());
         (Span { after: offered, through: state.offered }, freed)
     }
 }
@@ -172,7 +174,21 @@ mod tests {
         drop(inheritance);
         assert!(pins.share(Position(5)).is_none());
         assert_eq!(unseen(&pins, vec![(1, 4), (4, 5), (10, 15)]), [(1, 4), (10, 15)]);
-        assert_eq!(pins.worth_pruning(), (span(10, 20), vec![span(0, 10)]));
+        assert_eq!(pins.worth_pruning(Position::NEWEST), (span(10, 20), vec![span(0, 10)]));
+    }
+
+    #[test]
+    fn a_young_pin_is_waited_for_and_an_old_one_is_not() {
+        let store = Store::in_memory();
+        let (pins, _) = Pins::inherit(&store);
+        let [_old, young] = [3, 5].map(|position| {
+            advance_to(&store, position);
+            pins.newest()
+        });
+        advance_to(&store, 9);
+        assert_eq!(pins.worth_pruning(Position(4)).0, span(0, 5));
+        drop(young);
+        assert_eq!(pins.worth_pruning(Position(4)), (span(5, 9), vec![]));
     }
 
     #[test]
@@ -184,8 +200,8 @@ mod tests {
             pins.newest()
         });
         advance_to(&store, 12);
-        pins.worth_pruning();
+        pins.worth_pruning(Position::NEWEST);
         drop((a, b, d));
-        assert_eq!(pins.worth_pruning(), (span(12, 12), vec![span(3, 8), span(9, 12)]));
+        assert_eq!(pins.worth_pruning(Position::NEWEST), (span(12, 12), vec![span(3, 8), span(9, 12)]));
     }
 }

@@ -6,33 +6,38 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use pactfs_namespace::Garbage;
 use pactfs_replica::Deposed;
 use pactfs_types::Position;
+use pactfs_types::batch::RowKey;
 
 use crate::coordinator::Coordinator;
 use crate::pins::Span;
 
 /// Past this many, sweeps are replaced by one that covers them all.
 const SWEEPS_MAX: usize = 1024;
+/// Most pins are gone within so many rounds. Until then we wait for them, and so look at what they see only once.
+const PATIENT_ROUNDS: usize = 20;
 
 struct Sweep {
-    cursor: (Position, Bytes),
+    cursor: (Position, RowKey),
     through: Position,
 }
 
 impl From<Span> for Sweep {
     fn from(span: Span) -> Self {
-        Self { cursor: (span.after.next(), Bytes::new()), through: span.through }
+        Self { cursor: (span.after.next(), RowKey::default()), through: span.through }
     }
 }
 
 impl Coordinator {
     pub(crate) async fn prune_forever(self: Arc<Self>) -> Result<(), Deposed> {
         let mut sweeps = VecDeque::<Sweep>::new();
+        let mut rounds = VecDeque::from([self.store.applied(); PATIENT_ROUNDS]);
         loop {
             let next_round = self.host.now() + self.config.upkeep_pause;
-            let (new, freed) = self.pins.worth_pruning();
+            rounds.push_back(self.store.applied());
+            let (new, freed) = self.pins.worth_pruning(rounds.pop_front().expect("one was just added"));
             let mut first = (new.after < new.through).then(|| Sweep::from(new));
             while let Some(sweep) = first {
                 first = self.prune_page(sweep).await?;
@@ -56,13 +61,18 @@ impl Coordinator {
 
     /// Returns what is left of the sweep.
     async fn prune_page(&self, Sweep { cursor, through }: Sweep) -> Result<Option<Sweep>, Deposed> {
-        let (store, limit) = (self.store.clone(), self.config.upkeep_rows);
-        let mut page = self.host.blocking(move || store.superseded(Some((cursor.0, &cursor.1)), through, limit)).await;
-        let rest = page.get(limit - 1).map(|last| Sweep { cursor: (last.until, last.key.clone()), through });
-        self.pins.retain_unseen(&mut page, |version| version.from..version.until);
-        if !page.is_empty() {
-            // Waiting until this is decided keeps any later page from finding the same versions.
-            self.pipeline.submit(move |draft| page.iter().for_each(|version| draft.forget(version))).await?;
+        let (store, pins, limit) = (self.store.clone(), self.pins.clone(), self.config.upkeep_rows);
+        let find = move || {
+            let found_at = store.applied();
+            let mut page = store.superseded(Some((cursor.0, &cursor.1)), through, limit);
+            let rest = page.get(limit - 1).map(|last| Sweep { cursor: (last.until, last.key.clone()), through });
+            pins.retain_unseen(&mut page, |version| version.from..version.until);
+            ((!page.is_empty()).then(|| Garbage::new(found_at, page)), rest)
+        };
+        let (garbage, rest) = self.host.blocking(find).await;
+        if let Some(garbage) = garbage {
+            let forgot = self.pipeline.submit(move |draft| draft.forget(garbage)).await?;
+            assert!(forgot, "each page is decided before the next is read");
         }
         Ok(rest)
     }

@@ -5,7 +5,6 @@
 use std::iter;
 use std::ops::Range;
 
-use pactfs_store::Superseded;
 use pactfs_types::{BlockId, InodeId, Position};
 use serde::{Deserialize, Serialize};
 
@@ -126,21 +125,6 @@ impl Draft {
         })
     }
 
-    /// Drops a superseded version that no pin can see, and with an extent's version its hold on a block.
-    /// Forgetting a version again does nothing, whether the first order is still in flight or long decided.
-    pub fn forget(&mut self, version: &Superseded) {
-        let key = Key::from_bytes(&version.key);
-        if !key.is_in(Table::Extent) {
-            self.drop_version(key, version.from);
-        } else if let Some(row) = self.store.get(&key, version.from).filter(|row| row.written == version.from)
-            && self.drop_version(key, version.from)
-        {
-            let mut references = References::default();
-            references.count_superseded(decode::<ExtentRow>(&row.value).extent.block, -1);
-            self.settle(references);
-        }
-    }
-
     /// Adds an extent where the file has none.
     pub(crate) fn add_extent(&mut self, file: InodeId, row: ExtentRow, references: &mut References) {
         references.count_live(file, &row, 1);
@@ -149,13 +133,18 @@ impl Draft {
     }
 
     pub(crate) fn remove_extent(&mut self, file: InodeId, stored: StoredExtent, references: &mut References) {
+        self.supersede_extent(file, stored, references);
+        self.remove(ExtentRow::key(file, stored.row.extent.end()));
+        self.extent_cache.borrow_mut().removed(file, stored.row.extent.end());
+    }
+
+    /// The caller removes its row, or overwrites it.
+    fn supersede_extent(&self, file: InodeId, stored: StoredExtent, references: &mut References) {
         references.count_live(file, &stored.row, -1);
         // What the open batch wrote and now removes never becomes a version, so nothing would ever forget it.
         if stored.written != self.position() {
             references.count_superseded(stored.row.extent.block, 1);
         }
-        self.remove(ExtentRow::key(file, stored.row.extent.end()));
-        self.extent_cache.borrow_mut().removed(file, stored.row.extent.end());
     }
 
     /// Removes what lies in `holes`, which are in order and apart, from extents that they meet. Returns how many
@@ -169,10 +158,15 @@ impl Draft {
     ) -> u32 {
         let mut remnants = 0;
         for &stored in extents {
-            self.remove_extent(file, stored, references);
             let whole = stored.row.extent;
             let later = &holes[holes.partition_point(|hole| hole.end <= whole.offset)..];
             let met = &later[..later.partition_point(|hole| hole.start < whole.end())];
+            if met.last().is_some_and(|hole| hole.end >= whole.end()) {
+                self.remove_extent(file, stored, references);
+            } else {
+                // Its last remnant has the same end, and so the same key.
+                self.supersede_extent(file, stored, references);
+            }
             let starts = iter::once(0).chain(met.iter().map(|hole| hole.end));
             let ends = met.iter().map(|hole| hole.start).chain([u64::MAX]);
             for extent in starts.zip(ends).filter_map(|(start, end)| whole.cut_to(start..end)) {

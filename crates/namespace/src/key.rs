@@ -5,8 +5,8 @@
 
 use std::ops::{Deref, Range};
 
+use pactfs_types::batch::RowKey;
 use pactfs_types::{BlockId, CopyId, InodeId, NodeName, Position, SessionId, TxnId};
-use smallvec::{SmallVec, smallvec};
 
 /// Every kind of row in the store. The tags are on disk: never change or reuse one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,15 +63,15 @@ pub enum Table {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Key(SmallVec<[u8; 32]>);
+pub struct Key(RowKey);
 
 impl Key {
     pub fn new(table: Table) -> Self {
-        Self(smallvec![table as u8])
+        Self::from_bytes(&[table as u8])
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Self {
-        Self(SmallVec::from_slice(bytes))
+        Self(RowKey::from_slice(bytes))
     }
 
     #[must_use]
@@ -102,10 +102,9 @@ impl Key {
 
     /// Every key that starts with this one.
     pub fn all(self) -> Range<Self> {
-        let mut end = self.clone();
-        let last = end.0.iter().rposition(|&byte| byte != u8::MAX).expect("no table has the highest tag");
-        end.0.truncate(last + 1);
-        end.0[last] += 1;
+        let last = self.iter().rposition(|&byte| byte != u8::MAX).expect("no table has the highest tag");
+        let mut end = Self::from_bytes(&self[..last]);
+        end.0.push(self[last] + 1);
         self..end
     }
 
@@ -122,6 +121,18 @@ impl Key {
     pub fn successor(mut self) -> Self {
         self.0.push(0);
         self
+    }
+}
+
+impl From<RowKey> for Key {
+    fn from(key: RowKey) -> Self {
+        Self(key)
+    }
+}
+
+impl From<Key> for RowKey {
+    fn from(key: Key) -> Self {
+        key.0
     }
 }
 

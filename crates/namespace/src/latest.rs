@@ -13,7 +13,7 @@ use pactfs_types::{InodeId, Position};
 use rustc_hash::FxBuildHasher;
 
 use crate::extents::StoredExtent;
-use crate::key::Key;
+use crate::key::{Key, Table};
 use crate::sequencer::Draft;
 use crate::view::View;
 
@@ -77,15 +77,19 @@ impl RecentWrites {
         Self { start, slots: vec![0; Self::SLOTS].into_iter().map(AtomicU64::new).collect() }
     }
 
-    fn slot(&self, key: &Key) -> &AtomicU64 {
-        &self.slots[FxBuildHasher.hash_one(&key[..]) as usize % Self::SLOTS]
+    /// Extents and the copies on datanodes are most of all writes, and are scanned rather than looked up. They get no slot.
+    fn slot(&self, key: &Key) -> Option<&AtomicU64> {
+        let has_slot = !key.is_in(Table::Extent) && !key.is_in(Table::Held);
+        has_slot.then(|| &self.slots[FxBuildHasher.hash_one(&key[..]) as usize % Self::SLOTS])
     }
 
     pub fn note(&self, key: &Key, position: Position) {
-        self.slot(key).store(position.0, Relaxed);
+        if let Some(slot) = self.slot(key) {
+            slot.store(position.0, Relaxed);
+        }
     }
 
     pub fn latest_possible(&self, key: &Key) -> Position {
-        Position(self.slot(key).load(Relaxed)).max(self.start)
+        self.slot(key).map_or(Position::NEWEST, |slot| Position(slot.load(Relaxed)).max(self.start))
     }
 }

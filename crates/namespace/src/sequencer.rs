@@ -7,11 +7,11 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
 use pactfs_store::Store;
+use pactfs_types::batch::RowValue;
 use pactfs_types::batch::{Batch, Mutation};
 use pactfs_types::op::Kind;
-use pactfs_types::{FilesystemId, InodeId, Position, wire};
+use pactfs_types::{FilesystemId, InodeId, Position};
 use serde::Serialize;
 
 use crate::authors::Authors;
@@ -26,6 +26,8 @@ use crate::view::{Layer, Undo, View};
 const ROOT_OWNER: &str = "admin";
 /// What a mutation takes in a batch beyond its key and value, at most.
 pub(crate) const MUTATION_OVERHEAD_BYTES: usize = 8;
+/// Of one commit.
+const USUAL_WRITES_MAX: usize = 160;
 
 pub struct Sequencer {
     draft: Draft,
@@ -41,7 +43,8 @@ impl Sequencer {
         let draft = Draft {
             store,
             layers: vec![Layer::new(applied.next())],
-            forgotten: vec![BTreeSet::new()],
+            forgotten: Vec::new(),
+            last_forgot: applied,
             bytes: 0,
             undo: None,
             recent: RecentWrites::new(applied),
@@ -82,17 +85,14 @@ impl Sequencer {
             return None;
         }
         let open = draft.layers.len() - 1;
-        let forgets = draft.forgotten[open]
-            .iter()
-            .map(|(key, from)| Mutation::Forget { key: Bytes::copy_from_slice(key), from: *from });
+        let forgets = draft.forgotten.drain(..).map(|(key, from)| Mutation::Forget { key: key.into(), from });
         let writes = draft.layers[open].rows.iter().map(|(key, value)| {
-            let (versioned, key, value) = (key.is_versioned(), Bytes::copy_from_slice(key), value.clone());
+            let (versioned, key, value) = (key.is_versioned(), key.clone().into(), value.clone());
             if versioned { Mutation::Put { key, value } } else { Mutation::Set { key, value } }
         });
         let batch = Batch { mutations: forgets.chain(writes).collect() };
         let position = draft.position();
         draft.layers.push(Layer::new(position.next()));
-        draft.forgotten.push(BTreeSet::new());
         draft.bytes = 0;
         Some((position, batch))
     }
@@ -102,7 +102,6 @@ impl Sequencer {
         assert!(position < self.draft.position(), "batch {position} was decided before it was sealed");
         let decided = self.draft.layers.partition_point(|layer| layer.position <= position);
         self.draft.layers.drain(..decided);
-        self.draft.forgotten.drain(..decided);
     }
 }
 
@@ -111,8 +110,10 @@ pub struct Draft {
     pub(crate) store: Store,
     /// The batches in flight, and last the open one.
     layers: Vec<Layer>,
-    /// For each layer, the versions that its batch drops.
-    forgotten: Vec<BTreeSet<(Key, Position)>>,
+    /// The versions that the open batch drops.
+    forgotten: Vec<(Key, Position)>,
+    /// No later batch drops any.
+    pub(crate) last_forgot: Position,
     bytes: usize,
     /// While a change may yet be taken back: what each of its writes replaced in the open batch.
     undo: Option<Undo>,
@@ -155,7 +156,7 @@ impl Draft {
     }
 
     pub fn set<T: Serialize + ?Sized>(&mut self, key: Key, value: &T) {
-        self.write(key, Some(wire::encode(value)));
+        self.write(key, Some(RowValue::encoding(value)));
     }
 
     pub fn remove(&mut self, key: Key) {
@@ -183,10 +184,10 @@ impl Draft {
         id
     }
 
-    pub(crate) fn write(&mut self, key: Key, value: Option<Bytes>) {
+    pub(crate) fn write(&mut self, key: Key, value: Option<RowValue>) {
         let position = self.position();
         self.recent.note(&key, position);
-        let size = |value: &Option<Bytes>| value.as_ref().map_or(0, Bytes::len);
+        let size = |value: &Option<RowValue>| value.as_ref().map_or(0, |value| value.len());
         let key_bytes = key.len() + MUTATION_OVERHEAD_BYTES;
         self.bytes += key_bytes + size(&value);
         let open = self.layers.last_mut().expect("a batch is always open");
@@ -200,7 +201,7 @@ impl Draft {
     /// Makes a change, but takes it back and returns false if it grew the batch by more than `limit` bytes.
     pub(crate) fn change_within(&mut self, limit: usize, change: impl FnOnce(&mut Self)) -> bool {
         let (bytes, counters) = (self.bytes, self.counters);
-        self.undo = Some(Vec::with_capacity(8));
+        self.undo = Some(Vec::with_capacity(USUAL_WRITES_MAX));
         change(self);
         let undo = self.undo.take().expect("such changes do not nest");
         let fits = self.bytes <= bytes + limit;
@@ -212,13 +213,8 @@ impl Draft {
         fits
     }
 
-    /// Orders a superseded version dropped. Returns false if a batch in flight, or this one, already does.
-    pub(crate) fn drop_version(&mut self, key: Key, from: Position) -> bool {
-        let version = (key, from);
-        if self.forgotten.iter().any(|versions| versions.contains(&version)) {
-            return false;
-        }
-        self.bytes += version.0.len() + 2 * MUTATION_OVERHEAD_BYTES;
-        self.forgotten.last_mut().expect("a batch is always open").insert(version)
+    pub(crate) fn drop_version(&mut self, key: Key, from: Position) {
+        self.bytes += key.len() + 2 * MUTATION_OVERHEAD_BYTES;
+        self.forgotten.push((key, from));
     }
 }

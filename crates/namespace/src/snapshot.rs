@@ -7,9 +7,9 @@
 use std::hash::BuildHasher;
 use std::sync::{Arc, OnceLock};
 
-use bytes::Bytes;
 use pactfs_store::Store;
 use pactfs_types::Position;
+use pactfs_types::batch::RowValue;
 use rustc_hash::FxBuildHasher;
 use serde::de::DeserializeOwned;
 
@@ -23,7 +23,7 @@ const PROBES: usize = 2;
 pub struct Snapshot {
     store: Store,
     position: Position,
-    trodden: [OnceLock<Box<(Key, Bytes)>>; SLOTS],
+    trodden: [OnceLock<Box<(Key, RowValue)>>; SLOTS],
 }
 
 impl Snapshot {

@@ -7,8 +7,8 @@ use std::iter::Peekable;
 use std::ops::Range;
 use std::vec;
 
-use bytes::Bytes;
 use pactfs_store::{Row, Store};
+use pactfs_types::batch::{RowKey, RowValue};
 use pactfs_types::{Position, wire};
 use serde::de::DeserializeOwned;
 
@@ -18,11 +18,11 @@ use crate::latest::RecentWrites;
 /// Changes that the store does not hold. `None` removes a row.
 pub(crate) struct Layer {
     pub position: Position,
-    pub rows: BTreeMap<Key, Option<Bytes>>,
+    pub rows: BTreeMap<Key, Option<RowValue>>,
 }
 
 /// For each write to a layer in turn, the change that it replaced there, if any.
-pub(crate) type Undo = Vec<(Key, Option<Option<Bytes>>)>;
+pub(crate) type Undo = Vec<(Key, Option<Option<RowValue>>)>;
 
 impl Layer {
     pub fn new(position: Position) -> Self {
@@ -118,7 +118,7 @@ struct Stored<'a> {
     view: View<'a>,
     /// What has not been fetched.
     range: Range<Key>,
-    page: vec::IntoIter<(Bytes, Row)>,
+    page: vec::IntoIter<(RowKey, Row)>,
     limit: usize,
 }
 
@@ -135,11 +135,11 @@ impl Iterator for Stored<'_> {
             self.page = page.into_iter();
             self.limit = (self.limit * 4).min(PAGE_ROWS_MAX);
         }
-        self.page.next().map(|(key, row)| (Key::from_bytes(&key), row))
+        self.page.next().map(|(key, row)| (key.into(), row))
     }
 }
 
-type Changes<'a> = Peekable<btree_map::Range<'a, Key, Option<Bytes>>>;
+type Changes<'a> = Peekable<btree_map::Range<'a, Key, Option<RowValue>>>;
 
 /// Merges the store's rows with the layers', of which the newest wins.
 pub struct Rows<'a> {

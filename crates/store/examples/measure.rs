@@ -14,9 +14,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use std::{env, fs, io, thread};
 
-use bytes::Bytes;
 use pactfs_store::Store;
 use pactfs_types::Position;
+use pactfs_types::batch::RowKey;
 use pactfs_types::batch::{Batch, Mutation};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedMutRandom, IndexedRandom};
@@ -70,11 +70,11 @@ fn ids(file: u64) -> (u64, u64) {
     (session, (session << 32) | (file / LIVE_SESSIONS % FILES_PER_SESSION))
 }
 
-fn key(tag: u8, id: u64, rest: &[u8]) -> Bytes {
+fn key(tag: u8, id: u64, rest: &[u8]) -> RowKey {
     [&[tag][..], &id.to_be_bytes(), rest].concat().into()
 }
 
-fn entry_key(file: u64) -> Bytes {
+fn entry_key(file: u64) -> RowKey {
     key(b'e', ids(file).0, format!("{:016x}", file.wrapping_mul(0x9e37_79b9_7f4a_7c15)).as_bytes())
 }
 
@@ -82,8 +82,9 @@ fn create(files: std::ops::Range<u64>, rng: &mut SmallRng) -> Batch {
     let mut mutations = Vec::new();
     for file in files {
         // Half of each value is noise, so that compression gains about what it would on real rows.
-        let mut value =
-            |bytes: usize| Some((0..bytes).map(|index| if index < bytes / 2 { rng.random() } else { 1 }).collect());
+        let mut value = |bytes: usize| {
+            Some(Vec::from_iter((0..bytes).map(|index| if index < bytes / 2 { rng.random() } else { 1 })).into())
+        };
         let inode = ids(file).1;
         mutations.push(Mutation::Put { key: entry_key(file), value: value(10) });
         mutations.push(Mutation::Put { key: key(b'i', inode, &[]), value: value(30) });

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use pactfs_types::Position;
 use smallvec::SmallVec;
 
-use crate::version::{End, Version};
+use crate::version::{End, Value, Version};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Write {
@@ -30,7 +30,7 @@ pub(crate) struct Changes {
 
 impl Changes {
     /// Returns whether this may have superseded a version.
-    pub fn write(&mut self, position: Position, write: Write, value: Option<&[u8]>) -> bool {
+    pub fn write(&mut self, position: Position, write: Write, value: Option<&Value>) -> bool {
         let mut ended_one = self.first_write.is_none();
         self.first_write.get_or_insert((position, write));
         if let Some(current) = self.versions.last_mut().filter(|version| version.is_current()) {
@@ -42,7 +42,7 @@ impl Changes {
             }
         }
         let end = if write == Write::Put { End::Open } else { End::Timeless };
-        self.versions.extend(value.map(|value| Version { from: position, end, value: value.into() }));
+        self.versions.extend(value.map(|value| Version { from: position, end, value: value.clone() }));
         ended_one && write == Write::Put
     }
 

@@ -7,7 +7,6 @@
 use std::io;
 use std::ops::Bound;
 
-use bytes::Bytes;
 use pactfs_types::Position;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +14,7 @@ use crate::engine::{Edit, Engine};
 use crate::layout;
 use crate::span::Span;
 use crate::store::Store;
-use crate::version::{End, KEY_BYTES_MAX, Version};
+use crate::version::{End, KEY_BYTES_MAX, Key, Version};
 use crate::view::View;
 
 /// At least what a version's positions and lengths take in an encoded page.
@@ -40,12 +39,12 @@ pub struct PageCursor(Place);
 enum Place {
     #[default]
     Start,
-    Current(Bytes),
-    Superseded(Position, Bytes),
+    Current(Key),
+    Superseded(Position, Key),
 }
 
 impl PageCursor {
-    fn after(key: &Bytes, version: &Version) -> Self {
+    fn after(key: &Key, version: &Version) -> Self {
         Self(match version.end {
             End::Until(until) => Place::Superseded(until, key.clone()),
             End::Open | End::Timeless => Place::Current(key.clone()),
@@ -57,7 +56,7 @@ impl PageCursor {
 pub struct Page {
     position: Position,
     start: PageCursor,
-    versions: Vec<(Bytes, Version)>,
+    versions: Vec<(Key, Version)>,
     is_last: bool,
 }
 
@@ -123,16 +122,16 @@ impl Checkpoint {
         hasher.update(&pending).finalize().into()
     }
 
-    fn versions<'a>(&'a self, PageCursor(place): &'a PageCursor) -> impl Iterator<Item = (Bytes, Version)> + 'a {
+    fn versions<'a>(&'a self, PageCursor(place): &'a PageCursor) -> impl Iterator<Item = (Key, Version)> + 'a {
         let (current_start, superseded_after) = match place {
             Place::Start => (Some(Bound::Unbounded), None),
             Place::Current(key) => (Some(Bound::Excluded(key)), None),
             Place::Superseded(until, key) => (None, Some((*until, &key[..]))),
         };
-        let scan = |start| self.view.scan(Span::new::<Bytes>((start, Bound::Unbounded)), Position::NEWEST, usize::MAX);
+        let scan = |start| self.view.scan(Span::new::<Key>((start, Bound::Unbounded)), Position::NEWEST, usize::MAX);
         let superseded = self.view.superseded(superseded_after, Position::NEWEST);
-        let superseded = superseded
-            .map(|old| (old.key, Version { from: old.from, end: End::Until(old.until), value: old.value[..].into() }));
+        let superseded =
+            superseded.map(|old| (old.key, Version { from: old.from, end: End::Until(old.until), value: old.value }));
         current_start.map(scan).into_iter().flatten().chain(superseded)
     }
 }

@@ -29,8 +29,8 @@ impl Holders {
         Self { groups: (0..=u8::MAX).map(|_| Group::default()).collect() }
     }
 
-    pub fn note(&self, key: &[u8], holds: bool) {
-        self.groups[group_of(key)].news.lock().push((Key::from_slice(key), holds));
+    pub fn note(&self, key: &Key, holds: bool) {
+        self.groups[group_of(key)].news.lock().push((key.clone(), holds));
     }
 
     /// The caller expects to want about `wanted` keys.
@@ -47,7 +47,11 @@ impl Group {
             if exhausted || span.is_empty() {
                 return None;
             }
-            let keys: Vec<Key> = self.sorted().range::<[u8], _>(span.bounds()).take(keys_per_lock).cloned().collect();
+            let keys: Vec<Key> = {
+                let (sorted, end) = (self.sorted(), span.end.as_deref().map(Key::from_slice));
+                let onwards = sorted.range(Key::from_slice(&span.start)..).take(keys_per_lock);
+                onwards.take_while(|&key| end.as_ref().is_none_or(|end| key < end)).cloned().collect()
+            };
             exhausted = keys.len() < keys_per_lock;
             span.pass(keys.last()?);
             Some(keys)

@@ -7,7 +7,6 @@
 use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use bytes::Bytes;
 use pactfs_types::Position;
 use pactfs_types::batch::{Batch, Mutation};
 use parking_lot::RwLock;
@@ -16,7 +15,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use crate::changes::{Changes, Write};
 use crate::holders::Holders;
 use crate::span::Span;
-use crate::version::{KEY_BYTES_MAX, Key};
+use crate::version::{KEY_BYTES_MAX, Key, Value};
 
 const SHARDS: usize = 64;
 const PUTS_PER_LOCK: usize = 256;
@@ -67,11 +66,11 @@ impl Layer {
             let (Mutation::Put { key, .. } | Mutation::Set { key, .. } | Mutation::Forget { key, .. }) = mutation;
             assert!(key.len() <= KEY_BYTES_MAX, "batch {position} has a key of {} bytes", key.len());
             let mut shard = self.shard(key).write();
-            let changes = shard.entry(Key::from_slice(key)).or_default();
+            let changes = shard.entry(key.clone()).or_default();
             let held = !changes.versions().is_empty();
-            let mut write = |write, value: &Option<Bytes>| {
+            let mut write = |write, value: &Option<Value>| {
                 bytes += value.as_ref().map_or(0, |value| value.len());
-                if changes.write(position, write, value.as_deref()) {
+                if changes.write(position, write, value.as_ref()) {
                     puts.push(key);
                 }
             };
@@ -86,7 +85,7 @@ impl Layer {
             bytes += key.len() + MUTATION_OVERHEAD_BYTES;
         }
         puts.sort_unstable();
-        self.puts.write().extend(puts.into_iter().map(|key| (position, Key::from_slice(key))));
+        self.puts.write().extend(puts.into_iter().map(|key| (position, key.clone())));
         self.bytes.fetch_add(bytes as u64, Ordering::Relaxed);
         self.position.store(position.0, Ordering::Release);
     }
@@ -100,11 +99,8 @@ impl Layer {
     pub fn with_all<T>(&self, look: impl FnOnce(&[(Key, &Changes)]) -> T) -> T {
         let shards: Vec<_> = self.shards.iter().map(|shard| shard.0.read()).collect();
         // Sorting copies of the keys, side by side, spares a cache miss for each comparison.
-        let mut rows: Vec<_> = shards
-            .iter()
-            .flat_map(|shard| shard.iter())
-            .map(|(key, changes)| (Key::from_slice(key), changes))
-            .collect();
+        let mut rows: Vec<_> =
+            shards.iter().flat_map(|shard| shard.iter()).map(|(key, changes)| (key.clone(), changes)).collect();
         rows.sort_unstable_by(|a, b| a.0.cmp(&b.0));
         look(&rows)
     }

@@ -59,7 +59,7 @@ fn edit(key: &[u8], version: &Version, value: Option<Vec<u8>>, edits: &mut Vec<E
         edits.push(Edit { key: history_key(key, version.from), value: value.clone() });
         edits.push(Edit { key: index_key(until, key), value });
     } else {
-        edits.push(Edit { key: current_key(key).into_vec(), value });
+        edits.push(Edit { key: current_key(key).to_vec(), value });
     }
 }
 
@@ -78,8 +78,8 @@ pub(crate) fn current_key(key: &[u8]) -> Key {
 }
 
 pub(crate) fn current_span(span: &Span) -> Span {
-    let end = span.end.as_ref().map_or(vec![CURRENT + 1], |end| current_key(end).into_vec());
-    Span { start: current_key(&span.start).into_vec(), end: Some(end), backwards: false }
+    let end = span.end.as_ref().map_or(vec![CURRENT + 1], |end| current_key(end).to_vec());
+    Span { start: current_key(&span.start).to_vec(), end: Some(end), backwards: false }
 }
 
 pub(crate) fn row_of_current(stored: &[u8]) -> Key {
@@ -117,7 +117,7 @@ pub(crate) fn history_before(key: &[u8], at: Position) -> Span {
 
 pub(crate) fn row_of_history(stored: &[u8]) -> Key {
     let mut escaped = stored[1..stored.len() - POSITION_BYTES - TERMINATOR.len()].iter();
-    let mut key = Key::new();
+    let mut key = Key::default();
     while let Some(&byte) = escaped.next() {
         key.push(byte);
         if byte == 0 {

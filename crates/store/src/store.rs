@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use bytes::Bytes;
 use pactfs_host::{Disk, LocalDisk};
 use pactfs_types::Position;
 use pactfs_types::batch::Batch;
@@ -18,7 +17,7 @@ use crate::checkpoint::{Checkpoint, Import};
 use crate::engine::{BtreeEngine, Engine, ImageEngine, Opened};
 use crate::layer::Layer;
 use crate::span::Span;
-use crate::version::{Row, Superseded};
+use crate::version::{Key, Row, Superseded};
 use crate::view::View;
 
 /// Reads are synchronous, may come from many threads at once, and never wait for a flush. A read at a position up to
@@ -69,7 +68,7 @@ impl Store {
     }
 
     /// The first `limit` rows in `range` that the snapshot `at` sees. Fewer means that there are no more.
-    pub fn scan<K: AsRef<[u8]>>(&self, range: impl RangeBounds<K>, at: Position, limit: usize) -> Vec<(Bytes, Row)> {
+    pub fn scan<K: AsRef<[u8]>>(&self, range: impl RangeBounds<K>, at: Position, limit: usize) -> Vec<(Key, Row)> {
         let span = Span::new(range);
         self.0.view.load().scan(span, at, limit).take(limit).map(|(key, version)| (key, version.into_row())).collect()
     }

@@ -6,7 +6,6 @@
 use std::iter::Peekable;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use pactfs_types::Position;
 
 use crate::base::Base;
@@ -30,7 +29,7 @@ impl View {
     }
 
     /// The rows that a snapshot sees in `span`. The caller expects to want about `wanted` of them.
-    pub fn scan(&self, span: Span, at: Position, wanted: usize) -> impl Iterator<Item = (Bytes, Version)> {
+    pub fn scan(&self, span: Span, at: Position, wanted: usize) -> impl Iterator<Item = (Key, Version)> {
         let mut keys: Vec<Box<dyn Iterator<Item = Key>>> = Vec::new();
         for layer in &self.layers {
             keys.push(Box::new(layer.holders(span.clone(), wanted)));
@@ -43,13 +42,13 @@ impl View {
         std::iter::from_fn(move || {
             loop {
                 let heads = keys.iter_mut().filter_map(Peekable::peek).chain(current_rows.peek().map(|(key, _)| key));
-                let key = Key::from_slice(heads.min()?);
+                let key = heads.min()?.clone();
                 for source in &mut keys {
                     source.next_if_eq(&key);
                 }
                 let current = current_rows.next_if(|(next, _)| *next == key).map(|(_, version)| version);
                 if let Some(version) = self.resolve(&self.layers, &key, at, || current) {
-                    return Some((Bytes::copy_from_slice(&key), version));
+                    return Some((key, version));
                 }
             }
         })

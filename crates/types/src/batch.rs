@@ -1,9 +1,12 @@
 //! What two-phase commit carries: the row changes of many transactions. Replicas apply them without understanding them.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Position;
+use crate::{Position, SmallBytes};
+
+/// These hold nearly all keys and values inline, in 32 and 64 bytes.
+pub type RowKey = SmallBytes<30>;
+pub type RowValue = SmallBytes<62>;
 
 /// Changes that take effect together, in order, at one position. If a batch writes a key twice, the last write counts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,9 +17,9 @@ pub struct Batch {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mutation {
     /// Adds a version of a row, or removes the row with `None`. Older snapshots still see the version before.
-    Put { key: Bytes, value: Option<Bytes> },
+    Put { key: RowKey, value: Option<RowValue> },
     /// Overwrites or removes a row that keeps no history. Every snapshot sees its newest value.
-    Set { key: Bytes, value: Option<Bytes> },
+    Set { key: RowKey, value: Option<RowValue> },
     /// Drops the superseded version of `key` that was written at `from`, because no pin can see it.
-    Forget { key: Bytes, from: Position },
+    Forget { key: RowKey, from: Position },
 }

@@ -13,6 +13,8 @@ use crate::{Error, FsPath, NodeName, Position, Reign, SessionId, TxnId, User, ke
 pub const LEASE_MS: u64 = 20_000;
 /// The most write tickets in one answer.
 pub const ALLOCATION_MAX: u32 = 256;
+/// Longer reads are few for their bytes, and often meet the end of the file, of which only the coordinator can tell.
+pub const SIDE_READ_BYTES_MAX: u64 = 256 << 10;
 
 pub struct Coordinator;
 
@@ -268,6 +270,8 @@ pub struct Status {
     pub reign: Reign,
     pub position: Position,
     pub in_doubt_batches: u64,
+    /// The processor time that `from` has used since it started.
+    pub cpu_us: u64,
     pub replicating: Box<Replicating>,
     pub batching: Box<Batching>,
     pub open_transactions: u64,

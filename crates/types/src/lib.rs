@@ -13,6 +13,7 @@ mod ids;
 pub mod keeper;
 pub mod op;
 mod path;
+mod small_bytes;
 pub mod ticket;
 pub mod wire;
 
@@ -21,3 +22,4 @@ pub use error::{Error, ErrorKind, Result};
 pub use identity::{Identity, Role, User};
 pub use ids::{BlockId, CopyId, FilesystemId, Incarnation, InodeId, NodeName, Position, Reign, SessionId, TxnId};
 pub use path::{FsPath, NAME_BYTES_MAX, PATH_BYTES_MAX, check_name};
+pub use small_bytes::SmallBytes;

@@ -88,6 +88,12 @@ impl TryFrom<String> for FsPath {
     type Error = Error;
 
     fn try_from(text: String) -> Result<Self> {
+        // Every request is decoded through here, and its paths are nearly always in this form already.
+        let is_plain = |name: &[u8]| name.len() <= NAME_BYTES_MAX && !matches!(name, b"" | b"." | b"..");
+        let names = text.as_bytes().strip_prefix(b"/").filter(|_| text.len() <= PATH_BYTES_MAX && !text.contains('\0'));
+        if names.is_some_and(|names| names.split(|&byte| byte == b'/').all(is_plain)) {
+            return Ok(Self(text));
+        }
         text.parse()
     }
 }

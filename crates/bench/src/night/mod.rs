@@ -3,6 +3,7 @@
 mod bare;
 mod bystanders;
 mod check;
+mod costs;
 mod data;
 mod errands;
 mod plan;
@@ -20,6 +21,7 @@ use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::keeper;
 
 use self::bystanders::Bystanders;
+use self::costs::Reading;
 use self::data::{Expected, Source, Tally};
 pub(crate) use self::errands::run_as_task;
 use self::errands::{Crew, Errand, Finding};
@@ -97,6 +99,7 @@ pub(crate) async fn run(
     testbed.settle(&admin).await?;
     await_start(options.start_at).await?;
 
+    let before = Reading::take(&testbed, &admin).await?;
     eprintln!("running");
     let progress = Progress::new(plan.jobs.iter().map(|job| job.name.clone()), plan.tasks(), &testbed)?;
     let start = Instant::now();
@@ -117,6 +120,7 @@ pub(crate) async fn run(
     let ((statuses, time), ()) = tokio::try_join!(timed, faults)?;
 
     let mut report = describe(Report::new("seconds", time.as_secs_f64()), &statuses);
+    report = Reading::take(&testbed, &admin).await?.describe(&before, plan.tasks(), report);
     // The guards stay under watch for as long as the chore outlasts the night.
     if let Some(chore) = chore {
         report = chore.finish(report).await?;
@@ -203,7 +207,14 @@ async fn space(admin: &Client) -> Result<keeper::Space> {
 async fn timeline<'a>(testbed: &Testbed, jobs: &'a [JobStatus]) -> Result<Vec<(&'a str, AttemptReport)>> {
     let (client, mut timeline) = (testbed.jobs(None)?, Vec::new());
     for job in jobs {
-        timeline.extend(client.attempts(&job.name).await?.into_iter().map(|attempt| (&job.name[..], attempt)));
+        timeline.extend(
+            client
+                .of_user(Some(&job.user))
+                .attempts(&job.name)
+                .await?
+                .into_iter()
+                .map(|attempt| (&job.name[..], attempt)),
+        );
     }
     Ok(timeline)
 }

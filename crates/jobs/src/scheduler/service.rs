@@ -166,7 +166,9 @@ impl Active {
     }
 
     pub(super) fn overview(&self) -> SchedulerStatus {
+        let cpu_us = self.host.cpu_time().as_micros() as u64;
         self.read(|board| SchedulerStatus {
+            cpu_us,
             scheduler: self.name,
             workers: (board.fleet.workers.values())
                 .filter(|worker| worker.suspicion.is_none() || worker.health.sickness.is_some())

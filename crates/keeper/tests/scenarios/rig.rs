@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use pactfs_host::Host;
-use pactfs_keeper::{Config, Keeper, Setup};
+use pactfs_keeper::{Authentic, Config, Keeper, Setup};
 use pactfs_namespace::{Snapshot, Transaction, View};
 use pactfs_store::Store;
 use pactfs_types::config::Layout;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::keeper::{Location, News, Orders, Report, Request, Response};
 use pactfs_types::op::{IfExists, Op, Piece, WriteAt};
-use pactfs_types::ticket::{Key, Receipt, Signed};
+use pactfs_types::ticket::{Key, Receipt};
 use pactfs_types::{BlockId, CopyId, FilesystemId, FsPath, Identity, NodeName, Reign, Role, SessionId, TxnId};
 
 use crate::datanode::{BLOCK_BYTES, CHECKSUM, Datanode};
@@ -121,11 +121,11 @@ impl Rig {
         holders.split(' ').for_each(|holder| self.datanode(holder).store(block));
     }
 
-    pub fn receipts(&self, block: BlockId, holders: &str) -> Vec<Signed<Receipt>> {
+    pub fn receipts(&self, block: BlockId, holders: &str) -> Vec<Authentic> {
         let sign = |holder| {
             let (copy, incarnation) = (self.datanodes[holder].copy(block).unwrap(), self.datanodes[holder].incarnation);
             let receipt = Receipt { copy, bytes: BLOCK_BYTES, checksum: CHECKSUM, datanode: name(holder), incarnation };
-            MASTER.for_receipts_of(name(holder)).sign(receipt)
+            self.keeper.authenticate(&MASTER.for_receipts_of(name(holder)).sign(receipt)).unwrap()
         };
         holders.split(' ').map(sign).collect()
     }

@@ -1,9 +1,10 @@
 //! The operations on what is kept about files rather than in them: attributes, notes and named snapshots.
 
 use bytes::Bytes;
+use pactfs_types::batch::RowValue;
 use pactfs_types::config::check_copies;
 use pactfs_types::op::{AttributeChange, Kind, NOTE_BYTES_MAX, NamedSnapshot};
-use pactfs_types::{Error, FsPath, Result, check_name};
+use pactfs_types::{Error, FsPath, InodeId, Result, check_name};
 
 use super::Transaction;
 use super::resolve::{READ, WRITE, Walk};
@@ -66,7 +67,11 @@ impl Transaction {
         let (id, inode) = self.open(path, Walk::ThroughLinks)?;
         self.require(&inode, READ, path)?;
         self.require_still(id, READ, path)?;
-        Ok(self.read_bytes(note_key(id)).unwrap_or_default())
+        Ok(self.note_of(id))
+    }
+
+    pub(super) fn note_of(&mut self, inode: InodeId) -> Bytes {
+        Bytes::copy_from_slice(&self.read_bytes(note_key(inode)).unwrap_or_default())
     }
 
     pub(super) fn write_note(&mut self, path: &FsPath, note: &Bytes) -> Result<()> {
@@ -75,7 +80,7 @@ impl Transaction {
         }
         let (id, inode) = self.open(path, Walk::ThroughLinks)?;
         self.require_owner_or_writer(&inode, path)?;
-        self.writes.put(note_key(id), (!note.is_empty()).then(|| note.clone()));
+        self.writes.put(note_key(id), (!note.is_empty()).then(|| RowValue::from_slice(note)));
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use pactfs_types::config::BLOCK_BYTES_MAX;
+use pactfs_types::coordinator::SIDE_READ_BYTES_MAX;
 use pactfs_types::op::{self, FILE_BYTES_MAX, Located, LocatedBlock, PAGE_MAX, Piece, WriteAt};
 use pactfs_types::{BlockId, Error, FsPath, InodeId, Result};
 use rustc_hash::FxHashMap;
@@ -88,13 +89,19 @@ impl Transaction {
         if stored_to < size { self.edit(copy, Edit::Truncate(size), from) } else { Ok(()) }
     }
 
-    pub(super) fn read_range(&mut self, path: &FsPath, offset: u64, length: u64) -> Result<Page> {
+    /// A side read found all of the range in the snapshot's extents, so we need not look for them again. A client that
+    /// says so falsely only makes its own commit conflict.
+    pub(super) fn has_read(&mut self, path: &FsPath, offset: u64, length: u64) -> Result<()> {
         let file = self.open_file(path, READ)?;
-        Ok(self.read_page(file, offset..offset.saturating_add(length)))
+        let end = offset.checked_add(length).filter(|_| length <= SIDE_READ_BYTES_MAX);
+        let end = end.ok_or_else(|| Error::invalid(format!("no side read of {path} can have been so long")))?;
+        self.reads.range(file, offset..end, length);
+        Ok(())
     }
 
     pub fn locate(&mut self, path: &FsPath, offset: u64, length: u64) -> Result<Located> {
-        let page = self.read_range(path, offset, length)?;
+        let file = self.open_file(path, READ)?;
+        let page = self.read_page(file, offset..offset.saturating_add(length));
         let mut located = Located { end: page.end, end_of_file: page.end_of_file, extents: vec![], blocks: vec![] };
         let mut indexes = FxHashMap::default();
         for Extent { offset, bytes, block, block_offset } in page.extents {

@@ -5,7 +5,7 @@ use pactfs_types::{Error, FsPath, InodeId, NAME_BYTES_MAX, Result};
 
 use super::Transaction;
 use super::resolve::{READ, SEARCH, Walk, is_system_folder, not_a_folder};
-use crate::rows::{Activity, Entry, Inode, note_key};
+use crate::rows::{Activity, Entry, Inode};
 
 /// A page of a listing ends early once it has grown to this, as notes and long targets can make it.
 const PAGE_BYTES_MAX: usize = 4 << 20;
@@ -56,7 +56,7 @@ impl Transaction {
                     && self.may(&inode, READ)
                     && self.may_still_read(folder, &listed.name, entry, path)
                 {
-                    listed.note = Some(self.read_bytes(note_key(entry.inode)).unwrap_or_default());
+                    listed.note = Some(self.note_of(entry.inode));
                 }
                 listed.stat = Some(self.describe(entry.inode, inode));
             }

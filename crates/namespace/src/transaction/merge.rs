@@ -12,9 +12,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
+use pactfs_types::InodeId;
+use pactfs_types::batch::RowValue;
 use pactfs_types::op::Kind;
-use pactfs_types::{InodeId, wire};
 
 use super::resolve::{SEARCH, WRITE};
 use super::{Touch, Transaction};
@@ -83,7 +83,7 @@ impl Merge {
     }
 
     /// What a row becomes, if it describes a folder in one of these.
-    fn adopted(&self, key: &Key, value: &Option<Bytes>) -> Option<Inode> {
+    fn adopted(&self, key: &Key, value: &Option<RowValue>) -> Option<Inode> {
         let inode: Inode = decode(value.as_ref().filter(|_| !self.is_empty() && key.is_in(Table::Inode))?);
         Some(Inode { parent: Some(*self.onto.get(&inode.parent?)?), ..inode })
     }
@@ -115,9 +115,9 @@ impl Transaction {
     }
 
     /// The rows that the commit writes.
-    pub(crate) fn rows(&self, merge: &Merge) -> impl Iterator<Item = (Key, Option<Bytes>)> {
+    pub(crate) fn rows(&self, merge: &Merge) -> impl Iterator<Item = (Key, Option<RowValue>)> {
         self.writes.rows.rows.iter().filter(|(key, _)| !merge.drops(key)).map(|(key, value)| {
-            let adopted = merge.adopted(key, value).map(|folder| wire::encode(&folder));
+            let adopted = merge.adopted(key, value).map(|folder| RowValue::encoding(&folder));
             (merge.moved(key).unwrap_or_else(|| key.clone()), adopted.or_else(|| value.clone()))
         })
     }

@@ -14,16 +14,15 @@ mod names;
 mod reads;
 mod removal;
 mod resolve;
+mod trail;
 mod writes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use pactfs_types::batch::RowValue;
 use pactfs_types::op::{Answer, Kind, Op, StepResult};
-use pactfs_types::{
-    Conflict, Error, InodeId, NAME_BYTES_MAX, Position, Read, Result, TaskLabel, TxnId, User, Writer, wire,
-};
+use pactfs_types::{Conflict, Error, InodeId, NAME_BYTES_MAX, Position, Read, Result, TaskLabel, TxnId, User, Writer};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -206,7 +205,7 @@ impl Transaction {
             Op::ListSnapshots => return Ok(Answer::Snapshots(self.list_snapshots())),
             Op::Expect { path, inode } => return self.expect(path, *inode).map(|()| Answer::Done),
             Op::HasRead { path, offset, length } => {
-                return self.read_range(path, *offset, *length).map(|_| Answer::Done);
+                return self.has_read(path, *offset, *length).map(|()| Answer::Done);
             }
 
             Op::Mkdir { path, parents, mode } => self.mkdir(path, *parents, *mode)?,
@@ -340,7 +339,7 @@ impl Transaction {
         self.snapshot.view().under(self.writes.layers())
     }
 
-    fn read_bytes(&mut self, key: Key) -> Option<Bytes> {
+    fn read_bytes(&mut self, key: Key) -> Option<RowValue> {
         if let Some(own) = self.writes.rows.rows.get(&key) {
             return own.clone();
         }
@@ -372,7 +371,7 @@ impl Transaction {
     }
 
     fn put<T: Serialize>(&mut self, key: Key, value: &T) {
-        self.writes.put(key, Some(wire::encode(value)));
+        self.writes.put(key, Some(RowValue::encoding(value)));
     }
 
     fn delete(&mut self, key: Key) {

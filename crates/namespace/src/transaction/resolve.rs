@@ -4,10 +4,11 @@
 //! concurrent renames from making a loop, and a writer from committing into a tree that was removed meanwhile.
 
 use std::borrow::Cow;
+use std::iter;
 
 use pactfs_types::op::{Kind, SYSTEM_FOLDER};
 use pactfs_types::{Error, FsPath, InodeId, PATH_BYTES_MAX, Result};
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
 use super::Transaction;
 use crate::rows::{Entry, Inode};
@@ -81,12 +82,13 @@ impl Transaction {
 
     fn follow<'p>(&mut self, path: &'p FsPath, walk: Walk) -> Result<Place<'p>> {
         self.reads.about(path.as_str());
-        let folder = self.read_folder(InodeId::ROOT)?;
-        let ancestors = smallvec![InodeId::ROOT];
+        let ancestors: SmallVec<_> = iter::once(InodeId::ROOT).chain(self.writes.trail.along(path)).collect();
+        let (mut links_followed, mut names_followed) = (0, ancestors.len() - 1);
+        let folder = self.read_folder(ancestors[names_followed])?;
         let mut place = Place { path, ancestors, folder, name: None, entry: None, is_first_look: false };
         // The names still to follow, the next one last.
         let mut names: SmallVec<[Cow<'p, str>; 8]> = path.names().rev().map(Cow::Borrowed).collect();
-        let (mut links_followed, mut names_followed) = (0, 0);
+        names.truncate(names.len() - names_followed);
         while let Some(name) = names.pop() {
             self.spend(1)?;
             names_followed += 1;
@@ -101,9 +103,9 @@ impl Transaction {
             let last = names.is_empty();
             let key = Entry::key(place.folder_id(), &name);
             place.is_first_look = walk == Walk::MakingFolders && !self.reads.has_row(&key);
-            place.entry = if last { self.read(key) } else { self.read_on_the_way(key) };
+            place.entry = if last { self.read(key.clone()) } else { self.read_on_the_way(key.clone()) };
             if let Some(entry) = place.entry.filter(|_| self.hindsight) {
-                self.require_still_in_reach(&Entry::key(place.folder_id(), &name), entry, path)?;
+                self.require_still_in_reach(&key, entry, path)?;
             }
             place.name = Some(name);
             let next = match place.entry {
@@ -129,6 +131,10 @@ impl Transaction {
                 None => return Err(Error::not_found(format!("a folder on the way to {path} does not exist"))),
             };
             place.folder = self.read_folder(next)?;
+            // With hindsight each walk is judged by the newest rows too, and those change.
+            if links_followed == 0 && !self.hindsight {
+                self.writes.trail.enter(place.ancestors.len() - 1, key, next);
+            }
             place.ancestors.push(next);
         }
         Ok(Place { name: None, entry: Some(Entry { inode: place.folder_id(), kind: Kind::Dir }), ..place })

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::slice;
 
-use bytes::Bytes;
+use pactfs_types::batch::RowValue;
 use pactfs_types::op::Kind;
 use pactfs_types::{InodeId, Position, wire};
 
 use super::content::{Content, Edit, TooLarge};
+use super::trail::Trail;
 use crate::commit::COMMIT_BYTES_MAX;
 use crate::fates::Fate;
 use crate::key::Key;
@@ -46,6 +47,8 @@ pub(crate) struct Writes {
     pub regraded: BTreeMap<InodeId, Option<Removers>>,
     /// In the order that they were met.
     pub fates: Vec<(InodeId, Fate)>,
+    /// It is kept here because any change to `rows` may cut it.
+    pub(super) trail: Trail,
     bytes: usize,
     step: StepUndo,
 }
@@ -69,6 +72,7 @@ impl Writes {
             touches: BTreeMap::new(),
             regraded: BTreeMap::new(),
             fates: Vec::new(),
+            trail: Trail::default(),
             bytes: 0,
             step: StepUndo::default(),
         }
@@ -92,7 +96,7 @@ impl Writes {
     }
 
     /// Writes a row, or removes it with `None`.
-    pub(super) fn put(&mut self, key: Key, value: Option<Bytes>) {
+    pub(super) fn put(&mut self, key: Key, value: Option<RowValue>) {
         self.replace(key, Some(value));
     }
 
@@ -101,12 +105,13 @@ impl Writes {
         self.replace(key, None);
     }
 
-    fn replace(&mut self, key: Key, change: Option<Option<Bytes>>) {
-        let size = |change: &Option<Option<Bytes>>| {
+    fn replace(&mut self, key: Key, change: Option<Option<RowValue>>) {
+        let size = |change: &Option<Option<RowValue>>| {
             change
                 .as_ref()
-                .map_or(0, |value| key.len() + value.as_ref().map_or(0, Bytes::len) + MUTATION_OVERHEAD_BYTES)
+                .map_or(0, |value| key.len() + value.as_ref().map_or(0, |value| value.len()) + MUTATION_OVERHEAD_BYTES)
         };
+        self.trail.cut_at(&key);
         self.bytes += size(&change);
         let before = set(&mut self.rows.rows, key.clone(), change);
         self.bytes -= size(&before);
@@ -167,6 +172,7 @@ impl Writes {
 
     pub(super) fn undo_step(&mut self) {
         let step = std::mem::take(&mut self.step);
+        step.rows.iter().for_each(|(key, _)| self.trail.cut_at(key));
         self.rows.restore(step.rows);
         for (inode, before) in step.touches.into_iter().rev() {
             set(&mut self.touches, inode, before);

@@ -1,6 +1,6 @@
 //! When blocks are kept and when they are freed, their copies, and compaction.
 
-use pactfs_namespace::{Adoption, Block, Holes, Key, NewBlock, Run, Table};
+use pactfs_namespace::{Adoption, Block, Garbage, Holes, Key, NewBlock, Run, Table};
 use pactfs_types::{BlockId, CopyId, Position};
 
 use crate::harness::{BLOCK_BYTES, copies, datanode};
@@ -51,9 +51,9 @@ fn a_block_overwritten_in_the_batch_that_made_it_is_doomed_by_that_batch() {
 fn forgetting_a_version_again_does_not_free_a_block_that_a_clone_uses() {
     let mut script = Script::new();
     let fs = &mut script.play("now put /f abcd; cp /f /g \n now truncate /f 0").fs;
-    let versions = fs.unseen_versions(&[]);
+    let (found_at, versions) = (fs.store.applied(), fs.unseen_versions(&[]));
     for round in 0..4 {
-        versions.iter().for_each(|version| fs.draft().forget(version));
+        assert_eq!(fs.draft().forget(Garbage::new(found_at, versions.clone())), round == 0);
         match round {
             0 => {}
             1 => drop(fs.seal()),

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use pactfs_namespace::{Copies, Draft, Lookout, NewBlock, Run, Sequencer, Snapshot, Transaction, View, recount};
+use pactfs_namespace::{
+    Copies, Draft, Garbage, Lookout, NewBlock, Run, Sequencer, Snapshot, Transaction, View, recount,
+};
 use pactfs_store::{Store, Superseded};
 use pactfs_types::batch::Batch;
 use pactfs_types::op::{Answer, Kind, Located, Op, Piece, Stat, WriteAt};
@@ -214,9 +216,8 @@ impl Filesystem {
     pub fn tidy(&mut self, snapshots: &[Position]) {
         self.draft().do_chores(usize::MAX);
         self.decide_all();
-        for version in self.unseen_versions(snapshots) {
-            self.draft().forget(&version);
-        }
+        let garbage = Garbage::new(self.store.applied(), self.unseen_versions(snapshots));
+        assert!(self.draft().forget(garbage));
         self.decide_all();
     }
 

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use pactfs_namespace::{Counters, Holes, Key, Run, Table, Transaction};
+use pactfs_namespace::{Counters, Garbage, Holes, Key, Run, Table, Transaction};
 use pactfs_store::Superseded;
 use pactfs_types::op::{Detail, Kind, Op, WriteAt};
 use pactfs_types::{ErrorKind, Position};
@@ -53,7 +53,7 @@ struct World {
     twin: Filesystem,
     open: Vec<Open>,
     /// Found earlier and acted on late, and sometimes twice.
-    unseen: Vec<Superseded>,
+    unseen: (Position, Vec<Superseded>),
     planned: Option<Run>,
     tally: Tally,
 }
@@ -70,7 +70,7 @@ impl World {
         let fs = Filesystem::new();
         let models = BTreeMap::from([(fs.store.applied(), Model::new())]);
         let (rng, model, twin) = (StdRng::seed_from_u64(seed), Model::new(), Filesystem::new());
-        Self { workload, rng, fs, model, models, twin, open: vec![], unseen: vec![], planned: None, tally }
+        Self { workload, rng, fs, model, models, twin, open: vec![], unseen: Default::default(), planned: None, tally }
     }
 
     fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
@@ -207,8 +207,11 @@ impl World {
             0..72 => self.seal(),
             72..83 => drop(self.fs.decide_one()),
             83..87 => self.fs.draft().do_chores(self.rng.random_range(0..5)),
-            87..90 => self.unseen = self.fs.unseen_versions(&self.snapshots()),
-            90..94 => self.unseen.iter().filter(|_| self.rng.random()).for_each(|old| self.fs.draft().forget(old)),
+            87..90 => self.unseen = (self.fs.store.applied(), self.fs.unseen_versions(&self.snapshots())),
+            90..94 => {
+                let some = self.unseen.1.iter().filter(|_| self.rng.random()).cloned();
+                self.fs.draft().forget(Garbage::new(self.unseen.0, some));
+            }
             94..97 => self.compact(),
             97 => drop(self.fs.delete_doomed()),
             98 => drop(self.fs.store.flush().unwrap()),

@@ -51,7 +51,7 @@ impl Drop for Node {
 }
 
 pub fn batch(key: &str, value_bytes: usize) -> Batch {
-    Batch { mutations: vec![Mutation::Set { key: key.to_owned().into(), value: Some(vec![7; value_bytes].into()) }] }
+    Batch { mutations: vec![Mutation::Set { key: key.into(), value: Some(vec![7; value_bytes].into()) }] }
 }
 
 impl Cluster {

@@ -10,7 +10,6 @@ mod versions;
 use std::io;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use pactfs_host::Disk;
 use pactfs_store::Store;
 use pactfs_store::engine::BtreeEngine;
@@ -22,24 +21,20 @@ type Open = fn(Arc<dyn Disk>) -> io::Result<Store>;
 const BTREE: Open = |disk| Store::over(BtreeEngine::open(disk)?);
 const IMAGE: Open = Store::on_disk_model;
 
-fn bytes(text: &str) -> Bytes {
-    Bytes::copy_from_slice(text.as_bytes())
-}
-
 fn put(key: &str, value: &str) -> Mutation {
-    Mutation::Put { key: bytes(key), value: Some(bytes(value)) }
+    Mutation::Put { key: key.into(), value: Some(value.into()) }
 }
 
 fn set(key: &str, value: &str) -> Mutation {
-    Mutation::Set { key: bytes(key), value: Some(bytes(value)) }
+    Mutation::Set { key: key.into(), value: Some(value.into()) }
 }
 
 fn remove(key: &str) -> Mutation {
-    Mutation::Put { key: bytes(key), value: None }
+    Mutation::Put { key: key.into(), value: None }
 }
 
 fn forget(key: &str, from: u64) -> Mutation {
-    Mutation::Forget { key: bytes(key), from: Position(from) }
+    Mutation::Forget { key: key.into(), from: Position(from) }
 }
 
 fn apply(store: &Store, mutations: impl IntoIterator<Item = Mutation>) {

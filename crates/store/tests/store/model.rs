@@ -2,16 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use pactfs_store::{Row, Superseded};
 use pactfs_types::Position;
+use pactfs_types::batch::RowKey;
 use pactfs_types::batch::{Batch, Mutation};
 
 #[derive(Default)]
 pub struct Model {
     /// With whether `Set` wrote it.
-    current: BTreeMap<Bytes, (Row, bool)>,
-    superseded: BTreeMap<(Position, Bytes), Superseded>,
+    current: BTreeMap<RowKey, (Row, bool)>,
+    superseded: BTreeMap<(Position, RowKey), Superseded>,
 }
 
 impl Model {
@@ -38,7 +38,7 @@ impl Model {
         self.current.extend(value.map(|value| (key, (Row { written: position, value }, is_set))));
     }
 
-    pub fn rows(&self, at: Position) -> BTreeMap<Bytes, Row> {
+    pub fn rows(&self, at: Position) -> BTreeMap<RowKey, Row> {
         let current = self.current.iter().filter(|(_, (row, is_set))| *is_set || row.written <= at);
         let old = self.superseded.values().filter(|old| (old.from..old.until).contains(&at));
         let old = old.map(|old| (old.key.clone(), Row { written: old.from, value: old.value.clone() }));

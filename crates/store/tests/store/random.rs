@@ -2,9 +2,9 @@
 
 use std::ops::{Bound, RangeBounds};
 
-use bytes::Bytes;
 use pactfs_store::{Checkpoint, Digest, Store};
 use pactfs_types::Position;
+use pactfs_types::batch::RowKey;
 use pactfs_types::batch::{Batch, Mutation};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -34,23 +34,23 @@ enum Step {
         page_bytes: usize,
     },
     Scan {
-        range: (Bound<Bytes>, Bound<Bytes>),
+        range: (Bound<RowKey>, Bound<RowKey>),
         at: Index,
         limit: usize,
     },
     Superseded {
-        after: Option<(Index, Bytes)>,
+        after: Option<(Index, RowKey)>,
         until: Index,
         limit: usize,
     },
 }
 
-fn key(keys: &[&'static [u8]]) -> impl Strategy<Value = Bytes> + Clone + use<> {
-    select(keys.to_vec()).prop_map(Bytes::from_static)
+fn key(keys: &[&'static [u8]]) -> impl Strategy<Value = RowKey> + Clone + use<> {
+    select(keys.to_vec()).prop_map(RowKey::from_slice)
 }
 
 fn steps(put_keys: &[&'static [u8]], set_keys: &[&'static [u8]]) -> impl Strategy<Value = Vec<Step>> + use<> {
-    let value = || proptest::option::weighted(0.7, vec(any::<u8>(), 0..3).prop_map(Bytes::from));
+    let value = || proptest::option::weighted(0.7, vec(any::<u8>(), 0..3).prop_map(Into::into));
     let any_key = key(&[put_keys, set_keys].concat());
     let mutation = prop_oneof![
         3 => (key(put_keys), value()).prop_map(|(key, value)| Mutation::Put { key, value }),
@@ -159,7 +159,7 @@ impl Run {
             for key in PUT_KEYS.iter().chain(&SET_KEYS) {
                 assert_eq!(self.store.get(key, at).as_ref(), rows.get(*key), "{key:?} at {at}");
             }
-            assert_eq!(self.store.scan::<Bytes>(.., at, usize::MAX), Vec::from_iter(rows));
+            assert_eq!(self.store.scan::<RowKey>(.., at, usize::MAX), Vec::from_iter(rows));
         }
     }
 }
@@ -190,8 +190,8 @@ fn large_flushes_of_runs_and_of_scattered_rows_behave_like_the_model() {
             let (rows, stride) = (1 << rng.random_range(0..8), rng.random_range(1..4));
             let removes = rng.random_range(0.0..1.0f64).powi(4);
             for row in (first..).step_by(stride).take(rows) {
-                let key = Bytes::from([&[kind][..], &row.to_be_bytes()].concat());
-                let value = (!rng.random_bool(removes)).then(|| Bytes::from(vec![rng.random(); 20]));
+                let key = RowKey::from([&[kind][..], &row.to_be_bytes()].concat());
+                let value = (!rng.random_bool(removes)).then(|| vec![rng.random(); 20].into());
                 mutations.push(if kind == 0 { Mutation::Set { key, value } } else { Mutation::Put { key, value } });
             }
         }

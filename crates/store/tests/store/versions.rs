@@ -2,11 +2,11 @@
 
 use std::io::ErrorKind;
 
-use bytes::Bytes;
 use pactfs_store::{PageCursor, Store};
 use pactfs_types::Position;
+use pactfs_types::batch::RowKey;
 
-use crate::{apply, bytes, forget, put, remove};
+use crate::{apply, forget, put, remove};
 
 #[test]
 fn a_removed_row_leaves_nothing_once_its_last_version_is_forgotten() {
@@ -34,8 +34,8 @@ fn rows_with_thousands_of_versions_are_read_at_any_of_them() {
         }
     }
     for at in (1..=3000).step_by(37) {
-        let expected = ["a", "b", "c"].map(|key| (bytes(key), bytes(&at.to_string())));
-        let values = |rows: Vec<(Bytes, pactfs_store::Row)>| rows.into_iter().map(|(key, row)| (key, row.value));
+        let expected = ["a", "b", "c"].map(|key| (key.into(), at.to_string()[..].into()));
+        let values = |rows: Vec<(RowKey, pactfs_store::Row)>| rows.into_iter().map(|(key, row)| (key, row.value));
         assert!(values(store.scan("a".., Position(at), 9)).eq(expected));
     }
     assert_eq!(store.superseded(None, Position::NEWEST, usize::MAX).len(), 3 * 2999);
