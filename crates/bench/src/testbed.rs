@@ -122,9 +122,12 @@ pub(crate) fn submission(spec: &str) -> Result<Submission> {
     Ok(Submission::parse(spec, Path::new("."))?)
 }
 
-/// A job that publishes nothing is an error.
 pub(crate) async fn run_job(jobs: &JobClient, job: &Submission) -> Result<JobStatus> {
-    let status = jobs.run(job, |_| ()).await?;
+    published(jobs.run(job, |_| ()).await?)
+}
+
+/// A job that has ended and published nothing is an error.
+pub(crate) fn published(status: JobStatus) -> Result<JobStatus> {
     ensure!(status.state == JobState::Published, "{} is {}: {:?}", status.name, status.state, status.error);
     Ok(status)
 }

@@ -14,7 +14,7 @@ use rand::{Rng, RngCore, SeedableRng};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::local::bash;
-use super::plan::{CHROMOSOMES, Lane, Plan};
+use super::plan::{CHROMOSOMES, Lane, Plan, TARGETS};
 use crate::parallel::{computing, cores, in_parallel};
 
 const READ_BASES: usize = 150;
@@ -33,11 +33,9 @@ pub async fn make(plan: &Plan, root: &Path) -> Result<u64> {
     genome.iter_mut().for_each(|base| *base = b"ACGT"[usize::from(*base % 4)]);
     let genome = Arc::new(Genome { bases: genome, chromosome_bases: plan.chromosome_bases, seed: plan.seed });
 
-    fs::create_dir_all(root.join("reference/targets"))?;
+    fs::create_dir_all(root.join("reference"))?;
     fs::write(root.join("reference/genome.fa"), genome.fasta())?;
-    for target in plan.targets() {
-        fs::write(root.join(format!("reference/targets/{target}.region")), target + "\n")?;
-    }
+    fs::write(root.join(TARGETS), plan.targets().join("\n") + "\n")?;
     let mut indexing = bash("samtools faidx genome.fa && minimap2 -v 1 -x sr -d genome.mmi genome.fa");
     indexing.current_dir(root.join("reference"));
     let indexing = computing(move || super::local::succeed(indexing));

@@ -56,11 +56,10 @@ pub async fn run(plan: &Plan, root: &Path) -> Result<Timing> {
 }
 
 async fn run_task(job: &Job, item: &str, root: &Path) -> Result<()> {
-    let folder = tempfile::tempdir_in(root)?;
     let mut command = bash(&job.script(&root.to_string_lossy()));
-    command.current_dir(folder.path()).env("PACTFS_MOUNT", "").env("PACTFS_OUT", root.join(job.output()));
+    command.current_dir(root.join(job.output())).env("item", item).env("PACTFS_DATA", "");
     // The troubles are all in first attempts.
-    command.env("PACTFS_INPUT", job.input(item)).env("PACTFS_ATTEMPT", "1");
+    command.env("PACTFS_ATTEMPT", "1");
     computing(move || succeed(command)).await?
 }
 

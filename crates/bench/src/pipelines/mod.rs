@@ -1,8 +1,8 @@
 //! A night of real programs: six users each take gzipped paired reads to variants with minimap2, samtools and bcftools.
 //!
-//! A project aligns and sorts its lanes, merges them into samples, and then calls variants and queries regions. Every
-//! alignment needs the one reference. The same scripts first run on local files, which gives both the time to match and
-//! the bytes that every published file must have.
+//! A project is a chain of four jobs, submitted together. It aligns and sorts its lanes, merges them into samples, and
+//! then calls variants and queries regions. Every alignment needs the one reference. The same scripts first run on local
+//! files, which gives both the time to match and the bytes that every published file must have.
 
 mod answers;
 mod data;
@@ -27,7 +27,7 @@ use crate::parallel::in_parallel;
 use crate::place::Place;
 use crate::report::Latencies;
 use crate::small_jobs::{SMALL_JOB_GAP, SmallJobs};
-use crate::testbed::{Testbed, run_job, submission};
+use crate::testbed::{Testbed, published, submission};
 use crate::{Report, cpu};
 
 /// Large files pass through the driver's memory in pieces of one whole block.
@@ -139,7 +139,9 @@ async fn upload(root: &Path, testbed: &Testbed, admin: &Client) -> Result<()> {
 async fn run_night(plan: &Plan, options: &Options, testbed: &Testbed, admin: &Client) -> Result<Report> {
     testbed.make_public(admin, "results").await?;
     let small_jobs = SmallJobs::prepare(testbed, admin).await?;
-    let spec_of = |job: &Job| submission(&job.spec(&testbed.root.to_string()));
+    let workers = testbed.jobs(None)?.scheduler_status().await?.workers;
+    let slots = workers.iter().map(|worker| worker.slots).max().context("the cluster has no worker")?;
+    let spec_of = |job: &Job| submission(&job.spec(&testbed.root, slots));
     let names = plan.jobs().map(|job| Ok(spec_of(job)?.name().to_owned())).collect::<Result<Vec<_>>>()?;
     let progress = Progress::new(names.into_iter(), plan.tasks(), testbed)?;
     testbed.settle(admin).await?;
@@ -148,14 +150,15 @@ async fn run_night(plan: &Plan, options: &Options, testbed: &Testbed, admin: &Cl
     let (start, cpu_before_s) = (Instant::now(), cpu::machine_s()?);
     let projects = try_join_all(plan.projects.iter().map(async |project| {
         let client = testbed.jobs(Some(&project.user))?;
-        let run = async |job| {
-            progress.note(&run_job(&client, &spec_of(job)?).await?);
+        // In order, since a job that another waits for must exist.
+        for job in &project.jobs {
+            client.submit(&spec_of(job)?).await?;
+        }
+        let waits = project.jobs.iter().map(async |job| {
+            progress.note(&published(client.wait(spec_of(job)?.name(), |_| ()).await?)?);
             anyhow::Ok(())
-        };
-        let [align, merge, call, query] = &project.jobs;
-        run(align).await?;
-        run(merge).await?;
-        tokio::try_join!(run(call), run(query))
+        });
+        try_join_all(waits).await
     }));
     let timed = async { projects.await.and_then(|_| Ok((start.elapsed(), cpu::machine_s()? - cpu_before_s))) };
     let faults = async {

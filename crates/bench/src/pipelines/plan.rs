@@ -2,6 +2,7 @@
 //!
 //! Sizes do not depend on the seed, so that times can be compared. The seed makes the bases and picks the troubles.
 
+use pactfs_types::FsPath;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -12,6 +13,8 @@ const CHROMOSOME_BASES: usize = 3_000_000;
 const CHROMOSOME_BASES_MIN: usize = 50_000;
 /// Variants are called in this share of each chromosome, as they are for a panel of genes.
 const TARGET_SHARE: f64 = 0.25;
+/// Lists those regions, one on each line.
+pub const TARGETS: &str = "reference/targets.txt";
 const QUERIES: usize = 100;
 const QUERY_BASES: usize = 1000;
 
@@ -169,39 +172,46 @@ impl Job {
         format!("results/{}", self.name())
     }
 
-    /// The file that stands for an item among the job's input. The item `*` gives the glob for all.
-    pub fn input(&self, item: &str) -> String {
-        let (folder, suffix) = self.input_folder_and_suffix();
-        format!("{folder}/{item}{suffix}")
-    }
-
-    fn input_folder_and_suffix(&self) -> (String, &'static str) {
-        match self.step {
-            Step::Align => (format!("reads/{}", self.user), "_R1.fastq.gz"),
-            Step::Merge => (format!("results/{}-align", self.user), "_L1.bam"),
-            Step::Call => ("reference/targets".to_owned(), ".region"),
-            Step::Query => (format!("results/{}-merge", self.user), ".bam"),
-        }
-    }
-
-    pub fn spec(&self, root: &str) -> String {
-        let (name, input, output, script) = (self.name(), self.input("*"), self.output(), self.script(root));
+    /// The job as its user would write it, for workers of `slots` slots.
+    pub fn spec(&self, root: &FsPath, slots: u32) -> String {
+        let user = &self.user;
+        let (after, input, format, outputs) = match self.step {
+            Step::Align => (None, format!("reads/{user}/*_R1.fastq.gz"), "files", "*.bam"),
+            Step::Merge => (Some("align"), format!("results/{user}-align/*_L1.bam"), "files", "*.bam*"),
+            Step::Call => (Some("merge"), TARGETS.to_owned(), "each-line", "*.vcf"),
+            Step::Query => (Some("merge"), format!("results/{user}-merge/*.bam"), "files", "*.sam"),
+        };
+        let unique = root.name().expect("it is not the root");
+        let after = after.map(|step| format!("after = ['{unique}-{user}-{step}']\n")).unwrap_or_default();
+        let (name, output, cores, script) =
+            (self.name(), self.output(), self.cores.min(slots), self.script(root.as_str()));
         format!(
-            "name = '{}-{name}'\ninput = ['{root}/{input}']\nformat = 'files'\noutput = '{root}/{output}'\n\
-             [map]\nmount = true\ncommand = '''\n{script}'''\n",
-            root.trim_start_matches('/')
+            "name = '{unique}-{name}'\n{after}input = ['{root}/{input}']\nformat = '{format}'\noutput = '{root}/{output}'\n\
+             [map]\ncores = {cores}\ndata = true\noutputs = ['{outputs}']\ncommand = '''\n{}\n{script}'''\n",
+            self.finding_item()
         )
     }
 
-    /// The same script runs on local files. It names its inputs relative to `root`, since headers record those names.
+    /// A line of bash that sets `$item` from what a task is told.
+    fn finding_item(&self) -> &'static str {
+        match self.step {
+            Step::Align => r#"item=$(basename "$PACTFS_INPUT" _R1.fastq.gz)"#,
+            Step::Merge => r#"item=$(basename "$PACTFS_INPUT" _L1.bam)"#,
+            Step::Call => "item=$PACTFS_LINE",
+            Step::Query => r#"item=$(basename "$PACTFS_INPUT" .bam)"#,
+        }
+    }
+
+    /// The work on `$item`, the same on local files. It names its inputs relative to `root`, since headers record those
+    /// names, and leaves its results in the working folder.
     pub fn script(&self, root: &str) -> String {
         let Self { user, cores, before, after, .. } = self;
-        let (suffix, more_cores) = (self.input_folder_and_suffix().1, cores - 1);
+        let more_cores = cores - 1;
         let work = match self.step {
             Step::Align => format!(
                 r#"minimap2 -v 1 -t {cores} -a -x sr -R "@RG\tID:$item\tSM:${{item%_*}}" reference/genome.mmi \
                        reads/{user}/"$item"_R[12].fastq.gz |
-                   samtools sort --no-PG -l 1 -T "$OLDPWD/sorting" -o "$out/$item.bam""#
+                   samtools sort --no-PG -l 1 -T "$out/$item.sorting" -o "$out/$item.bam""#
             ),
             Step::Merge => format!(
                 r#"samtools merge --no-PG -@ {more_cores} -l 1 -p --write-index \
@@ -216,10 +226,7 @@ impl Job {
                 queries(self.chromosome_bases)
             ),
         };
-        format!(
-            "set -e; export LC_ALL=C\nitem=${{PACTFS_INPUT##*/}}; item=${{item%{suffix}}}\n{before}\
-             out=$PACTFS_MOUNT$PACTFS_OUT; cd \"$PACTFS_MOUNT\"'{root}'\n{work}\n{after}"
-        )
+        format!("set -e; export LC_ALL=C\n{before}out=$PWD; cd \"$PACTFS_DATA\"'{root}'\n{work}\n{after}")
     }
 }
 

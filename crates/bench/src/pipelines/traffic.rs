@@ -86,7 +86,7 @@ impl Probe<'_> {
         }
         let spec = format!(
             "name = '{}-{name}'\ninput = ['{folder}/{name}-tasks']\nformat = 'files'\noutput = '{folder}/{name}'\n\
-             duplicates = false\n[map]\nmount = true\ncommand = '''set -e; cd \"$PACTFS_MOUNT\"{folder}\n{script}'''",
+             duplicates = false\n[map]\ndata = true\ncommand = '''set -e; cd \"$PACTFS_DATA\"{folder}\n{script}'''",
             root.name().expect("it is not the root")
         );
         self.testbed.settle(self.admin).await?;
