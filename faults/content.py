@@ -15,6 +15,9 @@ JOB_MAPS, JOB_REDUCES, MARK_KEYS, PATCH_TASKS = 6, 3, 12, 4
 CELLS, CELL_BYTES, FIRST_CELL_OF_HOLE = 256, 63 * ELEMENT_BYTES, 128
 # What the races between mounts write: a file in three parts, and another that takes its place.
 PARTS, USURPER = ["one,", "two,", "three"], "usurper"
+# Each user's group. The main user does the work in the history of transactions, and counts words.
+MAIN_USER, GROUPS = "ada", {"ada": "lab", "bob": "lab", "cy": "lab", "eve": "guests"}
+SAMPLES, SAMPLE_LINES, COUNTERS, WIDE_TASKS, HOG_MIB = ["s0", "s1", "s2", "s3"], 20000, 6, 8, 96
 
 
 def writer_of(token):
@@ -70,6 +73,11 @@ def edition(seed, number):
 def chore(number):
     """What a task stores with everyday commands."""
     return noise(number, int(2 ** random.Random(number).uniform(0, 18.5)))
+
+
+def has_effect(mark):
+    """Whether the attempt of a fickle job that drew this mark changes anything."""
+    return int(mark.rpartition(".")[2]) % 3 == 0
 
 
 def job_input(job):

@@ -28,6 +28,9 @@ def check_progress(history):
             yield "progress", f"nothing was written for {recovery:.0f} s after healing {what}"
         elif episode["masked"] and stall > MASKED_STALL_S:
             yield "progress", f"writes stalled for {stall:.0f} s under the single fault {what}"
+    for event in history.events["first_write"]:
+        if (seconds := event["at"] - event["start"]) > (MASKED_STALL_S if event["masked"] else PROGRESS_S):
+            yield "progress", f"{event['client']} could not write for {seconds:.0f} s after {event['after']}"
     for event in history.events["stuck"]:
         yield "progress", event["what"]
 
@@ -66,10 +69,14 @@ def check_coverage(history):
     """A run that did nothing, or broke off, proves nothing."""
     for event in history.events["harness_error"]:
         yield "harness", event["trace"]
-    for kind in ["end", "episode", "job", "fsck", "disks"]:
+    mounted = any(event["mounts"] for event in history.events["load"])
+    for kind in ["end", "job", "fsck", "disks", "rights", "merge", "count", *(["samples"] if mounted else [])]:
         if not history.events[kind]:
             yield "harness", f"the record has no `{kind}` event"
-    mounted = any(event["mounts"] for event in history.events["load"])
+    if history.events["census_begun"] and not history.events["census"]:
+        yield "harness", "the census of the workers saw no task"
+    if not history.events["episode"] + history.events["interlude"]:
+        yield "harness", "the record has no fault"
     if mounted and not any(race["seen"] for race in history.events["race"]):
         yield "harness", "no race between mounts was run"
     for purpose in [

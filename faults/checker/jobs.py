@@ -48,7 +48,8 @@ def _problems(job):
     marks = sorted({mark[0] for line in got if (mark := re.search(r"\b[mr]\d+\.\d+\.\d+", line))})
     if [mark.split(".")[0] for mark in marks] != TASKS:
         yield f"does not come from exactly one run of each task: {marks}"
-    if job["effects"] != [mark for mark in marks if mark[0] in job["stages_with_effects"]]:
+    effective = [mark for mark in marks if mark[0] in job["stages_with_effects"]]
+    if job["effects"] != [mark for mark in effective if not job.get("fickle") or content.has_effect(mark)]:
         yield f"has the output of {marks}, but the side effects of {job['effects']}"
     expected = collections.Counter(expected_lines(job["number"], marks))
     if got != expected:

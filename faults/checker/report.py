@@ -8,6 +8,8 @@ from checker.history import History, check_answers, check_outcomes
 from checker.jobs import check_jobs
 from checker.mounts import check_races, check_waits
 from checker.order import check_transactions
+from checker.pipelines import check_cores, check_pipelines
+from checker.rights import check_merges, check_rights
 from record import read_events
 
 PROMISES = {
@@ -18,6 +20,11 @@ PROMISES = {
     "stale": "nothing shows of a transaction that ended without committing",
     "apart": "writers of different ranges do not conflict",
     "jobs": "outputs appear whole and exactly once",
+    "data": "a job's data folder shows one snapshot",
+    "outputs": "what a command and its children leave is committed whole, from one attempt",
+    "resume": "a job is resumed or joined only if a fresh run would give the same",
+    "limits": "tasks keep to their cores and their memory",
+    "rights": "users may do exactly what modes and owners allow",
     "mounts": "mounts see what has committed, and lose no write without saying so",
     "waits": "on a mount, a failover is a wait and never an error",
     "snapshots": "a named snapshot stays readable",
@@ -34,6 +41,10 @@ CHECKS = [
     check_outcomes,
     check_transactions,
     check_jobs,
+    check_pipelines,
+    check_cores,
+    check_rights,
+    check_merges,
     check_races,
     check_waits,
     health.check_progress,
@@ -95,6 +106,17 @@ def _print_totals(history):
     print(f"of the unknown: {tally(fates[txn.committed] for txn in txns if txn.result == 'unknown')}")
     print(f"sleepers: {tally(t.failure['error'] if t.failure else t.result for t in txns if t.purpose == 'sleeper')}")
     print(f"jobs: {tally(job['state'] for job in history.events['job'])}")
+    events = history.events
+    print(f"of them fickle: {tally(job['state'] for job in events['job'] if job.get('fickle'))}")
+    print(f"pipelines: {tally(job['plan'] + ' ' + job['status']['state'] for job in events['samples'])}")
+    print(f"oddities: {tally(kind for kind in ['count', 'clash', 'crowd', 'hog', 'substitute'] for _ in events[kind])}")
+    print(f"tries of rights: {tally(it['error'] or 'allowed' for event in events['rights'] for it in event['tries'])}")
+    print(f"makers of parents: {tally(error or 'committed' for event in events['merge'] for error in event['errors'])}")
+    loads = [sum(cores for _, cores in event["attempts"].values()) for event in events["census"]]
+    print(f"busy workers seen: {tally(f'with {cores} cores taken' for cores in loads)}")
+    print(f"interludes: {tally(event['kind'] for event in events['interlude'])}")
+    for event in events["first_write"]:
+        print(f"    {event['at'] - event['start']:.2f} s to a write after {event['after']}")
     print(f"through mounts: {tally(f'{t.purpose} {t.result}' for t in txns if t.purpose in ('mount', 'mounted'))}")
     print(f"races between mounts: {tally(race['name'] for race in history.events['race'])}")
     patches = [txn for txn in txns if any(op["op"] == "patch" for op in txn.ops)]

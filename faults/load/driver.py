@@ -7,15 +7,19 @@ import threading
 import time
 import traceback
 
+from content import GROUPS, MAIN_USER
+from load.analysts import Analysts
 from load.clients import Client, PythonClient
 from load.flood import flood
 from load.generation import Generation
 from load.jobs import Job
 from load.ledgers import Ledgers
+from load.lull import Lull
 from load.mounts import PAGE_AND_LOCK_RACES, RACES, Mount, race
 from load.patching import Patching
 from load.table import OWNERS
 from load.transaction import Alone, AtSnapshot, Labelled, Mounted, OnMount, UnderRun
+from load.users import Keys, User
 from record import now
 
 THREADS_PER_CLIENT = 5
@@ -35,12 +39,18 @@ class GivenUp(Exception):
 
 
 class Load:
-    """`program` runs the clients that no fault touches. `exposed` maps the other clients' names to their programs,
-    and `mounting` does so for everyday mounts. If that is empty, nothing is mounted at all. The client that is named
-    `python` uses the package in the folder `package`."""
+    """`program` is the administrator's, on a host that no fault touches. `exposed` maps the other clients' names to
+    their programs, and `mounting` does so for everyday mounts; those are run with ordinary users' keys. If `mounting` is
+    empty, nothing is mounted at all. The client that is named `python` uses the package in the folder `package`.
+    `keys_of_mounting_stage` are lines for a spec, which send tasks to workers where they can mount."""
 
-    def __init__(self, recorder, program, exposed, mounting, seed, package=None):
-        self.recorder, self.program = recorder, program
+    def __init__(self, recorder, program, exposed, mounting, seed, package=None, keys_of_mounting_stage=""):
+        self.recorder, self.program, self.keys_of_mounting_stage = recorder, program, keys_of_mounting_stage
+        self._keys = keys = Keys(program)
+        hosts = zip(GROUPS, itertools.cycle(exposed.values()))
+        self.users = {user: User(user, keys.program(user, host), self) for user, host in hosts if user != MAIN_USER}
+        exposed = {name: keys.program(MAIN_USER, host) for name, host in exposed.items()}
+        mounting = {name: keys.program(MAIN_USER, host) for name, host in mounting.items()}
         self.name = f"check-{seed}-{int(time.time())}"
         self.root = f"/{self.name}"
         self.clients = [
@@ -48,9 +58,10 @@ class Load:
             for name, runs in exposed.items()
         ]
         self.mounts = [Mount(name, runs, recorder) for name, runs in mounting.items()]
-        self.observer, self._prober = Client("observer", program, recorder), Client("prober", program, recorder)
+        self.observer = Client("observer", keys.program(MAIN_USER, program), recorder)
+        self._administrator, self._prober = Client("admin", program, recorder), Client("prober", program, recorder)
         self._sleepers = [Client(f"sleeper{n + 1}", program, recorder) for n in range(SLEEPERS)]
-        self.last_probe_sent = 0
+        self.last_probe_sent, self.lull = 0, Lull()
         self._running_jobs, self._newest_job = set(), 0
         self._draw = random.Random(seed)
         self._stopping, self._given_up = threading.Event(), threading.Event()
@@ -72,7 +83,7 @@ class Load:
             for work in [self._slow, self._slow, self._under_run]:
                 self._repeat(work, client)
         for sleeper in self._sleepers:
-            self._repeat(self._sleep, sleeper)
+            self._repeat(self._sleep, sleeper, mostly_sleeps=True)
         for mount in self.mounts:
             for _ in range(THREADS_PER_MOUNT):
                 self._repeat(self._on_mount, mount)
@@ -87,14 +98,18 @@ class Load:
         for work in [self._patch_by_commands, self._patch_by_job]:
             self._repeat(work)
         for pause_s in SNAPSHOT_PAUSES_S:
-            self._repeat(self._at_snapshot, pause_s)
+            self._repeat(self._at_snapshot, pause_s, mostly_sleeps=True)
         for work in [self._probe, self._outlive_abort, self._turn_over, self._tidy, *[self._run_job] * JOBS_AT_ONCE]:
             self._repeat(work)
         for client in self.clients:
             self._repeat(self._patch_ledgers, client)
             self._repeat(self._browse_ledgers, client, 0)
-            self._repeat(self._browse_ledgers, client, 1)
+            self._repeat(self._browse_ledgers, client, 1, mostly_sleeps=True)
         for work in [self._patch_ledgers_under_run, self._flood]:
+            self._repeat(work)
+        analysts = Analysts(self)
+        analysts.build()
+        for work in analysts.workloads():
             self._repeat(work)
 
     def rush(self, seconds):
@@ -118,13 +133,17 @@ class Load:
         if self._given_up.wait(seconds):
             raise GivenUp
 
-    def insist(self, op, **fields):
-        while not (reply := self.observer.call(op, **fields))["ok"] and reply["error"] != "not_found":
+    def insist(self, op, client=None, **fields):
+        while not (reply := (client or self.observer).call(op, **fields))["ok"] and reply["error"] != "not_found":
             self.rest(0.5)
         return reply
 
+    def remove(self, path):
+        """Whoever owns it."""
+        self.insist("remove", self._administrator, path=path, recursive=True)
+
     def job_state(self, name):
-        return (self.program.report("job", "status", name) or {}).get("state")
+        return (self.observer.program.report("job", "status", name) or {}).get("state")
 
     def finish(self):
         """Call when all faults are healed. Lets the workloads end, and reads everything for the last time."""
@@ -147,14 +166,16 @@ class Load:
     def close(self):
         self._stopping.set()
         self._given_up.set()
-        for client in [*self.clients, *self.mounts, *self._sleepers, self.observer, self._prober]:
+        unexposed = [*self._sleepers, self.observer, self._prober, self._administrator]
+        for client in [*self.clients, *self.mounts, *self.users.values(), *unexposed]:
             client.kill()
 
-    def _repeat(self, work, *args):
+    def _repeat(self, work, *args, mostly_sleeps=False):
         def loop(draw):
             try:
                 while not self._stopping.is_set():
-                    work(draw, *args)
+                    with self.lull.piece_of_work(awaited=not mostly_sleeps):
+                        work(draw, *args)
             except GivenUp:
                 self.recorder.add(
                     "stuck", what=f"{work.__name__.strip('_')} had not ended {WIND_DOWN_S} s after the last fault"
@@ -330,7 +351,7 @@ class Load:
         while Labelled(self.recorder, self.observer, "arrange").perform(self._ledgers.build) != "committed":
             self.rest(0.2)
         for command in self._ledgers.links():
-            while self.program.run(*command)[0] != 0:
+            while self.observer.program.run(*command)[0] != 0:
                 self.rest(0.2)
 
     def _flood(self, draw):

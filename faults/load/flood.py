@@ -15,7 +15,7 @@ def flood(load, folder, until):
     """Records how many of the names that were acknowledged are then missing."""
     load.insist("mkdir", path=folder, parents=True)
     start, pipes = now(), dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, bufsize=0)
-    with load.program.spawn("batch", **pipes) as process:
+    with load.observer.program.spawn("batch", **pipes) as process:
         threading.Thread(target=_send, args=[process.stdin, folder], daemon=True).start()
         threading.Timer(until - now(), process.kill).start()
         replies = map(json.loads, process.stdout.read().split(b"\n")[:-1])

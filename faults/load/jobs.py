@@ -3,7 +3,7 @@
 Every attempt draws a mark and prints it, a map under enough keys to reach every reduce. In some stages it also creates
 a file of that name outside the output. So the record shows which attempts each part came from, and whose side effects
 were committed. A map with no side effect may be run again when its worker is lost, and in half the jobs it then prints
-another mark.
+another mark. In a *fickle* job each attempt's mark decides whether it writes, only reads, or leaves its transaction alone.
 """
 
 import subprocess
@@ -20,7 +20,7 @@ input = ["{root}/in"]
 output = "{root}/out"
 max_attempts = {max_attempts}
 [map]
-mount = {map_mounts}
+{map_mounts}
 command = '''
 mark=m$PACTFS_TASK.$PACTFS_ATTEMPT.{map_draws}
 {map_effect}
@@ -31,7 +31,7 @@ awk -v mark="$mark" '{{ print $1 "\t1" }} END {{ for (n = 0; n < {mark_keys}; n+
 sleep 0.$((RANDOM % 5))
 '''
 [reduce]
-mount = {reduce_mounts}
+{reduce_mounts}
 command = '''
 mark=r$PACTFS_TASK.$PACTFS_ATTEMPT.$RANDOM
 {reduce_effect}
@@ -42,11 +42,12 @@ tasks = {reduces}
 """
 EFFECT = 'echo "$mark" | pactfs put - "{root}/effects/$mark" || exit 1'
 MOUNTED_EFFECT = 'echo "$mark" > "$PACTFS_MOUNT{root}/effects/$mark" || exit 1'
+FICKLE_EFFECT = "case $((${{mark##*.}} % 3)) in 0) {effect};; 1) pactfs ls {root}/in > /dev/null || exit 1;; esac"
 ENDED = ("published", "failed", "cancelled")
 
 
 class Job:
-    def __init__(self, load, number, draw):
+    def __init__(self, load, number, draw, fickle=False):
         self._load, self._number = load, number
         self._name, self._root = f"{load.name}-{number}", f"{load.root}/job-{number}"
         self._plan = draw.choices(["finish", "cancel", "doomed"], [7, 2, 1])[0]
@@ -56,6 +57,9 @@ class Job:
         # One reduce fails late, and so fetches its input again after the others have committed.
         self._refetch_s = draw.choice([0, 1, 3])
         self._mounted = draw.random() < 0.3 and bool(load.mounts)
+        self._fickle = fickle
+        if fickle:
+            self._stages_with_effects, self._map_draws, self._mounted = draw.choice(["m", "mr"]), "$RANDOM", False
         self._cancel_code = None
         self._sightings = []
 
@@ -70,11 +74,13 @@ class Job:
         with tempfile.TemporaryDirectory() as folder:
             spec = Path(folder) / "job.toml"
             spec.write_text(self._spec())
-            while self._load.program.run("job", "submit", spec)[0] != 0 and self._state() is None:
+            while self._load.observer.program.run("job", "submit", spec)[0] != 0 and self._state() is None:
                 self._load.rest(0.5)
             state, wait_code = self._watch()
             if state == "published":
-                self._load.program.run("job", "run", spec)  # This must join the finished job, not run it again.
+                self._load.observer.program.run(
+                    "job", "run", spec
+                )  # This must join the finished job, not run it again.
         time.sleep(0.3)
         parts = self._look()
         output = [self._load.insist("read", path=f"{self._root}/out/{part}").get("data", b"") for part in parts or []]
@@ -87,6 +93,7 @@ class Job:
             wait_code=wait_code,
             cancel_code=self._cancel_code,
             stages_with_effects=self._stages_with_effects,
+            fickle=self._fickle,
             sightings=self._sightings,
             lines=b"".join(output).decode(errors="replace").splitlines(),
             effects=self._load.insist("list", path=f"{self._root}/effects").get("names", []),
@@ -96,6 +103,8 @@ class Job:
     def _spec(self):
         doomed = self._plan == "doomed"
         effect = (MOUNTED_EFFECT if self._mounted else EFFECT).format(root=self._root)
+        effect = FICKLE_EFFECT.format(effect=effect, root=self._root) if self._fickle else effect
+        mounts = {stage: f"mount = true\n{self._load.keys_of_mounting_stage}" for stage in self._stages_with_effects}
         effects = {stage: effect for stage in self._stages_with_effects}
         return SPEC.format(
             name=self._name,
@@ -107,8 +116,8 @@ class Job:
             reduces=content.JOB_REDUCES,
             mark_keys=content.MARK_KEYS,
             map_draws=self._map_draws,
-            map_mounts=str(self._mounted and "m" in effects).lower(),
-            reduce_mounts=str(self._mounted and "r" in effects).lower(),
+            map_mounts=mounts.get("m", "") if self._mounted else "",
+            reduce_mounts=mounts.get("r", "") if self._mounted else "",
             map_effect=effects.get("m", ""),
             reduce_effect=effects.get("r", ""),
         )
@@ -118,12 +127,15 @@ class Job:
         cancel_at = now() + self._cancel_after_s if self._plan == "cancel" else None
         quiet = dict(stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         while True:
-            waiter = self._load.program.spawn("job", "wait", self._name, **quiet)
+            waiter = self._load.observer.program.spawn("job", "wait", self._name, **quiet)
             try:
                 while waiter.poll() is None:
                     self._look()
                     if cancel_at and now() > cancel_at:
-                        cancel_at, self._cancel_code = None, self._load.program.run("job", "cancel", self._name)[0]
+                        cancel_at, self._cancel_code = (
+                            None,
+                            self._load.observer.program.run("job", "cancel", self._name)[0],
+                        )
                     self._load.rest(0.02)
             finally:
                 waiter.kill()

@@ -59,7 +59,7 @@ class Patching:
             load.insist("write", path=f"{root}/in/{n}", offset=0, data=b"task")
         spec.write_text(SPEC.format(name=name, root=root, table=table, first=first))
         while (state := load.job_state(name)) not in ENDED:
-            if load.program.run("job", "run", spec)[0] != 0:
+            if load.observer.program.run("job", "run", spec)[0] != 0:
                 load.rest(0.5)
         parts = [name for name in load.insist("list", path=f"{root}/out").get("names", []) if name != "chores"]
         lines = b"".join(load.insist("read", path=f"{root}/out/{part}")["data"] for part in parts).splitlines()

@@ -15,6 +15,7 @@ from pathlib import Path
 
 from load.clients import Program
 from load.mounts import can_mount
+from rig.census import keep_census
 from rig.disk import Folder, Volume
 from rig.network import Bridged, Loopback
 from rig.shell import shell
@@ -29,10 +30,21 @@ ROLES = {
 CLIENTS = ["client1", "client2", "client3"]
 MOUNTS = ["mount1", "mount2"]
 DISK_BYTES = {"namenode": 2 << 30, "datanode": 2 << 30, "worker": 256 << 20}
+SLOTS, FIRST_ACCOUNT = 4, 61000
+# Where only root may open /dev/fuse, a task under an account cannot mount. Then these workers run tasks as root, and
+# stages that mount ask for more memory than the others have.
+ROOT_WORKERS, MEMORY_GIB = ["worker3", "worker4"], {"small": 1, "mounting": 2, "large": 16}
 CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
 
 # Nodes are told to die with the thread that started them, so that none outlives a harness that is killed.
 _starter = ThreadPoolExecutor(1)
+
+
+def _works_under_account(code):
+    """Some tasks are written in Python, so an account is of use only if it can run that."""
+    account = ["setpriv", f"--reuid={FIRST_ACCOUNT}", f"--regid={FIRST_ACCOUNT}", "--clear-groups"]
+    command = [*account, "bash", "-c", 'python3 -c "$0"', code]
+    return subprocess.run(command, cwd="/", capture_output=True).returncode == 0
 
 
 class Node:
@@ -94,11 +106,14 @@ class Cluster:
     """Make this before any thread starts. `features` says which faults this machine can do."""
 
     def __init__(self, binary, recorder, isolate, python):
-        self.features = set()
+        self.features, self._recorder = set(), recorder
         self._scratch = Path(tempfile.mkdtemp(prefix="pactfs-faults-"))
         self._closed = threading.Event()
         self._isolated = isolate and self._isolate()
         self._find_features()
+        is_split = {"accounts", "fuse"} <= self.features and not _works_under_account("open('/dev/fuse', 'r+b', 0)")
+        self._root_workers = ROOT_WORKERS if is_split else []
+        self.keys_of_mounting_stage = f'memory = "{MEMORY_GIB["mounting"]}GiB"' if is_split else ""
         self.network = Bridged(self._scratch) if "network" in self.features else Loopback()
         names = {role: [f"{stem}{n + 1}" for n in range(count)] for role, (stem, count) in ROLES.items()}
         clients = [*CLIENTS, "python"] if python else CLIENTS
@@ -138,6 +153,8 @@ class Cluster:
         for node in self.nodes:
             node.start()
         threading.Thread(target=self._watch, daemon=True).start()
+        census = [self._scratch, SLOTS, self._recorder, self._closed]
+        threading.Thread(target=keep_census, args=census, daemon=True).start()
 
     def close(self):
         self._closed.set()
@@ -194,6 +211,8 @@ class Cluster:
             return
         if can_mount():
             self.features.add("fuse")
+        if _works_under_account("pass"):
+            self.features.add("accounts")
         with contextlib.suppress(OSError):
             Volume(self._scratch / "trial", 16 << 20).stall(0)
             self.features.add("volume")
@@ -222,7 +241,13 @@ class Cluster:
         address = f"{self.network.address(name)}:{port}"
         flags = ["--listen", address, "--advertise", address, "--threads", 2]
         flags += ["--data", disk.data] if disk else []
-        return flags + {"datanode": ["--host", name], "worker": ["--slots", 4]}.get(role, [])
+        return flags + {"datanode": ["--host", name], "worker": self._worker_flags(name)}.get(role, [])
+
+    def _worker_flags(self, name):
+        if "accounts" not in self.features or name in self._root_workers:
+            return ["--slots", SLOTS, "--memory", f"{MEMORY_GIB['large']}GiB"]
+        first = FIRST_ACCOUNT + 10 * self.hosts.index(name)
+        return ["--slots", SLOTS, "--memory", f"{MEMORY_GIB['small']}GiB", "--task-accounts", f"{first}-{first + 9}"]
 
     def _prefix(self, host):
         clock = ["env", f"LD_PRELOAD={self._scratch}/clock.so", f"CLOCK_SHIFT_FILE={self._clock_file(host)}"]

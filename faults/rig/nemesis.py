@@ -4,6 +4,7 @@ The assumption is kept here. An episode damages at most one namenode's and one d
 not begin until that damage has been repaired.
 """
 
+import contextlib
 import random
 import threading
 import time
@@ -12,9 +13,11 @@ from concurrent.futures import ThreadPoolExecutor
 from load.aftermath import REPAIR_S, await_repair
 from record import now
 from rig.faults import CATALOGUE, LONG_PAUSE_S, long_pause
+from rig.interludes import INTERLUDES
 
 PROGRESS_WAIT_S = 120
 WHOLE_WAIT_S = 5
+BETWEEN_INTERLUDES_S = 60
 
 
 class Taken(Exception):
@@ -77,6 +80,13 @@ class Scene:
             self._stage.damaged_roles.add(node.role)
             return node
 
+    def perform(self, fault):
+        """One of several faults that come one after another."""
+        self.victims.append(fault.kind)
+        with contextlib.suppress(Taken):
+            fault.do(self, fault.role)
+        self.release()
+
     def hold(self, least_s=1, most_s=5):
         time.sleep(self.draw.uniform(least_s, most_s))
 
@@ -91,23 +101,32 @@ class Scene:
 
 
 class Nemesis:
-    def __init__(self, cluster, load, recorder, seed, only, long_pauses):
+    def __init__(self, cluster, load, recorder, seed, only, is_long):
+        """Only a run that `is_long` has long pauses, and interludes that `only` does not name."""
         self._cluster, self._load, self._recorder = cluster, load, recorder
         self._draw = random.Random(seed)
         wanted = [
             f
             for f in CATALOGUE
-            if (not only or any(word in f.kind for word in only)) and (long_pauses or f.do is not long_pause)
+            if (not only or any(word in f.kind for word in only)) and (is_long or f.do is not long_pause)
         ]
         self._faults = [fault for fault in wanted if fault.is_possible(cluster.features)]
         possible = {fault.name for fault in self._faults}
         missing = {f.kind if f.name in possible else f.name for f in wanted if f not in self._faults}
+        interludes = [it for it in INTERLUDES if (any(word in it.kind for word in only) if only else is_long)]
+        self._interludes = [it for it in interludes if it.is_possible(cluster.features)]
+        self._interlude_draw, self._next_interlude = random.Random(f"interludes {seed}"), now() + BETWEEN_INTERLUDES_S
+        self._interlude_draw.shuffle(self._interludes)
+        missing |= {it.name for it in interludes if it not in self._interludes}
+        missing |= set() if "accounts" in cluster.features else {"tasks under accounts"}
         recorder.add("not_run", kinds=sorted(missing))
         self._decks = {"alone": [], "together": []}
         self.count = 0
 
     def run_episode(self):
         """Returns whether the cluster recovered, so that there can be another."""
+        if self._interludes and (now() > self._next_interlude or not self._faults):
+            return self._run_interlude()
         whole, status = self._await_whole(WHOLE_WAIT_S)
         stage, alone = Stage(status), self._draw.random() < 0.55
         first = self._deal("alone" if alone else "together")
@@ -129,6 +148,17 @@ class Nemesis:
         if not whole:
             self._recorder.add("stuck", what=f"the cluster was not whole {REPAIR_S} s after healing: {status}")
         return whole
+
+    def _run_interlude(self):
+        self._interludes.append(interlude := self._interludes.pop(0))
+        if not self.await_whole():
+            return False
+        stage = Stage(self._cluster.status())
+        self._play(interlude, 0, stage, self._interlude_draw.random())
+        self._recorder.add("interlude", kind=interlude.kind)
+        recovered = self._await_progress() and self._await_recovery(stage.damaged_roles)
+        self._next_interlude = now() + BETWEEN_INTERLUDES_S
+        return recovered
 
     def _deal(self, name):
         """Deals from a shuffled deck, so that every kind comes up before any comes up again."""
