@@ -185,6 +185,10 @@ impl Peer {
         self.channels[0].addr() == info.addr && self.machine == info.host && self.rack == info.rack
     }
 
+    pub fn is_dialed(&self, lane: Lane) -> bool {
+        self.channels[lane as usize].is_dialed()
+    }
+
     pub fn calls_in_flight(&self) -> usize {
         self.calls_in_flight.load(Ordering::Relaxed)
     }

@@ -190,7 +190,10 @@ impl Fetch {
             let span = &mut self.spans[index];
             let cost = |peer: &Arc<Peer>| {
                 let bytes = asked.get(&peer.name).map(|&(_, bytes)| bytes);
-                let load = bytes.map_or(1, |bytes| bytes / REQUEST_WORTH_BYTES * 2) + peer.calls_in_flight();
+                // A handshake costs both ends more than a short read does.
+                let first_request = || if peer.is_dialed(Lane::Read) { 1 } else { 3 };
+                let load =
+                    bytes.map_or_else(first_request, |bytes| bytes / REQUEST_WORTH_BYTES * 2) + peer.calls_in_flight();
                 (peer.is_suspect(), !peer.is_near, load)
             };
             let best =

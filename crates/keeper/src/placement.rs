@@ -4,6 +4,9 @@
 //! the datanodes that are far enough, two are drawn at random, and one of those is chosen in proportion to its free
 //! space over its load. Always taking the better one would send every writer to the same place, since the figures
 //! are a heartbeat old. The cost does not depend on the size of the cluster, unless nearly all of it is unsuitable.
+//!
+//! This is *copyset* placement: the other copies stay in the first one's group of a few dozen hosts. So a worker writes
+//! to few datanodes, and two or three that fail together seldom share a block. Racks and free space come before groups.
 
 use pactfs_types::config::COPIES_MIN;
 use pactfs_types::coordinator::Refusal;
@@ -17,6 +20,12 @@ use crate::registry::{Datanode, Registry, Site, Takers};
 const STRIDES: [usize; 8] = [100_003, 230_003, 350_003, 470_021, 590_021, 710_009, 830_003, 950_009];
 /// The load at which a datanode is half as likely to be chosen as an idle one.
 const LOAD_HALVING: f64 = 16.0;
+/// A new block stays within a group of this many to twice this many hosts, on average.
+const GROUP_HOSTS_MIN: usize = 24;
+/// A repair may use a wider one, since its speed is in proportion to the datanodes that fetch.
+pub const REPAIR_GROUP_HOSTS_MIN: usize = 4 * GROUP_HOSTS_MIN;
+/// By how much of its disk a datanode may be fuller than the mean, and still be preferred for its group.
+const UNEVENNESS_MAX: f64 = 0.05;
 
 pub type Sites = SmallVec<[Site; 8]>;
 
@@ -93,6 +102,7 @@ pub fn place(registry: &Registry, wish: &Wish, rng: &mut impl Rng) -> Result<Vec
     }
     let count = takers.count().min(usize::from(wish.copies) + wish.spares);
     let (mut chosen, mut sites) = (Vec::with_capacity(count), Sites::new());
+    let mut group = None;
     while chosen.len() < count {
         // A spare may have to stand in for any copy, so spares keep apart from each other and not from the copies.
         if chosen.len() == usize::from(wish.copies) {
@@ -103,9 +113,10 @@ pub fn place(registry: &Registry, wish: &Wish, rng: &mut impl Rng) -> Result<Vec
         let attainable = Distance::attainable_from(registry, &sites);
         let distances = Distance::FARTHEST_FIRST;
         let far = |least, datanode: &Datanode| Distance::from(&sites, datanode.site) >= least;
-        let near = wish.near.filter(|_| chosen.is_empty());
+        let near = wish.near.filter(|_| chosen.is_empty()).map(Site::id_of);
         let next = near
-            .and_then(|host| draw(takers.on_host(Site::id_of(host)), welcome, rng))
+            .and_then(|host| draw(takers.on_hosts(host..=host), welcome, rng))
+            .or_else(|| draw(group?, |it| welcome(it) && far(attainable, it) && has_its_share_free(registry, it), rng))
             .or_else(|| draw(takers, |datanode| welcome(datanode) && far(attainable, datanode), rng))
             // The commit will insist on this distance between two copies, whatever the writer would like.
             .or_else(|| {
@@ -116,8 +127,14 @@ pub fn place(registry: &Registry, wish: &Wish, rng: &mut impl Rng) -> Result<Vec
             .expect("there are more takers than were chosen");
         chosen.push(next.name);
         sites.push(next.site);
+        group.get_or_insert_with(|| registry.takers_around(next.site.host, GROUP_HOSTS_MIN));
     }
     Ok(chosen)
+}
+
+/// A group may have busier writers than the others, or fewer hosts in some rack.
+pub fn has_its_share_free(registry: &Registry, datanode: &Datanode) -> bool {
+    datanode.gauges.fullness() <= registry.mean_fullness() + UNEVENNESS_MAX
 }
 
 /// One of the `takers` that are `suitable`.
@@ -197,6 +214,38 @@ mod tests {
         }
         let shares = shares(&placements, 3);
         assert!(shares.len() == 100 && shares.values().all(|share| (55..130).contains(share)), "{shares:?}");
+    }
+
+    fn cluster(datanodes: usize, racks: usize) -> Registry {
+        Registry::of(&(0..datanodes).map(|n| format!("dn{n}@r{}/node{n} ", n % racks)).collect::<String>())
+    }
+
+    #[test]
+    fn a_worker_writes_to_its_group_and_anybody_else_to_all_groups() {
+        let registry = cluster(500, 16);
+        let anywhere = placements(&registry, &THREE);
+        assert_eq!(shares(&anywhere, 3).len(), 500);
+        let pairs = anywhere.iter().map(|it| (it[0].min(it[1]), it[0].max(it[1])));
+        let host = |name| registry.get(name).unwrap().site.host;
+        assert!(pairs.into_iter().all(|(one, other)| host(one) >> 60 == host(other) >> 60));
+
+        for writer in (0..500).step_by(25) {
+            let placements = placements(&registry, &Wish { near: Some(&format!("node{writer}")), ..THREE });
+            assert!(placements.iter().all(|placement| spread(&registry, &placement[..3]) == (3, 3)));
+            let peers = shares(&placements, 5).len();
+            assert!((16..48).contains(&peers), "node{writer} writes to {peers} datanodes");
+        }
+    }
+
+    #[test]
+    fn a_group_that_fills_up_sends_copies_to_the_others() {
+        let mut registry = cluster(200, 3);
+        let wish = Wish { near: Some("node0"), ..THREE };
+        let group = shares(&placements(&registry, &wish), 3);
+        group.keys().for_each(|name| registry.edit(name, |it| it.gauges.used_bytes = it.gauges.free_bytes / 4));
+        registry.tick(&Default::default());
+        let others = placements(&registry, &wish).into_iter().flat_map(|placement| [placement[1], placement[2]]);
+        assert!(others.filter(|name| group.contains_key(&**name)).count() < 1200);
     }
 
     #[test]

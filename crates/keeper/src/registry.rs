@@ -6,8 +6,9 @@
 //!
 //! Silence is counted in ticks, not read off the clock, so a coordinator that was itself paused accuses nobody.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use pactfs_namespace::{Draft, Key, Table, View};
@@ -154,6 +155,10 @@ pub struct Registry {
     takers: Vec<usize>,
     taker_racks: usize,
     taker_hosts: usize,
+    /// Of all datanodes, so that failures change no group.
+    hosts: usize,
+    /// Of the takers, as of the last tick.
+    mean_fullness: f64,
     mark: Mark,
 }
 
@@ -168,6 +173,8 @@ impl Registry {
             takers: vec![],
             taker_racks: 0,
             taker_hosts: 0,
+            hosts: 0,
+            mean_fullness: 0.0,
             mark: 0,
         };
         registry.reindex();
@@ -201,6 +208,7 @@ impl Registry {
         };
         self.taker_racks = distinct(|site| site.rack);
         self.taker_hosts = distinct(|site| site.host);
+        self.hosts = datanodes.iter().map(|datanode| datanode.site.host).collect::<BTreeSet<_>>().len();
     }
 
     fn update(&mut self, name: NodeName, change: impl FnOnce(&mut Datanode)) {
@@ -249,6 +257,19 @@ impl Registry {
 
     pub fn takers(&self) -> Takers<'_> {
         Takers { datanodes: &self.datanodes, indexes: &self.takers }
+    }
+
+    /// The takers in the same group as `host`, if groups have on average from `hosts_min` to twice as many hosts.
+    ///
+    /// A group is the hosts whose hashes begin alike. So groups need no record, a new host moves no other, and a cluster
+    /// that doubles only splits each of them in two.
+    pub fn takers_around(&self, host: u64, hosts_min: usize) -> Takers<'_> {
+        let ignored = u64::MAX >> (self.hosts / hosts_min).max(1).ilog2();
+        self.takers().on_hosts(host & !ignored..=host | ignored)
+    }
+
+    pub fn mean_fullness(&self) -> f64 {
+        self.mean_fullness
     }
 
     /// How many racks, and how many hosts, have a datanode that takes copies.
@@ -321,6 +342,8 @@ impl Registry {
             }
         }
         silent.into_iter().for_each(|name| self.mark_down(name, "it is silent"));
+        let fullness: f64 = self.takers.iter().map(|&index| self.datanodes[index].gauges.fullness()).sum();
+        self.mean_fullness = fullness / self.takers.len().max(1) as f64;
     }
 
     pub fn describe(&self) -> Vec<DatanodeInfo> {
@@ -358,9 +381,9 @@ impl<'a> Takers<'a> {
         &self.datanodes[self.indexes[nth]]
     }
 
-    pub fn on_host(self, host: u64) -> Self {
-        let start = self.indexes.partition_point(|&index| self.datanodes[index].site.host < host);
-        let end = self.indexes.partition_point(|&index| self.datanodes[index].site.host <= host);
+    pub fn on_hosts(self, hosts: RangeInclusive<u64>) -> Self {
+        let start = self.indexes.partition_point(|&index| self.datanodes[index].site.host < *hosts.start());
+        let end = self.indexes.partition_point(|&index| self.datanodes[index].site.host <= *hosts.end());
         Self { indexes: &self.indexes[start..end], ..self }
     }
 }

@@ -15,7 +15,7 @@ use pactfs_types::{BlockId, NodeName, Position};
 use smallvec::SmallVec;
 
 use crate::fetches::addresses;
-use crate::placement::{Distance, Sites, draw};
+use crate::placement::{Distance, REPAIR_GROUP_HOSTS_MIN, Sites, draw, has_its_share_free};
 use crate::registry::Datanode;
 use crate::shared::Shared;
 
@@ -184,8 +184,12 @@ impl Shared {
             else {
                 break;
             };
+            // The sources are all in one group, and would be swamped if the whole cluster fetched from them.
+            let group = sites.first().map(|site| registry.takers_around(site.host, REPAIR_GROUP_HOSTS_MIN));
+            let suits_well = |it: &Datanode| suits(it, least) && has_its_share_free(&registry, it);
+            let takers = group.filter(|&group| draw(group, suits_well, rng).is_some()).unwrap_or(registry.takers());
             let has_room = |it: &Datanode| suits(it, least) && fetches.has_room(it, now, &self.config);
-            let Some(target) = draw(registry.takers(), has_room, rng) else { return TopUp::Busy };
+            let Some(target) = draw(takers, has_room, rng) else { return TopUp::Busy };
             let sources = vec![self.source(target.name, id, block.bytes, addresses(&registry, intact, rng))];
             let ranges = vec![SourceRange { source: 0, offset: 0, bytes: block.bytes, zeros_after: 0 }];
             let fetch = Fetch { block: id, checksum: Some(block.checksum), sources, ranges };

@@ -89,6 +89,11 @@ impl<P: Protocol> Channel<P> {
         &self.dialer.addr
     }
 
+    /// Whether a call would find a connection that is open, or being dialed.
+    pub fn is_dialed(&self) -> bool {
+        self.dialer.current.lock().is_some()
+    }
+
     pub async fn call(&self, request: &P::Request, timeout: Duration) -> Result<P::Response, CallError> {
         self.call_with_body(request, Bytes::new(), timeout).await.map(|(response, _)| response)
     }
