@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import itertools
 import json
 import shutil
 import socket
@@ -165,6 +166,40 @@ def test_a_viewer_sees_no_secrets_of_others_and_runs_none_of_their_markup(cluste
         page.shows("#attempt", "only admin or an administrator")
         code, overview = get(bob["link"].split("#")[0] + "api/overview", bob["pass"])
         assert code == 200 and "secret" not in overview and txn.id not in overview
+
+
+def test_it_explains_a_night_in_which_a_task_keeps_losing_and_remembers_it_after_a_takeover(own_cluster, page, tmp_path):
+    client = pactfs.connect(own_cluster.file, timeout=PATIENCE_S)
+    client.put("/night/in", b"a\n")
+    client.mkdir("/uploads")
+    go = tmp_path / "go"
+    command = f"pactfs ls /uploads; until [ -e {go} ]; do sleep 0.1; done"
+    client.jobs.submit(job("globbing", "/night", command, duplicates=False))
+    page.open(own_cluster.json("dashboard")["link"])
+    uploads = itertools.count()
+
+    def upload_until_it_is_noticed():
+        client.put(f"/uploads/{next(uploads)}", b"")
+        return "keeps losing conflicts" in page.text("#health")
+
+    eventually(upload_until_it_is_noticed)
+    page.shows("#advice", "on /uploads: it listed that folder, and then admin changed")
+    bob = own_cluster.json("dashboard", file=own_cluster.add_user("bob"))
+    for api in ["overview", "night"]:
+        code, answer = get(f"{bob['link'].split('#')[0]}api/{api}", bob["pass"])
+        assert code == 200 and "globbing" in answer and "/uploads" not in answer
+    eventually(lambda: page.has_painted("#slots", "blue") and page.has_painted("#job-timeline", "blue"))
+
+    go.touch()
+    page.shows("#health", "healthy")
+    status = own_cluster.json("status")
+    own_cluster.kill(status["scheduler"])
+    eventually(lambda: own_cluster.json("status")["scheduler"] not in [None, status["scheduler"]])
+    page.open(own_cluster.json("dashboard")["link"])
+    page.shows("#job-timeline", "1published")
+    page.shows("#users", "admin 1")
+    assert page.text("#waste").startswith("conflicts") and page.has_painted("#slots", "blue")
+    client.close()
 
 
 def test_a_tunnel_lends_nobody_its_rights_and_outlives_a_scheduler(own_cluster, page):

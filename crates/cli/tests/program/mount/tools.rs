@@ -4,6 +4,8 @@ use pactfs_cluster::Settings;
 
 use super::{check_against_local_disk, cluster_with};
 
+const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
 #[test]
 fn tar_rsync_and_git() {
     let script = r#"
@@ -33,21 +35,41 @@ fn fio_verifies_random_writes_and_mappings() {
     check_against_local_disk(&["fio"], script);
 }
 
+/// It runs the very commands that the examples' page gives.
 #[test]
-fn the_example_aligns_pairs_into_an_indexed_bam_in_which_variants_can_be_called() {
+fn the_example_pipeline_survives_a_bad_sample_and_is_resumed() {
     let Some(cluster) = cluster_with(Settings::default(), &["bwa", "samtools", "bcftools"]) else { return };
-    let examples = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
-    cluster.sh(&format!("{examples}/make-data; pactfs job run {examples}/align/job.toml"));
+    let page = std::fs::read_to_string(format!("{REPOSITORY}/examples/README.md")).unwrap();
+    let mut scripts = page.split("```bash").skip(1).map(|rest| rest.split("```").next().unwrap());
+    let mut run_next = || cluster.try_sh(&format!("cd {REPOSITORY}{}", scripts.next().unwrap()));
+
+    let spoilt = run_next();
+    assert!(spoilt.stderr.contains("sample3_R2.fastq.gz: unexpected end of file"), "{}", spoilt.stderr);
+    assert_eq!(cluster.sh("! pactfs job wait call; pactfs ls /results/run1"), "index\n");
+    assert_eq!(cluster.json("job status align")["tasks_done"], 3);
+
+    let calls = String::from_utf8(run_next().succeeded()).unwrap();
+    let planted = "4000 1/1 0/0 0/0 0/0\n8000 0/0 1/1 0/0 0/0\n12000 0/0 0/0 1/1 0/0\n16000 0/0 0/0 0/0 1/1\n";
+    assert!(calls.ends_with(planted), "{calls}");
+    let attempts = cluster.json("job logs align");
+    assert_eq!(attempts.as_array().unwrap().iter().filter(|attempt| attempt["outcome"] == "committed").count(), 4);
+}
+
+#[test]
+fn mounted_tasks_align_pairs_into_an_indexed_bam_in_which_variants_can_be_called() {
+    let Some(cluster) = cluster_with(Settings::default(), &["bwa", "samtools", "bcftools"]) else { return };
+    let spec = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/program/mount/align.toml");
+    cluster.sh(&format!("{REPOSITORY}/examples/variants/make-data; pactfs job run {spec}"));
     assert_eq!(cluster.sh("pactfs ls /results/aligned"), "flagstat.txt\nsample.bam\nsample.bam.bai\n");
 
     // The reference is changed in one line, so that the reads differ from it there.
     let call = r#"cd $TOP/results/aligned; samtools view -c -f 2 sample.bam chr1
-        sed '500y/ACGT/CGTA/' ../../examples/reference.fasta > changed.fasta
-        bcftools mpileup -B -r chr1:39000-41000 -f changed.fasta sample.bam | bcftools call -mv -Oz -o calls.vcf.gz
+        sed '125y/ACGT/CGTA/' ../../examples/run1/genome.fasta > changed.fasta
+        bcftools mpileup -B -r chr1:9000-11000 -f changed.fasta sample.bam | bcftools call -mv -Oz -o calls.vcf.gz
         bcftools index calls.vcf.gz; bcftools view -H calls.vcf.gz chr1"#;
     std::fs::write(cluster.scratch().join("call"), call).unwrap();
     let expected = cluster.sh("pactfs get -r / local; TOP=$PWD/local bash -eo pipefail call");
-    assert!(expected.starts_with("8000\nchr1\t"), "{expected}");
+    assert!(expected.starts_with("16000\nchr1\t"), "{expected}");
     assert_eq!(cluster.sh("pactfs run --mount -- sh -c 'TOP=$PACTFS_MOUNT bash -eo pipefail call'"), expected);
 }
 
