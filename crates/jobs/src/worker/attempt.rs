@@ -55,7 +55,6 @@ pub(super) struct Attempt {
     timeout: Timeout,
     /// From before it gives up its slot, if it has `outputs`.
     upload_permit: Mutex<Option<OwnedSemaphorePermit>>,
-    pausable: Arc<super::pausing::Pausable>,
 }
 
 /// What an attempt's commands run in.
@@ -109,7 +108,6 @@ impl Attempt {
             usage: Mutex::default(),
             timeout: Timeout::default(),
             upload_permit: Mutex::default(),
-            pausable: Arc::default(),
         }
     }
 
@@ -210,17 +208,10 @@ impl Attempt {
         *self.started.lock() = Some(Instant::now());
         self.report(Progress::Running { asleep: false, moved_bytes: 0 });
         let setting = Setting { txn: &txn, sharing: &sharing, folder: &folder, data: data.as_ref(), number };
-        if slot.is_some() {
-            let mut pausables = self.shop.pausables.lock();
-            pausables.retain(|it| it.strong_count() > 0);
-            pausables.push(Arc::downgrade(&self.pausable));
-        }
-        let needs_room = self.assignment.attempt.spare && !self.assignment.attempt.duplicate;
         // When a transaction ends under a command, the command fails too, and is not to blame.
         let ran = tokio::select! {
             biased;
             Err(error) = txn.ended() => Err(error.into()),
-            never = super::pausing::make_room(&self.shop), if needs_room => match never {},
             ran = data::watch(setting.data, self.run_commands(&setting, feed)) => ran,
             timeout = self.time_out(&setting) => Err(timeout),
         };
@@ -292,15 +283,8 @@ impl Attempt {
 
     async fn time_out(&self, setting: &Setting<'_>) -> Setback {
         let Some(timeout) = self.job.job.spec.timeout else { return std::future::pending().await };
-        let unanswered_since = || {
-            setting
-                .sharing
-                .unanswered_since()
-                .into_iter()
-                .chain(setting.data_unanswered_since())
-                .chain(*self.pausable.paused_since.lock())
-                .min()
-        };
+        let unanswered_since =
+            || setting.sharing.unanswered_since().into_iter().chain(setting.data_unanswered_since()).min();
         self.timeout.run_out(&self.shop.host, timeout, unanswered_since).await;
         Setback::Failed(format!("timed out after {timeout:?}"))
     }
@@ -362,8 +346,7 @@ impl Attempt {
             let moved_bytes = roughly(self.usage.lock().moved_bytes);
             self.report(Progress::Running { asleep, moved_bytes });
         };
-        let command =
-            async { Ok(self.shop.wardens.run(self.launch(setting, program), streams, &self.pausable, seen).await?) };
+        let command = async { Ok(self.shop.wardens.run(self.launch(setting, program), streams, seen).await?) };
         // A feed that fails looks to the command like the end of its input, so the exit alone proves nothing.
         let ((exit, usage), fed, printed, ()) =
             tokio::try_join!(command, feed.feeding, take_stdout(stdout), self.stderr.follow(stderr))?;

@@ -26,7 +26,6 @@ mod kept_lines;
 mod launch;
 mod meter;
 mod outputs;
-mod pausing;
 mod premises;
 mod process;
 mod procfs;
@@ -149,8 +148,6 @@ struct Shop {
     slots: Semaphore,
     /// For attempts that store their `outputs`. Tasks that outrun the network would otherwise fill the scratch disk.
     uploads: Arc<Semaphore>,
-    /// The oldest first.
-    pausables: parking_lot::Mutex<Vec<std::sync::Weak<pausing::Pausable>>>,
     sort_bytes: usize,
     commands: Commands,
     premises: Premises,
@@ -196,7 +193,6 @@ impl Worker {
         let (link, runs) = (|| SchedulerLink::new(&host, &network, &config.roster), config.folder.join("runs"));
         let shop = Arc::new(Shop {
             host: host.clone(),
-            pausables: Default::default(),
             slots: Semaphore::new(config.slots as usize),
             uploads: Arc::new(Semaphore::new(config.slots as usize)),
             sort_bytes: config.sort_bytes,

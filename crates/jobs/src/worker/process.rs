@@ -37,7 +37,6 @@ pub(super) struct Wardens {
 
 /// Dropping one closes its socket, upon which it kills what it runs and exits.
 struct Warden {
-    pid: Pid,
     socket: BufReader<UnixStream>,
     /// Ends after the process, and after any strays that it left.
     watching: JoinHandle<()>,
@@ -55,7 +54,6 @@ impl Wardens {
         &self,
         launch: Launch,
         streams: [OwnedFd; 3],
-        pausable: &super::pausing::Pausable,
         seen: impl Fn(Sighting),
     ) -> io::Result<(Exit, Usage)> {
         if let Some(Account { id, .. }) = launch.account {
@@ -63,13 +61,10 @@ impl Wardens {
         }
         let mut warden = self.take()?;
         warden.launch(launch, streams).await?;
-        *pausable.warden.lock() = Some(warden.pid);
         loop {
             match warden.news().await? {
-                News::Running(_) if pausable.paused_since.lock().is_some() => {}
                 News::Running(sighting) => seen(sighting),
                 News::Ended(exit, usage) => {
-                    *pausable.warden.lock() = None;
                     self.unused.lock().push((warden, Instant::now()));
                     return Ok((exit, usage));
                 }
@@ -114,7 +109,7 @@ impl Warden {
                 _ = tokio::task::spawn_blocking(move || kill_strays(&living)).await;
             }
         });
-        Ok(Self { pid, socket, watching })
+        Ok(Self { socket, watching })
     }
 
     async fn launch(&mut self, launch: Launch, streams: [OwnedFd; 3]) -> io::Result<()> {
