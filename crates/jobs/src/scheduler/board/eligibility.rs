@@ -44,21 +44,23 @@ impl Board {
         let mut eligibility =
             Eligibility { needs, board: self, job, task, aversion_max: Aversion::TaskFailedThere, confined_to: None };
         let Some(task) = task else { return eligibility };
+        // A task that freezes its workers gets a stand-in long before they are given up.
+        let mut risked = task.setbacks.lost_workers();
+        risked.extend(task.doubted.iter().map(|attempt| self.live[attempt].worker));
+        risked.sort_unstable();
+        risked.dedup();
+        let confined_to = Some(risked).filter(|risked| risked.len() >= WORKERS_RISKED_MAX);
         if !task.setbacks.is_empty() {
-            for worker in self.fleet.trusted().filter(|worker| worker.could_run(needs)) {
+            let is_permitted = |name| confined_to.as_ref().is_none_or(|workers| workers.contains(&name));
+            let able = self.fleet.trusted().filter(|worker| worker.could_run(needs) && is_permitted(worker.name()));
+            for worker in able {
                 eligibility.aversion_max = eligibility.aversion_max.min(eligibility.aversion(worker.name()));
                 if eligibility.aversion_max == Aversion::None {
                     break;
                 }
             }
         }
-        // A task that freezes its workers gets a stand-in long before they are given up.
-        let mut risked = task.setbacks.lost_workers();
-        risked.extend(task.doubted.iter().map(|attempt| self.live[attempt].worker));
-        risked.sort_unstable();
-        risked.dedup();
-        eligibility.confined_to = Some(risked).filter(|risked| risked.len() >= WORKERS_RISKED_MAX);
-        eligibility
+        Eligibility { confined_to, ..eligibility }
     }
 
     /// What the spec asks, or more memory if the task has run out, up to the most that a worker has.

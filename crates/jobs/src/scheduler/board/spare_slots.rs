@@ -17,6 +17,8 @@ use crate::scheduler::progress::Next;
 /// Among short tasks a slot comes free sooner than this, and none is added.
 const WAIT_MIN: Duration = Duration::from_millis(500);
 const PER_USER_MAX: u32 = 4;
+/// A wider task would slow its neighbours too much, and makes a reservation instead.
+const CORES_MAX: u32 = 2;
 /// A worker runs one spare attempt at a time, unless that one turns out to be long too.
 const LONG: Duration = Duration::from_secs(2);
 
@@ -25,14 +27,15 @@ impl Board {
         let now = self.now.instant;
         let mut claimants = Vec::new();
         for claim in self.shares.claims() {
-            let (user, job) = (self.shares.user(claim.user), &self.jobs[&claim.job]);
+            let user = self.shares.user(claim.user);
             let has_nothing = user.in_slots == 0 && now - user.last_in_slot >= WAIT_MIN;
-            // The only room may be on workers where a task has failed, and it is not to go back there.
-            let is_stranded = |next: &Next| self.vacancies.count() > 0 && job.failed_at_least(*next, WAIT_MIN * 2, now);
-            if user.in_spare_slots < PER_USER_MAX {
-                claimants.extend(
-                    job.next_tasks(now).find(|next| has_nothing || is_stranded(next)).map(|it| (claim.job, it)),
-                );
+            if user.in_spare_slots < PER_USER_MAX && (has_nothing || self.vacancies.count() > 0) {
+                let job = &self.jobs[&claim.job];
+                let is_small = |next: Next| job.job.spec.needs(next.stage()).cores <= CORES_MAX;
+                // The only room may be on workers where a task has failed, and it is not to go back there.
+                let is_stranded = |next| self.vacancies.count() > 0 && job.failed_at_least(next, WAIT_MIN * 2, now);
+                let next = job.next_tasks(now).find(|&next| (has_nothing && is_small(next)) || is_stranded(next));
+                claimants.extend(next.map(|next| (claim.job, next)));
             }
         }
         if claimants.is_empty() {

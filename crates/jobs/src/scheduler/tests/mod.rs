@@ -3,6 +3,7 @@
 mod crews;
 mod lost_runs;
 mod packing;
+mod random;
 mod retries;
 mod sealing;
 mod silence;

@@ -53,6 +53,7 @@ fn a_wide_task_is_not_starved_by_narrow_ones() {
             count_by_job::<2>(&running)[1] == 1
         });
         assert!(waited.is_some_and(|endings| endings < 20), "{waited:?} for {wide}");
+        assert!(running.iter().all(|attempt| attempt.job == JOB || !attempt.spare));
     }
 }
 

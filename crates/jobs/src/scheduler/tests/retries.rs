@@ -130,6 +130,21 @@ fn a_task_that_kills_workers_which_are_restarted_keeps_to_those() {
 }
 
 #[test]
+fn a_confined_task_runs_on_a_worker_that_is_back_even_if_it_has_met_trouble_there() {
+    let mut script = Script::new(&[1; 5]);
+    script.submit(0, "ann", 1);
+    let mut last = None;
+    for _ in 0..3 {
+        let attempt = script.pass(1500, true)[0];
+        script.kill(*last.insert(script.holders[&attempt.id]));
+    }
+    script.enrol(&last.unwrap(), 1, vec![]);
+    let attempt = script.pass(1500, true)[0];
+    script.end(attempt, trouble());
+    assert_eq!(script.pass(1500, true).len(), 1);
+}
+
+#[test]
 fn a_task_that_freezes_its_workers_gets_three_of_them() {
     let mut script = Script::new(&[1; 20]);
     script.submit(0, "bob", 1);
