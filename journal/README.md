@@ -42,6 +42,8 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [block-cache](block-cache.md) | Is it worth keeping the blocks to which small reads return? |
 | [jobs-exactly-once](jobs-exactly-once.md) | How does a job happen once, whoever dies? |
 | [scheduling](scheduling.md) | How are slots kept busy with short tasks, and stragglers found? |
+| [packing](packing.md) | How are wide, uneven and long tasks placed? A spare slot, or pausing? |
+| [blame](blame.md) | Is that the task's fault or the worker's, and when do retries end? |
 | [silent-workers](silent-workers.md) | Is that worker dead, or only late? |
 | [shuffle](shuffle.md) | Maps' output in the filesystem, or on the workers? |
 | [cut-links](cut-links.md) | How does the shuffle survive lost links between workers, and need few of them? |

@@ -1,5 +1,7 @@
 # Scheduling thousands of short tasks
 
+Fair shares, the scan and the rules for stragglers have since changed: see [packing.md](packing.md).
+
 ## The problem
 
 The night is 6,000 tasks on 32 slots, and each command uses 6 to 50 ms of CPU. Hadoop's heartbeat alone is a second. A slot that

@@ -99,6 +99,21 @@ fn a_worker_whose_disk_hangs_is_named_and_passed_over_until_it_recovers() {
 }
 
 #[test]
+fn a_worker_that_is_far_slower_than_its_peers_is_named() {
+    let rig = Rig::new(3, 5);
+    rig.put("/in", "x\n".repeat(60));
+    // Its tasks last until the others' have ended, and so many times as long as those, however busy the machine is.
+    let dawdle = "case $PWD in */worker2/*) until [ -e $LOCAL/go ]; do sleep 0.1; done;; esac";
+    let spec = rig.spec("job", "/in", &format!("format = 'each-line'\nduplicates = false\nmap.command = '{dawdle}'"));
+    let began = Instant::now();
+    rig.sh(&format!("pactfs job submit {spec}"));
+    eventually("the others' tasks had ended", || rig.status("job").tasks_done == 55);
+    std::thread::sleep(began.elapsed().max(Duration::from_millis(500)));
+    rig.sh("touch local/go; pactfs job wait job");
+    eventually("it was named", || rig.json("status")["workers"]["sick"] == serde_json::json!({"worker2": "slow"}));
+}
+
+#[test]
 fn a_scheduler_whose_look_at_the_lease_is_slow_is_not_deposed_while_the_filesystem_is_slow_for_all() {
     let rig = Rig::new(1, 1);
     rig.holder_of("scheduler");
