@@ -2,14 +2,14 @@
 
 ## The problem
 
-Four reproductions had one cause: each ending had one fixed culprit.
+Four bugs had one cause: each ending had one fixed culprit.
 
 | what happened | whom we blamed | the result |
 |---|---|---|
 | A map's output did not fit on the scratch disk. | the worker | The task was retried for ever, and every worker was rested, for all users. |
 | One worker of four lacked a program. | the task | That worker failed tasks at once, so it always had room, and took every retry. The job failed. |
 | A worker's scratch disk hung. | nobody | Its heartbeats went on, and a stage's only task waited there for ever. |
-| A task killed its worker. | the worker | The task went on to the next. In a scripted cluster it got all 20. |
+| A task killed its worker. | the worker | The task went on to the next, and so to all of them. |
 
 Twelve tasks that all conflicted also took 78 attempts, since every loser ran again at once.
 
@@ -71,4 +71,4 @@ deposed it and the new one does not. A takeover from a holder that is cut off fr
 | a frozen scratch disk | All four jobs are published, and `status` names the worker. |
 | twelve tasks that conflict | 33 attempts. |
 
-Nine of the first ten tests in `scheduler/tests/retries.rs` failed on the old code. The tenth checks that a broken worker still fails no job.
+Ten of the first eleven tests in `scheduler/tests/retries.rs` failed on the old code. The other checks that a broken worker still fails no job.

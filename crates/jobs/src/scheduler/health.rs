@@ -101,6 +101,10 @@ impl Health {
         }
     }
 
+    pub fn has_slow_streak(&self) -> bool {
+        self.slow_streak > SLOW_STREAK_NOTABLE
+    }
+
     pub fn diagnose(&mut self, census: &Census, now: Instant) {
         let is_outlier = |index: usize, sickness: Sickness| {
             let is_shared = census.showing[index] > 1 && census.showing[index] * 3 > census.workers;

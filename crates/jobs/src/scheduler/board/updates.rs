@@ -139,7 +139,10 @@ impl Board {
                 is_slow.into_iter().for_each(|is_slow| health.note_time(*duration, is_slow, now));
                 if health.sickness.is_none() {
                     job.note_pace(task, *duration, usage.moved_bytes);
-                    lateness.into_iter().for_each(|lateness| self.slowdown.note(lateness));
+                }
+                // One worker's many late attempts must not pass for everybody's.
+                if let Some(lateness) = lateness.filter(|_| !health.has_slow_streak()) {
+                    self.slowdown.note(lateness);
                 }
             }
             Verdict::Beaten(_) | Verdict::Stopped if is_slow == Some(true) && live.asleep_since.is_none() => {
