@@ -70,10 +70,10 @@ a second, from the fourth second to the fourteenth.
 
 | | commits, of a possible 30,000 | the longest queue |
 |---|---|---|
-| adjusting at each tick only | 30,000 | 3,174 |
+| only each worker's own bound, as before | 30,000 | 88,150 |
+| adjusting at each tick | 30,000 | 3,802 |
 | **and starting nothing at twice the wanted queue: kept** | 30,000 | 700 |
 
-We had expected the tick to be soon enough. But when 6,000 tasks end together, their successors are handed out before it comes. The model's workers also began to
-keep to their slots between those two runs, so the rows differ in that too.
+We had expected the tick to be soon enough. But when 6,000 tasks end together, their successors are handed out before it comes.
 
 Nothing is throttled below 512 waiting commits, so small clusters are unaffected. Attempts that ran for over 10 s are not counted, since they may be uploading.
