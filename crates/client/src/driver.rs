@@ -26,10 +26,10 @@ use crate::session::{Account, Session};
 use crate::side_reads::Untouched;
 use crate::{FileRange, backoff, read};
 
-/// Callers share a request only up to this many operations, which bounds both it and its answer.
+/// Callers that wait share a request only up to this many operations, which bounds both it and its answer.
 const SHARED_OPS_MAX: usize = 64;
-/// So many steps that were reported done, of two operations at most, and the one that waits for them, fit in a request.
-const UNSENT_STEPS_MAX: usize = SHARED_OPS_MAX / 2 - 1;
+/// So many steps that were reported done, of two operations at most, wait for a request to travel with.
+const UNSENT_STEPS_MAX: usize = 96;
 const REQUEST_BYTES_MAX: usize = 48 << 20;
 /// The other half is for receipts.
 const REQUEST_VALUES_MAX: usize = wire::USER_VALUES_MAX / 2;
@@ -54,7 +54,7 @@ struct State {
     queue: VecDeque<Waiting>,
     proven: Proven,
     untouched: Untouched,
-    /// The commit's step, until the queue before it has drained.
+    /// The commit's step, until nobody waits in the queue before it.
     last_step: Option<Step>,
     /// Here while no task is sending, and with that task otherwise.
     idle_log: Option<RequestLog>,
@@ -75,7 +75,7 @@ struct Waiting {
 
 enum Work {
     Run(Vec<Waiting>),
-    Commit(Step),
+    Commit(Vec<Step>),
 }
 
 impl Driver {
@@ -344,7 +344,7 @@ impl Driver {
                 }
             };
             match work {
-                Work::Commit(last) => break self.send_commit(&mut log, last).await,
+                Work::Commit(steps) => break self.send_commit(&mut log, steps).await,
                 Work::Run(callers) => {
                     if let Err(failure) = self.send_steps(&mut log, callers).await {
                         break Err(failure);
@@ -396,10 +396,9 @@ impl Driver {
         Err(failure)
     }
 
-    async fn send_commit(&self, log: &mut RequestLog, last: Step) -> Result<(), Failure> {
+    async fn send_commit(&self, log: &mut RequestLog, mut steps: Vec<Step>) -> Result<(), Failure> {
         let cluster = &self.account.cluster;
         self.blocks.flush_named().await.map_err(Failure::GaveUp)?;
-        let mut steps = if last.is_empty() { Vec::new() } else { vec![last] };
         let (deadline, mut tries) = (cluster.deadline(), 0);
         loop {
             let mut receipts = self.blocks.take_unsent_receipts();
@@ -446,12 +445,19 @@ impl State {
         if matches!(self.phase, Phase::Ended(_)) {
             return None;
         }
+        // If a step that was reported done fails after all, so does the commit that it travels with.
+        if self.queue.iter().all(|caller| caller.answer.is_none())
+            && let Some(last) = self.last_step.take()
+        {
+            let unsent = self.queue.drain(..).flat_map(|caller| caller.steps);
+            return Some(Work::Commit(unsent.chain((!last.is_empty()).then_some(last)).collect()));
+        }
         if self.queue.is_empty() {
-            return self.last_step.take().map(Work::Commit);
+            return None;
         }
         let mut ops = 0;
         let sharing = self.queue.iter().take_while(|caller| {
-            ops += caller.steps.iter().map(Vec::len).sum::<usize>();
+            ops += caller.answer.as_ref().map_or(0, |_| caller.steps.iter().map(Vec::len).sum());
             ops <= SHARED_OPS_MAX
         });
         let count = sharing.count().max(1);

@@ -5,6 +5,7 @@
 use std::iter;
 use std::ops::Range;
 
+use pactfs_types::config::BLOCK_BYTES_MIN;
 use pactfs_types::{BlockId, InodeId, Position};
 use serde::{Deserialize, Serialize};
 
@@ -90,8 +91,9 @@ impl<'a> View<'a> {
         if range.is_empty() {
             keys.end = keys.start.clone();
         }
-        // Most ranges lie within one extent, so no row is fetched beyond the one that reaches the range's end.
-        let (mut rows, mut reached) = (self.rows_expecting(1, keys), range.start);
+        // Most short ranges lie within one extent, and a map's split meets two or three. Each fetch costs a seek.
+        let expected = if range.end.saturating_sub(range.start) <= BLOCK_BYTES_MIN.into() { 1 } else { 3 };
+        let (mut rows, mut reached) = (self.rows_expecting(expected, keys), range.start);
         iter::from_fn(move || {
             let (_, row) = if reached < range.end { rows.next()? } else { return None };
             let stored = StoredExtent { row: decode(&row.value), written: row.written };
