@@ -27,7 +27,9 @@ const OWN_SESSION: SessionId = SessionId(0);
 const FIRST_SEQ: u64 = 1;
 const FILES_AT_ONCE: usize = 4;
 const RUNS_AT_ONCE: usize = 16;
-/// A file that is never left alone is compacted all the same, in one of this many rounds.
+/// Compaction yields to commits if they keep the sequencer at work for this share of the time.
+const BUSY_SHARE: f64 = 0.1;
+/// In one of this many rounds it yields to nobody, and compacts even a file that is never left alone.
 const IMPATIENT_ROUNDS: u32 = 12;
 
 /// The keeper's own transactions, each of which gathers one block.
@@ -70,8 +72,13 @@ impl Gatherings {
 impl Shared {
     pub async fn compact(self: Arc<Self>) {
         for round in (1..=IMPATIENT_ROUNDS).cycle() {
-            let before_the_gap = self.store.applied();
+            let (before_the_gap, sequenced) = (self.store.applied(), self.coordinator.sequencing_time());
             self.host.sleep(self.config.compaction_gap).await;
+            let is_busy =
+                self.coordinator.sequencing_time() - sequenced > self.config.compaction_gap.mul_f64(BUSY_SHARE);
+            if is_busy && round != IMPATIENT_ROUNDS {
+                continue;
+            }
             let quiet_since = if round == IMPATIENT_ROUNDS { Position::NEWEST } else { before_the_gap };
             let mut after = None;
             loop {

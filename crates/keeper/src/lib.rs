@@ -46,6 +46,7 @@ mod verdicts;
 mod watches;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use pactfs_host::{BoxFuture, Host, Task};
 use pactfs_namespace::{Draft, NewBlock};
@@ -80,6 +81,8 @@ pub trait Coordinator: Send + Sync + 'static {
     fn oldest_snapshot(&self) -> Position;
     /// The clock of this reign's tickets.
     fn now_ms(&self) -> u64;
+    /// For how long the sequencer has been at work in this reign.
+    fn sequencing_time(&self) -> Duration;
 }
 
 pub struct Setup {

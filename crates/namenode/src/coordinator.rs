@@ -337,6 +337,10 @@ impl pactfs_keeper::Coordinator for ForKeeper {
         self.coordinator.upgrade().map_or(Position(0), |this| this.sessions.oldest_snapshot(this.store.applied()))
     }
 
+    fn sequencing_time(&self) -> Duration {
+        Duration::from_micros(self.pipeline.figures().sequencing_us)
+    }
+
     fn now_ms(&self) -> u64 {
         reign_ms(&self.host, self.took_over)
     }

@@ -1,6 +1,7 @@
 //! A coordinator with no replicas, whose batches are decided at once unless a test holds them back.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures::channel::oneshot;
 use pactfs_host::BoxFuture;
@@ -98,6 +99,10 @@ impl Coordinator for Log {
 
     fn oldest_snapshot(&self) -> Position {
         self.store.applied()
+    }
+
+    fn sequencing_time(&self) -> Duration {
+        Duration::ZERO
     }
 
     fn now_ms(&self) -> u64 {
