@@ -18,6 +18,7 @@ enum Own {
     LastSession = 0,
     ServedTime = 1,
     EndedSession = 2,
+    Calendar = 3,
 }
 
 impl Own {
@@ -94,6 +95,10 @@ fn outcomes_key(txn: TxnId) -> Key {
 
 fn bit_of(txn: TxnId) -> u64 {
     1 << (txn.seq % TXNS_PER_ROW)
+}
+
+pub(crate) fn calendar_key() -> Key {
+    Own::Calendar.key()
 }
 
 pub(crate) fn served_time(view: View) -> ServedTime {

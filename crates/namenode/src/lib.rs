@@ -20,6 +20,7 @@ mod pruning;
 mod reserve;
 mod sessions;
 mod side_reads;
+mod snapshot_expiry;
 mod steps;
 mod turns;
 mod upkeep;

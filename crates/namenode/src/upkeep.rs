@@ -1,7 +1,6 @@
 //! What the coordinator does unasked. Each round is bounded, and goes through the sequencer like any commit.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
 use pactfs_host::Task;
@@ -14,7 +13,6 @@ use crate::ledger::{self, Forgetting, ServedTime};
 /// Into how many rounds a lease, and the keeping of an outcome, are divided.
 const LEASE_ROUNDS: u32 = 40;
 const RETENTION_ROUNDS: u32 = 360;
-const SNAPSHOTS_PAUSE: Duration = Duration::from_secs(60);
 
 impl Coordinator {
     pub(crate) fn start_upkeep(self: &Arc<Self>) -> Vec<Task> {
@@ -48,20 +46,6 @@ impl Coordinator {
                 self.clone().end_session(session.id)
             }))
             .await;
-        }
-    }
-
-    async fn expire_snapshots_forever(self: Arc<Self>) -> Result<(), Deposed> {
-        loop {
-            self.host.sleep(SNAPSHOTS_PAUSE).await;
-            let (store, now_ms) = (self.store.clone(), self.host.wall_clock().as_millis() as u64);
-            let rows = self.config.upkeep_rows;
-            let find =
-                move || View::newest(&store).named_pins().filter(|pin| pin.has_expired(now_ms)).take(rows).collect();
-            let expired: Vec<_> = self.host.blocking(find).await;
-            if !expired.is_empty() {
-                self.pipeline.submit(|draft| expired.into_iter().for_each(|pin| draft.expire_snapshot(pin))).await?;
-            }
         }
     }
 
