@@ -9,9 +9,7 @@ use std::time::Duration;
 use pactfs_types::NodeName;
 
 use crate::context::Context;
-
-/// A slow member holds writers up for far longer than a dead one before it is evicted.
-const STRIKES_FOR_SLOWNESS: u32 = 8;
+use crate::pace::Sickness;
 
 #[derive(Default)]
 pub struct Admission {
@@ -31,8 +29,13 @@ impl Admission {
         self.strike(name, 1, cx);
     }
 
-    pub fn found_slow(&mut self, name: NodeName, cx: &Context) {
-        self.strike(name, STRIKES_FOR_SLOWNESS, cx);
+    /// The longer it held writers up before it was found out, the longer it waits.
+    pub fn found_sick(&mut self, name: NodeName, sickness: Sickness, cx: &Context) {
+        let strikes = match sickness {
+            Sickness::Stalled => 5,
+            Sickness::Slow => 8,
+        };
+        self.strike(name, strikes, cx);
     }
 
     fn strike(&mut self, name: NodeName, strikes: u32, cx: &Context) {

@@ -110,6 +110,10 @@ impl Namenode {
         match disk.fitness {
             Fitness::Full => Some(format!("{name} has a full disk: free some space, and it rejoins by itself.")),
             Fitness::Slow => Some(format!("{name} has been much slower than the others: look at its disk.")),
+            _ if is_outside && disk.write_time > self.planner(None).stall_limit / 2 => Some(format!(
+                "{name} is not a member, because its disk takes {} ms over a write. It rejoins when that is mended.",
+                disk.write_time.as_millis()
+            )),
             _ if is_outside => Some(format!(
                 "{name} is not a member, and is {behind} batches behind. It rejoins by itself once it has caught up \
                  and stayed reachable; if it keeps leaving, look at its disk and network."

@@ -13,7 +13,7 @@ use pactfs_types::{NodeName, Position, Reign};
 use crate::context::Context;
 use crate::detector::Detector;
 use crate::log::weight;
-use crate::pace::Lag;
+use crate::pace::{Chase, Lag, Peak, Sickness, stall_limit};
 use crate::reads::Reads;
 use crate::yielding::Yielding;
 use crate::{Epoch, MEMBERS_MIN, Mark, Message, Process, Standing, View};
@@ -34,6 +34,8 @@ pub struct Coordinator {
     /// Appended, and when. They wait for room in flight, for a joiner, or for the next view.
     waiting: VecDeque<(Bytes, Duration)>,
     yielding: Yielding,
+    /// How long batches have lately taken to reach two members.
+    pace_time: (Chase, Peak),
     has_heard_no: bool,
     reads: Reads,
     votes_awaited: BTreeMap<NodeName, Duration>,
@@ -77,6 +79,7 @@ impl Coordinator {
             prepared: last,
             waiting,
             yielding: Yielding::default(),
+            pace_time: Default::default(),
             has_heard_no: false,
             reads,
             votes_awaited,
@@ -204,27 +207,43 @@ impl Coordinator {
         self.prepare_waiting(promise, cx);
     }
 
-    /// Returns the members that have become too slow.
-    pub fn tick(&mut self, passed: Duration, promise: Epoch, cx: &mut Context) -> Vec<NodeName> {
+    pub fn tick(&mut self, passed: Duration, promise: Epoch, cx: &mut Context) {
         self.reads.tick(&self.view, promise, cx);
         if promise != self.view.epoch || self.has_heard_no {
-            return Vec::new();
+            return;
         }
         self.resend(cx);
         for voter in self.voters.iter().filter(|voter| voter.voted < self.prepared.position) {
             *self.votes_awaited.entry(voter.process.name).or_default() += passed;
         }
+    }
+
+    /// The members that have just fallen too far behind their peers, whose disks take `write_time`.
+    pub fn sick_members(
+        &mut self,
+        write_time: Duration,
+        passed: Duration,
+        promise: Epoch,
+        detector: &Detector,
+        cx: &Context,
+    ) -> Vec<(NodeName, Sickness)> {
+        if promise != self.view.epoch || self.has_heard_no {
+            return Vec::new();
+        }
         let mut votes: Vec<_> = self.voters.iter().map(|voter| voter.voted).collect();
         votes.sort_unstable();
         let pace = votes[votes.len() - MEMBERS_MIN];
-        let slow = |Voter { process, voted, lag, .. }: &mut Voter| {
-            lag.is_too_slow(*voted, pace, passed, cx).then(|| {
-                let (name, limit) = (process.name, cx.settings.lag_limit);
-                tracing::warn!(%name, %voted, %pace, ?limit, "a name-replica has lagged behind the others for too long");
-                name
-            })
+        let (chase, pace_time) = &mut self.pace_time;
+        pace_time.note(chase.delay(pace, self.prepared.position, cx), cx);
+        let limit = stall_limit(write_time.max(pace_time.get(cx)), cx);
+        let judge = |Voter { process, voted, lag, .. }: &mut Voter| {
+            // One that has been paused is about to be evicted for its silence, and may come straight back.
+            let limit = if detector.is_falling_silent(process.name, cx) { Duration::MAX } else { limit };
+            let sickness = lag.judge(*voted, pace, limit, passed, cx)?;
+            tracing::warn!(name = %process.name, ?sickness, %voted, %pace, "a name-replica lags behind the others");
+            Some((process.name, sickness))
         };
-        self.voters.iter_mut().filter_map(slow).collect()
+        self.voters.iter_mut().filter_map(judge).collect()
     }
 
     /// A missing vote more often means a slow disk or link than a lost message, and sending everything again would slow

@@ -127,6 +127,11 @@ impl Detector {
         }
     }
 
+    pub fn is_falling_silent(&self, name: NodeName, cx: &Context) -> bool {
+        let is_quiet = |heard: &Heard| cx.since(heard.at) > cx.settings.silence / 2;
+        self.peers.get(&name).is_some_and(|peer| peer.heard.as_ref().is_none_or(is_quiet))
+    }
+
     pub fn last_decided_by(&self, name: NodeName) -> Option<Position> {
         self.peers.get(&name)?.decided
     }

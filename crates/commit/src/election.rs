@@ -8,8 +8,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use pactfs_types::NodeName;
+
 use crate::coordinator::{Breakage, Coordinator};
 use crate::message::{Answer, Fitness, Report, SealReply};
+use crate::pace::{Sickness, stall_limit};
 use crate::plan::Planner;
 use crate::proposer::{Installing, Phase, Probing, Sealing};
 use crate::view::newest_active;
@@ -128,7 +131,8 @@ impl Namenode {
 
     pub(crate) fn planner<'a>(&'a self, current: Option<&'a View>) -> Planner<'a> {
         let Self { admission, detector, cx, .. } = self;
-        Planner { current, log: self.member.stored(), admission, detector, cx }
+        let stall_limit = stall_limit(self.usual_write_time(), cx);
+        Planner { current, log: self.member.stored(), admission, detector, stall_limit, cx }
     }
 
     fn enter(&mut self, phase: Phase) {
@@ -145,10 +149,11 @@ impl Namenode {
         }
         let waited = self.cx.since(round.awaiting.1);
         match round.phase {
-            Phase::Probing(probing) if probing.has_heard_all(&self.detector) || waited > self.cx.settings.silence => {
+            Phase::Probing(probing) if waited >= self.patience_with(&probing) => {
                 return self.seal_if_promising(&probing);
             }
-            Phase::Sealing(sealing) if awaited.is_empty() && sealing.is_covered(self.declared_lost, &self.cx) => {
+            Phase::Sealing(mut sealing) if awaited.is_empty() && sealing.is_covered(self.declared_lost, &self.cx) => {
+                sealing.leave_out(|name| self.is_shunned(name), self.declared_lost, &self.cx);
                 return self.install(&sealing);
             }
             Phase::Sealing(sealing) if awaited.is_empty() && sealing.has_heard_all(&self.detector) => {
@@ -167,11 +172,13 @@ impl Namenode {
         let laggards = round.phase.laggards();
         let awaits_disks = laggards.is_empty() && awaited.iter().any(|it| self.cx.names.namenodes.contains(&it.name));
         let settings = &self.cx.settings;
-        let patience = settings.round_timeout * (1 << self.election.timeouts.min(4));
+        let patience =
+            if laggards.is_empty() { settings.round_timeout } else { stall_limit(self.usual_write_time(), &self.cx) };
+        let patience = patience.saturating_mul(1 << self.election.timeouts.min(4));
         if waited > if awaits_disks { settings.vote_timeout } else { patience } {
             self.election.timeouts += 1;
             tracing::warn!(?awaited, ?waited, "a change of view has timed out");
-            laggards.into_iter().for_each(|name| self.admission.found_slow(name, &self.cx));
+            laggards.into_iter().for_each(|name| self.admission.found_sick(name, Sickness::Stalled, &self.cx));
             return Err("it timed out");
         }
         if self.cx.since(round.asked_at) >= self.cx.settings.resend {
@@ -180,6 +187,22 @@ impl Namenode {
         }
         self.election.round = Some(round);
         Ok(())
+    }
+
+    /// A namenode that we would rather do without, and so should not wait for.
+    fn is_shunned(&self, name: NodeName) -> bool {
+        let Some(heard) = self.detector.reach(name) else { return false };
+        heard.report.disk.is_some_and(|disk| !self.planner(None).is_welcome(heard.process, &disk))
+    }
+
+    /// How long to wait for the rest of the answers to a PROBE.
+    fn patience_with(&self, probing: &Probing) -> Duration {
+        let reachable = self.detector.reachable().map(|heard| heard.process.name);
+        let patience = |name| match self.is_shunned(name) && self.election.failures == 0 {
+            true => self.cx.settings.heartbeat,
+            false => self.cx.settings.silence,
+        };
+        reachable.filter(|name| !probing.answers.contains_key(name)).map(patience).max().unwrap_or_default()
     }
 
     /// Sealing stops the last view for good, so we do it only if the answers would pass step 2.

@@ -8,6 +8,7 @@
 //! and every group holds a log that outranks this one.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use pactfs_types::{NodeName, Position};
@@ -16,6 +17,7 @@ use crate::acceptor::Acceptor;
 use crate::context::Context;
 use crate::log::Log;
 use crate::message::{DiskReport, Fitness, SealReply};
+use crate::pace::Peak;
 use crate::{Effect, Entry, Epoch, Mark, Message, Splice, Standing, Tail, View, Write};
 
 /// What a namenode finds on its disk. Its store has applied everything before `undecided`.
@@ -29,8 +31,10 @@ pub struct Stored {
 pub struct Member {
     log: Log,
     stored: Log,
-    /// Begun, and not yet durable.
-    writes: VecDeque<Write>,
+    /// Not yet durable, and when each was begun.
+    writes: VecDeque<(Write, Duration)>,
+    write_time: Peak,
+    tried_disk_at: Duration,
     /// The highest promise that is durable or among `writes`.
     promise_written: Epoch,
     /// The view that was installed on this incarnation as a member, for as long as `log` is a prefix of its log.
@@ -56,6 +60,8 @@ impl Member {
             stored: log.clone(),
             log,
             writes: VecDeque::new(),
+            write_time: Peak::default(),
+            tried_disk_at: Duration::ZERO,
             promise_written: stored.promise,
             seat: None,
             owes_reply: None,
@@ -68,13 +74,26 @@ impl Member {
         &self.stored
     }
 
-    pub fn report(&self) -> DiskReport {
-        let fitness = match (self.is_full, self.is_importing) {
+    pub fn fitness(&self) -> Fitness {
+        match (self.is_full, self.is_importing) {
             (true, _) => Fitness::Full,
             (_, true) => Fitness::Importing,
             _ => Fitness::Fit,
-        };
-        DiskReport { standing: self.stored.standing(), fitness }
+        }
+    }
+
+    pub fn report(&self, cx: &Context) -> DiskReport {
+        let busy_for = self.writes.front().map_or(Duration::ZERO, |(_, began)| cx.since(*began));
+        let write_time = self.write_time.get(cx).max(busy_for);
+        DiskReport { standing: self.stored.standing(), fitness: self.fitness(), busy_for, write_time }
+    }
+
+    /// Writes what the disk already holds, to see how long that takes.
+    pub fn try_disk(&mut self, cx: &mut Context) {
+        if self.writes.is_empty() && cx.since(self.tried_disk_at) >= cx.settings.lag_grace {
+            self.tried_disk_at = cx.now;
+            self.write(Write::Promise(self.promise_written), cx);
+        }
     }
 
     /// The coordinator that we would vote for.
@@ -133,7 +152,7 @@ impl Member {
 
     fn reply_to_seal(&mut self, acceptor: &Acceptor, cx: &mut Context) {
         let Some((proposer, theirs)) = self.owes_reply.take_if(|_| self.writes.is_empty()) else { return };
-        let disk = self.report();
+        let disk = self.report(cx);
         let tail = if disk.standing.rank() > theirs.rank() { self.stored.tail_for(&theirs) } else { None };
         let reply = Box::new(SealReply { history: acceptor.history().clone(), disk: Some(disk), tail });
         cx.send(proposer, Message::Sealed { epoch: acceptor.promise(), reply });
@@ -141,7 +160,7 @@ impl Member {
 
     /// Begins to replace the log and log epoch in one write, or returns false if it cannot.
     pub fn install(&mut self, view: &View, tail: &Tail, cx: &mut Context) -> bool {
-        let Some(tail) = self.log.missing_part(tail).filter(|_| self.report().fitness.can_write()) else {
+        let Some(tail) = self.log.missing_part(tail).filter(|_| self.fitness().can_write()) else {
             return false;
         };
         self.seat = Some(Seat { epoch: view.epoch, coordinator: view.coordinator, has_voted_no: false });
@@ -156,14 +175,16 @@ impl Member {
     }
 
     fn write(&mut self, write: Write, cx: &mut Context) {
-        self.writes.push_back(write.clone());
+        self.writes.push_back((write.clone(), cx.now));
         cx.effects.push(Effect::Write(write));
     }
 
     pub fn written(&mut self, count: usize, acceptor: &Acceptor, cx: &mut Context) {
         let log_epoch = self.stored.log_epoch();
         for _ in 0..count {
-            if let Write::Splice(splice) = self.writes.pop_front().expect("only a write that was begun can end") {
+            let (write, began) = self.writes.pop_front().expect("only a write that was begun can end");
+            self.write_time.note(cx.since(began), cx);
+            if let Write::Splice(splice) = write {
                 self.stored.splice(splice.log_epoch, &splice.tail);
                 self.decide(splice.decided, cx);
             }
@@ -184,7 +205,7 @@ impl Member {
             seat.has_voted_no = true;
             cx.send(seat.coordinator, Message::No { epoch: seat.epoch });
         }
-        if std::mem::take(&mut self.writes).iter().any(|write| matches!(write, Write::Promise(_))) {
+        if std::mem::take(&mut self.writes).iter().any(|(write, _)| matches!(write, Write::Promise(_))) {
             self.write(Write::Promise(self.promise_written), cx);
         }
     }
@@ -195,7 +216,7 @@ impl Member {
 
     /// Catch-up takes one step at a time, each from a log that is at rest.
     pub fn can_catch_up(&self) -> bool {
-        self.writes.is_empty() && self.report().fitness.can_write()
+        self.writes.is_empty() && self.fitness().can_write()
     }
 
     /// Adds batches that are known to be decided.

@@ -1,5 +1,7 @@
 //! What namenodes and arbiters say to each other. The receiver learns the sending process beside each message.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use pactfs_types::{Incarnation, NodeName, Position};
 use serde::{Deserialize, Serialize};
@@ -126,6 +128,10 @@ pub struct Report {
 pub struct DiskReport {
     pub standing: Standing,
     pub fitness: Fitness,
+    /// The age of its oldest write that is not yet durable.
+    pub busy_for: Duration,
+    /// The longest that its writes have lately taken, that one included.
+    pub write_time: Duration,
 }
 
 /// Whether a namenode would make a good member.

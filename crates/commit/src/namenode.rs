@@ -1,5 +1,7 @@
 //! A namenode's whole part in the protocol. This file routes events to its roles; the rules are theirs.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use pactfs_types::{Error, Incarnation, NodeName, Position, Result};
 
@@ -49,13 +51,8 @@ impl Namenode {
             Event::Tick { now, wall_clock } => {
                 let passed = self.cx.tick(now, wall_clock);
                 self.detector.expire(&self.cx);
-                let joiners = self.coordinator.as_ref().map(|it| self.planner(Some(it.view())).joiners());
-                if let Some((coordinator, joiners)) = self.coordinator.as_mut().zip(joiners) {
-                    coordinator.yield_to(joiners, passed, self.acceptor.promise(), &mut self.cx);
-                    for slow in coordinator.tick(passed, self.acceptor.promise(), &mut self.cx) {
-                        self.admission.found_slow(slow, &self.cx);
-                    }
-                }
+                self.compare_disks();
+                self.tick_coordinator(passed);
                 self.review();
             }
             Event::Connected(name) | Event::Disconnected(name) => {
@@ -72,6 +69,17 @@ impl Namenode {
             Event::DiskFreed => self.member.disk_freed(),
         }
         self.receive_from_self();
+    }
+
+    fn tick_coordinator(&mut self, passed: Duration) {
+        let Some(joiners) = self.coordinator.as_ref().map(|it| self.planner(Some(it.view())).joiners()) else { return };
+        let (promise, write_time) = (self.acceptor.promise(), self.usual_write_time());
+        let Self { coordinator: Some(coordinator), detector, admission, cx, .. } = self else { return };
+        coordinator.yield_to(joiners, passed, promise, cx);
+        coordinator.tick(passed, promise, cx);
+        for (name, sickness) in coordinator.sick_members(write_time, passed, promise, detector, cx) {
+            admission.found_sick(name, sickness, cx);
+        }
     }
 
     /// What the calls so far have asked for, in order.
@@ -191,7 +199,7 @@ impl Namenode {
     }
 
     pub(crate) fn fitness(&self) -> Fitness {
-        match self.member.report().fitness {
+        match self.member.fitness() {
             Fitness::Fit if !self.admission.admits(self.cx.me.name, Default::default(), &self.cx) => Fitness::Slow,
             fitness => fitness,
         }
@@ -202,7 +210,7 @@ impl Namenode {
             promise: self.acceptor.promise(),
             is_leading: self.is_leading(),
             serving: self.serving().cloned(),
-            disk: Some(DiskReport { fitness: self.fitness(), ..self.member.report() }),
+            disk: Some(DiskReport { fitness: self.fitness(), ..self.member.report(&self.cx) }),
             declared_lost: self.declared_lost,
             learned_bytes: self.learned_bytes,
         }

@@ -23,6 +23,8 @@ pub struct Planner<'a> {
     pub log: &'a Log,
     pub admission: &'a Admission,
     pub detector: &'a Detector,
+    /// How long we would wait for a member that lags behind the others.
+    pub stall_limit: Duration,
     pub cx: &'a Context,
 }
 
@@ -31,7 +33,9 @@ impl Planner<'_> {
     pub fn plan(&self, peers: &[(Process, &Report)]) -> Option<Plan> {
         let disks = peers.iter().filter_map(|(process, report)| Some((*process, report.disk?)));
         let able = disks.filter(|(process, disk)| disk.fitness.can_write() && self.has_caught_up(*process, disk));
-        let (welcome, barred): (Vec<_>, Vec<_>) = able.partition(|(process, disk)| self.is_welcome(*process, disk));
+        let (welcome, mut barred): (Vec<_>, Vec<_>) =
+            able.partition(|(process, disk)| self.is_welcome(*process, disk) && !self.has_slow_disk(*process, disk));
+        barred.sort_by_key(|(_, disk)| disk.busy_for);
         let mut members: Vec<_> = welcome.iter().map(|(process, _)| *process).chain([self.cx.me]).collect();
         // Back-off never keeps out a namenode that the view needs.
         members.extend(barred.iter().map(|(process, _)| *process).take(MEMBERS_MIN.saturating_sub(members.len())));
@@ -57,7 +61,12 @@ impl Planner<'_> {
         is_in_step || is_ahead || self.log.recent_bytes_missing_from(&disk.standing).is_some_and(is_close)
     }
 
-    fn is_welcome(&self, process: Process, disk: &DiskReport) -> bool {
+    /// Whether an outsider's disk would soon have it evicted again.
+    fn has_slow_disk(&self, process: Process, disk: &DiskReport) -> bool {
+        self.current.is_some_and(|view| !view.members.contains(&process)) && disk.write_time > self.stall_limit / 2
+    }
+
+    pub fn is_welcome(&self, process: Process, disk: &DiskReport) -> bool {
         let since = self.detector.reach(process.name).map_or(Duration::MAX, |heard| heard.since);
         disk.fitness == Fitness::Fit && self.admission.admits(process.name, since, self.cx)
     }

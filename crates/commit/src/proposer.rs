@@ -94,12 +94,6 @@ impl Phase {
     }
 }
 
-impl Probing {
-    pub fn has_heard_all(&self, detector: &Detector) -> bool {
-        detector.reachable().all(|heard| self.answers.contains_key(&heard.process.name))
-    }
-}
-
 impl Sealing {
     pub fn has_heard_all(&self, detector: &Detector) -> bool {
         detector.reachable().all(|heard| self.replies.contains_key(&heard.process.name))
@@ -109,6 +103,16 @@ impl Sealing {
     pub fn is_covered(&self, declared_lost: Option<NodeName>, cx: &Context) -> bool {
         let group: Vec<_> = self.replies.values().map(|(process, reply)| (*process, &reply.history)).collect();
         cover::may_go_on(&group, &cx.names, declared_lost)
+    }
+
+    /// Takes `unwanted` namenodes out of the group, since all of it must accept, unless the view or its cover needs them.
+    pub fn leave_out(&mut self, unwanted: impl Fn(NodeName) -> bool, declared_lost: Option<NodeName>, cx: &Context) {
+        let is_spare = |name: &NodeName| unwanted(*name) && self.plan.members.iter().all(|it| it.name != *name);
+        let spare: Vec<_> = self.replies.keys().copied().filter(is_spare).collect();
+        let left_out: Vec<_> = spare.iter().filter_map(|name| self.replies.remove_entry(name)).collect();
+        if !self.is_covered(declared_lost, cx) {
+            self.replies.extend(left_out);
+        }
     }
 
     /// Steps 3 and 4, for a group that is covered. `own` is the log that we replied with.

@@ -40,6 +40,8 @@ pub struct Settings {
     pub round_timeout: Duration,
     /// A view or a round that has waited this long for disks that it cannot do without is given up anyway.
     pub vote_timeout: Duration,
+    /// A member that lacks what two others have held for this long is evicted, unless they have been slow themselves.
+    pub stall: Duration,
     /// A member is behind once it lacks a batch that two others have held for this long.
     pub lag_grace: Duration,
     /// A member that has been behind for this much longer than it has not is evicted as slow.
@@ -67,6 +69,7 @@ impl Default for Settings {
             stagger: Duration::from_millis(100),
             round_timeout: Duration::from_secs(2),
             vote_timeout: Duration::from_secs(30),
+            stall: Duration::from_millis(500),
             lag_grace: Duration::from_millis(100),
             lag_limit: Duration::from_secs(5),
             readmission: Duration::from_millis(100),

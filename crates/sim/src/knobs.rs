@@ -103,6 +103,7 @@ fn replica_config(roster: &Roster, dice: &Dice) -> pactfs_replica::Config {
         stagger: tick * dice.pick(&[0, 1, 4]),
         round_timeout: dice.millis(500..=2000),
         vote_timeout: dice.millis(1000..=8000),
+        stall: tick * dice.pick(&[3, 8, 30]),
         lag_limit: dice.millis(300..=3000),
         readmission_max: dice.millis(200..=2000),
         in_flight_bytes: dice.pick(&[1, 4 << 10, 1 << 20]),

@@ -5,4 +5,5 @@ mod node;
 mod promises;
 mod races;
 mod random;
+mod sick;
 mod world;

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use pactfs_commit::{Event, Message, Settings};
 
@@ -9,7 +10,11 @@ use crate::node::Disk;
 use crate::world::{Packet, World};
 
 fn cluster() -> World {
-    let mut world = World::new("abc", Settings::default(), 1);
+    cluster_with(Settings::default())
+}
+
+fn cluster_with(settings: Settings) -> World {
+    let mut world = World::new("abc", settings, 1);
     world.work(1.0);
     world.run(0.2);
     assert_eq!(world.view(), "a:abc+X");
@@ -45,7 +50,7 @@ fn a_batch_in_doubt_rolls_forward_if_a_survivor_holds_it_and_is_aborted_if_none_
 
 #[test]
 fn a_member_that_is_only_slow_is_not_sent_everything_again() {
-    let mut world = cluster();
+    let mut world = cluster_with(Settings { stall: Duration::from_secs(5), ..Settings::default() });
     let (before, sent) = (decided(&world), Rc::new(Cell::new(0)));
     let counted = sent.clone();
     world.catch(move |it| {

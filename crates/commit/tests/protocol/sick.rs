@@ -1,0 +1,119 @@
+//! Namenodes that are alive but unwell. `a` coordinates `abc` with arbiter `X`, and time is the world's own.
+
+use pactfs_commit::Settings;
+use rand::Rng;
+
+use crate::world::{TICKS_PER_SECOND, World};
+
+const FROZEN: u64 = u64::MAX;
+
+fn cluster(seed: u64) -> World {
+    let mut world = World::new("abc", Settings::default(), seed);
+    world.work(1.0);
+    assert_eq!(world.view(), "a:abc+X");
+    world
+}
+
+/// Has one caller write, each time waiting for its answer. Returns the longest wait, in seconds.
+fn longest_stall(world: &mut World, seconds: u64) -> f64 {
+    let (mut longest, mut decided, mut decided_at) = (0, world.promises.decided.len(), world.now);
+    for _ in 0..seconds * TICKS_PER_SECOND {
+        for letter in "abc".chars() {
+            let node = world.node(letter);
+            if node.is_awake() && node.reign.is_some_and(|(_, last)| last == node.store.len() as u64) {
+                world.append(letter);
+            }
+        }
+        world.tick();
+        longest = longest.max(world.now - decided_at);
+        if world.promises.decided.len() > decided {
+            (decided, decided_at) = (world.promises.decided.len(), world.now);
+        }
+    }
+    longest as f64 / TICKS_PER_SECOND as f64
+}
+
+fn members(world: &World) -> String {
+    world.view()[2..].split('+').next().unwrap().into()
+}
+
+#[test]
+fn one_frozen_or_slow_disk_stalls_writes_for_under_a_second_and_rejoins_when_mended() {
+    for (sick, others) in [('a', "bc"), ('b', "ac"), ('c', "ab")] {
+        for ticks_per_sync in [FROZEN, 500, 100, 45] {
+            let mut world = cluster(1);
+            world.node(sick).ticks_per_sync = ticks_per_sync;
+            let stall = longest_stall(&mut world, 60);
+            assert!(stall < 0.8, "{sick}, syncing every {ticks_per_sync} ticks, stalled writes for {stall} s");
+            assert_eq!(members(&world), others);
+            assert!(world.highest_sealed.counter <= 3, "it is not tried again and again");
+
+            world.node(sick).ticks_per_sync = 1;
+            assert!(longest_stall(&mut world, 30) < 0.6);
+            assert_eq!(members(&world), "abc");
+        }
+    }
+}
+
+#[test]
+fn a_joiner_whose_disk_has_frozen_unnoticed_stalls_writes_for_under_a_second() {
+    let mut world = cluster(1);
+    world.run(0.1);
+    world.kill('c');
+    world.run(1.0);
+    world.start('c');
+    world.node('c').ticks_per_sync = FROZEN;
+    assert!(longest_stall(&mut world, 60) < 0.8);
+}
+
+#[test]
+fn a_stall_that_all_disks_share_evicts_nobody_even_if_it_catches_only_one_in_a_write() {
+    for caught in ['a', 'c'] {
+        let mut world = cluster(1);
+        world.run(1.0);
+        let before = world.highest_sealed;
+        world.node(caught).ticks_per_sync = FROZEN;
+        world.append('a');
+        world.run(0.05);
+        "abc".chars().for_each(|letter| world.node(letter).ticks_per_sync = FROZEN);
+        world.run(4.0);
+        "abc".chars().for_each(|letter| world.node(letter).ticks_per_sync = 1);
+        assert!(world.serves());
+        assert_eq!(world.highest_sealed, before);
+    }
+}
+
+#[test]
+fn disks_that_slow_down_together_at_random_evict_nobody() {
+    for seed in 0..10 {
+        let mut world = cluster(seed);
+        let before = world.highest_sealed;
+        for _ in 0..10 {
+            let ticks = 1 << world.random.random_range(0..8);
+            for letter in "abc".chars() {
+                world.node(letter).ticks_per_sync = world.random.random_range(ticks..=ticks * 3 / 2);
+            }
+            longest_stall(&mut world, 4);
+        }
+        assert_eq!(world.highest_sealed, before, "from seed {seed}");
+    }
+}
+
+/// As when TCP backs off on the connection that carries batches, and not on the one that carries only heartbeats.
+#[test]
+fn a_member_whose_heartbeats_alone_get_through_stalls_writes_for_under_a_second() {
+    let mut world = cluster(1);
+    world.catch(|it| !it.message.is_heartbeat() && (it.to == 'c' || it.from() == 'c'));
+    assert!(longest_stall(&mut world, 60) < 0.8);
+    assert_eq!(world.view(), "a:ab+X");
+}
+
+#[test]
+fn a_member_that_was_paused_comes_straight_back() {
+    let mut world = cluster(1);
+    world.node('c').is_paused = true;
+    assert!(longest_stall(&mut world, 3) < 0.8);
+    world.node('c').is_paused = false;
+    world.work(0.5);
+    assert_eq!(world.view(), "a:abc+X");
+}
