@@ -32,7 +32,8 @@ class Trespass:
             self._try_live()
             then = dict(self._modes)
             self._require(self._visitor.program, "snapshot", "create", self._snapshot)
-            self._change_modes(self._draw.sample(list(self._paths), self._draw.randint(1, 2)))
+            parts = self._draw.sample(list(self._paths), self._draw.randint(1, 2))
+            self._change_modes(parts, mask=self._draw.choice([0o777, 0o770, 0o700]))
             self._try_live()
             self._try_snapshot(then)
             self._try_removal()
@@ -50,9 +51,9 @@ class Trespass:
         self._require(self._owner.program, "chmod", "777", self._folder)
         self._change_modes(self._paths)
 
-    def _change_modes(self, parts):
+    def _change_modes(self, parts, mask=0o777):
         for part in parts:
-            self._modes[part] = self._draw.choice(FILE_MODES if part == "file" else FOLDER_MODES)
+            self._modes[part] = self._draw.choice(FILE_MODES if part == "file" else FOLDER_MODES) & mask
             self._require(self._owner.program, "chmod", f"{self._modes[part]:o}", self._paths[part])
 
     def _try_live(self):
