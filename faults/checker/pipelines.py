@@ -59,6 +59,8 @@ def _names(job):
         yield "rights", f"{job['user']} was told of another job: {own}"
     if (namesake["user"], namesake["state"]) != ("eve", "failed") or namesake["wait_code"] == 0:
         yield "rights", f"another user's job of the same name, which must fail, gave {namesake}"
+    if job["successor"]["output"] != namesake["output"]:
+        yield "resume", f"`--again` did not make a new job: {job['successor']}"
     if job["meddling"]["code"] == 0 or own["state"] == "cancelled":
         yield "rights", f"another user cancelled it: {job['meddling']}"
 

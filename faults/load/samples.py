@@ -65,7 +65,7 @@ name = "{name}"
 input = ["{root}/samples.txt"]
 output = "{root}-namesake"
 max_attempts = 1
-env = {{ SUBMITTER = "eve" }}
+env = {{ SUBMITTER = "{user}" }}
 map.command = "exit 1"
 """
 
@@ -88,7 +88,8 @@ class Samples:
             secret=secret,
             straggle_s=draw.choice(["0", "$((PACTFS_ATTEMPT == 0 && PACTFS_TASK == 1 ? 5 : 0))"]),
         ) + (REDUCE if self._reduces else "")
-        self._call, self._namesake = CALL.format(**fields), NAMESAKE.format(**fields)
+        self._call, self._successor = CALL.format(**fields), NAMESAKE.format(**fields)
+        self._namesake = NAMESAKE.format(**fields | dict(user="eve"))
         self._version_begun = self._version_saved = 0
         self._sightings, self._seen = [], {}
 
@@ -111,6 +112,7 @@ class Samples:
             self._join()
         else:
             user.say("job", "cancel", self._name)
+        self._replace()
         facts = dict(path=self._root, user=user.name, plan=self._plan, cores=self._cores, reduces=self._reduces)
         self._load.recorder.add(
             "samples", start=start, **facts, **self._seen, sightings=self._sightings, effects=self._effects()
@@ -171,6 +173,12 @@ class Samples:
         else:
             self._load.remove(f"{self._root}/aligned")
         self._seen["joined_stale"] = self._user.with_spec("run", self._align)
+
+    def _replace(self):
+        """An ended job keeps a file about what it read, until another takes its name. `reclaim` needs all files gone."""
+        while self._user.with_spec("submit", self._successor, "--again")["code"] != 0:
+            self._load.rest(0.5)
+        self._seen["successor"] = self._user.wait(self._name)
 
     def _look(self):
         names = self._user.insist("list", path=f"{self._root}/aligned/bam").get("names")

@@ -50,11 +50,11 @@ class User(Client):
         code, output, errors = self.program.run(*words)
         return dict(code=code, said=(output + errors).decode(errors="replace")[-600:])
 
-    def with_spec(self, verb, spec):
+    def with_spec(self, verb, spec, *flags):
         with tempfile.NamedTemporaryFile("w", suffix=".toml") as file:
             file.write(spec)
             file.flush()
-            return self.say("job", verb, file.name)
+            return self.say("job", verb, *flags, file.name)
 
     def submit(self, name, spec):
         while self.with_spec("submit", spec)["code"] != 0 and not self.program.report("job", "status", name):
