@@ -58,6 +58,7 @@ struct State {
     last_step: Option<Step>,
     /// Here while no task is sending, and with that task otherwise.
     idle_log: Option<RequestLog>,
+    before_failing: Option<Box<dyn FnOnce() + Send>>,
 }
 
 enum Phase {
@@ -89,6 +90,7 @@ impl Driver {
             queue: VecDeque::new(),
             proven: Proven::default(),
             untouched: Untouched::default(),
+            before_failing: None,
             last_step: None,
             idle_log,
         };
@@ -247,6 +249,10 @@ impl Driver {
         }
     }
 
+    pub fn before_failing(&self, call: Box<dyn FnOnce() + Send>) {
+        self.state.lock().before_failing = Some(call);
+    }
+
     pub fn may_have_committed(&self) -> bool {
         match &self.state.lock().phase {
             Phase::Open => false,
@@ -285,6 +291,9 @@ impl Driver {
     }
 
     fn end(&self, mut state: parking_lot::MutexGuard<'_, State>, result: Result<()>) {
+        if let Some(call) = state.before_failing.take().filter(|_| result.is_err()) {
+            call();
+        }
         // Also if it has ended: the sending task puts its callers back in the queue when their request fails.
         state.queue.clear();
         if matches!(state.phase, Phase::Ended(_)) {

@@ -79,6 +79,12 @@ impl Transaction {
         self.driver.session.watcher.add(&self.driver, watch);
     }
 
+    /// If it ends without committing, `call` is made before any of its operations fails for that. So its owner can stop
+    /// those who would make them. It must not use the transaction.
+    pub fn before_failing(&self, call: impl FnOnce() + Send + 'static) {
+        self.driver.before_failing(Box::new(call));
+    }
+
     /// Resolves when the transaction is over: with `Ok` if it committed, or else with the reason. A transaction that
     /// someone else aborted, or whose session expired, is noticed within seconds.
     pub async fn ended(&self) -> Result<()> {

@@ -9,6 +9,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::{Command, ExitStatus};
+use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
@@ -18,7 +19,7 @@ use pactfs_jobs::{Descendants, WAITING_NAME};
 use pactfs_mount::{Mount, Scope};
 use pactfs_types::coordinator::Watch;
 use pactfs_types::{Error, ErrorKind};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Pid;
 use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -129,15 +130,18 @@ impl Run {
         command.env(TRANSACTION_VARIABLE, &socket);
         let (started, mounted) = self.spawn(command, txn.files()).await?;
         let running = running.insert(started);
+        let (descendants, once) = (running.descendants.clone(), Once::new());
+        let stop = Arc::new(move || once.call_once(|| descendants.terminate_all()));
+        // Otherwise they would meet the transaction's end as an I/O error, and say so.
+        let stop_while_supervised = Arc::downgrade(&stop);
+        txn.before_failing(move || stop_while_supervised.upgrade().iter().for_each(|stop| stop()));
         let ended = tokio::select! {
             biased;
             ended = txn.ended() => ended.map_err(anyhow::Error::from),
             () = stop_asked => Err(anyhow!("stopped by a signal, so transaction {} changed nothing", txn.id())),
             status = running.wait() => return Mounted::finish(mounted, status?).await,
         };
-        if let Some(pid) = running.command {
-            _ = kill_process(pid, Signal::TERM);
-        }
+        stop();
         ended?;
         bail!("transaction {} ended before its command did", txn.id())
     }

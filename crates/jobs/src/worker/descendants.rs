@@ -26,6 +26,7 @@ const PAUSE_MIN: Duration = Duration::from_millis(1);
 const PAUSE_MAX: Duration = Duration::from_millis(250);
 const NAMES_MAX: usize = 3;
 
+#[derive(Clone)]
 pub struct Descendants {
     /// Our children that are not the command's.
     spared: Vec<Pid>,
@@ -99,6 +100,14 @@ impl Descendants {
     /// Names the processes that [`try_finish`](Self::try_finish) waits for.
     pub fn awaited(&self) -> String {
         name_leaves(self.children().into_iter().filter(|&child| !is_daemon(child)).collect())
+    }
+
+    /// Sends SIGTERM to all of them at once.
+    pub fn terminate_all(&self) {
+        let all = self.freeze();
+        for sent in [Signal::TERM, Signal::CONT] {
+            all.iter().rev().for_each(|&(pid, parent)| signal(pid, parent, sent));
+        }
     }
 
     /// Returns when none is left, but for any that we may not kill.

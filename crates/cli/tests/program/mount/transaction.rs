@@ -83,3 +83,15 @@ fn a_task_under_an_account_of_its_own_can_mount() {
     ));
     assert_eq!(cluster.cat("/out/g"), b"61010\nx\n");
 }
+
+/// Its calls used to fail with `EIO` first, and only the top process was signalled.
+#[test]
+fn a_doomed_command_is_stopped_before_it_sees_an_error() {
+    let Some(cluster) = cluster(&[]) else { return };
+    cluster.put("/f", b"old");
+    let reader = "while test -e $PACTFS_MOUNT/f; do touch began; done; echo saw an error";
+    let command = format!("echo 1 > $PACTFS_MOUNT/own; for n in 1 2 3; do ({reader}) & done; wait");
+    let changer = "until test -e began; do sleep 0.01; done; echo longer | pactfs put - /f";
+    let run = format!("({changer}) & ! pactfs run --mount -- bash -c '{command}' 2> said | cat; grep -q conflict said");
+    assert_eq!(cluster.sh(&format!("set -o pipefail; {run}")), "");
+}
