@@ -7,7 +7,7 @@ use pactfs_types::op::{AttributeChange, Kind, NOTE_BYTES_MAX, NamedSnapshot};
 use pactfs_types::{Error, FsPath, InodeId, Result, check_name};
 
 use super::Transaction;
-use super::resolve::{READ, WRITE, Walk};
+use super::resolve::{Place, READ, WRITE, Walk};
 use crate::removers::Removers;
 use crate::rows::{Entry, Inode, NAMED_PINS, named_pin_key, note_key};
 
@@ -41,6 +41,10 @@ impl Transaction {
         if new != old && !self.owns(&old) {
             return Err(Error::denied(format!("only its owner, {}, may change the attributes of {path}", old.owner)));
         }
+        // Or others could be led to put files there, which a scheduler will remove with an administrator's rights.
+        if new.mode != old.mode && !self.user.superuser && self.is_top_of_jobs_folder(&place)? {
+            return Err(Error::denied(format!("{path} is a job's own folder, and stays closed to other users")));
+        }
         let entry = Entry { inode: id, kind: old.kind };
         if change.mtime_ns.is_some() {
             self.require_owner_or_writer(&old, path)?;
@@ -57,6 +61,21 @@ impl Transaction {
             self.regrade(id, Some(Removers::of(&old)), &place.ancestors);
         }
         Ok(())
+    }
+
+    /// Whether `place` leads to something of the user's that pactfs keeps in a folder of its own.
+    fn is_top_of_jobs_folder(&mut self, place: &Place<'_>) -> Result<bool> {
+        if !self.is_below_system_folder(place) {
+            return Ok(false);
+        }
+        // A path that ends in a link to `.` has the folder itself as its last ancestor.
+        let above = &place.ancestors[1..place.ancestors.len() - usize::from(place.name.is_none())];
+        for &folder in above {
+            if self.read_inode(folder)?.owner == self.user.name {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn require_owner_or_writer(&self, inode: &Inode, path: &FsPath) -> Result<()> {

@@ -1,7 +1,7 @@
 //! The operations that make, move and remove names. All but a clone write a few rows, whatever lies below the name.
 
 use pactfs_types::op::{IfExists, Kind, Removal};
-use pactfs_types::{Error, FsPath, InodeId, NAME_BYTES_MAX, PATH_BYTES_MAX, Result};
+use pactfs_types::{Error, ErrorKind, FsPath, InodeId, NAME_BYTES_MAX, PATH_BYTES_MAX, Result};
 
 use super::attributes::check_mode;
 use super::content::Edit;
@@ -128,6 +128,16 @@ impl Transaction {
                 (false, false) => {}
             }
             self.release(replaced, &target)?;
+        }
+        // A scheduler will remove what is in a job's folder with an administrator's rights, so this is a removal too.
+        if moved.kind == Kind::Dir && self.is_below_system_folder(&target) && !self.is_below_system_folder(&source) {
+            self.require_emptying(moved.inode, from).map_err(|error| match error.kind {
+                ErrorKind::Denied => Error::denied(format!(
+                    "only a tree that you could remove may be moved into a job's folder; copy it instead. {}",
+                    error.message
+                )),
+                _ => error,
+            })?;
         }
         if moved.kind != Kind::Dir || source.folder_id() != target.folder_id() {
             self.settle_in(moved, &target, from)?;

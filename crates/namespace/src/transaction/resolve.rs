@@ -159,6 +159,12 @@ impl Transaction {
         folder.mode & (STICKY | WRITE) == STICKY | WRITE && inode.owner != self.user.name && inode.owner != folder.owner
     }
 
+    /// It notes no read: if the answer is yes, the walk to `place` has read the same row.
+    pub(super) fn is_below_system_folder(&self, place: &Place<'_>) -> bool {
+        let system = self.snapshot.view().get::<Entry>(&Entry::key(InodeId::ROOT, SYSTEM_FOLDER));
+        system.is_some_and(|system| place.ancestors.get(1) == Some(&system.inode))
+    }
+
     /// Goes back up until `depth` ancestors are left.
     fn climb(&mut self, place: &mut Place<'_>, depth: usize) -> Result<()> {
         place.ancestors.truncate(depth);

@@ -30,6 +30,27 @@ fn a_tree_is_refused_wherever_posix_would_refuse_a_part_of_it() {
     );
 }
 
+/// A scheduler removes a job's folder with an administrator's rights, whatever its submitter has put there.
+#[test]
+fn a_jobs_folder_takes_in_nothing_that_its_submitter_could_not_remove() {
+    check(
+        "
+        now mkdirs /.pactfs/job/work; chown /.pactfs/job/work bob; chmod /.pactfs/job/work 700
+        now mkdir /lab 777; mkdir /lab/proj 777
+        now/ann mkdirs /lab/proj/private/x
+        now/bob mv /lab/proj /.pactfs/job/work/loot => denied
+        now/bob ln-s /.pactfs/job/work /lab/way; mv /lab/proj /lab/way/loot => denied
+        now/bob chmod /.pactfs/job/work 777 => denied
+        now/bob ln-s . /.pactfs/job/work/self; chmod /.pactfs/job/work/self 777 => denied
+
+        now/bob mkdirs /own/a; mv /own /.pactfs/job/work/own; chmod /.pactfs/job/work/own 755
+        now/bob mkdirs /.pactfs/job/work/own/kept/x; chmod /.pactfs/job/work/own/kept 555
+        now/bob mkdir /.pactfs/job/work/out; mv /.pactfs/job/work/own /.pactfs/job/work/out/own
+        now/bob mv /.pactfs/job/work/out /published
+    ",
+    );
+}
+
 #[test]
 fn what_a_rival_closes_or_adds_meanwhile_is_not_removed() {
     let before = "
