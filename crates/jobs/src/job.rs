@@ -132,8 +132,9 @@ impl Win {
         [WIN_FORMAT, &wire::encode(self)].concat().into()
     }
 
+    /// A run that has a record is saved, whatever the note says.
     pub fn from_note(note: &[u8]) -> Result<Self> {
-        note.strip_prefix(WIN_FORMAT).and_then(|win| wire::decode(win).ok()).ok_or_else(|| {
+        note.strip_prefix(WIN_FORMAT).and_then(|win| wire::decode(win).ok()).map(Self::saved).ok_or_else(|| {
             Error::corrupt(
                 "a task's record is unreadable, as when another version of pactfs wrote it; run the job again",
             )
@@ -143,6 +144,11 @@ impl Win {
     /// Whether the task has a "won" record.
     pub fn is_recorded(&self) -> bool {
         self.run.as_ref().is_none_or(|run| run.saved)
+    }
+
+    /// Whether its job, which is in this generation, has fallen back since it was made.
+    pub fn is_revoked(&self, generation: Generation) -> bool {
+        self.provisional.is_some_and(|own| own != generation)
     }
 
     /// Unless it has no run, or an empty one.

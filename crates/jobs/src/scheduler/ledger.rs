@@ -19,7 +19,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pactfs_client::{Client, Transaction};
 use pactfs_host::Host;
-use pactfs_types::op::{Answer, Detail, Entry, Listing, NOTE_BYTES_MAX, Op, Removal};
+use pactfs_types::op::{Answer, Detail, Entry, Kind, Listing, NOTE_BYTES_MAX, Op, Removal};
 use pactfs_types::{Error, ErrorKind, FsPath, Result, wire};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -58,7 +58,7 @@ impl Ledger {
             let looks = [
                 read_note(name.record()),
                 read_note(id.folder()),
-                read_note(id.published()),
+                stat(id.published()),
                 stat(id.work()),
                 stat(id.cancelled()),
                 stat(name.manifest()),
@@ -69,7 +69,11 @@ impl Ledger {
             let Some(job) = job.map(note_in::<Job>).transpose()? else { return Ok(Some(named.status)) };
 
             let (state, remains) = match (published, status.state) {
-                (Some(mark), _) => (JobState::Published, provenance(&job, mark, work)),
+                (Some(Answer::Stat(mark)), _) if mark.kind == Kind::Dir => {
+                    (JobState::Published, provenance(&job, &txn.read_note(&id.published()).await?, work))
+                }
+                // The submitter has made it, and it may be a link to anything.
+                (Some(_), _) => (JobState::Published, Remains::Nothing),
                 _ if cancelled.is_some() => (JobState::Cancelled, Remains::Nothing),
                 (_, JobState::Failed) if !job.awaited.is_empty() => (JobState::Failed, Remains::Unstarted),
                 (_, JobState::Failed) if manifest.is_some() => (JobState::Failed, Remains::Work),
@@ -186,8 +190,8 @@ impl Ledger {
 }
 
 /// Publication is the last change to the names in `work`, so that folder's version is the position of its commit.
-fn provenance(job: &Job, mark: Answer, work: Option<Answer>) -> Remains {
-    match (note_in(mark), job.pinned_at, work) {
+fn provenance(job: &Job, mark: &[u8], work: Option<Answer>) -> Remains {
+    match (decode(mark), job.pinned_at, work) {
         (Ok(publication), Some(pinned_at), Some(Answer::Stat(work))) => {
             Remains::Published(Provenance { publication, pinned_at, published_at: work.changed })
         }

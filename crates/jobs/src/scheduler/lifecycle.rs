@@ -15,11 +15,11 @@ use super::budget::Reservation;
 use super::inputs::Found;
 use super::ledger::persist;
 use super::plan::{MapTask, Planner};
-use super::progress::Chore;
+use super::progress::{Chore, JobProgress};
 use super::provenance::{self, InputDigest, Manifest};
 use crate::job::{Job, JobId, TaskId, Win};
 use crate::waypoint::waypoint;
-use crate::{JobState, JobStatus};
+use crate::{JobState, JobStatus, Stage};
 
 const WAIT_FOR_LINES_MAX: Duration = Duration::from_secs(2);
 
@@ -68,8 +68,10 @@ impl Active {
         self.planned.lock().remove(&job.id);
         let Some((inputs, maps, room)) = self.plan(job).await? else { return Ok(()) };
         let (mut wins, mut seal, mut timeline) = (Vec::new(), None, Vec::new());
+        // A job's past is not in its reservation, so only a few of one user's are in memory at once.
+        let _turn = if has_past { Some(self.budget.reserve(&job.user.name).await) } else { None };
         if has_past {
-            wins = self.ledger.standing_wins(&self.submitter(&job.user), job).await?;
+            wins = self.ledger.standing_wins(&self.submitter(&job.user), job, maps.len() as u32).await?;
             seal = self.ledger.seal_of(job).await?;
             timeline = self.ledger.whole_timeline(&job.name()).await?;
         }
@@ -176,14 +178,15 @@ impl Active {
 
     /// Returns how the job ends.
     async fn publish(self: &Arc<Self>, job: &Job) -> Result<JobState> {
-        let read_data = self.read(|board| board.jobs.get(&job.id).is_some_and(|job| job.has_read_data));
+        let facts = |job: &JobProgress| (job.has_read_data, job.tasks_done_of(Stage::Map).1);
+        let (read_data, maps) = self.read(|board| board.jobs.get(&job.id).map(facts)).unwrap_or_default();
         let Some(inputs) = self.planned.lock().get(&job.id).map(|planned| planned.inputs) else {
             return Ok(JobState::Cancelled);
         };
         let submitter = self.submitter(&job.user);
         if read_data {
             let keep = async || {
-                let mut wins = self.ledger.standing_wins(&submitter, job).await?;
+                let mut wins = self.ledger.standing_wins(&submitter, job, maps).await?;
                 let sealed = self.ledger.seal_of(job).await?.into_iter().flat_map(|seal| seal.wins);
                 wins.extend((0..).map(TaskId::map).zip(sealed));
                 let read = provenance::data_read_by(&wins);

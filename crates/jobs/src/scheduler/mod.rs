@@ -44,6 +44,7 @@ mod stragglers;
 mod tests;
 mod vacancies;
 mod whereabouts;
+mod win_records;
 
 use std::io;
 use std::sync::Arc;

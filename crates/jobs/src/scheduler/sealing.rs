@@ -4,10 +4,11 @@
 use std::sync::Arc;
 
 use pactfs_client::{Client, Files};
-use pactfs_types::op::{Detail, Entry, IfExists, NOTE_BYTES_MAX, Op, Removal, WriteAt};
+use pactfs_types::op::{IfExists, NOTE_BYTES_MAX, Op, Removal, WriteAt};
 use pactfs_types::{ErrorKind, Result};
 
 use super::ledger::{Ledger, Timeline, decode, encode, note_in, pages, read_note, stat};
+use super::win_records::read_wins;
 use crate::Stage;
 use crate::job::{self, Job, TaskId, Win};
 use crate::shuffle::{Generation, Seal, Shuffle};
@@ -28,12 +29,9 @@ impl Ledger {
                 _ => return load_seal(&txn, job).await,
             }
             // A map that commits from here on changes this listing, and so one of the two conflicts.
-            let mut wins = wins.to_vec();
-            for (task, win) in recorded_wins(&txn, job).await?.into_iter().filter(|(task, _)| task.stage == Stage::Map)
-            {
-                if let Some(counted) = wins.get_mut(task.index as usize) {
-                    *counted = Arc::new(win);
-                }
+            let (recorded, mut wins) = (read_wins(&txn, job, wins.len() as u32).await?, wins.to_vec());
+            for (task, win) in recorded.into_iter().filter(|(task, _)| task.stage == Stage::Map) {
+                wins[task.index as usize] = Arc::new(win);
             }
             let make = move || {
                 let seal = Seal::new(partitioning, &wins);
@@ -83,10 +81,9 @@ impl Ledger {
 
     /// A job's recorded wins, after removing with the submitter's rights those that it has revoked by falling back. Nothing
     /// is handed out until this returns, so no task can win again while its old record or part is there.
-    pub async fn standing_wins(&self, submitter: &Client, job: &Job) -> Result<Vec<(TaskId, Win)>> {
-        let is_revoked = |win: &Win| win.provisional.is_some_and(|generation| generation != job.generation);
+    pub async fn standing_wins(&self, submitter: &Client, job: &Job, maps: u32) -> Result<Vec<(TaskId, Win)>> {
         let (revoked, standing): (Vec<_>, _) =
-            recorded_wins(&self.client, job).await?.into_iter().partition(|(_, win)| is_revoked(win));
+            read_wins(&self.client, job, maps).await?.into_iter().partition(|(_, win)| win.is_revoked(job.generation));
         for wins in revoked.chunks(REVOCATIONS_AT_ONCE) {
             let parts = wins.iter().filter(|(_, win)| win.output_bytes > 0).map(|(task, _)| job.id.part(task.index));
             let paths = wins.iter().map(|(task, _)| job.win(*task)).chain(parts);
@@ -105,15 +102,6 @@ impl Ledger {
 /// Makes the marker that a map's commit reads.
 pub(super) fn open_for_maps(job: &Job) -> Op {
     Op::Create { path: job.id.mapping(), if_exists: IfExists::Refuse, mode: Some(0o600) }
-}
-
-/// A record that cannot be read is an error, since its attempt has committed.
-async fn recorded_wins(files: &Files, job: &Job) -> Result<Vec<(TaskId, Win)>> {
-    let win_in = |entry: &Entry| {
-        let task = TaskId::of_win(&entry.name)?;
-        Some(Win::from_note(entry.note.as_deref().unwrap_or_default()).map(|win| (task, win.saved())))
-    };
-    files.list(&job.wins(), Detail::StatsAndNotes).await?.iter().filter_map(win_in).collect()
 }
 
 async fn load_seal(files: &Files, job: &Job) -> Result<Option<Seal>> {

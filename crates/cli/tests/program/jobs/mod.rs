@@ -19,3 +19,4 @@ mod rig;
 mod rights;
 mod scheduling;
 mod sealing;
+mod tampering;
