@@ -24,6 +24,8 @@ const BATCH: usize = 256;
 const LIST_BYTES_MAX: usize = 32 << 20;
 /// Half of the longest variable that Linux gives to a process.
 const LINE_BYTES_MAX: usize = 64 << 10;
+/// Spreadsheets begin a file with it, where it would become an invisible part of the first sample's name.
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 pub(super) struct MapTask {
     pub path: FsPath,
@@ -128,8 +130,15 @@ impl Planner<'_> {
             let text = self.host.blocking(move || unpack(&stored, bytes_left)).await;
             let text = text.map_err(|why| Error::invalid(format!("{path} cannot be a list of tasks: {why}")))?;
             bytes_left -= text.len().max(stored_bytes);
+            let text = text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&text);
             let lines = text.split(|&byte| byte == b'\n').map(|line| line.strip_suffix(b"\r").unwrap_or(line));
             for (number, line) in (1..).zip(lines).filter(|(_, line)| !line.is_empty()) {
+                // Some spreadsheets end lines with nothing else, and all samples would go to one task.
+                if line.contains(&b'\r') {
+                    return Err(Error::invalid(format!(
+                        "line {number} of {path} has a carriage return within it; end each line with a newline"
+                    )));
+                }
                 if line.len() > LINE_BYTES_MAX {
                     return Err(Error::invalid(format!("line {number} of {path} is longer than 64KiB")));
                 }

@@ -10,6 +10,7 @@
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -134,6 +135,17 @@ impl<'a> Outputs<'a> {
              for instance with $PACTFS_TASK"
         )))
     }
+}
+
+/// A link to `$PWD/x` or `$PACTFS_DATA/x` looks right to its task, and the job would publish it in place of the bytes.
+pub(super) fn refuse_links_into(workers_folder: &Path, entries: &Entries) -> Fallible<()> {
+    let is_local =
+        |entry: &Entry| matches!(entry, Entry::Link { target } if Path::new(target).starts_with(workers_folder));
+    let Some((name, _)) = entries.iter().find(|(_, entry)| is_local(entry)) else { return Ok(()) };
+    Err(Setback::Failed(format!(
+        "left {name:.200} as a link into its working folder or $PACTFS_DATA, which would lead nowhere once published; \
+         copy the file, or link to it by a relative path or by its path in pactfs"
+    )))
 }
 
 /// Uploads a file's bytes, and returns the operations that make the entry.

@@ -128,6 +128,10 @@ impl Premises {
         Account { id, processes_max: u64::from(self.limits.processes) * (u64::from(self.slots) + 1) }
     }
 
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
     /// For sorts and merges that do not fit in memory.
     pub fn scratch(&self) -> PathBuf {
         self.folder.join("jobs")

@@ -5,12 +5,14 @@
 use std::ffi::OsStr;
 use std::io::{self, IoSlice};
 use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use fuser::*;
 use futures::FutureExt;
+use pactfs_types::FsPath;
 use pactfs_types::op::Entry;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -68,6 +70,20 @@ async fn look_up(table: &Mutex<Table>, name: Name, thread: u32) -> Result<FileAt
         file.note_lookup(&view, &path, thread);
     }
     Ok(attributes)
+}
+
+/// The target of `link` as the kernel must be told it. An absolute one starts at the view's `top`, and `..` leads no higher.
+fn target_within(top: &Path, link: &FsPath, target: &str) -> Vec<u8> {
+    let (mut rest, mut climbs) = (target, 0);
+    while let Some((first @ ("" | "." | ".."), after)) =
+        rest.split_once('/').or((!rest.is_empty()).then_some((rest, "")))
+    {
+        (rest, climbs) = (after, climbs + usize::from(first == ".."));
+    }
+    match target.starts_with('/') || climbs >= link.names().count() {
+        true => [top.as_os_str().as_bytes(), b"/", rest.as_bytes()].concat(),
+        false => target.into(),
+    }
 }
 
 /// Adds names from `offset` on, until `reply` is full.
@@ -132,15 +148,13 @@ impl Filesystem for Requests {
         }
     }
 
-    /// An absolute target is one within the view.
     fn readlink(&self, _: &Request, number: INodeNo, reply: ReplyData) {
         let Ok(Body::Link(view, path, stat)) = self.table.lock().body(number) else {
             return reply.error(Errno::ESTALE);
         };
         view.note_read(&path, stat.inode);
         let Some(target) = stat.target else { return reply.error(Errno::EACCES) };
-        let top = if target.starts_with('/') { view.top.as_os_str().as_bytes() } else { b"" };
-        reply.data(&[top, target.as_bytes()].concat());
+        reply.data(&target_within(&view.top, &path, &target));
     }
 
     fn open(&self, request: &Request, number: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {

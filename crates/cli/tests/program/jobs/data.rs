@@ -137,3 +137,14 @@ fn data_works_beside_a_mount_and_nothing_stays_mounted() {
     rig.down().unwrap();
     assert!(!std::fs::read_to_string("/proc/self/mounts").unwrap().contains(rig.scratch().to_str().unwrap()));
 }
+
+#[test]
+fn a_link_that_climbs_above_the_top_of_data_stays_within_it() {
+    if !can_mount() {
+        return;
+    }
+    let rig = Rig::new(1, 1);
+    rig.put("/etc/passwd", "of pactfs\n");
+    rig.sh(&format!("pactfs ln -s {}etc/passwd /etc/up; pactfs ln -s /../etc/./up /top", "../".repeat(30)));
+    assert_eq!(rig.run("up", "/top", &stage("cd $PACTFS_DATA; cat etc/up top")), "of pactfs\n".repeat(2));
+}

@@ -27,7 +27,7 @@ fn links_are_followed_and_none_is_left_out_in_silence() {
 #[test]
 fn each_line_makes_a_task_of_each_line_and_bytes_of_each_file() {
     let rig = Rig::new(1, 2);
-    rig.put("/lists/1", "a b\n\nc\r\n\r\nd");
+    rig.put("/lists/1", "\u{feff}a b\n\nc\r\n\r\nd");
     rig.sh("echo e | gzip | pactfs put - /lists/2.gz; seq 200000 | gzip > packed; pactfs put packed /packed.gz");
     let each = "format = 'each-line'\nmap.command = 'echo -n \"$PACTFS_TASK $PACTFS_INPUT $PACTFS_LINE:\"; cat'";
     assert_eq!(
@@ -40,7 +40,14 @@ fn each_line_makes_a_task_of_each_line_and_bytes_of_each_file() {
     rig.put("/blank", "\n\n");
     rig.put("/long", "a\n".to_owned() + &"b".repeat(70_000));
     rig.sh("head -c 40M /dev/zero | tr '\\0' '\\n' | gzip -1 | pactfs put - /bomb.gz");
-    for (input, says) in [("/blank", "no task"), ("/long", "line 2"), ("/bomb.gz", "32MiB"), ("/lists", "\"c\" of")] {
+    rig.put("/mac", "a\rb\r");
+    for (input, says) in [
+        ("/blank", "no task"),
+        ("/long", "line 2"),
+        ("/bomb.gz", "32MiB"),
+        ("/lists", "\"c\" of"),
+        ("/mac", "carriage return"),
+    ] {
         let spec = rig.spec("bad", input, "format = 'each-line'\nmap.command = 'grep -v c'");
         let said = rig.refused(&format!("pactfs job run {spec}"));
         assert!(said.contains(says), "{said}");

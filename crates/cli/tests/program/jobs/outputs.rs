@@ -48,6 +48,17 @@ fn tasks_outputs_are_merged_with_their_modes_and_times_and_cost_no_second_attemp
 }
 
 #[test]
+fn a_link_that_works_only_on_the_worker_is_not_published() {
+    let rig = rig_with_samples(Rig::new(1, 1));
+    let leaving = |command| format!("max_attempts = 1\n[map]\noutputs = ['bam']\ncommand = 'mkdir bam; {command}'\n");
+    check_fails(&rig, "/one", &leaving("date > a; ln -s $PWD/a bam/a"), &["bam/a", "lead nowhere"]);
+    if can_mount() {
+        let of_data = leaving("ln -s $PACTFS_DATA/one bam/b") + "data = true";
+        check_fails(&rig, "/one", &of_data, &["bam/b", "lead nowhere"]);
+    }
+}
+
+#[test]
 fn two_tasks_that_leave_the_same_name_fail_the_job_at_once() {
     let rig = rig_with_samples(Rig::new(2, 2));
     let same = together("['bam']", "mkdir bam; : > bam/$s; [[ $s != [bd] ]] || date > bam/same");

@@ -14,7 +14,7 @@ use crate::job::Win;
 use crate::protocol::{Input, Verdict};
 use crate::shuffle::{self, Recipe, Run, RunSummary, StoredRun, UNSAVED_WORK_MAX};
 use crate::waypoint::waypoint;
-use crate::worker::outputs::Outputs;
+use crate::worker::outputs::{Outputs, refuse_links_into};
 use crate::worker::premises::AttemptFolder;
 use crate::worker::setback::{Fallible, Setback};
 use crate::worker::streams::on_thread;
@@ -158,6 +158,7 @@ impl Attempt {
                 let find = move || WorkingFolder::open(&path, account).and_then(|it| Ok((it.find(&wanted)?, it)));
                 let ((entries, folder), bytes_max) =
                     (host.blocking(find).await?, self.shop.premises.limits.scratch_bytes);
+                refuse_links_into(self.shop.premises.folder(), &entries)?;
                 ran.output_bytes = outputs.store(host, &ran.txn, folder, entries, bytes_max).await?;
                 ran.used_txn = true;
             }
