@@ -84,7 +84,7 @@ impl Fleet {
     /// Those that may be given more than they have slots for.
     pub fn healthy(&self, now: Instant) -> impl Iterator<Item = &Worker> {
         let is_well = move |worker: &&Worker| worker.health.sickness.is_none() && worker.health.rest.is_over(now);
-        self.trusted().filter(is_well).filter(|worker| worker.has_place_for_commit())
+        self.trusted().filter(is_well).filter(|worker| worker.has_place_for_commit() && !worker.is_crammed())
     }
 
     pub fn trusted(&self) -> impl Iterator<Item = &Worker> {
@@ -215,6 +215,11 @@ impl Worker {
     /// a second's worth more may, which keeps the slots busy until a silent namenode has been evicted.
     fn has_place_for_commit(&self) -> bool {
         self.committing < 4 * self.capacity.cores as usize + 8 + 4 * self.recent_exits as usize
+    }
+
+    /// A worker of one slot can still hold a sleeper and both of its duplicates.
+    fn is_crammed(&self) -> bool {
+        self.attempts.len() - self.committing >= 3 * self.capacity.cores as usize
     }
 
     fn is_slow(&self) -> bool {

@@ -39,8 +39,7 @@ use crate::shuffle::{ReduceInput, Routes};
 use crate::spec::Program;
 use crate::{Rival, Stage};
 
-/// An attempt that has waited this long for a slot goes back to the scheduler, which may know of a free one. A duplicate
-/// runs without one instead, or a cluster whose slots were all held by sleepers would wait for them.
+/// An attempt that has waited this long for a slot goes back to the scheduler, which may know of a free one.
 const SLOT_WAIT_MAX: Duration = Duration::from_millis(400);
 
 pub(super) struct Attempt {
@@ -276,7 +275,6 @@ impl Attempt {
         }
         match self.shop.host.timeout(SLOT_WAIT_MAX, self.shop.slots.acquire_many(attempt.allowance.cores)).await {
             Ok(slot) => Ok(slot.ok()),
-            Err(_) if attempt.duplicate => Ok(None),
             Err(_) => Err(Setback::NoSlot),
         }
     }
