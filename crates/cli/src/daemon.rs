@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::runtime::Runtime;
+use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -20,6 +20,11 @@ pub fn runtime(name: &str, threads: usize) -> Result<Runtime> {
         .thread_keep_alive(DISK_THREAD_IDLE_MAX)
         .enable_all()
         .build()?)
+}
+
+/// Threads apart from the main runtime's. They are never stopped, which a runtime would insist on doing outside any other.
+pub fn own_threads(name: &str, threads: usize) -> Result<Handle> {
+    Ok(Box::leak(Box::new(runtime(name, threads)?)).handle().clone())
 }
 
 pub fn start_logging(filter: &str, json: bool) -> Result<()> {

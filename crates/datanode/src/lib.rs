@@ -24,7 +24,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use pactfs_host::{Disk, Host, Listener, Network, Task};
-use pactfs_net::{CoordinatorLink, serve};
+use pactfs_net::{CoordinatorLink, serve, vital};
 use pactfs_types::Incarnation;
 use pactfs_types::keeper::Location;
 
@@ -34,6 +34,12 @@ use crate::gate::Gate;
 use crate::reporter::Reporter;
 use crate::service::Service;
 use crate::store::BlockStore;
+
+/// Where a datanode reports from. Give it a thread of its own, so that heartbeats never queue behind clients.
+pub struct HeartbeatSide {
+    pub host: Host,
+    pub network: Arc<dyn Network>,
+}
 
 /// A running datanode. It stops when dropped.
 pub struct Datanode {
@@ -47,6 +53,7 @@ impl Datanode {
         host: Host,
         network: Arc<dyn Network>,
         listener: Box<dyn Listener>,
+        heartbeats: &HeartbeatSide,
         disk: Arc<dyn Disk>,
         config: Config,
     ) -> io::Result<Self> {
@@ -68,9 +75,10 @@ impl Datanode {
             sent_bytes: Default::default(),
         });
         let reporter = Reporter {
-            host: host.clone(),
+            host: heartbeats.host.clone(),
+            work_host: host.clone(),
             disk,
-            link: CoordinatorLink::new(&host, &network, &config.roster),
+            link: CoordinatorLink::new(&heartbeats.host, &vital(&heartbeats.network), &config.roster),
             gate,
             store: store.clone(),
             fetcher: Arc::new(Fetcher::new(host.clone(), network, store.clone(), tunables.fetch_timeout)),
@@ -81,7 +89,7 @@ impl Datanode {
         let served = service.clone();
         let mut tasks = vec![
             serve(&host, listener, move |call| served.clone().answer(call)),
-            host.spawn(reporter.run()),
+            heartbeats.host.spawn(reporter.run()),
             host.spawn(store.clone().tidy()),
         ];
         if tunables.scrub_bytes_per_s > 0 {

@@ -27,6 +27,8 @@ const REFUSED_PAUSE: Duration = Duration::from_millis(500);
 /// All that the reporter works with.
 pub struct Reporter {
     pub host: Host,
+    /// Runs what the coordinator orders, away from the heartbeat's thread.
+    pub work_host: Host,
     pub disk: Arc<dyn Disk>,
     pub link: CoordinatorLink,
     pub gate: Arc<Gate>,
@@ -147,13 +149,13 @@ impl Reporting {
 
     fn start_check(&mut self, check: Check) {
         let (id, unlisted_bytes) = (check.id, self.outbox.find_unlisted(&check));
-        let (host, store, events) = (self.node.host.clone(), self.node.store.clone(), self.events.clone());
+        let (host, store, events) = (self.node.work_host.clone(), self.node.store.clone(), self.events.clone());
         let checking = async move {
             let findings = scrub::examine(&host, &store, check.listed, check.read).await;
             let checked = Checked { id, corrupt_copies: findings.corrupt.len() as u64, unlisted_bytes };
             _ = events.send(Event::CheckEnded(checked, findings)).await;
         };
-        self.check = Some((id, self.node.host.spawn(checking)));
+        self.check = Some((id, self.node.work_host.spawn(checking)));
     }
 
     fn start_fetch(&mut self, fetch: Fetch) {
@@ -162,7 +164,7 @@ impl Reporting {
             let fetched = fetcher.fetch(&fetch).await.inspect_err(|why| tracing::info!(%block, why, "gave up a fetch"));
             _ = events.send(Event::FetchEnded { block, succeeded: fetched.is_ok() }).await;
         };
-        self.fetches.entry(block).or_insert_with(|| self.node.host.spawn(fetching));
+        self.fetches.entry(block).or_insert_with(|| self.node.work_host.spawn(fetching));
     }
 
     fn note(&mut self, event: Event) {

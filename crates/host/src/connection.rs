@@ -4,6 +4,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -22,10 +23,32 @@ pub struct Frame {
     pub body: Bytes,
 }
 
+impl Frame {
+    const WITHDRAWAL: u64 = 1 << 63;
+
+    /// Says that nobody waits for the answer to `call` any more. It is only advice, and has no answer.
+    pub fn withdrawing(call: u64) -> Self {
+        Self { call: call | Self::WITHDRAWAL, ..Self::default() }
+    }
+
+    /// The call that this withdraws, if it is such a frame.
+    pub fn withdrawn(&self) -> Option<u64> {
+        (self.call & Self::WITHDRAWAL != 0).then_some(self.call ^ Self::WITHDRAWAL)
+    }
+}
+
 /// The network as one identity sees it.
 pub trait Network: Send + Sync + 'static {
     fn identity(&self) -> &Identity;
     fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Connection>>;
+    /// A connection for heartbeats and leases, which the server may serve ahead of all others.
+    fn connect_vital(&self, addr: &str) -> BoxFuture<'static, io::Result<Connection>> {
+        self.connect(addr)
+    }
+    /// How long a dial is worth waiting for before it is begun again.
+    fn dial_time_max(&self) -> Duration {
+        Duration::from_secs(5)
+    }
     fn listen(&self, addr: &str) -> io::Result<Box<dyn Listener>>;
 }
 

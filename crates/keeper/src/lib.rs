@@ -177,6 +177,11 @@ impl Keeper {
         self.shared.space()
     }
 
+    /// Whether most datanodes' reports are late. That tells of this machine or its network rather than of them.
+    pub fn are_reports_late(&self) -> bool {
+        self.shared.registry.read().shared_lateness(&self.shared.config) > self.shared.config.heartbeat
+    }
+
     pub fn census(&self) -> Census {
         self.shared.census()
     }

@@ -4,7 +4,8 @@
 //! has had a single report. The rows here are changed only inside the sequencer, together with the replicated ones.
 //! A commit therefore sees them exactly as they are at its own place in the log.
 //!
-//! Silence is counted in ticks, not read off the clock, so a coordinator that was itself paused accuses nobody.
+//! Silence is counted in ticks, not read off the clock, so a coordinator that was itself paused accuses nobody. And each datanode
+//! is allowed more silence while most of them are late, so neither does one that is only slow.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
@@ -20,6 +21,13 @@ use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
+
+/// A datanode may be silent for so many times the lateness that most share, on top of the usual limit.
+const LATENESS_MARGIN: u32 = 4;
+/// But in all for at most so many times that limit.
+const SILENCE_STRETCH_MAX: u32 = 5;
+/// Fewer datanodes than this say nothing of what is usual.
+const WITNESSES_MIN: usize = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DatanodeRow {
@@ -102,6 +110,8 @@ pub struct Datanode {
     /// Since this mark it has written a report that left nothing untold. `None` until this process has, in this reign.
     pub told_all_in: Option<Mark>,
     silent_for: Duration,
+    /// For how long it had been silent when its last report came.
+    last_silence: Duration,
     /// It has one report in flight at a time, so while that waits for the sequencer the silence is ours.
     report_in_hand: bool,
 }
@@ -190,6 +200,7 @@ impl Registry {
             gauges: Gauges::UNKNOWN,
             told_all_in: None,
             silent_for: Duration::ZERO,
+            last_silence: Duration::ZERO,
             report_in_hand: false,
         }
     }
@@ -311,6 +322,7 @@ impl Registry {
             if datanode.presence == Presence::Down {
                 tracing::info!(datanode = %name, "datanode is back");
             }
+            datanode.last_silence = if datanode.is_live() { datanode.silent_for } else { Duration::ZERO };
             (datanode.presence, datanode.gauges, datanode.silent_for) = (Presence::Reporting, gauges, Duration::ZERO);
         });
     }
@@ -332,12 +344,25 @@ impl Registry {
         });
     }
 
+    /// By how much the reports of more than half of the live datanodes are late, or were last time.
+    pub fn shared_lateness(&self, config: &Config) -> Duration {
+        let live = self.datanodes.iter().filter(|datanode| datanode.is_live());
+        let mut silences = Vec::from_iter(live.map(|datanode| datanode.silent_for.max(datanode.last_silence)));
+        if silences.len() < WITNESSES_MIN {
+            return Duration::ZERO;
+        }
+        let middle = (silences.len() - 1) / 2;
+        silences.select_nth_unstable(middle).1.saturating_sub(config.heartbeat + config.tick)
+    }
+
     /// Counts one tick of silence.
     pub fn tick(&mut self, config: &Config) {
+        let allowed = config.silence_max + self.shared_lateness(config) * LATENESS_MARGIN;
+        let allowed = allowed.min(config.silence_max * SILENCE_STRETCH_MAX);
         let mut silent = Vec::new();
         for datanode in self.datanodes.iter_mut().filter(|datanode| !datanode.report_in_hand) {
             datanode.silent_for = datanode.silent_for.saturating_add(config.tick);
-            if datanode.is_live() && datanode.silent_for >= config.silence_max {
+            if datanode.is_live() && datanode.silent_for >= allowed {
                 silent.push(datanode.name);
             }
         }
@@ -407,5 +432,34 @@ impl Registry {
 
     pub fn edit(&mut self, name: &str, change: impl FnOnce(&mut Datanode)) {
         self.update(name.parse().unwrap(), change);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Which of five datanodes are ever taken to be down in a minute, if each reports after so many ticks.
+    fn accused(gaps: [u32; 5]) -> Vec<usize> {
+        let (mut registry, config) = (Registry::of("dn0@r/a dn1@r/b dn2@r/c dn3@r/d dn4@r/e"), Config::default());
+        let (names, mut accused) = (Vec::from_iter(registry.all().map(|datanode| datanode.name)), [false; 5]);
+        for tick in 1..=600 {
+            registry.tick(&config);
+            for (index, &name) in names.iter().enumerate() {
+                accused[index] |= !registry.is(name, Datanode::is_live);
+                if tick % gaps[index] == 0 {
+                    registry.heard(name, Gauges::UNKNOWN);
+                }
+            }
+        }
+        (0..5).filter(|&index| accused[index]).collect()
+    }
+
+    #[test]
+    fn lateness_that_most_datanodes_share_accuses_none_of_them() {
+        assert_eq!(accused([30, 41, 52, 63, 5]), []);
+        assert_eq!(accused([5, 5, 5, 21, 21]), [3, 4]);
+        assert_eq!(accused([30, 30, 30, 30, 1000]), [4]);
+        assert_eq!(accused([1000; 5]), [0, 1, 2, 3, 4]);
     }
 }

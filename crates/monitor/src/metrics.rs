@@ -4,7 +4,7 @@ use std::fmt::{Display, Write};
 use std::fs;
 
 use pactfs_net::Credentials;
-use pactfs_types::figures::{Batching, Commits, LATENCY_BOUNDS_US, Replicating};
+use pactfs_types::figures::{Admitting, Batching, Commits, LATENCY_BOUNDS_US, Replicating};
 
 use crate::http::Response;
 
@@ -36,6 +36,13 @@ impl Metrics {
         let totals = [("_sum", commits.latency_sum_us as f64 / 1e6), ("_count", commits.committed() as f64)];
         let samples = buckets.chain(totals.map(|(suffix, value)| (suffix.to_owned(), value)));
         self.family("pactfs_commit_seconds", "histogram", "From validation until every member has it.", samples);
+    }
+
+    pub fn admitting(&mut self, admitting: &Admitting) {
+        self.gauge("pactfs_admission_waiting", "Requests that wait to be begun.", admitting.waiting);
+        self.seconds("pactfs_admission_wait", "The sum of their waits.", [("", admitting.waited_us)]);
+        self.counter("pactfs_admission_shed_total", "Those that were told to come back.", admitting.shed);
+        self.counter("pactfs_admission_abandoned_total", "Those whose callers had gone.", admitting.abandoned);
     }
 
     pub fn batching(&mut self, batching: &Batching) {

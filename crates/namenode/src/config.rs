@@ -27,8 +27,10 @@ pub struct Config {
     /// Otherwise it waits until fewer than `batches_in_flight_max` are, and it is full or has at least this many changes.
     pub batch_changes: usize,
     pub batches_in_flight_max: usize,
-    /// How many transactions of one request may be between their snapshot and their first verdict. Others wait to begin.
-    pub pipeline_places: usize,
+    /// The most commits that may be under way at once. Others wait to begin, and past overload fewer are let in.
+    pub commit_permits_max: usize,
+    /// The same for requests that commit nothing.
+    pub read_permits_max: usize,
     /// How often old versions are dropped and removed trees taken apart.
     pub upkeep_pause: Duration,
     /// How many rows one round of upkeep may put in a batch, and so how long it can delay a commit.
@@ -51,7 +53,8 @@ impl Config {
             batches_in_flight_eager: 2,
             batch_changes: 32,
             batches_in_flight_max: 16,
-            pipeline_places: 2048,
+            commit_permits_max: 2048,
+            read_permits_max: 8192,
             upkeep_pause: Duration::from_millis(100),
             upkeep_rows: 1024,
         }

@@ -18,6 +18,7 @@ use pactfs_types::{
     BlockId, Error, FilesystemId, Identity, NAME_BYTES_MAX, NodeName, Position, Role, TxnId, User, check_name,
 };
 
+use crate::admission::{Admission, Applicant, Class};
 use crate::ledger::{self, ServedTime};
 use crate::pins::{Inheritance, Pins};
 use crate::pipeline::Pipeline;
@@ -37,6 +38,8 @@ pub(crate) struct Coordinator {
     pub config: Arc<Config>,
     pub store: Store,
     pub leadership: Leadership,
+    pub commit_admission: Arc<Admission>,
+    pub read_admission: Arc<Admission>,
     pub pipeline: Pipeline,
     pub pins: Pins,
     pub reserve: Arc<Reserve>,
@@ -99,6 +102,8 @@ impl Coordinator {
                 keeper: Keeper::start(host.clone(), setup, Arc::new(for_keeper), config.keeper.clone()),
                 ticket_key: config.key.for_tickets(),
                 served_before: ledger::served_time(View::newest(store)),
+                commit_admission: Admission::new(host, config.commit_permits_max),
+                read_admission: Admission::new(host, config.read_permits_max),
                 turns: Turns::default(),
                 alone: tokio::sync::Mutex::new(()),
                 commits: Default::default(),
@@ -114,13 +119,17 @@ impl Coordinator {
         });
         let mut tasks = coordinator.start_upkeep();
         tasks.push(batcher);
+        tasks.extend([&coordinator.commit_admission, &coordinator.read_admission].map(Admission::start_shedding));
         Ok((coordinator, tasks))
     }
 
-    pub async fn answer(self: Arc<Self>, call: Call<protocol::Coordinator>) -> Result<Response, Refusal> {
-        let peer = &*call.peer;
+    pub async fn answer(self: Arc<Self>, call: Call<protocol::Coordinator>, class: Class) -> Result<Response, Refusal> {
+        let (peer, applicant) = (&*call.peer, Applicant { class, caller: &call.connection });
         match call.request {
-            Request::OpenSession { as_user } => self.open_session(peer, as_user).await,
+            Request::OpenSession { as_user } => {
+                let _permit = self.commit_admission.admit(applicant, &peer.name).await?;
+                self.open_session(peer, as_user).await
+            }
             Request::Renew(renewal) => self.renew(peer, renewal).await,
             Request::CloseSession { session } => {
                 match self.sessions.get_own(session, peer)? {
@@ -134,7 +143,7 @@ impl Coordinator {
                 if peer.role == Role::User {
                     request.steps.iter().flatten().try_for_each(Op::check_user_note)?;
                 }
-                self.execute(peer, request).await.map(Response::Executed)
+                self.execute(peer, applicant, request).await.map(Response::Executed)
             }
             Request::Allocate { txn, first, count, copies, near, avoid } => {
                 let indexes = first..first.saturating_add(count.min(ALLOCATION_MAX));
@@ -151,6 +160,7 @@ impl Coordinator {
             }
             Request::Outcome { txn } => {
                 rights_of(peer, None)?;
+                let _permit = self.commit_admission.admit(applicant, &peer.name).await?;
                 let outcome = self.pipeline.submit(move |draft| ledger::outcome(draft.view(), txn)).await?;
                 Ok(Response::Outcome(outcome.ok_or_else(|| forgotten(txn))?))
             }
@@ -244,6 +254,13 @@ impl Coordinator {
                 "The copies on {} of the datanodes are still being checked, so more blocks may be short. Take no disk \
                  away before `pactfs admin wait-safe` returns.",
                 census.unchecked
+            ));
+        }
+        *status.admitting = self.commit_admission.figures() + self.read_admission.figures();
+        if self.commit_admission.is_overloaded() || self.read_admission.is_overloaded() {
+            status.advice.push(format!(
+                "The coordinator is overloaded: {} requests wait their turn. This ends by itself when the load falls.",
+                status.admitting.waiting
             ));
         }
         *status.batching = self.pipeline.figures();

@@ -15,11 +15,11 @@ use pactfs_types::op::{Step, StepResult};
 use pactfs_types::{BlockId, Error, ErrorKind, Identity, TxnId};
 use tokio::sync::OwnedMutexGuard;
 
+use crate::admission::{Applicant, Permit};
 use crate::coordinator::{Coordinator, expired, forgotten};
 use crate::ledger;
-use crate::pipeline::Place;
 use crate::sessions::{Granted, OpenTxn, Session};
-use crate::steps::{Ran, Reading, answer_bytes, check_count, may_be_brief, run_briefly};
+use crate::steps::{Ran, Reading, answer_bytes, check_count, run_briefly};
 use crate::turns::{HeldBack, Losses, Turn};
 
 /// How often a transaction that we may run again loses before it runs alone, where it cannot.
@@ -82,7 +82,12 @@ enum Verdict {
 }
 
 impl Coordinator {
-    pub(crate) async fn execute(self: &Arc<Self>, peer: &Identity, request: Execute) -> Result<Executed, Refusal> {
+    pub(crate) async fn execute(
+        self: &Arc<Self>,
+        peer: &Identity,
+        applicant: Applicant<'_>,
+        request: Execute,
+    ) -> Result<Executed, Refusal> {
         let Some(session) = self.sessions.get_own(request.txn.session, peer)? else {
             return self.answer_for(
                 request.txn,
@@ -97,14 +102,14 @@ impl Coordinator {
             // Better refused now than after its steps have run, when a repeat could not be told from a new request.
             self.check_writable()?;
         }
-        let is_whole = request.commit && matches!(request.start, Start::Fresh) && may_be_brief(&request.steps);
-        let place = if is_whole { Some(self.pipeline.place().await) } else { None };
+        // Before the snapshot, which would otherwise be stale by its turn: dearer to validate, and likelier to lose.
+        let admission = if request.commit { &self.commit_admission } else { &self.read_admission };
+        let permit = admission.admit(applicant, &session.user.name).await?;
         let (open, unseen) = match self.find_or_begin(&session, request.txn, &request.start) {
             Ok(found) => found,
             Err(error) => return self.refuse(request.txn, error).await,
         };
-        // A repeat may have to wait for the first copy, and so gives up its place.
-        let mut executed = self.continue_with(open, request, unseen, place.filter(|_| unseen)).await?;
+        let mut executed = self.continue_with(open, request, unseen, Some(permit)).await?;
         if let Executed::Open { results, .. }
         | Executed::NeedCopies { results, .. }
         | Executed::Committed { results: Some(results) } = &mut executed
@@ -145,9 +150,16 @@ impl Coordinator {
         open: Arc<OpenTxn>,
         request: Execute,
         unseen: bool,
-        mut place: Option<Place>,
+        mut permit: Option<Permit>,
     ) -> Result<Executed, Refusal> {
-        let mut progress = open.progress.clone().lock_owned().await;
+        let mut progress = match open.progress.clone().try_lock_owned() {
+            Ok(progress) => progress,
+            // A repeat has to wait for the first copy.
+            Err(_) => {
+                drop(permit.take());
+                open.progress.clone().lock_owned().await
+            }
+        };
         if request.number != progress.next {
             return match &progress.last_answer {
                 Some(answer) if request.number == progress.next - 1 => Ok(answer.clone()),
@@ -158,6 +170,7 @@ impl Coordinator {
         if let Start::Retry { lost_seq } = request.start
             && unseen
         {
+            drop(permit.take());
             progress.losses = self.turns.take_losses(TxnId { seq: lost_seq, ..open.id });
             progress._turn = self.take_turn(&open, &mut progress.losses).await?;
             progress.transaction = Some(self.start_over(&open));
@@ -172,7 +185,7 @@ impl Coordinator {
         progress.keep(open.id, request.receipts.iter().filter_map(|signed| self.keeper.authenticate(signed)));
         let steps: Arc<[Step]> = request.steps.into();
         let Ran { transaction, results, was_brief } =
-            self.run_steps(transaction, steps.clone(), grant.claim.read_only, &mut place).await;
+            self.run_steps(transaction, steps.clone(), grant.claim.read_only, &mut permit).await;
         let held_bytes = transaction.bytes() + progress.receipts.len() * BLOCK_RECEIPTS_BYTES + answer_bytes(&results);
         if !open.hold(held_bytes, self.config.user_bytes_max) {
             drop((transaction, results));
@@ -183,7 +196,7 @@ impl Coordinator {
         progress.transaction = Some(transaction);
         // Even one that only read: were its commit acknowledged unrecorded, a successor would call it aborted.
         if request.commit {
-            return self.commit(open, progress, results, unseen.then_some(steps), was_brief, place).await;
+            return self.commit(open, progress, results, unseen.then_some(steps), was_brief, permit).await;
         }
 
         // Later requests read the same snapshot, which stays whole in our store for as long as we are not deposed.
@@ -203,11 +216,11 @@ impl Coordinator {
         mut results: Vec<StepResult>,
         again: Option<Arc<[Step]>>,
         mut was_brief: bool,
-        mut place: Option<Place>,
+        mut permit: Option<Permit>,
     ) -> Result<Executed, Refusal> {
         // Nobody is refused on an old measurement, since space may just have been freed.
         if progress.transaction.as_ref().is_some_and(|transaction| self.reserve.is_short_for(transaction)) {
-            drop(place.take());
+            drop(permit.take());
             self.reserve.measure().await;
         }
         let (asked, mut losses, mut waited) = (self.host.now(), 0, None);
@@ -238,7 +251,7 @@ impl Coordinator {
             } else {
                 self.pipeline.submit(decide).await?
             };
-            drop(place.take());
+            drop(permit.take());
             match (verdict, &again) {
                 (Verdict::HeldBack(held_back), _) => waited.insert(held_back).turn_is_over().await,
                 (Verdict::Lost, Some(steps)) => {

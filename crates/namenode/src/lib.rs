@@ -4,14 +4,16 @@
 //! (sessions, outcomes, named pins) or comes back from clients (open transactions and their snapshots), so taking
 //! over costs nothing in proportion to the namespace.
 //!
-//! A commit passes through `execute` (run the steps, validate), `pipeline` (batch, replicate) and `ledger` (record
+//! A commit passes through `admission` (wait for a permit), `execute` (run the steps, validate), `pipeline` (batch, replicate) and `ledger` (record
 //! the outcome), in that order.
 
+mod admission;
 mod config;
 mod coordinator;
 mod departure;
 mod doomed;
 mod execute;
+mod fair_queue;
 mod health;
 mod ledger;
 mod pins;
@@ -40,6 +42,7 @@ use pactfs_types::{Error, Identity, NodeName, Reign, Role};
 use parking_lot::RwLock;
 use tokio::sync::Notify;
 
+use crate::admission::{Applicant, Class, Lane};
 pub use crate::config::Config;
 use crate::coordinator::Coordinator;
 pub use crate::ledger::has_ended;
@@ -54,11 +57,20 @@ pub struct PeerSide {
     pub listener: Box<dyn Listener>,
 }
 
+/// Threads that clients' ordinary requests never run on. They serve the vital lane, and run all that the coordinator does
+/// unasked: the sequencer, upkeep, and counting the silence of datanodes and sessions.
+pub struct VitalSide {
+    pub host: Host,
+    /// None on a network that has no such lane.
+    pub listener: Option<Box<dyn Listener>>,
+}
+
 /// Runs until dropped.
 pub struct Namenode {
     node: Arc<Node>,
     _reigns: Task,
     _server: Task,
+    _vital_server: Option<Task>,
 }
 
 struct Node {
@@ -78,18 +90,20 @@ impl Namenode {
     pub fn start(
         host: Host,
         listener: Box<dyn Listener>,
+        vital: VitalSide,
         peers: PeerSide,
         disk: Arc<dyn Disk>,
         store: Store,
         config: Config,
     ) -> io::Result<Self> {
         let name = peers.network.identity().name.parse().map_err(io::Error::other)?;
-        let reserve = Reserve::new(&host, &peers.network, &config.replica.roster, name, disk.clone(), store.clone());
+        let vital_lane = pactfs_net::vital(&peers.network);
+        let reserve = Reserve::new(&vital.host, &vital_lane, &config.replica.roster, name, disk.clone(), store.clone());
         let replica =
             Replica::start(peers.host, peers.network, peers.listener, disk, store.clone(), config.replica.clone())?;
         let node = Arc::new(Node {
             name,
-            host: host.clone(),
+            host: vital.host.clone(),
             store,
             replica,
             reserve: Arc::new(reserve),
@@ -98,13 +112,10 @@ impl Namenode {
             coordinator: RwLock::new(None),
             took_over: Notify::new(),
         });
-        let reigns = host.spawn(node.clone().reign_whenever_elected());
-        let served = node.clone();
-        let server = serve(&host, listener, move |call: Call<protocol::Coordinator>| {
-            let node = served.clone();
-            async move { Reply::new(node.answer(call).await) }
-        });
-        Ok(Self { node, _reigns: reigns, _server: server })
+        let reigns = vital.host.spawn(node.clone().reign_whenever_elected());
+        let server = node.serve(&host, listener, Lane::Ordinary);
+        let vital_server = vital.listener.map(|listener| node.serve(&vital.host, listener, Lane::Vital));
+        Ok(Self { node, _reigns: reigns, _server: server, _vital_server: vital_server })
     }
 
     pub fn status(&self) -> Status {
@@ -118,6 +129,14 @@ impl Namenode {
 }
 
 impl Node {
+    fn serve(self: &Arc<Self>, host: &Host, listener: Box<dyn Listener>, lane: Lane) -> Task {
+        let served = self.clone();
+        serve(host, listener, move |call: Call<protocol::Coordinator>| {
+            let node = served.clone();
+            async move { Reply::new(node.answer(call, lane).await) }
+        })
+    }
+
     async fn reign_whenever_elected(self: Arc<Self>) {
         loop {
             let leadership = self.replica.next_leadership().await;
@@ -142,7 +161,8 @@ impl Node {
         self.coordinator.read().clone().filter(|coordinator| !coordinator.leadership.is_deposed())
     }
 
-    async fn answer(&self, call: Call<protocol::Coordinator>) -> Result<Response, Refusal> {
+    async fn answer(&self, call: Call<protocol::Coordinator>, lane: Lane) -> Result<Response, Refusal> {
+        let class = Class::of(call.peer.role, &call.request, lane)?;
         match call.request {
             Request::AwaitReign { after, wait_ms } => {
                 let wait = Duration::from_millis(wait_ms.into()).min(AWAIT_REIGN_TIME_MAX);
@@ -159,13 +179,14 @@ impl Node {
                 Ok(Response::Done)
             }
             Request::Query { as_user, at, steps } => {
-                self.coordinator().ok_or(Refusal::NotCoordinator)?.query(&call.peer, as_user, at, steps).await
+                let (coordinator, applicant) = (self.coordinator(), Applicant { class, caller: &call.connection });
+                coordinator.ok_or(Refusal::NotCoordinator)?.query(&call.peer, applicant, as_user, at, steps).await
             }
             Request::Room if call.peer.role != Role::Namenode => Err(Error::denied("only a namenode may ask").into()),
             Request::Room => Ok(Response::Room(self.reserve.own_room().await.filter(|_| self.replica.is_member()))),
             Request::SideRead(request) => self.side_read(&call.peer, &request).map(Response::Located),
             // Boxed, or every query would carry room for the largest of the others.
-            _ => Box::pin(self.coordinator().ok_or(Refusal::NotCoordinator)?.answer(call)).await,
+            _ => Box::pin(self.coordinator().ok_or(Refusal::NotCoordinator)?.answer(call, class)).await,
         }
     }
 
@@ -196,6 +217,7 @@ impl Node {
             cpu_us: self.host.cpu_time().as_micros() as u64,
             replicating: Box::new(self.replica.figures()),
             batching: Box::default(),
+            admitting: Box::default(),
             open_transactions: 0,
             clients_unheard: 0,
             datanodes_live: 0,

@@ -24,13 +24,13 @@ use pactfs_store::Store;
 use pactfs_types::Position;
 use pactfs_types::figures::Batching;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::mpsc;
 
 use crate::Config;
 use crate::departure::Departure;
 use crate::pins::{Pin, Pins};
 
-/// Past this many changes queued or awaiting a place, requests that would add more are told to come back.
+/// Past this many changes queued, requests that would add more are told to come back.
 const BACKLOG_MAX: usize = 100_000;
 
 /// Hands a change's result to whoever submitted it. Dropping it instead tells them that we were deposed.
@@ -46,16 +46,11 @@ pub(crate) struct Pipeline {
     pub lookout: Lookout,
     changes: mpsc::UnboundedSender<Change>,
     backlog: Arc<AtomicUsize>,
-    places: Arc<Semaphore>,
     figures: Arc<Mutex<Batching>>,
 }
 
-/// See [`Pipeline::place`].
-pub(crate) type Place = OwnedSemaphorePermit;
-
 impl Pipeline {
     pub fn start(host: &Host, store: &Store, leadership: Leadership, pins: Pins, config: Arc<Config>) -> (Self, Task) {
-        let places = Arc::new(Semaphore::new(config.pipeline_places));
         let figures = Arc::<Mutex<Batching>>::default();
         let (changes, queue) = mpsc::unbounded_channel();
         let backlog = Arc::new(AtomicUsize::new(0));
@@ -76,7 +71,7 @@ impl Pipeline {
             counted_until: host.now(),
         };
         let lookout = batcher.sequencer.lookout();
-        (Self { lookout, changes, backlog, places, figures }, host.spawn(async move { _ = batcher.run(queue).await }))
+        (Self { lookout, changes, backlog, figures }, host.spawn(async move { _ = batcher.run(queue).await }))
     }
 
     /// Queues `change` now. It runs even if the returned future is dropped.
@@ -96,19 +91,6 @@ impl Pipeline {
         F: FnOnce(&mut Draft) -> T + Send + 'static,
     {
         self.queue(change, true)
-    }
-
-    /// A transaction of one request waits here, first come first served, before it takes its snapshot. Were it to wait
-    /// in the queue instead, it would be stale by its turn: dearer to validate the longer the queue, and likelier to
-    /// lose. The holder of a place must wait for nothing but the pipeline.
-    pub async fn place(&self) -> Place {
-        if let Ok(place) = self.places.clone().try_acquire_owned() {
-            return place;
-        }
-        self.backlog.fetch_add(1, Ordering::Relaxed);
-        let place = self.places.clone().acquire_owned().await.expect("never closed");
-        self.backlog.fetch_sub(1, Ordering::Relaxed);
-        place
     }
 
     pub fn is_overloaded(&self) -> bool {

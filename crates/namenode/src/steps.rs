@@ -9,9 +9,9 @@ use pactfs_types::op::{Answer, Op, Step, StepResult};
 use pactfs_types::ticket::Bearer;
 use pactfs_types::{Error, Identity, User};
 
+use crate::admission::{Applicant, Permit};
 use crate::coordinator::{Coordinator, rights_of};
 use crate::pins::Pin;
-use crate::pipeline::Place;
 use crate::sessions::OpenTxn;
 
 /// More operations than this in a request are run where they delay no other caller.
@@ -40,20 +40,27 @@ impl Coordinator {
     pub(crate) async fn query(
         &self,
         peer: &Identity,
+        applicant: Applicant<'_>,
         as_user: Option<User>,
         at: Option<String>,
         steps: Vec<Step>,
     ) -> Result<Response, Refusal> {
         let user = rights_of(peer, as_user)?;
         check_count(&steps)?;
+        let has_small_answer = matches!(&steps[..], [step] if matches!(step[..], [Op::Stat { .. }]));
+        // Such a one is as cheap to answer as to queue.
+        let mut permit = match has_small_answer {
+            true => None,
+            false => Some(self.read_admission.admit(applicant, &user.name).await?),
+        };
         let pin = self.pin(at.as_deref(), &user);
         let confirming = self.leadership.confirm();
-        let has_small_answer = matches!(&steps[..], [step] if matches!(step[..], [Op::Stat { .. }]));
         let running = async {
             let Reading { pin, hindsight } = pin?;
             let mut transaction =
                 Transaction::for_query(Arc::new(user), pin.snapshot.clone()).with_hindsight(hindsight);
             let results = run_briefly(&mut transaction, &steps, true);
+            drop(permit.take());
             Ok::<_, Error>(match results.len() == steps.len() {
                 true => results,
                 false => Box::pin(self.run_rest(transaction, steps.into(), true, results)).await.results,
@@ -96,19 +103,19 @@ impl Coordinator {
             .with_hindsight(granted.grant.claim.hindsight)
     }
 
-    /// Steps that turn out to be long give up their `place` in the pipeline.
+    /// Steps that turn out to be long give up their `permit`.
     pub(crate) async fn run_steps(
         &self,
         mut transaction: Transaction,
         steps: Arc<[Step]>,
         read_only: bool,
-        place: &mut Option<Place>,
+        permit: &mut Option<Permit>,
     ) -> Ran {
         let results = run_briefly(&mut transaction, &steps, read_only);
         if results.len() == steps.len() {
             return Ran { transaction, results, was_brief: true };
         }
-        *place = None;
+        *permit = None;
         self.run_rest(transaction, steps, read_only, results).await
     }
 

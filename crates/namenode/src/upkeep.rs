@@ -33,8 +33,8 @@ impl Coordinator {
         let round = self.config.lease / LEASE_ROUNDS;
         loop {
             self.host.sleep(round).await;
-            // Clients are not to blame for time in which no renewal could have been taken.
-            if self.check_writable().is_err() {
+            // Clients are not to blame for time in which no renewal could have been taken, or in which all calls were late.
+            if self.check_writable().is_err() || self.keeper.are_reports_late() {
                 continue;
             }
             let silent =

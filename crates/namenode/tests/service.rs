@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pactfs_host::{Host, LocalDisk, Network};
-use pactfs_namenode::{Config, Namenode, PeerSide};
+use pactfs_namenode::{Config, Namenode, PeerSide, VitalSide};
 use pactfs_net::{Authority, CoordinatorLink, LinkError, TlsNetwork};
 use pactfs_store::Store;
 use pactfs_types::config::{Layout, NamenodeAddress, Roster};
@@ -46,7 +46,8 @@ impl Namenodes {
             (config.lease, config.replica.settings.silence) = (Duration::from_secs(600), Duration::from_secs(30));
             adjust(&mut config);
             let disk = Arc::new(LocalDisk::claim(&folder.path().join(name), name).unwrap());
-            Namenode::start(Host::current(), clients, peers, disk, Store::in_memory(), config).unwrap()
+            let vital = VitalSide { host: Host::current(), listener: None };
+            Namenode::start(Host::current(), clients, vital, peers, disk, Store::in_memory(), config).unwrap()
         });
         Self { authority, roster, _running: running.into(), _folder: folder }
     }
@@ -216,7 +217,7 @@ async fn a_closed_file_is_kept_from_snapshots_and_pins_but_not_from_a_running_jo
 /// With one place, each takes its snapshot only after the one before it is decided.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn commits_that_outnumber_the_places_wait_to_begin_and_hold_nothing_meanwhile() {
-    let namenodes = Namenodes::start(|config| (config.pipeline_places, config.user_transactions_max) = (1, 4));
+    let namenodes = Namenodes::start(|config| (config.commit_permits_max, config.user_transactions_max) = (1, 4));
     let ada = &namenodes.session(Role::User, "ada").await;
     for answer in join_all((0..50).map(|seq| ada.begin(seq, vec![mkdir(&format!("/{seq}"))], true))).await {
         assert!(matches!(answer, Ok(Executed::Committed { .. })), "{answer:?}");

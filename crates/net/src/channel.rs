@@ -16,7 +16,6 @@ use rustc_hash::FxHashMap;
 
 /// A connection is closed after between one and two of these without a call, so nobody stays connected to everybody.
 const IDLE_TIME: Duration = Duration::from_secs(15);
-const DIAL_TIME_MAX: Duration = Duration::from_secs(5);
 /// A connection that has been silent for this long when a call times out is replaced. After a partition TCP itself
 /// may wait minutes before it tries again. Dialing does not count: a peer that is slow to shake hands would only be given
 /// more hands to shake.
@@ -92,6 +91,11 @@ impl<P: Protocol> Channel<P> {
     /// Whether a call would find a connection that is open, or being dialed.
     pub fn is_dialed(&self) -> bool {
         self.dialer.current.lock().is_some()
+    }
+
+    /// Whether the present connection either delivers a call or closes. Sending a call again on it only adds to the load.
+    pub fn loses_no_calls(&self) -> bool {
+        self.dialer.current.lock().as_ref().is_some_and(|(line, _)| line.calls.lock().detects_cuts)
     }
 
     pub async fn call(&self, request: &P::Request, timeout: Duration) -> Result<P::Response, CallError> {
@@ -193,9 +197,9 @@ impl Dialer {
         let (report, dialed) = oneshot::channel();
         let line = Arc::new(Line { dialed: dialed.shared(), calls: Mutex::default() });
         let (host, connecting, role) = (self.host.clone(), self.network.connect(&self.addr), self.role);
-        let (dialer, served) = (Arc::downgrade(self), line.clone());
+        let (dialer, served, time_max) = (Arc::downgrade(self), line.clone(), self.network.dial_time_max());
         let task = self.host.spawn(async move {
-            let connected = match host.timeout(DIAL_TIME_MAX, connecting).await {
+            let connected = match host.timeout(time_max, connecting).await {
                 Ok(Ok(connection)) if connection.peer.role == role => Ok(connection),
                 Ok(Ok(connection)) => Err(format!("a {} answered, not a {}", connection.peer.role.name(), role.name())),
                 Ok(Err(error)) => Err(error.to_string()),
@@ -259,7 +263,7 @@ impl Line {
     }
 }
 
-/// Forgets its call when dropped, however the caller stopped waiting.
+/// Forgets its call when dropped, however the caller stopped waiting, and tells the server that it need not answer.
 struct PendingCall {
     line: Arc<Line>,
     call: u64,
@@ -267,6 +271,12 @@ struct PendingCall {
 
 impl Drop for PendingCall {
     fn drop(&mut self) {
-        self.line.calls.lock().waiting.remove(&self.call);
+        let is_unanswered = self.line.calls.lock().waiting.remove(&self.call).is_some();
+        if is_unanswered
+            && let Some(Ok(Ok(sender))) = self.line.dialed.peek()
+            && sender.has_room()
+        {
+            sender.send(Frame::withdrawing(self.call));
+        }
     }
 }

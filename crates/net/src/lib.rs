@@ -13,11 +13,13 @@ mod server;
 mod socket;
 mod tls;
 mod visitor;
+mod vital;
 
 pub use channel::{CallError, Channel};
 pub use credentials::{Authority, BadCredentials, Credentials};
 pub use link::{CoordinatorLink, LinkError};
 pub use pass::BadPass;
-pub use server::{Call, Hangup, Reply, serve};
+pub use server::{Call, Caller, Reply, serve};
 pub use tls::TlsNetwork;
 pub use visitor::{Approach, Stream, Visitor};
+pub use vital::vital;

@@ -16,11 +16,12 @@ use pactfs_types::{Error, NodeName, Reign, Role};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::{CallError, Channel};
+use crate::{CallError, Channel, vital};
 
 /// How long a call waits before it starts to look for a successor.
 const PATIENCE: Duration = Duration::from_millis(200);
-/// When an unanswered request is first sent again. It doubles each time, so slow requests get through too.
+/// When an unanswered request is first sent again, on a connection that may have lost it.
+/// It doubles each time, so slow requests get through too.
 const RESEND_AFTER: Duration = Duration::from_secs(3);
 const AWAIT_REIGN_TIME: Duration = Duration::from_secs(1);
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(10);
@@ -45,9 +46,8 @@ pub struct CoordinatorLink(Arc<Link>);
 struct Link {
     host: Host,
     namenodes: Vec<(NodeName, Channel<Coordinator>)>,
-    /// The same again, for renewals. Behind a large answer they could outwait the lease, and on timing out they would
-    /// hang up on that answer too.
-    renewal_channels: Vec<Channel<Coordinator>>,
+    /// The same again in the vital lane, for renewals and `status`. Behind other calls a renewal could outwait its lease.
+    vital_channels: Vec<Channel<Coordinator>>,
     known: Mutex<Known>,
     stretch: u32,
     last_served: Mutex<Option<Instant>>,
@@ -73,11 +73,13 @@ impl CoordinatorLink {
     /// A link whose calls may take `stretch` times as long as their deadlines allow, for as long as others are being
     /// served. Such a coordinator is only overloaded, and work that is given up and begun again makes that worse.
     pub fn stretching(host: &Host, network: &Arc<dyn Network>, roster: &Roster, stretch: u32) -> Self {
-        let channels = || roster.namenodes.iter().map(|nn| Channel::new(host, network, &nn.addr, Role::Namenode));
+        let channels = |network: Arc<dyn Network>| {
+            roster.namenodes.iter().map(move |nn| Channel::new(host, &network, &nn.addr, Role::Namenode))
+        };
         Self(Arc::new(Link {
             host: host.clone(),
-            namenodes: roster.namenodes.iter().map(|nn| nn.name).zip(channels()).collect(),
-            renewal_channels: channels().collect(),
+            namenodes: roster.namenodes.iter().map(|nn| nn.name).zip(channels(network.clone())).collect(),
+            vital_channels: channels(vital(network)).collect(),
             known: Mutex::default(),
             stretch,
             last_served: Mutex::default(),
@@ -96,8 +98,8 @@ impl CoordinatorLink {
         let host = &self.0.host;
         let (mut resend_after, mut pause, mut trouble) = (RESEND_AFTER, RETRY_PAUSE_MIN, None);
         let (mut _searching, mut possibly_sent) = (None, false);
-        let began = host.now();
-        while let Some(deadline) = self.0.deadline_ahead(began, deadline) {
+        let (began, first_deadline) = (host.now(), deadline);
+        while let Some(deadline) = self.0.deadline_ahead(began, first_deadline) {
             let (reign, coordinator) = {
                 let known = self.0.known.lock();
                 (known.reign, known.coordinator)
@@ -111,6 +113,13 @@ impl CoordinatorLink {
             let give_up = async {
                 host.sleep_until(resend_at.min(host.now() + PATIENCE)).await;
                 _ = host.timeout(resend_at - host.now(), self.next_reign(reign)).await;
+                // Here a resend would only lose its place in the queue. The stretch gives a call time as others are served.
+                while self.reign() == reign
+                    && channel.loses_no_calls()
+                    && let Some(deadline) = self.0.deadline_ahead(began, first_deadline)
+                {
+                    _ = host.timeout(deadline - host.now(), self.next_reign(reign)).await;
+                }
             };
             let answer = channel.call_until(request, Bytes::new(), give_up).await.map(|(answer, _)| answer);
             possibly_sent |= !matches!(answer, Err(CallError::Unreachable(_)));
@@ -147,7 +156,8 @@ impl CoordinatorLink {
         request: &Request,
         timeout: Duration,
     ) -> Vec<(NodeName, Result<Response, LinkError>)> {
-        join_all(self.0.namenodes.iter().map(|(name, channel)| async move {
+        join_all((0..self.0.namenodes.len()).map(|index| async move {
+            let (name, channel) = self.0.route(index, request);
             let answer = match channel.call(request, timeout).await {
                 Ok(Ok(response)) => Ok(response),
                 Ok(Err(Refusal::Failed(error))) => Err(LinkError::Failed(error)),
@@ -155,7 +165,7 @@ impl CoordinatorLink {
                 Ok(Err(Refusal::NotCoordinator)) => Err(LinkError::GaveUp(format!("{name} is not the coordinator"))),
                 Err(error) => Err(LinkError::GaveUp(format!("namenode {name}: {error}"))),
             };
-            (*name, answer)
+            (name, answer)
         }))
         .await
     }
@@ -192,6 +202,12 @@ impl CoordinatorLink {
                 join_all((0..link.namenodes.len()).map(|index| link.watch(index))).await;
             }));
             *search = Arc::downgrade(&task);
+            // Or each of a run of slow calls would ask every namenode anew.
+            let (lingering, linger) = (task.clone(), self.0.host.sleep(AWAIT_REIGN_TIME));
+            self.0.host.detach(async move {
+                linger.await;
+                drop(lingering);
+            });
             task
         })
     }
@@ -207,7 +223,10 @@ impl Link {
 
     fn route(&self, index: usize, request: &Request) -> (NodeName, &Channel<Coordinator>) {
         let (name, channel) = &self.namenodes[index];
-        (*name, if matches!(request, Request::Renew(_)) { &self.renewal_channels[index] } else { channel })
+        (
+            *name,
+            if matches!(request, Request::Renew(_) | Request::Status) { &self.vital_channels[index] } else { channel },
+        )
     }
 
     /// Keeps asking one namenode whether it has become the coordinator.

@@ -8,6 +8,8 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use pactfs_host::{Connection, FRAME_BYTES_MAX, Frame, Host, Listener, Task};
 use pactfs_types::wire::{self, Protocol};
 use pactfs_types::{Identity, Role};
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 use tokio::sync::SetOnce;
 
 /// The bytes of requests that one connection may have unanswered.
@@ -21,7 +23,7 @@ pub struct Call<P: Protocol> {
     pub peer: Arc<Identity>,
     pub request: P::Request,
     pub body: Bytes,
-    pub connection: Hangup,
+    pub connection: Caller,
 }
 
 pub struct Reply<P: Protocol> {
@@ -43,30 +45,50 @@ impl<P: Protocol> Reply<P> {
     }
 }
 
-/// Tells when a caller's connection has closed, which is how a killed process is noticed at once.
+/// Tells whether anybody still waits for a call's answer.
 #[derive(Clone, Default)]
-pub struct Hangup(Arc<SetOnce<()>>);
+pub struct Caller {
+    line: Arc<Line>,
+    call: u64,
+}
 
-impl Hangup {
+#[derive(Default)]
+struct Line {
+    closed: SetOnce<()>,
+    withdrawn: Mutex<FxHashSet<u64>>,
+}
+
+impl Caller {
+    /// Waits until the caller's connection has closed, which is how a killed process is noticed at once.
     pub async fn closed(&self) {
-        self.0.wait().await;
+        self.line.closed.wait().await;
     }
 
     pub fn is_closed(&self) -> bool {
-        self.0.initialized()
+        self.line.closed.initialized()
+    }
+
+    /// Whether the caller has said that it no longer waits: it has given up, or sent the request again.
+    pub fn has_withdrawn(&self) -> bool {
+        self.line.withdrawn.lock().contains(&self.call)
+    }
+
+    pub fn has_gone(&self) -> bool {
+        self.is_closed() || self.has_withdrawn()
     }
 }
 
 /// Lives for as long as its connection is served.
-struct Open(Hangup);
+struct Open(Arc<Line>);
 
 impl Drop for Open {
     fn drop(&mut self) {
-        _ = self.0.0.set(());
+        _ = self.0.closed.set(());
     }
 }
 
-/// Answers calls until the returned task is dropped. A call that has begun runs to its end, even if its caller has gone.
+/// Answers calls until the returned task is dropped. A call that has begun runs to its end, even if its caller has gone. So a
+/// handler that makes a call wait its turn should then ask [`Caller::has_gone`].
 ///
 /// All calls of a connection run on its one task, so that those which are ready together share a wake-up, a processor's
 /// cache and a write. A handler must therefore hand long work to [`Host::blocking`].
@@ -84,10 +106,10 @@ where
                 biased;
                 Some(()) = connections.next() => {}
                 connection = listener.accept() => {
-                    let hangup = Hangup::default();
-                    let task = host.spawn(answer_calls(host.clone(), connection, handler.clone(), Open(hangup.clone())));
+                    let line = Arc::<Line>::default();
+                    let task = host.spawn(answer_calls(host.clone(), connection, handler.clone(), Open(line.clone())));
                     connections.push(async move {
-                        hangup.closed().await;
+                        line.closed.wait().await;
                         drop(task);
                     });
                 }
@@ -117,7 +139,17 @@ where
             () = async { sender.room().await }, if !has_room => continue,
             frame = async { receiver.receive().await }, if has_room && outstanding_bytes < OUTSTANDING_BYTES_MAX => frame,
         };
-        let Some(Frame { call, head, body }) = frame else { return };
+        let Some(frame) = frame else { return };
+        if let Some(call) = frame.withdrawn() {
+            let mut withdrawn = open.0.withdrawn.lock();
+            // Most of these calls have been answered, then. To forget one that has not only costs its work.
+            if withdrawn.len() >= 2 * begun.calls.len() {
+                withdrawn.clear();
+            }
+            withdrawn.insert(call);
+            continue;
+        }
+        let Frame { call, head, body } = frame;
         let Ok((request, values)) = wire::decode_within(&head, values_max) else {
             tracing::warn!(peer = peer.name, "closing a connection that sent a malformed request");
             return;
@@ -126,7 +158,8 @@ where
         let bytes = head.len() + body.len() + values * VALUE_BYTES;
         let weight = bytes.clamp(REQUEST_BYTES_MIN, OUTSTANDING_BYTES_MAX * 3 / 4);
         outstanding_bytes += weight;
-        let reply = handler(Call { peer: peer.clone(), request, body, connection: open.0.clone() });
+        let connection = Caller { line: open.0.clone(), call };
+        let reply = handler(Call { peer: peer.clone(), request, body, connection });
         begun.calls.push(reply.map(move |reply| (reply.into_frame(call), weight)));
     }
 }

@@ -12,6 +12,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{AlertDescription, ClientConfig, RootCertStore, ServerConfig};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
@@ -31,9 +32,14 @@ const HTTP: &[u8] = b"http/1.1";
 const TUNNEL: &[u8] = b"pactfs-tunnel/1";
 /// The first byte of every TLS connection.
 const HANDSHAKE_RECORD: u8 = 22;
+/// Comes before that on a connection of the [vital](crate::vital()) lane.
+const VITAL_MARK: u8 = 1;
 const VISITORS_WAITING_MAX: usize = 64;
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
-const HANDSHAKES_MAX: usize = 2048;
+/// For a peer whose machine is known to answer. It is only slow, and starting again would give it more to do.
+const SLOW_HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(30);
+/// Once half of these are under way, no more are given the longer time.
+const HANDSHAKES_MAX: usize = 4096;
 const LISTEN_BACKLOG: u32 = 4096;
 /// How much rustls encrypts before it must write.
 const SOCKET_WRITE_BYTES: usize = 256 << 10;
@@ -82,11 +88,35 @@ impl TlsNetwork {
     pub async fn tunnel_to(&self, addr: &str, role: Role) -> io::Result<impl Stream + use<>> {
         let mut config = ClientConfig::clone(self.connector.config());
         config.alpn_protocols = vec![TUNNEL.to_vec()];
-        let stream = timeout(HANDSHAKE_TIME_MAX, dial(Arc::new(config).into(), addr, self.detects_cuts)).await??;
+        let dialing = dial(Arc::new(config).into(), addr, self.detects_cuts, &[]);
+        let stream = timeout(HANDSHAKE_TIME_MAX, dialing).await??;
         if peer_of(&stream)?.role != role {
             return Err(io::Error::other(format!("{addr} is not a {}", role.name())));
         }
         Ok(stream)
+    }
+
+    /// Listens on one port, and returns the ordinary connections and the [vital](crate::vital()) ones apart. The latter are
+    /// accepted, shaken hands with and served by `vital_runtime`.
+    pub fn listen_in_lanes(&self, addr: &str, vital_runtime: &Handle) -> io::Result<[Box<dyn Listener>; 2]> {
+        let (socket, addr) = bind(addr, vital_runtime)?;
+        let (ordinary, ordinary_listener) = Lane::new(&self.runtime, &addr);
+        let (vital, vital_listener) = Lane::new(vital_runtime, &addr);
+        vital_runtime.spawn(self.door(ordinary, vital).accept_all(socket));
+        Ok([ordinary_listener, vital_listener])
+    }
+
+    fn door(&self, ordinary: Lane, vital: Lane) -> Arc<Door> {
+        Arc::new(Door { acceptor: self.acceptor.clone(), visitors: self.visitors.clone(), ordinary, vital })
+    }
+
+    fn connect_after(&self, mark: &'static [u8], addr: &str) -> BoxFuture<'static, io::Result<Connection>> {
+        let (connector, addr, detects_cuts) = (self.connector.clone(), addr.to_owned(), self.detects_cuts);
+        let time_max = self.dial_time_max();
+        let dialing = self
+            .runtime
+            .spawn(async move { established(timeout(time_max, dial(connector, &addr, detects_cuts, mark)).await??) });
+        Box::pin(async move { dialing.await? })
     }
 }
 
@@ -122,29 +152,38 @@ impl Network for TlsNetwork {
     }
 
     fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Connection>> {
-        let (connector, addr, detects_cuts) = (self.connector.clone(), addr.to_owned(), self.detects_cuts);
-        let dialing = self.runtime.spawn(async move {
-            established(timeout(HANDSHAKE_TIME_MAX, dial(connector, &addr, detects_cuts)).await??)
-        });
-        Box::pin(async move { dialing.await? })
+        self.connect_after(&[], addr)
+    }
+
+    fn connect_vital(&self, addr: &str) -> BoxFuture<'static, io::Result<Connection>> {
+        self.connect_after(&[VITAL_MARK], addr)
+    }
+
+    fn dial_time_max(&self) -> Duration {
+        if self.detects_cuts { SLOW_HANDSHAKE_TIME_MAX } else { HANDSHAKE_TIME_MAX }
     }
 
     fn listen(&self, addr: &str) -> io::Result<Box<dyn Listener>> {
-        let _entered = self.runtime.enter();
-        let bind = || {
-            let addr = addr.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-            let socket = if addr.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-            socket.set_reuseaddr(true)?;
-            socket.bind(addr)?;
-            socket.listen(LISTEN_BACKLOG)
-        };
-        let socket =
-            bind().map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {addr}: {error}")))?;
-        let addr = socket.local_addr()?.to_string();
-        let (proved, peers) = mpsc::channel(64);
-        self.runtime.spawn(accept_all(socket, self.acceptor.clone(), proved, self.visitors.clone()));
-        Ok(Box::new(TlsListener { addr, peers }))
+        let (socket, addr) = bind(addr, &self.runtime)?;
+        let (lane, listener) = Lane::new(&self.runtime, &addr);
+        self.runtime.spawn(self.door(lane.clone(), lane).accept_all(socket));
+        Ok(listener)
     }
+}
+
+/// Returns the socket, and its address with the port filled in.
+fn bind(addr: &str, runtime: &Handle) -> io::Result<(TcpListener, String)> {
+    let _entered = runtime.enter();
+    let bind = || {
+        let addr = addr.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let socket = if addr.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(addr)?;
+        socket.listen(LISTEN_BACKLOG)
+    };
+    let socket = bind().map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {addr}: {error}")))?;
+    let addr = socket.local_addr()?.to_string();
+    Ok((socket, addr))
 }
 
 struct TlsListener {
@@ -168,40 +207,79 @@ impl Listener for TlsListener {
     }
 }
 
-/// Shakes hands with many peers at once, so that a silent one holds up nobody.
-async fn accept_all(
-    listener: TcpListener,
-    acceptor: TlsAcceptor,
+/// The threads that serve one kind of connection, and where those go once their peers have proved who they are.
+#[derive(Clone)]
+struct Lane {
+    runtime: Handle,
     proved: mpsc::Sender<Connection>,
+}
+
+impl Lane {
+    fn new(runtime: &Handle, addr: &str) -> (Self, Box<dyn Listener>) {
+        let (proved, peers) = mpsc::channel(64);
+        (Self { runtime: runtime.clone(), proved }, Box::new(TlsListener { addr: addr.to_owned(), peers }))
+    }
+}
+
+/// All who come to one port.
+struct Door {
+    acceptor: TlsAcceptor,
     visitors: Option<mpsc::Sender<Visitor>>,
-) {
-    let handshakes = Arc::new(Semaphore::new(HANDSHAKES_MAX));
-    loop {
-        let permit = handshakes.clone().acquire_owned().await.expect("never closed");
-        let accepted = tokio::select! {
-            biased;
-            () = proved.closed() => return,
-            accepted = listener.accept() => accepted,
+    ordinary: Lane,
+    vital: Lane,
+}
+
+impl Door {
+    /// Shakes hands with many peers at once, so that a silent one holds up nobody.
+    async fn accept_all(self: Arc<Self>, listener: TcpListener) {
+        let handshakes = Arc::new(Semaphore::new(HANDSHAKES_MAX));
+        loop {
+            let permit = handshakes.clone().acquire_owned().await.expect("never closed");
+            let accepted = tokio::select! {
+                biased;
+                () = self.ordinary.proved.closed() => return,
+                accepted = listener.accept() => accepted,
+            };
+            let (socket, from) = match accepted {
+                Ok(accepted) => accepted,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(Duration::from_millis(50)).await;
+                    continue;
+                }
+            };
+            let is_crowded = handshakes.available_permits() < HANDSHAKES_MAX / 2;
+            let (door, time_max) =
+                (self.clone(), if is_crowded { HANDSHAKE_TIME_MAX } else { SLOW_HANDSHAKE_TIME_MAX });
+            tokio::spawn(async move {
+                if let Err(error) = door.admit(socket, time_max).await {
+                    tracing::debug!(%from, %error, "handshake failed");
+                }
+                drop(permit);
+            });
+        }
+    }
+
+    async fn admit(self: Arc<Self>, mut socket: TcpStream, time_max: Duration) -> io::Result<()> {
+        let mut first_byte = [0];
+        timeout(time_max, socket.peek(&mut first_byte)).await??;
+        let lane = if first_byte == [VITAL_MARK] {
+            socket.read_u8().await?;
+            self.vital.clone()
+        } else {
+            self.ordinary.clone()
         };
-        let (socket, from) = match accepted {
-            Ok(accepted) => accepted,
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                sleep(Duration::from_millis(50)).await;
-                continue;
-            }
-        };
-        let (acceptor, proved, visitors) = (acceptor.clone(), proved.clone(), visitors.clone());
-        tokio::spawn(async move {
-            let handshake = greet(socket, acceptor);
-            match timeout(HANDSHAKE_TIME_MAX, handshake).await.unwrap_or_else(|late| Err(late.into())) {
-                Ok(Arrival::Peer(connection)) => _ = proved.send(connection).await,
+        // A socket belongs to the runtime that it was made in.
+        let socket = socket.into_std()?;
+        let greeting = lane.runtime.spawn(async move {
+            match timeout(time_max, greet(TcpStream::from_std(socket)?, self.acceptor.clone())).await?? {
+                Arrival::Peer(connection) => _ = lane.proved.send(connection).await,
                 // Never waited for, so that a crowd of visitors keeps no peer out.
-                Ok(Arrival::Visitor(visitor)) => _ = visitors.map(|visitors| visitors.try_send(visitor)),
-                Err(error) => tracing::debug!(%from, %error, "handshake failed"),
+                Arrival::Visitor(visitor) => _ = self.visitors.as_ref().map(|visitors| visitors.try_send(visitor)),
             }
-            drop(permit);
+            Ok(())
         });
+        greeting.await?
     }
 }
 
@@ -229,8 +307,9 @@ async fn greet(socket: TcpStream, acceptor: TlsAcceptor) -> io::Result<Arrival> 
     Ok(Arrival::Visitor(Visitor { stream: Box::new(stream), approach }))
 }
 
-async fn dial(connector: TlsConnector, addr: &str, detects_cuts: bool) -> io::Result<TlsStream<Socket>> {
-    let mut socket = Socket::new(TcpStream::connect(addr).await?)?;
+async fn dial(connector: TlsConnector, addr: &str, detects_cuts: bool, mark: &[u8]) -> io::Result<TlsStream<Socket>> {
+    let mut socket = Socket::new(timeout(HANDSHAKE_TIME_MAX, TcpStream::connect(addr)).await??)?;
+    socket.write_all(mark).await?;
     if detects_cuts {
         socket.detect_cuts()?;
     }

@@ -12,6 +12,7 @@ use pactfs_types::wire::Protocol;
 use pactfs_types::{Identity, Reign, Role, SessionId};
 use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
 
 const LONG: Duration = Duration::from_secs(60);
 
@@ -128,4 +129,40 @@ async fn a_renewal_shares_its_connection_with_no_other_call() {
     }
     let (renewals, others): (Vec<_>, Vec<_>) = served_on.try_iter().partition(|&(is_renewal, _)| is_renewal);
     assert!(renewals.iter().all(|(_, task)| others.iter().all(|(_, other)| other != task)));
+}
+
+#[tokio::test]
+async fn a_server_learns_that_a_call_was_given_up_and_of_no_other() {
+    let authority = Authority::generate().unwrap();
+    let listener = network(&authority, &Identity::new(Role::Datanode, "server")).listen("127.0.0.1:0").unwrap();
+    let (channel, (note, mut callers)) = (channel(&authority, &listener.addr()), mpsc::unbounded_channel());
+    let _server = serve(&Host::current(), listener, move |call: Call<Echo>| {
+        note.send(call.connection).unwrap();
+        async move { if call.request { std::future::pending().await } else { Reply::new(ada()) } }
+    });
+    let mut begun = Vec::new();
+    for _ in 0..2 {
+        let channel = channel.clone();
+        begun.push((tokio::spawn(async move { channel.call(&true, LONG).await }), callers.recv().await.unwrap()));
+    }
+    let (given_up, its_caller) = begun.pop().unwrap();
+    given_up.abort();
+    assert!(given_up.await.is_err());
+    channel.call(&false, LONG).await.unwrap();
+    assert!(its_caller.has_gone() && !begun[0].1.has_gone());
+}
+
+#[tokio::test]
+async fn vital_calls_are_served_while_the_ordinary_threads_do_nothing_at_all() {
+    let authority = Authority::generate().unwrap();
+    let stalled = Box::leak(Box::new(tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap()));
+    let credentials = authority.issue(&Identity::new(Role::Datanode, "server")).unwrap();
+    let server = TlsNetwork::on_tokio(&credentials, stalled.handle().clone()).unwrap();
+    let [_ordinary, listener] = server.listen_in_lanes("127.0.0.1:0", &tokio::runtime::Handle::current()).unwrap();
+    let ordinary = channel(&authority, &listener.addr());
+    let lane = pactfs_net::vital(&network(&authority, &ada()));
+    let vital = Channel::<Echo>::new(&Host::current(), &lane, listener.addr(), Role::Datanode);
+    let _server = serve(&Host::current(), listener, |_: Call<Echo>| async { Reply::new(ada()) });
+    assert_eq!(ordinary.call(&false, Duration::from_millis(100)).await, Err(CallError::TimedOut));
+    assert_eq!(vital.call(&false, LONG).await, Ok(ada()));
 }

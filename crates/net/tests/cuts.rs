@@ -57,8 +57,12 @@ async fn call_on_a_new_connection(channel: &Channel<Ping>, listener: &mut dyn Li
 }
 
 async fn answer_one(served: &mut Connection) {
-    let call = served.receiver.receive().await.expect("the connection is open").call;
-    served.sender.send(Frame { call, ..Frame::default() });
+    loop {
+        let frame = served.receiver.receive().await.expect("the connection is open");
+        if frame.withdrawn().is_none() {
+            return served.sender.send(Frame { call: frame.call, ..Frame::default() });
+        }
+    }
 }
 
 fn sh(script: &str) {

@@ -85,7 +85,8 @@ fn namenode_config(roster: &Roster, dice: &Dice) -> pactfs_namenode::Config {
         batch_bytes: dice.pick(&[1, 500, 1 << 20]),
         batches_in_flight_eager: dice.pick(&[1, 2, 8]),
         batch_changes: dice.pick(&[2, 64]),
-        pipeline_places: dice.pick(&[1, 2048]),
+        commit_permits_max: dice.pick(&[1, 2048]),
+        read_permits_max: dice.pick(&[2, 8192]),
         upkeep_pause: dice.millis(50..=500),
         upkeep_rows: dice.pick(&[2, 7, 1024]),
         ..pactfs_namenode::Config::new(roster.clone(), Key([7; 32]), layout)

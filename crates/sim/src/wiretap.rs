@@ -106,6 +106,7 @@ impl Wiretap {
         let (moment, epoch) = match passage.service {
             PEER_SERVICE if passage.frame.call == 0 => self.hear_peer(passage)?,
             PEER_SERVICE => (Some(Moment::CatchUp), None),
+            _ if passage.frame.withdrawn().is_some() => (None, None),
             COORDINATOR_SERVICE if passage.is_answer => (Some(Moment::Answer), None),
             COORDINATOR_SERVICE => (self.hear_request(passage), None),
             _ => (Some(Moment::BlockCall), None),

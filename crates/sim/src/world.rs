@@ -9,7 +9,7 @@ use pactfs_client::{Client, Options};
 use pactfs_datanode::Datanode;
 use pactfs_datanode::store::{BlockStore, Condition};
 use pactfs_host::Host;
-use pactfs_namenode::{Namenode, PeerSide};
+use pactfs_namenode::{Namenode, PeerSide, VitalSide};
 use pactfs_replica::Arbiter;
 use pactfs_store::Store;
 use pactfs_types::{Identity, NodeName, Role};
@@ -225,8 +225,9 @@ impl World {
                 let peers = PeerSide { host: host.clone(), network: network.clone(), listener: listen(PEER_SERVICE)? };
                 machine.state.lock().store = Some(store.clone());
                 Box::new(Namenode::start(
-                    host,
+                    host.clone(),
                     listen(COORDINATOR_SERVICE)?,
+                    VitalSide { host, listener: None },
                     peers,
                     disk,
                     store,
@@ -238,7 +239,9 @@ impl World {
             }
             Role::Datanode => {
                 let config = knobs.datanodes.iter().find(|config| config.name == name).expect("each has a config");
-                let datanode = Datanode::start(host, network.clone(), listen(BLOCK_SERVICE)?, disk, config.clone())?;
+                let heartbeats = pactfs_datanode::HeartbeatSide { host: host.clone(), network: network.clone() };
+                let datanode =
+                    Datanode::start(host, network.clone(), listen(BLOCK_SERVICE)?, &heartbeats, disk, config.clone())?;
                 machine.state.lock().blocks = Some(datanode.store().clone());
                 self.watch_deletions(process, datanode.store());
                 Box::new(datanode)

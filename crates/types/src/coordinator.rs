@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::Layout;
 use crate::datanode::DatanodeInfo;
-use crate::figures::{Batching, Commits, Replicating};
+use crate::figures::{Admitting, Batching, Commits, Replicating};
 use crate::op::{Located, Step, StepResult};
 use crate::ticket::{Claim, ReadTicket, Receipt, Signed, WriteTicket};
 use crate::{Error, FsPath, NodeName, Position, Reign, SessionId, TxnId, User, keeper, wire};
@@ -274,6 +274,7 @@ pub struct Status {
     pub cpu_us: u64,
     pub replicating: Box<Replicating>,
     pub batching: Box<Batching>,
+    pub admitting: Box<Admitting>,
     pub open_transactions: u64,
     /// Clients of an earlier coordinator that have yet to tell this one of their open transactions.
     pub clients_unheard: u64,

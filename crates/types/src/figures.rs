@@ -74,6 +74,32 @@ pub struct Batching {
     pub in_flight_us: u64,
 }
 
+/// The requests that have found the coordinator too busy to begin them at once, since a reign began.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admitting {
+    /// Those that wait now.
+    pub waiting: u64,
+    /// The sum over all that have ended their wait.
+    pub waited_us: u64,
+    /// Told to come back, since they had waited too long.
+    pub shed: u64,
+    /// Never begun, since their callers had gone.
+    pub abandoned: u64,
+}
+
+impl std::ops::Add for Admitting {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            waiting: self.waiting + other.waiting,
+            waited_us: self.waited_us + other.waited_us,
+            shed: self.shed + other.shed,
+            abandoned: self.abandoned + other.abandoned,
+        }
+    }
+}
+
 /// How a name-replica has spent its time since it started. All of these go on side by side.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replicating {

@@ -24,6 +24,7 @@ impl Measured for Namenode {
         metrics.replicating(&status.replicating);
         let (Some(commits), Some(space)) = (&status.commits, self.space()) else { return };
         metrics.commits(commits);
+        metrics.admitting(&status.admitting);
         metrics.batching(&status.batching);
         metrics.gauge("pactfs_open_transactions", "Open transactions.", status.open_transactions);
         metrics.gauge("pactfs_datanodes_live", "Datanodes that report.", status.datanodes_live);

@@ -15,7 +15,7 @@ use pactfs_datanode::Datanode;
 use pactfs_host::{Host, Listener, LocalDisk, Network};
 use pactfs_jobs::{HeartbeatSide, Scheduler, SchedulerConfig, Worker, WorkerConfig};
 use pactfs_monitor::{Dashboard, Site};
-use pactfs_namenode::{Namenode, PeerSide};
+use pactfs_namenode::{Namenode, PeerSide, VitalSide};
 use pactfs_net::{TlsNetwork, Visitor};
 use pactfs_replica::Arbiter;
 use pactfs_store::Store;
@@ -28,6 +28,8 @@ use crate::context::{Context, cores, host_name};
 use crate::{allocator, daemon, output, units};
 
 const REPLICA_THREADS: usize = 2;
+/// The sequencer may fill one.
+const VITAL_THREADS: usize = 3;
 
 #[derive(Subcommand)]
 #[command(defer = true)]
@@ -196,7 +198,7 @@ impl Serve {
 /// What every role starts from.
 struct Node {
     config: NodeConfig,
-    network: Arc<dyn Network>,
+    network: Arc<TlsNetwork>,
     listen_addr: String,
     advertised_addr: String,
 }
@@ -256,15 +258,18 @@ impl Node {
         let disk = self.claim(data)?;
         let store =
             Store::open(data.join("store")).with_context(|| format!("cannot open the store in {}", data.display()))?;
-        // The replica has threads of its own, so that votes and heartbeats never queue behind clients. They are
-        // never stopped, which a runtime would insist on doing outside any other.
-        let peer_runtime = Box::leak(Box::new(daemon::runtime("replica", REPLICA_THREADS)?)).handle();
+        // So that votes and heartbeats never queue behind clients.
+        let peer_runtime = daemon::own_threads("replica", REPLICA_THREADS)?;
+        let vital_runtime = daemon::own_threads("vital", VITAL_THREADS)?;
         let network = Arc::new(TlsNetwork::on_tokio(&self.config.credentials, peer_runtime.clone())?);
         let next_port = split_addr(&self.listen_addr).map(|(host, port)| format!("{host}:{}", u32::from(port) + 1));
         let listener = listen(&*network, peer_listen.or(next_port.as_deref()).unwrap_or_default())?;
         let peers = PeerSide { host: Host::on_tokio(peer_runtime.clone()), network, listener };
         let config = pactfs_namenode::Config::new(self.config.roster.clone(), master_key, self.config.layout);
-        Ok(Arc::new(Namenode::start(Host::current(), self.listen()?, peers, disk, store, config)?))
+        let lanes = self.network.listen_in_lanes(&self.listen_addr, &vital_runtime);
+        let [listener, vital_listener] = lanes.with_context(|| cannot_listen(&self.listen_addr))?;
+        let vital = VitalSide { host: Host::on_tokio(vital_runtime), listener: Some(vital_listener) };
+        Ok(Arc::new(Namenode::start(Host::current(), listener, vital, peers, disk, store, config)?))
     }
 
     fn start_datanode(&self, flags: &DatanodeFlags) -> Result<Running> {
@@ -286,7 +291,10 @@ impl Node {
             capacity_bytes: flags.capacity,
             tunables: Default::default(),
         };
-        Ok(Arc::new(Datanode::start(Host::current(), self.network.clone(), listener, disk, config)?))
+        let heart = daemon::own_threads("heartbeat", 1)?;
+        let network = Arc::new(TlsNetwork::on_tokio(&self.config.credentials, heart.clone())?);
+        let heartbeats = pactfs_datanode::HeartbeatSide { host: Host::on_tokio(heart), network };
+        Ok(Arc::new(Datanode::start(Host::current(), self.network.clone(), listener, &heartbeats, disk, config)?))
     }
 
     fn start_scheduler(&self, flags: &SchedulerFlags) -> Result<Running> {
@@ -315,7 +323,7 @@ impl Node {
         config.owns_cgroup = flags.own_cgroup;
         // A worker's folder is claimed for as long as the process lives.
         std::mem::forget(disk);
-        let heart = Box::leak(Box::new(daemon::runtime("heartbeat", 1)?)).handle();
+        let heart = daemon::own_threads("heartbeat", 1)?;
         let network = Arc::new(TlsNetwork::on_tokio(&self.config.credentials, heart.clone())?.outwaiting_cuts());
         let heartbeats = HeartbeatSide { host: Host::on_tokio(heart.clone()), network };
         Ok(Arc::new(Worker::start(
@@ -332,7 +340,11 @@ impl Node {
 const NO_KEYS: &str = "this node's file lacks its keys; copy it again from the folder that `pactfs init` wrote";
 
 fn listen(network: &dyn Network, addr: &str) -> Result<Box<dyn Listener>> {
-    network.listen(addr).with_context(|| format!("cannot listen on {addr}; stop what holds it, or give --listen"))
+    network.listen(addr).with_context(|| cannot_listen(addr))
+}
+
+fn cannot_listen(addr: &str) -> String {
+    format!("cannot listen on {addr}; stop what holds it, or give --listen")
 }
 
 pub fn parse_accounts(text: &str) -> Result<Range<u32>, &'static str> {

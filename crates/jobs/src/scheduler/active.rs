@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use pactfs_client::Client;
 use pactfs_host::{Host, Instant};
-use pactfs_net::Hangup;
+use pactfs_net::Caller;
 use pactfs_types::{NodeName, Result, User};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -40,7 +40,7 @@ pub(super) struct Active {
     pub host: Host,
     pub ledger: Ledger,
     /// The connection of each worker's last heartbeat.
-    pub lifelines: Mutex<FxHashMap<NodeName, Hangup>>,
+    pub lifelines: Mutex<FxHashMap<NodeName, Caller>>,
     pub budget: Arc<Budget>,
     pub planned: Mutex<FxHashMap<JobId, Planned>>,
     /// Held while a job fails for another's failure, and while such jobs are resumed.

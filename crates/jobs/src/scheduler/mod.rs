@@ -99,9 +99,9 @@ impl Scheduler {
             }
         });
         let scheduling = host.clone().spawn(async move {
-            // The lease has a client of its own, so that a look at it never waits behind the scheduler's other requests.
-            let [client, lease_client] =
-                [(); 2].map(|()| Client::new(host.clone(), network.clone(), &config.roster, Options::from_env()));
+            // The lease has a client of its own, so that a look at it never waits behind other requests.
+            let [client, lease_client] = [network.clone(), pactfs_net::vital(&network)]
+                .map(|network| Client::new(host.clone(), network, &config.roster, Options::from_env()));
             loop {
                 let (host, network, config, lateness) = (&host, &network, &config, Mutex::default());
                 let term = Candidate { host, network, client: &lease_client, config, lateness }.acquire().await;

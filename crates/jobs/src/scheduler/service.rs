@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pactfs_net::{Call, Hangup};
+use pactfs_net::{Call, Caller};
 use pactfs_types::{Error, NodeName, Role, User};
 
 use super::active::Active;
@@ -88,7 +88,7 @@ impl Active {
         }
     }
 
-    fn enrol(self: &Arc<Self>, enrol: Enrol, connection: Hangup) -> Answer {
+    fn enrol(self: &Arc<Self>, enrol: Enrol, connection: Caller) -> Answer {
         if enrol.term_seen > self.ledger.term {
             return Err(Refusal::Standby);
         }
@@ -108,7 +108,7 @@ impl Active {
         Ok(Response::Enrolled(enrolment))
     }
 
-    async fn heartbeat(self: &Arc<Self>, worker: NodeName, disk_wait: Duration, connection: Hangup) -> Answer {
+    async fn heartbeat(self: &Arc<Self>, worker: NodeName, disk_wait: Duration, connection: Caller) -> Answer {
         self.lifelines.lock().insert(worker, connection);
         self.step(|board| {
             board.note_disk_wait(worker, disk_wait);
