@@ -1,7 +1,7 @@
 //! What one operation costs the thread that runs it, the sequencer's thread, and the thread that applies batches.
 //!
 //! Run with `cargo run --release -p pactfs-namespace --example commit_cost`. Everything happens on one thread, over a
-//! store on disk: 512 transactions a batch, each on a snapshot two batches old, with no network and no log.
+//! store on disk: up to 512 transactions a batch, each on a snapshot two batches old, with no network and no log.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,6 +15,9 @@ use pactfs_types::{FilesystemId, FsPath, Position, SessionId, TxnId, User};
 
 const CALLERS: u64 = 512;
 const OPERATIONS: u64 = 400 * CALLERS;
+const PATCHES: u64 = 16_384;
+const PATCHED_FILES: u64 = 8;
+const CELL_BYTES: u64 = 8 << 10;
 const BATCHES_IN_FLIGHT: usize = 2;
 const FLUSH_BYTES: u64 = 64 << 20;
 
@@ -26,9 +29,9 @@ struct Coordinator {
     transactions: u64,
 }
 
-/// The time spent running, sequencing and applying.
+/// The time spent running, sequencing, applying and flushing.
 #[derive(Default)]
-struct Costs([Duration; 3]);
+struct Costs([Duration; 4]);
 
 impl Costs {
     fn time<T>(&mut self, stage: usize, work: impl FnOnce() -> T) -> T {
@@ -36,6 +39,11 @@ impl Costs {
         let result = work();
         self.0[stage] += start.elapsed();
         result
+    }
+
+    fn print(&self, name: &str, transactions: u64) {
+        let [run, sequence, apply, flush] = self.0.map(|cost| cost.as_secs_f64() * 1e6 / transactions as f64);
+        println!("{name:<28}{run:>8.2}{sequence:>12.2}{apply:>8.2}{flush:>8.2}");
     }
 }
 
@@ -69,7 +77,7 @@ impl Coordinator {
             costs.time(1, || self.sequencer.decided(position));
         }
         if self.store.unflushed_bytes() > FLUSH_BYTES {
-            self.store.flush().expect("the disk works");
+            costs.time(3, || self.store.flush()).expect("the disk works");
         }
     }
 
@@ -83,9 +91,7 @@ impl Coordinator {
     }
 
     fn measure(&mut self, name: &str, step: impl Fn(u64) -> Vec<Op>) {
-        let costs = self.commit_all(OPERATIONS, step);
-        let [run, sequence, apply] = costs.0.map(|cost| cost.as_secs_f64() * 1e6 / OPERATIONS as f64);
-        println!("{name:<28}{run:>8.2}{sequence:>12.2}{apply:>8.2}");
+        self.commit_all(OPERATIONS, step).print(name, OPERATIONS);
     }
 }
 
@@ -110,7 +116,7 @@ fn main() -> std::io::Result<()> {
     coordinator.commit_all(CALLERS, |n| mkdir(format!("/data/{n}")));
     coordinator.commit_all(1, |_| vec![create("/data/shared".into())]);
 
-    println!("{:<28}{:>8}{:>12}{:>8}", "microseconds", "run", "sequence", "apply");
+    println!("{:<28}{:>8}{:>12}{:>8}{:>8}", "microseconds", "run", "sequence", "apply", "flush");
     for (layout, folders) in [("one folder", 1), ("512 folders", CALLERS)] {
         let file = |kind: &str, n: u64| format!("/data/{}/{kind}-{folders}-{n}", n % folders);
         coordinator.measure(&format!("create, {layout}"), |n| vec![create(file("made", n))]);
@@ -122,5 +128,22 @@ fn main() -> std::io::Result<()> {
     coordinator.measure("create with one block", |n| vec![create(file(n)), write(file(n), 0, 65536)]);
     let scattered = |n: u64| n.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 34;
     coordinator.measure("4 KiB write, one 1 GiB file", |n| vec![write("/data/shared".into(), scattered(n), 4096)]);
+
+    // As the night's patch tasks on 500 machines do, each in cells of its own.
+    let file = |n: u64| format!("/data/depth-{}", n % PATCHED_FILES);
+    let (mut costs, cells) = (Costs::default(), PATCHES / PATCHED_FILES * 32);
+    coordinator.commit_all(PATCHED_FILES, |n| vec![create(file(n))]);
+    coordinator.commit_all(PATCHED_FILES * ((cells * CELL_BYTES) >> 20), |n| {
+        vec![write(file(n), (n / PATCHED_FILES) << 20, 1 << 20)]
+    });
+    let patch = |n: u64| {
+        let offsets = (0..32).map(|nth| (n / PATCHED_FILES * 32 + nth) * 40_503 % cells * CELL_BYTES + 1000);
+        let read = |offset| Op::HasRead { path: path(file(n)), offset, length: 4096 };
+        offsets.flat_map(|offset| [read(offset), write(file(n), offset, 4096)]).collect()
+    };
+    for first in (0..PATCHES).step_by(32) {
+        coordinator.commit_batch((first..first + 32).map(patch), &mut costs);
+    }
+    costs.print("32 ranges read and written", PATCHES);
     Ok(())
 }

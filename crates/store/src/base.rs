@@ -126,15 +126,12 @@ impl Base {
 
     /// The edits that bring the engine from this base to the end of the frozen layer just above it.
     pub fn edits_for(&self, layer: &Layer) -> Vec<Edit> {
-        let parts = layer.with_all(|rows| {
-            parallel::map(parallel::threads_for(rows.len()), rows.chunks(ROWS_PER_JOB), |rows| {
-                self.edits_for_rows(rows)
-            })
+        let mut parts = layer.with_all(|rows| {
+            let jobs = rows.chunks(ROWS_PER_JOB).enumerate();
+            parallel::map(parallel::threads_for(rows.len()), jobs, |(nth, rows)| (nth, self.edits_for_rows(rows)))
         });
-        let mut edits: Vec<_> = parts.into_iter().flatten().chain([layout::header_edit(layer.position())]).collect();
-        // This sort merges runs that are in order already.
-        edits.sort_by(|a, b| a.key.cmp(&b.key));
-        edits
+        parts.sort_unstable_by_key(|(nth, _)| *nth);
+        layout::join(layout::header_edit(layer.position()), parts.into_iter().map(|(_, edits)| edits).collect())
     }
 
     /// Both the rows and their edits are in order.

@@ -14,6 +14,7 @@ use std::sync::Arc;
 pub use btree::BtreeEngine;
 use bytes::Bytes;
 pub use image::ImageEngine;
+use pactfs_types::batch::{RowKey, RowValue};
 
 pub use crate::span::Span;
 
@@ -43,9 +44,9 @@ pub trait Snapshot: Send + Sync + 'static {
 pub type Entries<'a> = Box<dyn Iterator<Item = io::Result<(Bytes, Bytes)>> + 'a>;
 
 pub struct Edit {
-    pub key: Vec<u8>,
+    pub key: RowKey,
     /// `None` removes the key.
-    pub value: Option<Vec<u8>>,
+    pub value: Option<RowValue>,
 }
 
 pub struct Opened {

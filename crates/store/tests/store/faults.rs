@@ -197,7 +197,7 @@ fn a_file_cut_short_or_zeroed_is_damage() {
 fn a_store_of_another_format_is_refused_and_not_taken_for_damaged() {
     let disk = FaultyDisk::default();
     let (format, position) = (2, 7);
-    let header = Edit { key: vec![0], value: Some(vec![format, position]) };
+    let header = Edit { key: vec![0].into(), value: Some(vec![format, position].into()) };
     BtreeEngine::open(disk.shared()).unwrap().engine.write(&[header]).unwrap();
     // Had the first try emptied it, the second would succeed.
     for _ in 0..2 {
