@@ -6,12 +6,16 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
-use rustix::process::{Signal, set_parent_process_death_signal};
+use rustix::process::{Pid, Signal, set_parent_process_death_signal};
 
 /// Dropping it dismisses the shell.
 pub struct Janitor(Child);
 
 impl Janitor {
+    pub fn process(&self) -> Pid {
+        Pid::from_child(&self.0)
+    }
+
     /// Unmounts the folder once we have died. It waits for its stdin to close, which the kernel then sees to.
     pub fn to_unmount(folder: &Path) -> io::Result<Self> {
         // A mount that answers is not ours.

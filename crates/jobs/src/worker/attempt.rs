@@ -200,7 +200,7 @@ impl Attempt {
 
         let mut data = None;
         if self.job.job.spec.reads_data() {
-            data = Some(self.shop.data.view(&self.shop.host, &self.job, account).await?);
+            data = Some(data::Data::view(&self.shop, &self.job, account).await?);
         }
 
         let slot = self.take_slot().await?;

@@ -5,32 +5,35 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use pactfs_host::Host;
 use pactfs_mount::{DataMount, DataView};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-use super::LocalJob;
 use super::setback::{Fallible, Setback};
+use super::{LocalJob, Shop};
 use crate::job::DataRead;
 
 pub(super) struct Data {
     folder: PathBuf,
-    mount: Arc<Mutex<Option<DataMount>>>,
+    mount: Mutex<Option<DataMount>>,
 }
 
 impl Data {
     pub fn new(folder: PathBuf) -> Self {
-        Self { folder, mount: Arc::default() }
+        Self { folder, mount: Mutex::default() }
     }
 
-    pub async fn view(&self, host: &Host, job: &Arc<LocalJob>, account: Option<u32>) -> Fallible<DataView> {
-        let (folder, mount, job, runtime) = (self.folder.clone(), self.mount.clone(), job.clone(), Handle::current());
+    pub async fn view(shop: &Arc<Shop>, job: &Arc<LocalJob>, account: Option<u32>) -> Fallible<DataView> {
+        let (host, shop, job, runtime) = (&shop.host, shop.clone(), job.clone(), Handle::current());
         let view = move || {
-            let mut mount = mount.lock();
-            let serving =
-                mount.take().filter(DataMount::is_serving).map_or_else(|| DataMount::start(&folder, runtime), Ok);
-            let serving = serving.map_err(|error| io::Error::other(format!("cannot serve `data`: {error:#}")))?;
+            let mut mount = shop.data.mount.lock();
+            let serving = match mount.take().filter(DataMount::is_serving) {
+                Some(serving) => serving,
+                None => shop
+                    .wardens
+                    .start_others(|| DataMount::start(&shop.data.folder, runtime), DataMount::janitor)
+                    .map_err(|error| io::Error::other(format!("cannot serve `data`: {error:#}")))?,
+            };
             Ok(mount.insert(serving).view(&job.client, &job.job.pin, account))
         };
         host.blocking(view).await

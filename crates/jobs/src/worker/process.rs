@@ -72,6 +72,16 @@ impl Wardens {
         }
     }
 
+    /// For work that starts processes of its own, which must not be taken for strays. One of them outlasts it.
+    pub fn start_others<T, E>(
+        &self,
+        start: impl FnOnce() -> Result<T, E>,
+        lasting: impl Fn(&T) -> Pid,
+    ) -> Result<T, E> {
+        let mut living = self.living.lock();
+        start().inspect(|started| living.push(lasting(started)))
+    }
+
     pub fn dismiss_unused(&self) {
         self.unused.lock().retain(|(_, since)| since.elapsed() < UNUSED_TIME_MAX);
     }

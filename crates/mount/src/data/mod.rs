@@ -47,7 +47,7 @@ pub struct DataMount {
     unmounter: SessionUnmounter,
     /// Closes when the kernel has ended the session.
     serving: watch::Receiver<()>,
-    _janitor: Janitor,
+    janitor: Janitor,
 }
 
 /// One attempt's folder. Dropping it closes that to all.
@@ -66,7 +66,7 @@ impl DataMount {
         config.mount_options = vec![MountOption::RO, MountOption::DefaultPermissions];
         config.acl = if Uid::effective().is_root() { SessionACL::All } else { SessionACL::Owner };
         config.n_threads = Some(THREADS);
-        let (mut session, _janitor) = session::mount(Requests::new(table.clone(), runtime), folder, config)?;
+        let (mut session, janitor) = session::mount(Requests::new(table.clone(), runtime), folder, config)?;
         let (unmounter, (serves, serving)) = (session.unmount_callable(), watch::channel(()));
         std::thread::Builder::new().spawn(move || {
             if let Err(error) = session.run() {
@@ -74,7 +74,12 @@ impl DataMount {
             }
             drop(serves);
         })?;
-        Ok(Self { folder: folder.to_owned(), table, unmounter, serving, _janitor })
+        Ok(Self { folder: folder.to_owned(), table, unmounter, serving, janitor })
+    }
+
+    /// A child of ours, which unmounts if we are killed.
+    pub fn janitor(&self) -> rustix::process::Pid {
+        self.janitor.process()
     }
 
     pub fn is_serving(&self) -> bool {

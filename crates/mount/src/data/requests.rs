@@ -20,6 +20,7 @@ use tokio::runtime::Handle;
 
 use super::shared_file::SharedFile;
 use super::table::{Body, Table};
+use super::view::View;
 use crate::attributes::{TRANSFER_BYTES, file_type};
 use crate::fault::{Fault, Result};
 use crate::nodes::{Name, join, usual_number};
@@ -28,15 +29,39 @@ use crate::read_ahead::{Budget, KERNEL_AHEAD_BYTES};
 const FOREVER: Duration = Duration::from_secs(1 << 30);
 /// Over all of a worker's tasks. Those that wait for a dead datanode must not hold up the rest.
 const BACKGROUND_REQUESTS_MAX: u16 = 4096;
+/// For each account. Each holds a page of names in the worker's memory.
+const OPEN_FOLDERS_MAX: usize = 1024;
 
-/// The names that an open folder has read so far, and whether those are all.
-type Listing = Arc<tokio::sync::Mutex<(Vec<Entry>, bool)>>;
+type Listing = Arc<tokio::sync::Mutex<Page>>;
+
+/// The part of an open folder that was read last. No more is kept, since a task could open a huge folder many times.
+#[derive(Default)]
+struct Page {
+    /// How many names come before it.
+    start: usize,
+    entries: Vec<Entry>,
+    is_last: bool,
+}
+
+impl Page {
+    async fn entry(&mut self, view: &Arc<View>, folder: &FsPath, index: usize) -> Result<Option<&Entry>> {
+        if index < self.start {
+            *self = Self::default();
+        }
+        while !self.is_last && index >= self.start + self.entries.len() {
+            let (entries, more) = view.list(folder, self.entries.last().map(|last| last.name.clone())).await?;
+            *self = Self { start: self.start + self.entries.len(), entries, is_last: !more };
+        }
+        Ok(self.entries.get(index - self.start))
+    }
+}
 
 pub struct Requests {
     table: Arc<Mutex<Table>>,
     runtime: Handle,
     budget: Budget,
-    listings: Mutex<FxHashMap<FileHandle, Listing>>,
+    /// Each with the account that opened it.
+    listings: Mutex<FxHashMap<FileHandle, (Option<u32>, Listing)>>,
     folders_opened: AtomicU64,
 }
 
@@ -95,18 +120,14 @@ async fn list(
     reply: &mut ReplyDirectory,
 ) -> Result<()> {
     let (Body::Folder(view, folder), Some(listing)) = (body?, listing) else { return Err(Fault(Errno::ENOTDIR)) };
-    let (entries, is_complete) = &mut *listing.lock().await;
-    let dots = [".", ".."];
+    let (mut page, dots) = (listing.lock().await, [".", ".."]);
     for place in offset as usize.. {
-        while !*is_complete && place >= dots.len() + entries.len() {
-            let (page, more) = view.list(&folder, entries.last().map(|last| last.name.clone())).await?;
-            entries.extend(page);
-            *is_complete = !more;
-        }
-        let (name, number, kind) = match place.checked_sub(dots.len()).map(|index| entries.get(index)) {
+        let (name, number, kind) = match place.checked_sub(dots.len()) {
             None => (dots[place], number, FileType::Directory),
-            Some(Some(entry)) => (entry.name.as_str(), usual_number(entry.inode), file_type(entry.kind)),
-            Some(None) => break,
+            Some(index) => match page.entry(&view, &folder, index).await? {
+                Some(entry) => (entry.name.as_str(), usual_number(entry.inode), file_type(entry.kind)),
+                None => break,
+            },
         };
         if reply.add(number, place as u64 + 1, kind, name) {
             break;
@@ -199,9 +220,14 @@ impl Filesystem for Requests {
         reply.ok();
     }
 
-    fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+    fn opendir(&self, request: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         let handle = FileHandle(self.folders_opened.fetch_add(1, Ordering::Relaxed));
-        self.listings.lock().insert(handle, Listing::default());
+        let mut listings = self.listings.lock();
+        let account = request.uid();
+        if listings.values().filter(|(opener, _)| *opener == account).count() >= OPEN_FOLDERS_MAX {
+            return reply.error(Errno::EMFILE);
+        }
+        listings.insert(handle, (account, Listing::default()));
         reply.opened(handle, FopenFlags::FOPEN_CACHE_DIR | FopenFlags::FOPEN_KEEP_CACHE);
     }
 
@@ -210,7 +236,8 @@ impl Filesystem for Requests {
             // Whoever walks the worker's folder must not wander into the cluster.
             return reply.ok();
         }
-        let (body, listing) = (self.table.lock().body(number), self.listings.lock().get(&handle).cloned());
+        let (body, listing) =
+            (self.table.lock().body(number), self.listings.lock().get(&handle).map(|(_, listing)| listing.clone()));
         self.answer(async move {
             match list(body, number, listing, offset, &mut reply).await {
                 Ok(()) => reply.ok(),

@@ -21,6 +21,7 @@ const RECORD_BYTES_MAX: usize = 96 << 10;
 /// What an entry takes there beside its path, at most.
 const RECORD_ENTRY_BYTES: usize = 32;
 const REMEMBERED_PATHS_MAX: usize = 10_000;
+const PAGE_NAMES_MAX: u32 = 1024;
 
 pub struct View {
     pub files: Files,
@@ -101,8 +102,11 @@ impl View {
 
     /// One page of a folder, and whether more may follow.
     pub async fn list(self: &Arc<Self>, folder: &FsPath, after: Option<String>) -> Result<(Vec<Entry>, bool)> {
-        let page = self.ask(self.files.list_page(folder, after, Detail::Names)).await?;
-        Ok((page.entries, page.more))
+        let list = Op::List { path: folder.clone(), after, limit: PAGE_NAMES_MAX, detail: Detail::Names };
+        match self.ask(self.files.run(vec![list])).await?.pop() {
+            Some(Answer::Listing(page)) => Ok((page.entries, page.more)),
+            _ => Err(Fault::IO),
+        }
     }
 
     /// Gives up when the view ends, since a process cannot die while it waits for us.

@@ -126,6 +126,21 @@ fn a_file_that_one_job_has_read_needs_no_datanode_for_another_users() {
 }
 
 #[test]
+fn a_folder_of_several_pages_is_listed_whole_and_what_was_opened_is_recorded() {
+    if !can_mount() {
+        return;
+    }
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "");
+    rig.sh("mkdir many; (cd many; seq 5000 | xargs touch); pactfs put -r many /many");
+    let spec = stage("cd $PACTFS_DATA/many; ls | sort -u | wc -l; test -e 1; cat 2");
+    assert_eq!(rig.run("listing", "/in", &spec), "5000\n");
+    let again = format!("pactfs job run {}", rig.spec("listing", "/in", &spec));
+    rig.sh(&format!("echo new | pactfs put - /many/1; {again}; echo new | pactfs put - /many/2"));
+    assert!(rig.refused(&again).contains("/many/2"));
+}
+
+#[test]
 fn data_works_beside_a_mount_and_nothing_stays_mounted() {
     if !can_mount() {
         return;
@@ -134,6 +149,8 @@ fn data_works_beside_a_mount_and_nothing_stays_mounted() {
     rig.put("/f", "old\n");
     let command = stage("echo new > $PACTFS_MOUNT/f; cat $PACTFS_DATA/f $PACTFS_MOUNT/f") + "\nmount = true";
     assert_eq!(rig.run("both", "/f", &command), "old\nnew\n");
+    // The worker then kills every child that it does not know, which must not include the one that unmounts.
+    rig.run("parricide", "/f", &stage("[ $PACTFS_ATTEMPT != 0 ] || { kill -9 $PPID; sleep 60; }"));
     rig.down().unwrap();
     assert!(!std::fs::read_to_string("/proc/self/mounts").unwrap().contains(rig.scratch().to_str().unwrap()));
 }
