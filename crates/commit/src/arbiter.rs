@@ -44,13 +44,13 @@ impl Arbiter {
     }
 
     fn report(&self) -> Report {
-        Report { promise: self.acceptor.promise(), ..Report::default() }
+        Report { promise: self.acceptor.promise(), stuttering: self.detector.stuttering(&self.cx), ..Report::default() }
     }
 
     fn receive(&mut self, from: Process, message: Message) {
-        self.detector.note_message(from, &self.cx);
+        self.detector.note_message(from, &message, &self.cx);
         match message {
-            Message::Heartbeat { sequence, hears_you, report } => {
+            Message::Heartbeat { sequence, hears_you, report, .. } => {
                 self.detector.hear(from, sequence, hears_you, *report, &self.cx);
             }
             Message::Confirm { epoch, round } => self.acceptor.confirm(from.name, epoch, round, &mut self.cx),

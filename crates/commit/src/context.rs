@@ -71,6 +71,8 @@ pub struct Context {
     pub now: Duration,
     pub wall_clock: Duration,
     last_tick: Option<Duration>,
+    /// When this process last missed a heartbeat's time altogether.
+    pub held_up_at: Option<Duration>,
     pub effects: Vec<Effect>,
     /// A coordinator is a member like any other, and a proposer seals like any other: they send to themselves.
     pub to_self: VecDeque<Message>,
@@ -78,8 +80,8 @@ pub struct Context {
 
 impl Context {
     pub fn new(me: Process, names: Names, settings: Settings) -> Self {
-        let (now, wall_clock) = Default::default();
-        Self { me, names, settings, now, wall_clock, last_tick: None, effects: Vec::new(), to_self: VecDeque::new() }
+        let (now, wall_clock, last_tick, held_up_at, effects, to_self) = Default::default();
+        Self { me, names, settings, now, wall_clock, last_tick, held_up_at, effects, to_self }
     }
 
     /// Returns how much time has passed.
@@ -88,7 +90,11 @@ impl Context {
         if passed > self.settings.silence / 2 {
             tracing::warn!(time = ?passed, "this process sent no heartbeats: it was paused, or short of processors");
         }
-        let passed = passed.min(2 * self.settings.heartbeat.max(self.settings.tick));
+        let longest = 2 * self.settings.heartbeat.max(self.settings.tick);
+        if passed > longest {
+            self.held_up_at = Some(self.now);
+        }
+        let passed = passed.min(longest);
         self.now += passed;
         self.wall_clock = wall_clock;
         passed

@@ -10,7 +10,8 @@ use std::time::Duration;
 use pactfs_types::{NodeName, Position};
 
 use crate::context::Context;
-use crate::message::Report;
+use crate::loss::Pauses;
+use crate::message::{DiskReport, Fitness, Report};
 use crate::{Epoch, Message, Process};
 
 pub struct Detector {
@@ -24,10 +25,11 @@ struct Peer {
     is_connected: bool,
     /// Its last heartbeat, until it falls silent.
     heard: Option<Heard>,
-    /// How much of its log was decided when it last said, however long ago.
-    decided: Option<Position>,
+    /// What it last said of its disk, however long ago.
+    disk: Option<DiskReport>,
     /// What our last heartbeat said: whether we heard it, and whether we led. A change is told at once.
     told: Option<(bool, bool)>,
+    pauses: Pauses,
 }
 
 pub struct Heard {
@@ -49,7 +51,7 @@ impl Detector {
 
     pub fn set_connected(&mut self, name: NodeName, is_connected: bool) {
         if let Some(peer) = self.peers.get_mut(&name) {
-            (peer.is_connected, peer.told) = (is_connected, None);
+            (peer.is_connected, peer.told, peer.pauses) = (is_connected, None, Pauses::default());
             if peer.heard.take_if(|_| !is_connected).is_some() {
                 tracing::info!(peer = %name, "lost touch: our connection to it has closed");
             }
@@ -68,19 +70,23 @@ impl Detector {
             }
             _ => cx.now,
         };
-        peer.decided = report.disk.map(|disk| disk.standing.decided.position);
+        peer.disk = report.disk;
         peer.heard = Some(Heard { process, report, since, at: cx.now, sequence, hears_us });
     }
 
-    pub fn note_message(&mut self, from: Process, cx: &Context) {
-        let heard = self.peers.get_mut(&from.name).and_then(|peer| peer.heard.as_mut());
-        if let Some(heard) = heard.filter(|heard| heard.process == from) {
+    pub fn note_message(&mut self, from: Process, message: &Message, cx: &Context) {
+        let Some(peer) = self.peers.get_mut(&from.name) else { return };
+        if let Some(heard) = peer.heard.as_mut().filter(|heard| heard.process == from) {
             heard.at = cx.now;
+        }
+        if let Message::Heartbeat { is_express: true, .. } = message {
+            peer.pauses.note_heartbeat(cx);
         }
     }
 
     pub fn expire(&mut self, cx: &Context) {
         for (name, peer) in &mut self.peers {
+            peer.pauses.tick(cx);
             if let Some(heard) = peer.heard.take_if(|heard| cx.since(heard.at) > cx.settings.silence) {
                 tracing::info!(peer = %name, silence = ?cx.since(heard.at), "lost touch: it has fallen silent");
             }
@@ -99,7 +105,7 @@ impl Detector {
             let telling = Some((hears_you, report.is_leading));
             if std::mem::replace(&mut peer.told, telling) != telling || is_due {
                 let report = Box::new(report.clone());
-                cx.send(*name, Message::Heartbeat { sequence: self.sequence, hears_you, report });
+                cx.send(*name, Message::Heartbeat { sequence: self.sequence, hears_you, is_express: false, report });
             }
         }
         is_due
@@ -127,13 +133,23 @@ impl Detector {
         }
     }
 
+    pub fn stuttering(&self, cx: &Context) -> Vec<NodeName> {
+        self.peers.iter().filter(|(_, peer)| peer.pauses.stutters(cx)).map(|(name, _)| *name).collect()
+    }
+
     pub fn is_falling_silent(&self, name: NodeName, cx: &Context) -> bool {
         let is_quiet = |heard: &Heard| cx.since(heard.at) > cx.settings.silence / 2;
         self.peers.get(&name).is_some_and(|peer| peer.heard.as_ref().is_none_or(is_quiet))
     }
 
     pub fn last_decided_by(&self, name: NodeName) -> Option<Position> {
-        self.peers.get(&name)?.decided
+        Some(self.peers.get(&name)?.disk?.standing.decided.position)
+    }
+
+    /// How many of the namenodes that we are connected to were fit when they last said.
+    pub fn last_said_fit(&self) -> usize {
+        let disks = self.peers.values().filter(|peer| peer.is_connected).filter_map(|peer| peer.disk);
+        disks.filter(|disk| disk.fitness == Fitness::Fit).count()
     }
 
     pub fn hears_a_leader(&self) -> bool {

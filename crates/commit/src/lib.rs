@@ -32,6 +32,7 @@ mod cover;
 mod detector;
 mod election;
 mod log;
+mod loss;
 mod member;
 mod message;
 mod namenode;

@@ -15,6 +15,8 @@ pub enum Message {
     Heartbeat {
         sequence: u64,
         hears_you: bool,
+        /// This is the copy that takes the connection for heartbeats alone.
+        is_express: bool,
         report: Box<Report>,
     },
 
@@ -97,6 +99,12 @@ impl Message {
         matches!(self, Self::Heartbeat { .. })
     }
 
+    /// The copy of a heartbeat that takes that connection.
+    pub fn express_copy(&self) -> Option<Self> {
+        let Self::Heartbeat { sequence, hears_you, report, .. } = self else { return None };
+        Some(Self::Heartbeat { sequence: *sequence, hears_you: *hears_you, is_express: true, report: report.clone() })
+    }
+
     /// An arbiter only ever answers, and has no log to speak of.
     pub fn may_come_from_arbiter(&self) -> bool {
         match self {
@@ -122,6 +130,8 @@ pub struct Report {
     pub declared_lost: Option<NodeName>,
     /// The weight of all the batches that this process has fetched to catch up.
     pub learned_bytes: u64,
+    /// The peers whose heartbeats keep coming late.
+    pub stuttering: Vec<NodeName>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -52,6 +52,7 @@ impl Namenode {
                 let passed = self.cx.tick(now, wall_clock);
                 self.detector.expire(&self.cx);
                 self.compare_disks();
+                self.check_own_links();
                 self.tick_coordinator(passed);
                 self.review();
             }
@@ -61,7 +62,7 @@ impl Namenode {
                 self.review();
             }
             Event::Received { from, message } => {
-                self.detector.note_message(from, &self.cx);
+                self.detector.note_message(from, &message, &self.cx);
                 self.receive(from, message);
             }
             Event::Written(count) => self.member.written(count, &self.acceptor, &mut self.cx),
@@ -213,6 +214,7 @@ impl Namenode {
             disk: Some(DiskReport { fitness: self.fitness(), ..self.member.report(&self.cx) }),
             declared_lost: self.declared_lost,
             learned_bytes: self.learned_bytes,
+            stuttering: self.detector.stuttering(&self.cx),
         }
     }
 
@@ -271,7 +273,7 @@ impl Namenode {
 
     fn receive_about_views(&mut self, from: Process, message: Message) {
         match message {
-            Message::Heartbeat { sequence, hears_you, report } => {
+            Message::Heartbeat { sequence, hears_you, report, .. } => {
                 let fitness =
                     |detector: &Detector| Some(detector.reach(from.name)?.report.disk.map(|disk| disk.fitness));
                 let before = fitness(&self.detector);

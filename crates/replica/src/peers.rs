@@ -60,8 +60,8 @@ pub struct Dialer {
 impl Links {
     pub fn send(&self, to: NodeName, message: Message) {
         let enqueue = |for_heartbeats, message| _ = self.0.get(&(to, for_heartbeats)).map(|it| it.try_send(message));
-        if message.is_heartbeat() {
-            enqueue(true, message.clone());
+        if let Some(copy) = message.express_copy() {
+            enqueue(true, copy);
         }
         enqueue(false, message);
     }

@@ -93,8 +93,13 @@ impl Machine {
 
 impl World {
     pub fn new(seed: u64) -> Arc<Self> {
+        Self::adjusted(seed, |_| {})
+    }
+
+    pub fn adjusted(seed: u64, adjust: impl FnOnce(&mut Knobs)) -> Arc<Self> {
         let dice = Dice::new(seed);
-        let (knobs, executor) = (Knobs::draw(&dice), Executor::new(dice.clone()));
+        let (mut knobs, executor) = (Knobs::draw(&dice), Executor::new(dice.clone()));
+        adjust(&mut knobs);
         let roles = (knobs.roster.namenodes.iter().map(|it| (it.name, Role::Namenode)))
             .chain(knobs.roster.arbiters.iter().map(|it| (it.name, Role::Arbiter)))
             .chain(knobs.datanodes.iter().map(|it| (it.name, Role::Datanode)))

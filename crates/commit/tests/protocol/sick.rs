@@ -117,3 +117,30 @@ fn a_member_that_was_paused_comes_straight_back() {
     world.work(0.5);
     assert_eq!(world.view(), "a:abc+X");
 }
+
+#[test]
+fn a_namenode_that_loses_packets_leaves_the_view_even_if_it_coordinates() {
+    for (sick, others) in [("a", "bc"), ("c", "ab")] {
+        for chance in [0.1, 0.3] {
+            let stall = |seed| {
+                let mut world = cluster(seed);
+                world.lossy = Some((sick, chance));
+                let stall = longest_stall(&mut world, 20);
+                assert_eq!(members(&world), others, "from seed {seed}");
+                stall
+            };
+            let mut stalls: Vec<_> = (0..20).map(stall).collect();
+            stalls.sort_by(f64::total_cmp);
+            // A few runs of bad luck come before there is evidence enough: see `journal/sick-namenodes.md`.
+            assert!(stalls[17] < 1.0 && stalls[19] < 1.5, "{sick}, losing {chance}: {stalls:?}");
+        }
+    }
+}
+
+#[test]
+fn a_network_that_loses_everyones_packets_does_not_pass_the_office_round() {
+    let mut world = cluster(1);
+    world.lossy = Some(("abcXY", 0.05));
+    longest_stall(&mut world, 60);
+    assert!(world.promises.reigns.len() <= 2, "{} reigns", world.promises.reigns.len());
+}

@@ -1,5 +1,6 @@
 //! Namenodes `a`, `b`, `c` and so on, arbiters `X` and `Y`, and the network between them. Every step checks S0 to S4.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pactfs_commit::{Arbiter, Effect, Epoch, Event, Message, Namenode, Names, Process, Settings, View};
@@ -39,6 +40,10 @@ pub struct World {
     pub caught: Vec<Packet>,
     /// The chance of each mishap to each packet, write and fetch: loss, repetition, a delay.
     pub chaos: f64,
+    /// If set, packets travel as over TCP, and those to these processes are lost with this chance.
+    pub lossy: Option<(&'static str, f64)>,
+    /// When the last packet on each connection arrives: from, to, and whether it is the one for heartbeats alone.
+    connections: BTreeMap<(char, char, bool), u64>,
     pub promises: Promises,
     pub highest_sealed: Epoch,
     /// The newest that has been active.
@@ -66,6 +71,8 @@ impl World {
             catch: Box::new(|_| false),
             caught: Vec::new(),
             chaos: 0.0,
+            lossy: None,
+            connections: BTreeMap::new(),
             promises: Promises::default(),
             highest_sealed: Epoch::default(),
             view: None,
@@ -152,6 +159,7 @@ impl World {
     pub fn act(&mut self, who: char, action: impl FnOnce(&mut Node)) {
         let node = self.nodes.iter_mut().find(|node| node.process.name.starts_with(who)).unwrap();
         action(node);
+        let mut sent = Vec::new();
         for effect in node.take_effects() {
             match effect {
                 Effect::Send { to, message } => {
@@ -163,7 +171,7 @@ impl World {
                         }
                         _ => {}
                     }
-                    self.packets.push(Packet { from: node.process, to: letter(to), message, due: self.now });
+                    sent.push(Packet { from: node.process, to: letter(to), message, due: self.now });
                 }
                 Effect::Write(write) => node.writes.push_back(write),
                 Effect::Apply { position, batch } => {
@@ -181,6 +189,27 @@ impl World {
                 Effect::Confirmed { round } => self.promises.confirmed(node.reign.unwrap().0, round, node.store.len()),
             }
         }
+        for packet in sent {
+            if self.lossy.is_some()
+                && let Some(message) = packet.message.express_copy()
+            {
+                self.send(Packet { message, ..packet.clone() }, true);
+            }
+            self.send(packet, false);
+        }
+    }
+
+    /// TCP sends a lost packet again after 200 ms, and then after twice as long. Those behind it go with it.
+    fn send(&mut self, mut packet: Packet, is_express: bool) {
+        if let Some((_, chance)) = self.lossy.filter(|(victims, _)| victims.contains(packet.to)) {
+            let due = self.connections.entry((packet.from(), packet.to, is_express)).or_default();
+            if *due <= self.now {
+                let losses = (0..6).take_while(|_| self.random.random_bool(chance)).count();
+                *due = self.now + ((1 << losses) - 1) * TICKS_PER_SECOND / 5;
+            }
+            packet.due = *due;
+        }
+        self.packets.push(packet);
     }
 
     pub fn deliver(&mut self, Packet { from, to, message, .. }: Packet) {
