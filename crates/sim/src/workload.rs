@@ -51,7 +51,9 @@ impl User<'_> {
             if let Err(error) = result {
                 self.world.count(format!("errors: {}", error.kind.name()));
                 // The nemesis does not wait for an open transaction's blocks to be repaired, so two losses can take both copies.
-                let may_be_own_block = self.world.counted(DATANODE_LOSSES) >= 2;
+                // The operator does wait, so the disks that he replaces are no excuse.
+                let replaced = self.world.counted("disks replaced of a datanode");
+                let may_be_own_block = self.world.counted(DATANODE_LOSSES) >= 2 + replaced;
                 if error.kind == ErrorKind::Corrupt && !may_be_own_block {
                     self.world.fail(format!("a reader was told: {error}"));
                 }
