@@ -5,6 +5,7 @@ import zlib
 
 from content import COUNTERS, HOG_MIB, SAMPLE_LINES, SAMPLES, WIDE_TASKS
 
+SPARE_CORES_MAX = 2
 # What a task of `load.samples` prints. `first` and `last` are the versions of the two halves of the reference.
 Row = collections.namedtuple("Row", "mark sample quality first last secret effects cores")
 
@@ -18,12 +19,12 @@ def check_pipelines(history):
 
 
 def check_cores(history):
-    """Beyond its slots, a worker runs at most one task for each user."""
+    """The bounds on spare slots in docs/concepts/scheduling.md. A first attempt is neither a retry nor a duplicate."""
     for event in history.events["census"]:
-        spare = collections.defaultdict(int)
-        for user, cores in event["attempts"].values():
-            spare[user] = max(spare[user], cores)
-        if sum(cores for _, cores in event["attempts"].values()) > event["slots"] + sum(spare.values()):
+        slots, attempts = event["slots"], event["attempts"].values()
+        firsts = [cores for number, cores in attempts if number == 0]
+        wide = [cores for cores in firsts if cores > SPARE_CORES_MAX]
+        if sum(wide) > slots or sum(firsts) > 2 * slots or len(attempts) > 3 * slots:
             yield "limits", f"{event['worker']} ran too much at {event['at']:.1f}: {event['attempts']}"
 
 

@@ -12,7 +12,7 @@ input = ["{root}/list"]
 format = "each-line"
 output = "{root}/out"
 max_attempts = {max_attempts}
-env = {{ ROOT = "{root}", SUBMITTER = "{user}" }}
+env = {{ ROOT = "{root}" }}
 [map]
 {keys}
 command = '''{command}'''
@@ -61,9 +61,7 @@ def _run_job(user, root, tasks, command, keys="", max_attempts=1000):
     user.insist("mkdir", path=root, parents=True)
     user.insist("write", path=f"{root}/list", offset=0, data=b"task\n" * tasks)
     user.insist("write", path=f"{root}/count", offset=0, data=b"0\n")
-    user.submit(
-        name, SPEC.format(name=name, root=root, user=user.name, max_attempts=max_attempts, keys=keys, command=command)
-    )
+    user.submit(name, SPEC.format(name=name, root=root, max_attempts=max_attempts, keys=keys, command=command))
     status = user.wait(name)
     output = {path: data.decode(errors="replace") for path, data in user.tree(f"{root}/out").items()}
     return dict(start=start, path=root, status=status, output=output)

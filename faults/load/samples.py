@@ -23,7 +23,7 @@ format = "each-line"
 output = "{root}/aligned"
 keep_going = {keep_going}
 max_attempts = {max_attempts}
-env = {{ ROOT = "{root}", SUBMITTER = "{user}" }}
+env = {{ ROOT = "{root}" }}
 [map]
 cores = {cores}
 data = true
@@ -57,7 +57,6 @@ input = ["{root}/aligned/bam/*/sorted.gz"]
 format = "bytes"
 output = "{root}/called"
 max_attempts = 1000
-env = {{ SUBMITTER = "{user}" }}
 map.command = "gzip -dc | awk 'END {{ print $1, NR }}'"
 """
 NAMESAKE = """
@@ -65,7 +64,6 @@ name = "{name}"
 input = ["{root}/samples.txt"]
 output = "{root}-namesake"
 max_attempts = 1
-env = {{ SUBMITTER = "{user}" }}
 map.command = "exit 1"
 """
 
@@ -78,7 +76,7 @@ class Samples:
         self._plan = draw.choice(["changing", "changing", "resumed", "resumed", "spoilt"])
         self._bad = None if self._plan == "changing" else draw.choice(SAMPLES)
         self._cores, self._reduces = draw.choice([1, 1, 2, 3]), draw.random() < 0.4
-        fields = dict(name=self._name, root=root, user=user.name)
+        fields = dict(name=self._name, root=root)
         self._align = ALIGN.format(
             **fields,
             keep_going=str(bool(self._bad)).lower(),
@@ -88,8 +86,7 @@ class Samples:
             secret=secret,
             straggle_s=draw.choice(["0", "$((PACTFS_ATTEMPT == 0 && PACTFS_TASK == 1 ? 5 : 0))"]),
         ) + (REDUCE if self._reduces else "")
-        self._call, self._successor = CALL.format(**fields), NAMESAKE.format(**fields)
-        self._namesake = NAMESAKE.format(**fields | dict(user="eve"))
+        self._call, self._namesake = CALL.format(**fields), NAMESAKE.format(**fields)
         self._version_begun = self._version_saved = 0
         self._sightings, self._seen = [], {}
 
@@ -176,7 +173,7 @@ class Samples:
 
     def _replace(self):
         """An ended job keeps a file about what it read, until another takes its name. `reclaim` needs all files gone."""
-        while self._user.with_spec("submit", self._successor, "--again")["code"] != 0:
+        while self._user.with_spec("submit", self._namesake, "--again")["code"] != 0:
             self._load.rest(0.5)
         self._seen["successor"] = self._user.wait(self._name)
 

@@ -30,6 +30,7 @@ ROLES = {
 CLIENTS = ["client1", "client2", "client3"]
 MOUNTS = ["mount1", "mount2"]
 DISK_BYTES = {"namenode": 2 << 30, "datanode": 2 << 30, "worker": 256 << 20}
+RACKS = {"dn1": "a", "dn2": "a", "dn3": "b", "dn4": "b", "dn5": "c"}
 SLOTS, FIRST_ACCOUNT = 4, 61000
 # Where only root may open /dev/fuse, a task under an account cannot mount. Then these workers run tasks as root, and
 # stages that mount ask for more memory than the others have.
@@ -105,8 +106,8 @@ class Node:
 class Cluster:
     """Make this before any thread starts. `features` says which faults this machine can do."""
 
-    def __init__(self, binary, recorder, isolate, python):
-        self.features, self._recorder = set(), recorder
+    def __init__(self, binary, recorder, isolate, python, racks):
+        self.features, self._recorder, self._racks = set(), recorder, RACKS if racks else {}
         self._scratch = Path(tempfile.mkdtemp(prefix="pactfs-faults-"))
         self._closed = threading.Event()
         self._isolated = isolate and self._isolate()
@@ -241,6 +242,7 @@ class Cluster:
         address = f"{self.network.address(name)}:{port}"
         flags = ["--listen", address, "--advertise", address, "--threads", 2]
         flags += ["--data", disk.data] if disk else []
+        flags += ["--rack", self._racks[name]] if name in self._racks else []
         return flags + {"datanode": ["--host", name], "worker": self._worker_flags(name)}.get(role, [])
 
     def _worker_flags(self, name):

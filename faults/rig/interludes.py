@@ -4,6 +4,7 @@ They take up to a minute, and are dealt from a deck of their own, so that a seed
 """
 
 import contextlib
+import tempfile
 import time
 
 from load.aftermath import REPAIR_S
@@ -11,6 +12,7 @@ from record import now
 from rig.faults import CATALOGUE, Fault, crashed, dead, long_pause, separated
 
 QUIET_WAIT_S, WRITE_WAIT_S = 30, 120
+FRAGILE_BYTES = 16 << 20
 # These wait for the load, or bring their own.
 NEED_LOAD = ("cut links between workers", "catch up under a flood", "crash the coordinator as a namenode catches up")
 
@@ -56,7 +58,8 @@ def depose_idle_coordinator(scene, _role):
 def cut_client_from_datanodes(scene, _role):
     """For long enough that TCP's back-off, left to itself, would keep the client waiting well after the healing."""
     client, seconds = scene.pick("client"), scene.draw.choice([14, 28, 58])
-    datanodes = scene.draw.sample(scene.cluster.with_role("datanode"), scene.draw.choice([4, 5]))
+    # With racks, the first two share one. A client that reaches only those is tempted to settle for them.
+    datanodes = scene.cluster.with_role("datanode")[scene.draw.choice([0, 1, 2, 2]) :]
     with scene.network.cut([client.name], [node.name for node in datanodes]):
         time.sleep(seconds)
     time_a_write(scene, client, f"a cut of {seconds} s from {len(datanodes)} datanodes")
@@ -64,23 +67,39 @@ def cut_client_from_datanodes(scene, _role):
 
 def replace_disks(scene, _role):
     """Follows the runbook for every storing node in turn, as fast as `wait-safe` allows. Coordinators crash meanwhile."""
-    nodes = scene.cluster.with_role("datanode") + scene.cluster.with_role("namenode")
-    scene.spend_storage(nodes[0])
-    scene.spend_storage(nodes[-1])
-    for node in scene.draw.sample(nodes, len(nodes)):
-        drains = node.role == "datanode" and scene.draw.random() < 0.3
-        if not _administer(scene, "wait-safe") or drains and not _administer(scene, "drain", node.name):
-            return
-        scene.victims.append(node.name)
-        with dead(node):
-            node.disk.empty()
-        if drains:
-            _administer(scene, "undrain", node.name)
-        if scene.draw.random() < 0.3:
-            scene.hold(0, 1)
-            coordinator = scene.cluster.status().get("coordinator")
-            with crashed(scene, *(it for it in nodes if it.name == coordinator)):
-                pass
+    datanodes, namenodes = (scene.cluster.with_role(role) for role in ["datanode", "namenode"])
+    scene.spend_storage(datanodes[0])
+    scene.spend_storage(namenodes[0])
+    drained = datanodes if scene.draw.random() < 0.3 else []
+    with _fragile_file(scene):
+        for node in [*scene.draw.sample(datanodes, len(datanodes)), *scene.draw.sample(namenodes, len(namenodes))]:
+            if not _administer(scene, "wait-safe") or node in drained and not _administer(scene, "drain", node.name):
+                return
+            scene.victims.append(node.name)
+            with dead(node):
+                node.disk.empty()
+            if node in drained:
+                _administer(scene, "undrain", node.name)
+            if scene.draw.random() < 0.3:
+                scene.hold(0, 1)
+                coordinator = scene.cluster.status().get("coordinator")
+                with crashed(scene, *(it for it in namenodes if it.name == coordinator)):
+                    pass
+
+
+@contextlib.contextmanager
+def _fragile_file(scene):
+    """With three copies, repair here is so quick that even an operator who never waits may lose nothing."""
+    load, path, data = scene.load, f"{scene.load.root}/fragile", scene.draw.randbytes(FRAGILE_BYTES)
+    with tempfile.NamedTemporaryFile() as file:
+        file.write(data)
+        file.flush()
+        if load.program.run("put", "--copies", 2, file.name, path)[0] != 0:
+            load.recorder.add("stuck", what=f"{path} could not be stored in a whole cluster")
+    yield
+    if load.program.run("cat", path)[1] != data:
+        load.recorder.add("unreadable", path=path)
+    load.remove(path)
 
 
 def _administer(scene, *words):

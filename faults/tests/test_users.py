@@ -211,9 +211,10 @@ class Oddities(Case):
 
     def test_cores(self):
         for broken, attempts in [
-            ("", [["ada", 1], ["bob", 3], ["cy", 4]]),
-            ("limits", [["ada", 1]] * 6),
-            ("limits", [["bob", 3]] * 3),
+            ("", [[0, 4], [0, 2], [0, 2], [1, 3]]),
+            ("limits", [[0, 1]] * 9),
+            ("limits", [[0, 3]] * 2),
+            ("limits", [[1, 1]] * 13),
         ]:
             self.check(broken, event("census", worker="worker1", slots=4, attempts=dict(enumerate(attempts))))
         self.check("jobs", event("crowd", status=status("failed"), output={}))
