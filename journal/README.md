@@ -60,6 +60,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 |---|---|
 | [one-program](one-program.md) | Can one program be both a server and a quick command? |
 | [mount](mount.md) | How do unmodified programs take part in a transaction? |
+| [read-path](read-path.md) | How does a worker fetch a reference once, and what does a task pay to read? |
 | [python-and-dashboard](python-and-dashboard.md) | How is it reached from Python, and from a browser? |
 | [explaining-a-night](explaining-a-night.md) | How do timelines outlive their scheduler, and where do a whole night's figures come from? |
 | [simulator](simulator.md) | What do seeded faults find in the production code, and what do they miss? |
