@@ -29,11 +29,21 @@ struct State {
     ending: Vec<TxnId>,
     waiters: Vec<oneshot::Sender<()>>,
     ended: BTreeSet<TxnId>,
+    /// How often the sequencer's time has been read since it became busy.
+    busy_readings: Option<u32>,
 }
 
 impl Log {
     pub fn new(store: Store) -> Self {
         Self { sequencer: Mutex::new(Sequencer::new(store.clone())), store, state: Mutex::default() }
+    }
+
+    pub fn make_busy(&self) {
+        self.state.lock().busy_readings = Some(0);
+    }
+
+    pub fn busy_readings(&self) -> u32 {
+        self.state.lock().busy_readings.unwrap_or(0)
     }
 
     /// Makes one batch of `change`, and of the end of a transaction.
@@ -102,7 +112,9 @@ impl Coordinator for Log {
     }
 
     fn sequencing_time(&self) -> Duration {
-        Duration::ZERO
+        let mut state = self.state.lock();
+        state.busy_readings = state.busy_readings.map(|readings| readings + 1);
+        Duration::from_secs(3600) * state.busy_readings.unwrap_or(0)
     }
 
     fn now_ms(&self) -> u64 {

@@ -5,14 +5,18 @@ mod log;
 mod operators;
 mod rig;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, poll};
+use pactfs_namespace::View;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::keeper::{News, Request, Response, Verdict};
+use pactfs_types::op::Piece;
 use pactfs_types::{FilesystemId, Identity, Role};
 
+use crate::datanode::BLOCK_BYTES;
 use crate::rig::{Rig, name};
 
 const FOUR: &str = "a@r/h b@r/h c@r/h d@r/h";
@@ -362,4 +366,32 @@ async fn strangers_are_refused() {
     assert!(rig.keeper.serve(&user, Request::Space).await.is_ok());
     let foreign = pactfs_types::keeper::Report { filesystem: Some(FilesystemId(99)), ..report };
     assert!(rig.send("a", foreign).await.is_err());
+}
+
+#[tokio::test]
+async fn compaction_yields_to_a_busy_sequencer_but_not_for_ever() {
+    let mut rig = Rig::start(FOUR).await;
+    let block = rig.store_block("a b c");
+    let pieces = (0..32).map(|nth| Piece { block_index: 0, offset: nth * (BLOCK_BYTES / 32), bytes: BLOCK_BYTES / 32 });
+    assert!(rig.commit_pieces(block, "a b c", pieces.collect()));
+    let is_queued = |rig: &Rig| View::newest(&rig.log.store).fragmented_files(None).next().is_some();
+    assert!(is_queued(&rig));
+    rig.log.make_busy();
+    rig.config.compaction_gap = 3 * rig.config.tick;
+    rig.fail_over();
+    rig.until("the file has been looked at", |rig| !is_queued(rig)).await;
+    assert!(rig.log.busy_readings() >= 24, "it waited for {} rounds", rig.log.busy_readings() / 2);
+}
+
+#[tokio::test]
+async fn a_repair_uses_many_datanodes_of_a_large_cluster_but_not_all() {
+    let datanodes = Vec::from_iter((0..200).map(|n| format!("d{n}@r{}/node{n}", n % 10)));
+    let mut rig = Rig::start(&datanodes.join(" ")).await;
+    rig.config.page = 1024;
+    rig.fail_over();
+    rig.rounds(3).await;
+    let blocks = rig.committed_blocks(500, "d0 d1").await;
+    rig.until("all have three copies", |rig| rig.fetched.len() >= blocks.len()).await;
+    let holders = BTreeSet::from_iter(blocks.iter().map(|&block| rig.on_disks(block)));
+    assert!((60..120).contains(&holders.len()), "{} datanodes fetched", holders.len());
 }

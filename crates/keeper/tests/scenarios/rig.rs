@@ -132,14 +132,22 @@ impl Rig {
 
     /// Commits a file of the block, if the receipts of `holders` are enough.
     pub fn commit(&mut self, block: BlockId, holders: &str) -> bool {
+        self.commit_pieces(block, holders, vec![Piece { block_index: 0, offset: 0, bytes: BLOCK_BYTES }])
+    }
+
+    /// The same, with a hole of one byte after each piece.
+    pub fn commit_pieces(&mut self, block: BlockId, holders: &str, pieces: Vec<Piece>) -> bool {
         let Some(new) = self.keeper.judge_receipts(block, &self.receipts(block, holders)) else { return false };
         let (store, user) = (self.log.store.clone(), Identity::new(Role::Admin, "admin").user().unwrap());
         let mut transaction =
             Transaction::new(block.txn, Arc::new(user), Snapshot::new(store.clone(), store.applied()), 0);
         let path: FsPath = format!("/{block}").parse().unwrap();
-        let pieces = vec![Piece { block_index: 0, offset: 0, bytes: BLOCK_BYTES }];
         let create = Op::Create { path: path.clone(), if_exists: IfExists::Refuse, mode: None };
-        transaction.run(&[create, Op::Write { path, at: WriteAt::End, pieces }]).unwrap();
+        transaction.run(&[create]).unwrap();
+        for (holes, piece) in (0..).zip(pieces) {
+            let at = WriteAt::Offset(u64::from(piece.offset) + holes);
+            transaction.run(&[Op::Write { path: path.clone(), at, pieces: vec![piece] }]).unwrap();
+        }
         self.log.write(Some(block.txn), |draft| draft.commit(&transaction, &[new])).unwrap();
         true
     }

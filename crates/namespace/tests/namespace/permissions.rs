@@ -25,6 +25,22 @@ fn a_files_mode_applies_by_owner_then_group_then_others() {
 }
 
 #[test]
+fn a_path_that_was_followed_once_is_closed_by_the_transactions_own_change_of_mode() {
+    check(
+        "
+        now/ann mkdir /a; mkdir /a/b; mkdir /a/b/c; put /a/b/c/f x
+        t/ann cat /a/b/c/f => x
+        t/ann chmod /a 600
+        t/ann cat /a/b/c/f => denied
+        now chown / ann
+        u/ann cat /a/b/c/f => x
+        u/ann chmod / 600
+        u/ann cat /a/b/c/f => denied
+    ",
+    );
+}
+
+#[test]
 fn a_folders_mode_guards_searching_listing_and_changing() {
     check(
         "
