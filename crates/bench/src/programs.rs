@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{self, BufWriter, Read, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Subcommand;
@@ -40,6 +40,13 @@ pub enum Program {
         /// The night's folder
         root: String,
     },
+    /// Runs one job of a bare night
+    BareJob {
+        /// The night's local folder
+        root: PathBuf,
+        /// As JSON
+        job: String,
+    },
 }
 
 impl Program {
@@ -71,6 +78,7 @@ impl Program {
                 lanes.iter_mut().try_for_each(Write::flush)?;
             }
             Self::Pile { file } => pile(&file)?,
+            Self::BareJob { root, job } => crate::night::run_bare_job(root, &job, &mut out)?,
             Self::Errands { root } => crate::night::run_as_task(root.parse()?, &mut out)?,
         }
         Ok(out.flush()?)

@@ -20,6 +20,7 @@ use pactfs_jobs::{AttemptReport, Interruption, JobStatus};
 use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::keeper;
 
+pub(crate) use self::bare::run_job as run_bare_job;
 use self::bystanders::Bystanders;
 use self::costs::Reading;
 use self::data::{Expected, Source, Tally};
