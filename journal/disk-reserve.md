@@ -18,5 +18,8 @@ Four things made it more than a comparison with `statvfs`.
 The first version charged nothing for taking trees apart, and left the log alone. On filesystems of 128 MiB it took 30 MiB of notes and let them be removed, but
 then took only 7 MiB more, for good. We changed both at once, so we do not know which mattered more.
 
-**Known gaps.** Sessions, outcomes and the records of jobs are not charged, so a user who makes them without pause can still eat into the reserve until they are
+**Jobs were a way round it.** At first all of a scheduler's commits were exempt. An [independent review](reviews/hostile-and-careless-users.md) filled disks of
+128 MiB with one job whose attempts failed with 8 KiB on stderr, after which no scheduler answered. New jobs and timelines are now written under a name that is not exempt.
+
+**Known gaps.** Sessions, outcomes and the resuming and retiring of jobs are not charged, so a user who makes them without pause can still eat into the reserve until they are
 forgotten. And one user can still use up all the room outside the reserve, which stops everybody's writes until his files are removed.

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use pactfs_client::{Client, ClientConfig, Options};
+use pactfs_cluster::Settings;
 use pactfs_types::op::{Op, USER_NOTE_BYTES_MAX};
 use pactfs_types::{ErrorKind, FsPath, Result};
 
@@ -16,13 +17,13 @@ struct SmallDisks(Cluster);
 
 impl SmallDisks {
     /// Only this thread, and what it starts, sees the mounts.
-    fn new() -> Option<Self> {
+    fn new(settings: Settings) -> Option<Self> {
         // SAFETY: it changes only which mounts this thread sees.
         if unsafe { libc::unshare(libc::CLONE_NEWNS) } != 0 {
             eprintln!("skipped: mounting small filesystems needs root");
             return None;
         }
-        let disks = Self(Cluster::stopped(small()));
+        let disks = Self(Cluster::stopped(settings));
         disks.0.sh("mount --make-rprivate /
             for disk in cluster/nn{1,2,3}; do mkdir -p $disk; mount -t tmpfs -o size=128m,mode=700 small $disk; done");
         disks.0.up().unwrap();
@@ -52,7 +53,7 @@ async fn add_notes(client: &Client, folder: &str, note_bytes: usize) -> Result<(
 
 #[tokio::test]
 async fn a_user_who_fills_the_disks_can_still_remove_what_he_made_and_the_space_is_used_again() {
-    let Some(SmallDisks(cluster)) = &SmallDisks::new() else { return };
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
     let eve = connect(cluster, "eve");
     let (mut added, mut refused_since) = (0, None::<Instant>);
     while refused_since.is_none_or(|since| since.elapsed() < FLUSH_TIME) {
@@ -81,6 +82,32 @@ async fn a_user_who_fills_the_disks_can_still_remove_what_he_made_and_the_space_
             }
         }
     }
+}
+
+/// A scheduler keeps the end of each attempt's stderr in notes, and an attempt that fails needs no commit of its own.
+#[tokio::test]
+async fn what_a_users_tasks_print_cannot_use_up_the_reserve() {
+    let settings = Settings { schedulers: 1, workers: 1, slots: Some(4), ..small() };
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(settings) else { return };
+    let eve = connect(cluster, "eve");
+    // Each of those bytes takes three in a note, so this prints 70 MiB.
+    let spec = "name = 'loud'\ninput = ['/list']\noutput = '/out'\nformat = 'each-line'\nkeep_going = true\n\
+                max_attempts = 750\nmap.command = 'while [ ! -e $GO ]; do sleep 0.05; done; cat $GO >&2; false'\n";
+    let go = cluster.scratch().join("go");
+    std::fs::write(cluster.scratch().join("loud.toml"), format!("{spec}env.GO = {go:?}")).unwrap();
+    cluster.sh("export PACTFS_CLUSTER=eve.toml; seq 4 | pactfs put - /list; pactfs job submit loud.toml");
+    crate::support::eventually("it ran", || cluster.json("job status --user eve loud")["attempts"] != 0);
+    let mut added = 0;
+    while add_notes(&eve, &format!("/junk/{added}"), USER_NOTE_BYTES_MAX).await.is_ok() {
+        added += 1;
+    }
+
+    std::fs::write(&go, [0xff; 8 << 10]).unwrap();
+    let waited = cluster.try_sh("timeout 100 pactfs --cluster eve.toml job wait loud");
+    assert!(waited.stderr.contains("4 of 4 map tasks failed"), "{:?}: {:.300}", waited.code, waited.stderr);
+    let free_mib = cluster.sh("df --output=avail -m cluster/nn{1,2,3} | tail -3 | sort -n | tail -2 | head -1");
+    assert!(free_mib.trim().parse::<u32>().unwrap() >= 4, "{free_mib} MiB are left");
+    cluster.sh("pactfs --cluster eve.toml rm -r /junk");
 }
 
 #[tokio::test]

@@ -68,7 +68,7 @@ impl Active {
         config: &SchedulerConfig,
         term: Term,
     ) -> Result<(Arc<Self>, watch::Sender<()>)> {
-        let ledger = Ledger { host: host.clone(), client: client.clone(), term, resumable_for: config.resumable_for };
+        let ledger = Ledger::new(host, client, term, config.resumable_for);
         let mut inherited = ledger.active_jobs().await?;
         // The oldest ask for room in the budget first.
         inherited.sort_by_key(|job| job.id);

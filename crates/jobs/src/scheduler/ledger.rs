@@ -20,7 +20,7 @@ use bytes::Bytes;
 use pactfs_client::{Client, Transaction};
 use pactfs_host::Host;
 use pactfs_types::op::{Answer, Detail, Entry, Kind, Listing, NOTE_BYTES_MAX, Op, Removal};
-use pactfs_types::{Error, ErrorKind, FsPath, Result, wire};
+use pactfs_types::{Error, ErrorKind, FsPath, Result, User, wire};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -36,6 +36,13 @@ const RETRY_GAP: Duration = Duration::from_millis(100);
 const PAGES_AT_ONCE: u32 = 16;
 /// Of a timeline. With the longest stderr that each can have, they fill half of a commit.
 const LINES_AT_ONCE: usize = 400;
+/// Of the lines that go with another commit, which may use the namenodes' reserve.
+const RIDING_BYTES_MAX: usize = 128 << 10;
+/// Of the stderr and reasons in a timeline that is read back. They only serve a failed job's message.
+const RECALLED_TEXT_BYTES_MAX: usize = 4 << 20;
+const RECALLED_REASON_CHARS_MIN: usize = 60;
+/// No user's name holds a colon.
+const CLERK: &str = "pactfs:jobs";
 
 type Line = (AttemptId, AttemptReport);
 pub(super) type Timeline = Vec<Line>;
@@ -43,12 +50,20 @@ pub(super) type Timeline = Vec<Line>;
 pub(super) struct Ledger {
     pub host: Host,
     pub client: Client,
+    /// For what grows at a user's will. It has an administrator's rights too, but is not a node, and so is refused when the
+    /// namenodes' disks are down to their reserve.
+    pub clerk: Client,
     pub term: Term,
     pub resumable_for: Duration,
 }
 
 /// Writing.
 impl Ledger {
+    pub fn new(host: &Host, client: &Client, term: Term, resumable_for: Duration) -> Self {
+        let clerk = client.acting_for(User { name: CLERK.to_owned(), groups: Vec::new(), superuser: true });
+        Self { host: host.clone(), client: client.clone(), clerk, term, resumable_for }
+    }
+
     /// Ends a job as `status` says, unless it has been published, cancelled or retired, and returns how it did end.
     /// Its pin goes in the same commit, and so does its folder, which is set aside if the job may be resumed.
     pub async fn retire(&self, job: &Job, status: &JobStatus, unsaved: &Timeline) -> Result<Option<JobStatus>> {
@@ -96,19 +111,24 @@ impl Ledger {
         .await
     }
 
-    /// Adds to a running job's timeline.
+    /// Adds to a running job's timeline. Lines for which the namenodes have no room are dropped, or they would pile up here.
     pub async fn save(&self, job: &Job, unsaved: &[Line]) -> Result<()> {
         for lines in unsaved.chunks(LINES_AT_ONCE) {
             let mut step = vec![stat(job::lease(self.term)), stat(job.id.folder())];
             step.extend(pages(&job.name().timeline(), lines)?);
-            self.client.run(step).await?;
+            match self.clerk.run(step).await {
+                Err(error) if error.kind == ErrorKind::NoSpace => {
+                    tracing::warn!(job = job.spec.name, %error, "leaving attempts out of a job's logs");
+                }
+                saved => _ = saved?,
+            }
         }
         Ok(())
     }
 
     /// Returns as much of `unsaved` as can ride with another commit, having saved the rest.
     pub async fn save_excess<'a>(&self, job: &Job, unsaved: &'a [Line]) -> &'a [Line] {
-        let (excess, rest) = unsaved.split_at(unsaved.len().saturating_sub(LINES_AT_ONCE));
+        let (excess, rest) = unsaved.split_at(unsaved.len() - count_within(RIDING_BYTES_MAX, unsaved.iter().rev()));
         // It fails if the job or the term has ended, which that other commit will find too.
         _ = persist(&self.host, || self.save(job, excess)).await;
         rest
@@ -162,13 +182,21 @@ impl Ledger {
         Ok((pages.concat(), next_after))
     }
 
-    /// All of a job's saved timeline, but for what attempts printed that did not fail, which could fill the memory.
+    /// All of a job's saved timeline, but for most of what attempts printed, which could fill the memory.
     pub async fn whole_timeline(&self, name: &JobName) -> Result<Timeline> {
-        let (mut timeline, mut after) = (Vec::new(), None);
+        let (mut timeline, mut after, mut text_bytes) = (Vec::new(), None, 0);
         loop {
             let (mut page, next_after) = self.timeline(name, after).await?;
-            let quiet = page.iter_mut().filter(|(_, report)| report.outcome != AttemptOutcome::Failed);
-            quiet.for_each(|(_, report)| report.stderr = String::new());
+            for (_, AttemptReport { outcome, stderr, reason, .. }) in &mut page {
+                let is_full = text_bytes > RECALLED_TEXT_BYTES_MAX;
+                if is_full {
+                    *reason = reason.chars().take(RECALLED_REASON_CHARS_MIN).collect();
+                }
+                if is_full || *outcome != AttemptOutcome::Failed {
+                    *stderr = String::new();
+                }
+                text_bytes += stderr.len() + reason.len();
+            }
             timeline.extend(page);
             after = next_after;
             if after.is_none() {
@@ -216,18 +244,23 @@ pub(super) async fn persist<T, F: Future<Output = Result<T>>>(host: &Host, work:
 pub(super) fn pages(name: &FsPath, mut timeline: &[Line]) -> Result<Vec<Op>> {
     let mut step = Vec::new();
     while let Some((first, _)) = timeline.first() {
-        let mut bytes = 0;
-        let fits = |(_, report): &&Line| {
-            bytes += report.about_bytes();
-            bytes < NOTE_BYTES_MAX
-        };
-        let (page, rest) = timeline.split_at(timeline.iter().take_while(fits).count().max(1));
+        let (page, rest) = timeline.split_at(count_within(NOTE_BYTES_MAX, timeline.iter()).max(1));
         let note = encode(page);
         let path = name.join(&format!("{first}-{:.16}", blake3::hash(&note).to_hex().as_str()))?;
         step.extend([Op::Mkdir { path: path.clone(), parents: true, mode: Some(0o700) }, Op::WriteNote { path, note }]);
         timeline = rest;
     }
     Ok(step)
+}
+
+/// How many of the first `lines` fit in so many bytes.
+fn count_within<'a>(bytes_max: usize, lines: impl Iterator<Item = &'a Line>) -> usize {
+    let mut bytes = 0;
+    let fits = |(_, report): &&Line| {
+        bytes += report.about_bytes();
+        bytes < bytes_max
+    };
+    lines.take_while(fits).count()
 }
 
 pub(super) fn stat(path: FsPath) -> Op {

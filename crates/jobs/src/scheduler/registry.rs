@@ -105,7 +105,7 @@ impl Ledger {
         with: &Contents,
     ) -> Result<Option<Job>> {
         let name = &job.name();
-        self.transact(&self.client, |txn| async move {
+        self.transact(&self.clerk, |txn| async move {
             let looks = [read_note(name.record()), read_note(job.id.folder())];
             match self.look(&txn, looks).await? {
                 [_, Some(made)] => return note_in(made).map(Some),

@@ -91,6 +91,11 @@ impl Setbacks {
         self.list.push(Setback { attempt, worker: report.worker, kind, reason });
     }
 
+    /// For a task that has been given up, since a job may keep going through very many.
+    pub fn forget_reasons(&mut self) {
+        self.list.iter_mut().for_each(|setback| setback.reason = String::new());
+    }
+
     pub fn is_empty(&self) -> bool {
         self.list.is_empty()
     }

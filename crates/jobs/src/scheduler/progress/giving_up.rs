@@ -19,6 +19,7 @@ impl JobProgress {
         }
         self.stop_waiting(task);
         // Only the first reason is told, and each may be long.
+        self.task(task).setbacks.forget_reasons();
         let is_first = self.given_up.keys().next().is_none_or(|&first| task <= first);
         if is_first && let Some(mut former) = self.given_up.first_entry() {
             *former.get_mut() = String::new();

@@ -218,3 +218,20 @@ fn tasks_that_all_conflict_take_at_most_three_attempts_each() {
         assert_eq!(status.conflicts, status.attempts - u64::from(tasks));
     }
 }
+
+/// A million tasks may fail, each with 24 KiB to say.
+#[test]
+fn a_job_that_keeps_going_does_not_remember_what_each_failed_task_printed() {
+    let mut script = Script::new(&[1]);
+    script.admit_stages(JOB, "ann", "keep_going = true\nmap.command = 'cat'");
+    script.plan(JOB, 3, &[]);
+    while script.failure().is_none() {
+        for attempt in script.pass(50, true) {
+            script.end(attempt, Verdict::Failed("exited with status 1".into()));
+        }
+    }
+    assert!(script.failure().unwrap().contains("oh no"));
+    let job = &script.board.jobs[&JOB];
+    let remembered = (0..3).filter_map(|map| job.known_task(TaskId::map(map))?.setbacks.final_verdict(2));
+    assert_eq!(Vec::from_iter(remembered.map(|verdict| verdict.contains("oh no"))), [false; 3]);
+}
