@@ -54,6 +54,11 @@ impl Testbed {
         self.local.as_ref().context("faults can be injected only into a cluster made by `pactfs cluster up`")
     }
 
+    /// Whether the cluster was started for this benchmark, and will be stopped after it.
+    pub fn is_own(&self) -> bool {
+        self.own
+    }
+
     pub fn path(&self, relative: &str) -> FsPath {
         self.root.join(relative).expect("benchmarks use plain names")
     }

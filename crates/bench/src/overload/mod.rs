@@ -2,6 +2,11 @@
 //!
 //! That one is run again at the end, to show whether the cluster recovers. The main figure is the worst rate after
 //! it, as a share of its own. A growing namespace or a tiring disk counts against that figure too.
+//!
+//! Other users look at files all the while, and the nodes are watched for suspicions. On a cluster of its own it ends
+//! with one more step of the most callers, in the middle of which it kills the coordinator.
+
+mod onlookers;
 
 use std::time::{Duration, Instant};
 
@@ -12,12 +17,16 @@ use pactfs_client::Client;
 use pactfs_types::op::Detail;
 use pactfs_types::{ErrorKind, FsPath, Role};
 
+use self::onlookers::Onlookers;
 use crate::parallel::{cores, in_parallel};
 use crate::report::Latencies;
 use crate::testbed::{Testbed, peak_memory_mib};
 use crate::{Report, noise, scaled};
 
 const STEPS: [usize; 5] = [1, 4, 16, 64, 4];
+/// For how long the cluster may still be slow once the excess has ended.
+const RECOVERY_TIME: Duration = Duration::from_secs(5);
+const LISTED_FILES: usize = 100;
 const CALLERS_PER_CLIENT: usize = 32;
 const BLOCK_BYTES: usize = 1 << 20;
 
@@ -33,6 +42,8 @@ pub(crate) struct Options {
 enum Work {
     /// From 1,024 to 65,536 callers create empty files
     Meta,
+    /// From 256 to 16,384 callers each list a folder of 100 files
+    Lists,
     /// From 64 to 4,096 callers each replace a file of 1 MiB, again and again
     Blocks,
 }
@@ -40,37 +51,66 @@ enum Work {
 pub(crate) async fn run(testbed: &Testbed, options: Options, seed: u64, scale: f64) -> Result<Report> {
     let fewest_callers = match options.work {
         Work::Meta => scaled(1024, scale),
+        Work::Lists => scaled(256, scale),
         Work::Blocks => scaled(64, scale),
     };
-    let (admin, noise, mut steps) = (testbed.admin()?, Bytes::from(noise(seed, 2 * BLOCK_BYTES)), Vec::new());
+    let (admin, noise) = (testbed.admin()?, Bytes::from(noise(seed, 2 * BLOCK_BYTES)));
+    let listed = testbed.make_public(&admin, "listed").await?;
+    let notes = testbed.make_public(&admin, "notes").await?;
+    for file in 0..LISTED_FILES {
+        admin.put(&listed.join(&file.to_string())?, noise.slice(..onlookers::FILE_BYTES)).await?;
+    }
+    let step_of = |name: &str, factor: usize, not_before| Step {
+        work: options.work,
+        folder: testbed.path(name),
+        listed: listed.clone(),
+        callers: fewest_callers * factor,
+        time: Duration::from_secs(options.step_time),
+        not_before,
+        noise: noise.clone(),
+        waits: Latencies::default(),
+    };
+    let (onlookers, mut steps) = (Onlookers::start(testbed, &listed, &notes)?, Vec::<Figures>::new());
     for (number, factor) in STEPS.into_iter().enumerate() {
-        let step = Step {
-            work: options.work,
-            folder: testbed.path(&number.to_string()),
-            callers: fewest_callers * factor,
-            time: Duration::from_secs(options.step_time),
-            noise: noise.clone(),
-            waits: Latencies::default(),
-        };
-        let (rate, given_up) = step.run(testbed).await?;
+        let excess_ended = steps.last().filter(|_| number == STEPS.len() - 1).map(|step| step.ended);
+        let step =
+            step_of(&number.to_string(), factor, excess_ended.map_or_else(Instant::now, |it| it + RECOVERY_TIME));
+        let (figures, ()) = step.run(testbed, &onlookers, async { Ok(()) }).await?;
         let (namenode_mib, datanode_mib) = (peak_mib(testbed, Role::Namenode)?, peak_mib(testbed, Role::Datanode)?);
         eprintln!(
-            "{:6} callers: {rate:6.0} calls a second, p99 {:5.2} s, {given_up} given up; \
+            "{:6} callers: {:6.0} calls a second, p99 {:5.2} s, {} given up; analysts' p99 {:3.0} ms; \
              peak memory so far: a namenode {namenode_mib} MiB, a datanode {datanode_mib} MiB",
             step.callers,
+            figures.rate,
             step.waits.p99_s(),
+            figures.given_up,
+            figures.analyst_p99_ms,
         );
-        steps.push((rate, given_up));
+        steps.push(figures);
     }
-    testbed.clean_up(&admin).await?;
 
-    let rates: Vec<f64> = steps.iter().map(|&(rate, _)| rate).collect();
-    let worst = rates[2..].iter().copied().fold(f64::INFINITY, f64::min);
-    Ok(Report::new("share_kept", worst / rates[1])
+    let rates = Vec::from_iter(steps.iter().map(|step| step.rate));
+    let (worst, best) =
+        (rates[2..].iter().copied().fold(f64::INFINITY, f64::min), rates.iter().copied().fold(0.0, f64::max));
+    let sightings = onlookers.sightings();
+    let mut report = Report::new("share_kept", worst / rates[1])
         .with("calls_per_s", Vec::from_iter(rates.iter().map(|rate| rate.round() as u64)))
-        .with("given_up", steps.iter().map(|&(_, given_up)| given_up).sum::<usize>())
+        .with("share_of_best", rates[3] / best)
+        .with("share_after_5_s", rates[4] / rates[1])
+        .with("analyst_p99_ms", Vec::from_iter(steps.iter().map(|step| step.analyst_p99_ms.round() as u64)))
+        .with("nodes_suspected", sightings.suspected)
+        .with("bad_statuses", sightings.bad_statuses)
+        .with("given_up", steps.iter().map(|step| step.given_up).sum::<usize>())
         .with("namenode_peak_mib", peak_mib(testbed, Role::Namenode)?)
-        .with("datanode_peak_mib", peak_mib(testbed, Role::Datanode)?))
+        .with("datanode_peak_mib", peak_mib(testbed, Role::Datanode)?);
+    if testbed.is_own() {
+        let step = step_of("failover", STEPS[3], Instant::now());
+        let (_, stall) = step.run(testbed, &onlookers, onlookers.time_failover(testbed, step.time / 2)).await?;
+        report = report.with("failover_s", stall.as_secs_f64());
+    }
+    onlookers.stop()?;
+    testbed.clean_up(&admin).await?;
+    Ok(report)
 }
 
 /// Of the node of `role` that has taken the most, or 0 if they are on other machines.
@@ -86,11 +126,21 @@ fn peak_mib(testbed: &Testbed, role: Role) -> Result<u64> {
 struct Step {
     work: Work,
     folder: FsPath,
+    listed: FsPath,
     callers: usize,
     time: Duration,
+    not_before: Instant,
     /// Each write is another window on this.
     noise: Bytes,
     waits: Latencies,
+}
+
+struct Figures {
+    /// Confirmed calls a second, counted until the last caller has its answer.
+    rate: f64,
+    given_up: usize,
+    analyst_p99_ms: f64,
+    ended: Instant,
 }
 
 /// A caller stops at the first call that it gives up on, which may have taken effect or not.
@@ -101,8 +151,13 @@ struct Tally {
 }
 
 impl Step {
-    /// Returns the confirmed calls a second, counted until the last caller has its answer; and the calls given up.
-    async fn run(&self, testbed: &Testbed) -> Result<(f64, usize)> {
+    /// `meanwhile` begins with the calls.
+    async fn run<T>(
+        &self,
+        testbed: &Testbed,
+        onlookers: &Onlookers,
+        meanwhile: impl Future<Output = Result<T>>,
+    ) -> Result<(Figures, T)> {
         let connect = |number| {
             let (client, folder) = (testbed.user(&format!("caller{number}")), self.folder.join(&format!("{number}")));
             async move {
@@ -116,10 +171,13 @@ impl Step {
         let clients = in_parallel(cores(), (0..self.callers.div_ceil(CALLERS_PER_CLIENT)).map(connect)).await?;
         let client_of = |caller: usize| clients[caller / CALLERS_PER_CLIENT].clone();
 
-        let start = Instant::now();
+        tokio::time::sleep_until(self.not_before.into()).await;
+        let (start, analysts_waits) = (Instant::now(), onlookers.time_analysts());
         let calling = (0..self.callers).map(|caller| self.clone().keep_calling(client_of(caller), caller, start));
-        let tallies = in_parallel(self.callers, calling).await?;
-        let rate = tallies.iter().map(|tally| tally.confirmed).sum::<usize>() as f64 / start.elapsed().as_secs_f64();
+        let (tallies, beside) = tokio::try_join!(in_parallel(self.callers, calling), meanwhile)?;
+        let ended = Instant::now();
+        onlookers.time_analysts();
+        let rate = tallies.iter().map(|tally| tally.confirmed).sum::<usize>() as f64 / (ended - start).as_secs_f64();
 
         let checks = clients.iter().zip(tallies.chunks(CALLERS_PER_CLIENT)).enumerate();
         let check = |(number, (client, tallies)): (usize, (&Client, &[Tally]))| {
@@ -127,7 +185,8 @@ impl Step {
         };
         in_parallel(cores(), checks.map(check)).await?;
         admin.close().await;
-        Ok((rate, tallies.iter().filter(|tally| tally.gave_up).count()))
+        let given_up = tallies.iter().filter(|tally| tally.gave_up).count();
+        Ok((Figures { rate, given_up, analyst_p99_ms: analysts_waits.p99_s() * 1e3, ended }, beside))
     }
 
     async fn keep_calling(self, client: Client, caller: usize, start: Instant) -> Result<Tally> {
@@ -136,6 +195,10 @@ impl Step {
             let (call, called) = (tally.confirmed, Instant::now());
             let answer = match self.work {
                 Work::Meta => client.create(&folder.join(&format!("{caller}-{call}"))?).await,
+                Work::Lists => match client.list(&self.listed, Detail::Stats).await {
+                    Ok(entries) if entries.len() != LISTED_FILES => anyhow::bail!("{} was listed wrongly", self.listed),
+                    listed => listed.map(drop),
+                },
                 Work::Blocks => client.put(&folder.join(&format!("{caller}"))?, self.content(caller, call)).await,
             };
             self.waits.record(called.elapsed());
@@ -158,6 +221,7 @@ impl Step {
         for (Tally { confirmed, gave_up }, caller) in tallies.into_iter().zip(first..) {
             let right = match self.work {
                 Work::Meta => (0..confirmed).all(|call| is_listed(format!("{caller}-{call}"))),
+                Work::Lists => true,
                 Work::Blocks if confirmed == 0 => true,
                 Work::Blocks => {
                     let found = client.read(&folder.join(&format!("{caller}"))?).await?;
