@@ -14,6 +14,7 @@ use crate::blocks::Budgets;
 use crate::codec::Codec;
 use crate::datanodes::Datanodes;
 use crate::side_reads::SideReader;
+use crate::window::Window;
 
 /// How long a question for every namenode waits for one that is silent.
 const SILENT_NAMENODE_TIME: Duration = Duration::from_secs(1);
@@ -27,6 +28,7 @@ pub struct Cluster {
     pub datanodes: Arc<Datanodes>,
     pub side_reader: SideReader,
     pub budgets: Budgets,
+    pub upload_window: Window,
     pub codec: Codec,
 }
 
@@ -37,7 +39,8 @@ impl Cluster {
         let datanodes = Datanodes::new(host.clone(), network, link.clone(), options.clone());
         let side_reader = SideReader::new(host.clone(), link.clone(), options.side_read_timeout);
         let codec = Codec::new(host.clone(), options.compress);
-        Arc::new(Self { budgets: Budgets::new(&options), codec, host, options, link, datanodes, side_reader })
+        let (budgets, upload_window) = (Budgets::new(&options), Window::new());
+        Arc::new(Self { budgets, upload_window, codec, host, options, link, datanodes, side_reader })
     }
 
     /// When to give up on something begun now.

@@ -17,7 +17,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use pactfs_host::{Host, Instant, Network};
-use pactfs_net::{CallError, Channel, CoordinatorLink};
+use pactfs_net::{CallError, Channel, CoordinatorLink, RetryBudget, backoff};
 use pactfs_types::datanode::{Datanode, DatanodeInfo, Refusal, Request, Response};
 use pactfs_types::ticket::{Signed, WriteTicket};
 use pactfs_types::{NodeName, Result, Role, coordinator};
@@ -147,6 +147,7 @@ pub struct Peer {
     rack: String,
     host: Host,
     options: Arc<Options>,
+    budget: RetryBudget,
     /// By [`Lane`].
     channels: [Channel<Datanode>; 2],
     calls_in_flight: AtomicUsize,
@@ -175,6 +176,7 @@ impl Peer {
             rack: info.rack,
             host: host.clone(),
             options: options.clone(),
+            budget: datanodes.link.budget().clone(),
             calls_in_flight: AtomicUsize::new(0),
             health: Mutex::default(),
             probing: Default::default(),
@@ -209,11 +211,18 @@ impl Peer {
                 _ => self.host.sleep(self.options.datanode_timeout).await,
             }
         };
+        if !self.is_dialed(lane) {
+            // It is not put off, since a call has no other way to go. But a client that dials much hedges less.
+            self.budget.try_spend_spare();
+        }
         let answer = self.channels[lane as usize].call_until(request, body, give_up).await;
         let (answer, body) = answer.map_err(CallFailure::Lost).inspect_err(|failure| self.suspect(failure))?;
         {
             let (mut health, now) = (self.health.lock(), self.host.now());
             (health.last_answer[lane as usize], health.last_sign_of_life) = (now, now);
+        }
+        if answer.is_ok() {
+            self.budget.note_answer();
         }
         if let Err(refusal @ Refusal::Full) = &answer {
             self.suspect(refusal);
@@ -251,6 +260,11 @@ impl Peer {
         let now = self.host.now();
         if now >= *next_probe {
             *next_probe = now + self.options.probe_timeout + self.options.suspect_for;
+            if !self.is_dialed(Lane::Read) && !self.budget.try_spend_spare() {
+                // At a random time, or the same few of a lost rack would always get the tokens.
+                *next_probe = *next_probe + backoff::pause(&self.host, u32::MAX);
+                return true;
+            }
             let peer = self.clone();
             self.host.detach(async move {
                 if peer.probe().await {
@@ -261,8 +275,13 @@ impl Peer {
         true
     }
 
-    /// Resolves when a call made now on `lane` should no longer be counted on.
+    /// Resolves when a call made now on `lane` should no longer be counted on, and the budget allows another in its place.
     pub async fn stalled(self: Arc<Self>, lane: Lane) {
+        self.falls_silent(lane).await;
+        self.budget.spend().await;
+    }
+
+    async fn falls_silent(&self, lane: Lane) {
         let (started, options) = (self.host.now(), &self.options);
         // A needless second read costs little, and a reader is waiting.
         let stuck_after = if lane == Lane::Read { options.stuck_after / 4 } else { options.stuck_after };
@@ -284,9 +303,10 @@ impl Peer {
     pub async fn stalled_short_read(self: Arc<Self>) {
         tokio::select! {
             biased;
-            () = self.clone().stalled(Lane::Read) => {}
+            () = self.falls_silent(Lane::Read) => {}
             () = self.leaves_a_probe_waiting() => {}
         }
+        self.budget.spend().await;
     }
 
     async fn leaves_a_probe_waiting(self: &Arc<Self>) {

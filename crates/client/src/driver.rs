@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
+use pactfs_net::backoff;
 use pactfs_types::coordinator::{Grant, Held, Outcome, Request, Start};
 use pactfs_types::op::{Answer, Located, Op, Piece, Step, StepResult};
 use pactfs_types::ticket::Signed;
@@ -24,7 +25,7 @@ use crate::proven::{Prospect, Proven};
 use crate::request_log::{Entry, Failure, Reply, RequestLog};
 use crate::session::{Account, Session};
 use crate::side_reads::Untouched;
-use crate::{FileRange, backoff, read};
+use crate::{FileRange, read};
 
 /// Callers that wait share a request only up to this many operations, which bounds both it and its answer.
 const SHARED_OPS_MAX: usize = 64;

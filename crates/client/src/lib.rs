@@ -36,7 +36,6 @@
 //! happens wholly or not at all.
 
 mod backend;
-mod backoff;
 mod blocks;
 mod change;
 mod client;
@@ -60,6 +59,7 @@ mod tickets;
 mod transaction;
 mod upload;
 mod watcher;
+mod window;
 
 pub use change::{Change, Staged, Stager};
 pub use client::Client;

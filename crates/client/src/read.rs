@@ -9,16 +9,17 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use pactfs_net::backoff;
 use pactfs_types::datanode::ReadPermit;
 use pactfs_types::op::{Answer, FILE_BYTES_MAX, Located, Op, Piece, Step, StepResult};
 use pactfs_types::{BlockId, Error, ErrorKind, Result};
 
+use crate::FileRange;
 use crate::backend::{Backend, Outside};
 use crate::blocks::OwnBytes;
 use crate::cluster::{Cluster, unexpected};
 use crate::driver::Driver;
 use crate::fetch::{Miss, Source, Want, fetch};
-use crate::{FileRange, backoff};
 
 /// The most that one call returns.
 const READ_BYTES_MAX: u64 = 1 << 30;

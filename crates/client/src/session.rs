@@ -8,16 +8,17 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use pactfs_host::{Instant, Task};
+use pactfs_net::backoff;
 use pactfs_types::config::Layout;
 use pactfs_types::coordinator::{LEASE_MS, Renewal, Request, Response, Start};
 use pactfs_types::{Error, ErrorKind, Reign, Result, SessionId, TxnId, User};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::Transaction;
 use crate::cluster::{Cluster, unexpected};
 use crate::driver::Driver;
 use crate::watcher::Watcher;
-use crate::{Transaction, backoff};
 
 const LEASE: Duration = Duration::from_millis(LEASE_MS);
 /// How long closing waits for last copies, and then for the coordinator. The cluster copes if we leave sooner.

@@ -10,11 +10,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use pactfs_host::Instant;
-use pactfs_net::CallError;
+use pactfs_net::{CallError, backoff};
 use pactfs_types::config::{COPIES_MAX, COPIES_MIN};
-use pactfs_types::datanode::{Put, ReadPermit, Refusal, Request, Response};
+use pactfs_types::datanode::{Put, ReadPermit, Refusal, Request, Response, SMALL_BLOCK_BYTES_MAX};
 use pactfs_types::ticket::{Receipt, Signed, WriteTicket};
 use pactfs_types::{BlockId, Error, NodeName, Result};
 
@@ -23,8 +23,8 @@ use crate::codec::StoredBlock;
 use crate::datanodes::{CallFailure, Lane, Peer};
 use crate::fetch::{Miss, Source, Want, fetch};
 use crate::race::{Progress, Race};
+use crate::read;
 use crate::tickets::Tickets;
-use crate::{backoff, read};
 
 const PARTS_AT_ONCE: usize = 4;
 /// After this many tickets that led to full datanodes we stop hoping for room.
@@ -84,7 +84,18 @@ impl Upload {
     /// Returns when the block is safe and its other copies have had a short while to follow.
     pub async fn until_settled(&mut self) -> Result<()> {
         let cluster = self.tickets.cluster.clone();
-        let (host, started, deadline) = (&cluster.host, cluster.host.now(), cluster.deadline());
+        let (host, deadline) = (&cluster.host, cluster.deadline());
+        let rounds = self.content.parts.len().div_ceil(PARTS_AT_ONCE) as u32;
+        // Small blocks have a lane of their own at the datanodes, and should not wait behind large ones here either.
+        let flight = match self.content.bytes {
+            ..=SMALL_BLOCK_BYTES_MAX => None,
+            // One that has waited half its time goes anyway, and so finds out for itself what is wrong.
+            bytes => host
+                .timeout(cluster.options.timeout / 2, cluster.upload_window.enter((bytes / rounds).into()))
+                .await
+                .ok(),
+        };
+        let started = host.now();
         while self.ticket.is_none() || !self.is_safe() {
             self.start_puts();
             if self.counted_on() > 0 {
@@ -92,7 +103,7 @@ impl Upload {
                 continue;
             }
             if self.tickets_used > 0 {
-                let pause = host.sleep(self.pause());
+                let pause = host.sleep(self.pause()).then(|()| cluster.link.budget().spend());
                 tokio::select! {
                     biased;
                     progress = self.await_progress(), if !self.running.is_empty() => { progress?; continue }
@@ -101,6 +112,9 @@ impl Upload {
                 cluster.datanodes.refresh(deadline).await?;
             }
             self.take_ticket(deadline).await?;
+        }
+        if let Some(flight) = flight {
+            flight.land((host.now() - started) / rounds);
         }
         // When the cluster is busy all copies are slow, and the last one no slower in proportion.
         let grace = cluster.options.last_copies_grace;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use pactfs_host::Host;
-use pactfs_net::{Call, Reply};
+use pactfs_net::{Call, Caller, Reply};
 use pactfs_types::datanode::{BlockRange, Datanode, GET_BYTES_MAX, Put, Refusal, Request, Response};
 use pactfs_types::keeper::StoredCopy;
 use pactfs_types::ticket::{Bearer, Key, Receipt, Signed, WriteTicket};
@@ -34,18 +34,18 @@ impl Service {
     pub async fn answer(self: Arc<Self>, call: Call<Datanode>) -> Reply<Datanode> {
         let bearer = Bearer::of(&call.peer);
         match call.request {
-            Request::Put(put) => Reply::new(self.put(bearer, put, call.body).await),
+            Request::Put(put) => Reply::new(self.put(bearer, put, call.body, call.connection).await),
             Request::SignAgain(ticket) => Reply::new(self.sign_again(bearer, &ticket)),
-            Request::Get(ranges) => self.get(bearer, &ranges).await,
+            Request::Get(ranges) => self.get(bearer, &ranges, call.connection).await,
             Request::AskAfter(ticket) => Reply::new(self.ask_after(bearer, &ticket)),
         }
     }
 
-    async fn put(&self, bearer: Bearer, put: Put, body: Bytes) -> Result<Response, Refusal> {
+    async fn put(&self, bearer: Bearer, put: Put, body: Bytes, caller: Caller) -> Result<Response, Refusal> {
         let block = self.gate.admit_put(&put.ticket, bearer, self.host.now())?;
         self.received_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
         let whole = Whole { block, bytes: put.block_bytes, checksum: Some(put.block_sum) };
-        let part = Part::new(whole, put.offset, put.chunks, body)?;
+        let part = Part::new(whole, put.offset, put.chunks, body)?.sent_by(caller);
         Ok(self.store.put(part).await?.map_or(Response::PartTaken, |stored| self.receipt(stored)))
     }
 
@@ -60,7 +60,7 @@ impl Service {
         Ok(Response::Queued { still_ms: still.as_millis().try_into().unwrap_or(u32::MAX) })
     }
 
-    async fn get(&self, bearer: Bearer, ranges: &[BlockRange]) -> Reply<Datanode> {
+    async fn get(&self, bearer: Bearer, ranges: &[BlockRange], caller: Caller) -> Reply<Datanode> {
         let bytes: u64 = ranges.iter().map(|range| u64::from(range.bytes)).sum();
         if ranges.len() > GET_RANGES_MAX || bytes > GET_BYTES_MAX.into() {
             let why = format!("one request reads at most {GET_RANGES_MAX} ranges and {GET_BYTES_MAX} bytes");
@@ -69,7 +69,7 @@ impl Service {
         let now = self.host.now();
         let asked = Vec::from_iter(ranges.iter().map(|range| self.gate.admit_read(range, bearer, now)));
         let wanted = asked.iter().map(|it| it.as_ref().map(|it| (it.block, it.range.clone())).map_err(Refusal::clone));
-        let stored = self.store.read(wanted.collect()).await;
+        let stored = self.store.read_for(wanted.collect(), caller).await;
         let (results, body) = match asked.iter().flatten().map(Admitted::chunks_to_redact).sum() {
             0 => stored,
             1..=REDACT_IN_PLACE_CHUNKS_MAX => redact(asked, stored),

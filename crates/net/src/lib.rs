@@ -3,6 +3,8 @@
 //! [`TlsNetwork`] is the only part that touches sockets. Calls run over any [`pactfs_host::Network`], the
 //! simulator's included.
 
+pub mod backoff;
+mod budget;
 mod channel;
 mod credentials;
 mod cut;
@@ -15,6 +17,7 @@ mod tls;
 mod visitor;
 mod vital;
 
+pub use budget::RetryBudget;
 pub use channel::{CallError, Channel};
 pub use credentials::{Authority, BadCredentials, Credentials};
 pub use link::{CoordinatorLink, LinkError};

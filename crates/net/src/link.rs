@@ -4,11 +4,12 @@
 //! So a caller that is kept waiting never gives up on it by the clock. It asks every namenode to speak up on
 //! becoming coordinator of a later reign, and moves when one does.
 
+use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join_all, select};
 use pactfs_host::{Host, Instant, Network, Task};
 use pactfs_types::config::Roster;
 use pactfs_types::coordinator::{Coordinator, Refusal, Request, Response};
@@ -16,7 +17,7 @@ use pactfs_types::{Error, NodeName, Reign, Role};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::{CallError, Channel, vital};
+use crate::{CallError, Channel, RetryBudget, backoff, vital};
 
 /// How long a call waits before it starts to look for a successor.
 const PATIENCE: Duration = Duration::from_millis(200);
@@ -24,8 +25,8 @@ const PATIENCE: Duration = Duration::from_millis(200);
 /// It doubles each time, so slow requests get through too.
 const RESEND_AFTER: Duration = Duration::from_secs(3);
 const AWAIT_REIGN_TIME: Duration = Duration::from_secs(1);
-const RETRY_PAUSE_MIN: Duration = Duration::from_millis(10);
-const RETRY_PAUSE_MAX: Duration = Duration::from_millis(250);
+/// Where the back-off begins: at up to 16 ms.
+const BACKOFF_START: u32 = 4;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum LinkError {
@@ -49,6 +50,7 @@ struct Link {
     /// The same again in the vital lane, for renewals and `status`. Behind other calls a renewal could outwait its lease.
     vital_channels: Vec<Channel<Coordinator>>,
     known: Mutex<Known>,
+    budget: RetryBudget,
     stretch: u32,
     last_served: Mutex<Option<Instant>>,
     moved: Notify,
@@ -81,11 +83,17 @@ impl CoordinatorLink {
             namenodes: roster.namenodes.iter().map(|nn| nn.name).zip(channels(network.clone())).collect(),
             vital_channels: channels(vital(network)).collect(),
             known: Mutex::default(),
+            budget: RetryBudget::new(host),
             stretch,
             last_served: Mutex::default(),
             moved: Notify::new(),
             search: Mutex::default(),
         }))
+    }
+
+    /// Whoever owns the link should charge all its other retries to this too.
+    pub fn budget(&self) -> &RetryBudget {
+        &self.0.budget
     }
 
     /// The latest reign heard of.
@@ -96,7 +104,7 @@ impl CoordinatorLink {
     /// Sends `request` until a coordinator answers it. The answer is from the reign returned, or from a later one.
     pub async fn call(&self, request: &Request, deadline: Instant) -> Result<(Reign, Response), LinkError> {
         let host = &self.0.host;
-        let (mut resend_after, mut pause, mut trouble) = (RESEND_AFTER, RETRY_PAUSE_MIN, None);
+        let (mut resend_after, mut failed, mut trouble) = (RESEND_AFTER, 0, None);
         let (mut _searching, mut possibly_sent) = (None, false);
         let (began, first_deadline) = (host.now(), deadline);
         while let Some(deadline) = self.0.deadline_ahead(began, first_deadline) {
@@ -126,6 +134,11 @@ impl CoordinatorLink {
             let why = match answer {
                 Ok(Ok(response)) => {
                     *self.0.last_served.lock() = Some(host.now());
+                    if failed == 0 {
+                        self.0.budget.note_answer()
+                    } else {
+                        self.0.budget.note_answered_resend()
+                    }
                     return Ok((reign, response));
                 }
                 Ok(Err(Refusal::Failed(error))) => return Err(LinkError::Failed(error)),
@@ -141,8 +154,15 @@ impl CoordinatorLink {
             };
             trouble = Some(why);
             _searching = Some(self.search());
-            _ = host.timeout(pause.min(deadline - host.now()), self.next_reign(reign)).await;
-            pause = (pause * 2).min(RETRY_PAUSE_MAX);
+            let may_resend = async {
+                host.sleep(backoff::pause(host, BACKOFF_START + failed)).await;
+                if !is_vital(request) {
+                    self.0.budget.spend().await;
+                }
+            };
+            // To a new coordinator it is a first try.
+            _ = host.timeout(deadline - host.now(), select(pin!(may_resend), pin!(self.next_reign(reign)))).await;
+            failed += 1;
         }
         let trouble = trouble.or_else(|| self.0.known.lock().trouble.clone());
         let trouble = trouble.unwrap_or_else(|| "no namenode is the coordinator".to_owned());
@@ -213,6 +233,10 @@ impl CoordinatorLink {
     }
 }
 
+fn is_vital(request: &Request) -> bool {
+    matches!(request, Request::Renew(_) | Request::Status)
+}
+
 impl Link {
     /// When to give up on a call, unless that time has come. Each answer to another call gives it its time anew.
     fn deadline_ahead(&self, began: Instant, first_deadline: Instant) -> Option<Instant> {
@@ -223,16 +247,13 @@ impl Link {
 
     fn route(&self, index: usize, request: &Request) -> (NodeName, &Channel<Coordinator>) {
         let (name, channel) = &self.namenodes[index];
-        (
-            *name,
-            if matches!(request, Request::Renew(_) | Request::Status) { &self.vital_channels[index] } else { channel },
-        )
+        (*name, if is_vital(request) { &self.vital_channels[index] } else { channel })
     }
 
     /// Keeps asking one namenode whether it has become the coordinator.
     async fn watch(&self, index: usize) {
         let (name, channel) = &self.namenodes[index];
-        let mut pause = RETRY_PAUSE_MIN;
+        let mut failed = 0;
         loop {
             let after = self.known.lock().reign;
             let request = Request::AwaitReign { after, wait_ms: AWAIT_REIGN_TIME.as_millis() as u32 };
@@ -244,12 +265,12 @@ impl Link {
                         self.moved.notify_waiters();
                     }
                 }
-                Ok(_) => pause = RETRY_PAUSE_MIN,
+                Ok(_) => failed = 0,
                 Err(error) => {
                     let trouble = format!("no coordinator was found (namenode {name} at {}: {error})", channel.addr());
                     self.known.lock().trouble = Some(trouble);
-                    self.host.sleep(pause).await;
-                    pause = (pause * 2).min(RETRY_PAUSE_MAX);
+                    self.host.sleep(backoff::pause(&self.host, BACKOFF_START + failed)).await;
+                    failed += 1;
                 }
             }
         }

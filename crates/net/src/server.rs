@@ -46,13 +46,13 @@ impl<P: Protocol> Reply<P> {
 }
 
 /// Tells whether anybody still waits for a call's answer.
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Caller {
     line: Arc<Line>,
     call: u64,
 }
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct Line {
     closed: SetOnce<()>,
     withdrawn: Mutex<FxHashSet<u64>>,

@@ -9,6 +9,8 @@ use crate::{NodeName, wire};
 
 /// The most bytes of a block in one `Put`. A larger block goes in parts, at multiples of this.
 pub const PART_BYTES: u32 = 1 << 20;
+/// A block of at most this size never waits behind larger ones.
+pub const SMALL_BLOCK_BYTES_MAX: u32 = 256 << 10;
 /// The most bytes that the ranges of one `Get` may add up to.
 pub const GET_BYTES_MAX: u32 = 4 << 20;
 

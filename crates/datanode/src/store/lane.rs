@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use pactfs_host::{File, Instant};
 use pactfs_types::checksum::{self, CHUNK_BYTES, Chunk};
-use pactfs_types::datanode::{PART_BYTES, Refusal};
+use pactfs_types::datanode::{PART_BYTES, Refusal, SMALL_BLOCK_BYTES_MAX};
 use pactfs_types::keeper::StoredCopy;
 use pactfs_types::{BlockId, CopyId};
 use parking_lot::Mutex;
@@ -26,7 +26,6 @@ use super::{BlockStore, warn_if_unfreed};
 /// One for small blocks, so that their fsync does not wait for megabytes, and two for the rest, so that one can fill
 /// the page cache while the other waits for the disk.
 pub const LANES: usize = 3;
-const SMALL_BYTES_MAX: u32 = 256 << 10;
 /// Each holds the table of its block in memory: 16 KiB at most.
 const UPLOADS_MAX: usize = 4096;
 
@@ -74,7 +73,7 @@ enum Taken {
 
 pub fn lane_of(&Whole { block, bytes, .. }: &Whole) -> usize {
     let spread = block.txn.session.0 ^ block.txn.seq ^ u64::from(block.index);
-    if bytes <= SMALL_BYTES_MAX { 0 } else { 1 + spread as usize % (LANES - 1) }
+    if bytes <= SMALL_BLOCK_BYTES_MAX { 0 } else { 1 + spread as usize % (LANES - 1) }
 }
 
 impl Lane {
@@ -106,7 +105,7 @@ impl Lane {
             let mut writer = Writer { store, lane, uploads: &mut self.uploads.lock() };
             let (mut waiting, bytes) = (Vec::new(), group.iter().map(|(part, _)| cost(part)).sum());
             for (part, answer) in group {
-                match writer.take(&part) {
+                match if part.is_withdrawn() { Err(Refusal::Busy) } else { writer.take(&part) } {
                     Ok(Taken::Whole) => waiting.push((part.whole.block, answer)),
                     Ok(Taken::Answer(stored)) => _ = answer.send(Ok(stored)),
                     Err(refusal) => _ = answer.send(Err(refusal)),

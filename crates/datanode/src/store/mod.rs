@@ -22,6 +22,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use pactfs_host::{Disk, Host, Instant};
+use pactfs_net::Caller;
 use pactfs_types::checksum::{CHUNK_BYTES, Chunk};
 use pactfs_types::datanode::Refusal;
 use pactfs_types::keeper::StoredCopy;
@@ -121,6 +122,15 @@ impl BlockStore {
 
     /// Reads whole chunks. The caller bounds their total size.
     pub async fn read(self: &Arc<Self>, ranges: Vec<Result<(BlockId, Range<u32>), Refusal>>) -> Ranges {
+        self.read_for(ranges, Caller::default()).await
+    }
+
+    /// As [`Self::read`], but it spares the disk if `caller` has gone by its turn.
+    pub async fn read_for(
+        self: &Arc<Self>,
+        ranges: Vec<Result<(BlockId, Range<u32>), Refusal>>,
+        caller: Caller,
+    ) -> Ranges {
         let mut body = Vec::with_capacity(ranges.iter().flatten().map(|(_, range)| range.len()).sum());
         let mut results = Vec::with_capacity(ranges.len());
         // What the page cache holds is copied right here, which saves waking two threads.
@@ -133,6 +143,9 @@ impl BlockStore {
             return (results, body.into());
         };
         self.wait_for_disk(move |store| {
+            if caller.has_gone() {
+                results.resize(ranges.len(), Err(Refusal::Busy));
+            }
             let rest = ranges.into_iter().skip(results.len());
             results.extend(rest.map(|wanted| store.read_from_disk(wanted?, &mut body)));
             (results, body.into())

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use pactfs_compression::StoredChunks;
+use pactfs_net::Caller;
 use pactfs_types::BlockId;
 use pactfs_types::checksum::{self, Chunk};
 use pactfs_types::config::BLOCK_BYTES_MAX;
@@ -20,6 +21,7 @@ pub struct Whole {
 pub struct Part {
     pub(super) whole: Whole,
     pub(super) chunks: StoredChunks,
+    sender: Option<Caller>,
 }
 
 impl Part {
@@ -40,12 +42,22 @@ impl Part {
         if bytes <= PART_BYTES && checksum.is_some_and(|checksum| checksum != checksum::block_sum(chunks.table())) {
             return Err(wrong_checksum(block));
         }
-        Ok(Self { whole, chunks })
+        Ok(Self { whole, chunks, sender: None })
     }
 
     /// As [`Part::new`], for chunks that are to be stored just as they are.
     pub fn of(whole: Whole, chunks: &StoredChunks) -> Result<Self, Refusal> {
         Self::new(whole, chunks.range().start, chunks.table().to_vec(), chunks.body().clone())
+    }
+
+    /// The part is then left unwritten if `sender` withdraws it in time. A sender that only hangs up may have committed
+    /// on two other copies, and this one would then have to be made by a repair.
+    pub fn sent_by(self, sender: Caller) -> Self {
+        Self { sender: Some(sender), ..self }
+    }
+
+    pub(super) fn is_withdrawn(&self) -> bool {
+        self.sender.as_ref().is_some_and(Caller::has_withdrawn)
     }
 
     pub(super) fn offset(&self) -> u32 {

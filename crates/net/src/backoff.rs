@@ -1,4 +1,4 @@
-//! Pauses between tries.
+//! Exponential back-off with full jitter, so that callers who failed together do not come back together.
 
 use std::time::Duration;
 
