@@ -36,6 +36,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | jobs | the question |
 |---|---|
 | [the-night](the-night.md) | The baseline; then what was slow, in order, and what did not help? |
+| [real-programs](real-programs.md) | What does pactfs cost real aligners and callers, and why did the bare night leave cores idle? |
 | [waiting-for-a-core](waiting-for-a-core.md) | Why is a seventh of the processors idle during the night, and can priorities fill it? |
 | [starting-a-task](starting-a-task.md) | What does a task pay to start, and to call `pactfs`? |
 | [courier](courier.md) | Can a task call `pactfs` without starting it? |
