@@ -25,6 +25,7 @@ mod scheduler;
 mod shuffle;
 mod spec;
 mod submission;
+mod trial;
 mod waypoint;
 mod worker;
 
