@@ -7,6 +7,8 @@
 //!
 //! Past overload a datanode may have so many clients that each hears nothing for seconds. So a writer asks after its
 //! block, and waits on for as long as that is in a queue which moves.
+//!
+//! One client cannot tell a slow datanode from a busy one. The coordinator can, and a sick datanode passes its verdict on.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -18,7 +20,7 @@ use bytes::Bytes;
 use futures::channel::oneshot;
 use pactfs_host::{Host, Instant, Network};
 use pactfs_net::{CallError, Channel, CoordinatorLink, RetryBudget, backoff};
-use pactfs_types::datanode::{Datanode, DatanodeInfo, Refusal, Request, Response};
+use pactfs_types::datanode::{Datanode, DatanodeInfo, Refusal, Request, Response, Sickness};
 use pactfs_types::ticket::{Signed, WriteTicket};
 use pactfs_types::{NodeName, Result, Role, coordinator};
 use parking_lot::Mutex;
@@ -104,7 +106,8 @@ impl Datanodes {
         let answer = self.link.call(&coordinator::Request::Datanodes, deadline).await.map_err(link_error)?;
         let (_, coordinator::Response::Datanodes(listed)) = answer else { return Err(unexpected()) };
 
-        let in_service = || listed.iter().filter(|info| info.live && !info.draining);
+        let in_service =
+            || listed.iter().filter(|it| it.live && !it.draining && it.sickness != Some(Sickness::DiskHangs));
         let several_racks = in_service().map(|info| &info.rack).collect::<BTreeSet<_>>().len() > 1;
         let several_hosts = in_service().map(|info| &info.host).collect::<BTreeSet<_>>().len() > 1;
         let mut directory = self.directory.lock();
@@ -163,6 +166,8 @@ struct Health {
     last_failed_probe: Option<Instant>,
     /// Set for a suspect, which stays one until it answers a probe. No user's call has to find that out.
     next_probe: Option<Instant>,
+    /// As it last said. It stays a suspect meanwhile.
+    is_sick: bool,
 }
 
 impl Peer {
@@ -178,7 +183,11 @@ impl Peer {
             options: options.clone(),
             budget: datanodes.link.budget().clone(),
             calls_in_flight: AtomicUsize::new(0),
-            health: Mutex::default(),
+            health: Mutex::new(Health {
+                next_probe: info.sickness.map(|_| host.now() + options.suspect_for),
+                is_sick: info.sickness.is_some(),
+                ..Health::default()
+            }),
             probing: Default::default(),
         }
     }
@@ -224,10 +233,22 @@ impl Peer {
         if answer.is_ok() {
             self.budget.note_answer();
         }
-        if let Err(refusal @ Refusal::Full) = &answer {
-            self.suspect(refusal);
-        }
+        self.heed(&answer);
         answer.map(|response| (response, body)).map_err(CallFailure::Refused)
+    }
+
+    /// Takes note of what an answer says about the datanode itself.
+    fn heed(&self, answer: &Result<Response, Refusal>) {
+        match answer {
+            Err(refusal @ Refusal::Full) => self.suspect(refusal),
+            Ok(Response::Ranges { is_sick, .. }) => {
+                self.health.lock().is_sick = *is_sick;
+                if *is_sick {
+                    self.suspect(&"it is sick");
+                }
+            }
+            _ => {}
+        }
     }
 
     /// Resolves when a put with `ticket`, made now, has timed out. Time in a queue that moves does not count.
@@ -267,7 +288,7 @@ impl Peer {
             }
             let peer = self.clone();
             self.host.detach(async move {
-                if peer.probe().await {
+                if peer.probe().await && !peer.health.lock().is_sick {
                     peer.health.lock().next_probe = None;
                 }
             });
@@ -294,6 +315,9 @@ impl Peer {
             let quiet = self.host.now() - started.max(self.health.lock().last_answer[lane as usize]);
             if quiet >= stuck_after {
                 return self.suspect(&"it answers only probes");
+            }
+            if self.health.lock().is_sick && self.host.now() - started >= stuck_after {
+                return;
             }
         }
     }
@@ -347,10 +371,10 @@ impl Peer {
 
     async fn probe(&self) -> bool {
         let nothing = Request::Get(Vec::new());
-        let answered = self.channels[Lane::Read as usize].call(&nothing, self.options.probe_timeout).await.is_ok();
-        if answered {
-            self.health.lock().last_sign_of_life = self.host.now();
-        }
-        answered
+        let answer = self.channels[Lane::Read as usize].call(&nothing, self.options.probe_timeout).await;
+        let Ok(answer) = answer else { return false };
+        self.health.lock().last_sign_of_life = self.host.now();
+        self.heed(&answer);
+        true
     }
 }

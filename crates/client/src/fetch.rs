@@ -235,7 +235,7 @@ impl Fetch {
         let Get { peer, spans, .. } = &self.gets[get];
         let not_now = |why: &dyn fmt::Display| Err(Miss::NotNow(format!("datanode {}: {why}", peer.name)));
         let (ranges, mut body) = match answer {
-            Ok((Response::Ranges(ranges), body)) if ranges.len() == spans.len() => (Ok(ranges), body),
+            Ok((Response::Ranges { tables: ranges, .. }, body)) if ranges.len() == spans.len() => (Ok(ranges), body),
             Ok(_) => (Err("its answer is malformed".to_owned()), Bytes::new()),
             Err(failure) => (Err(failure.to_string()), Bytes::new()),
         };

@@ -122,7 +122,8 @@ impl Namenode {
     fn place_in_line(&self) -> u32 {
         let order = |process: Process, report: &Report| {
             let disk = report.disk.filter(|disk| disk.fitness.can_write())?;
-            Some((disk.fitness != Fitness::Fit, Reverse(disk.standing.log_epoch), process.name))
+            let is_cut_off = self.is_cut_off(report.datanodes_in_touch);
+            Some((disk.fitness != Fitness::Fit, is_cut_off, Reverse(disk.standing.log_epoch), process.name))
         };
         let ours = order(self.cx.me, &self.report());
         let theirs = self.detector.reachable().filter_map(|heard| order(heard.process, &heard.report));

@@ -39,6 +39,7 @@ mod namenode;
 mod pace;
 mod plan;
 mod proposer;
+mod reach;
 mod reads;
 mod settings;
 mod view;

@@ -9,8 +9,6 @@ use std::time::Duration;
 use pactfs_types::NodeName;
 
 use crate::context::Context;
-use crate::message::Fitness;
-use crate::pace::Sickness;
 use crate::{MEMBERS_MIN, Namenode};
 
 /// A link stutters if it has paused twice in this time.
@@ -51,7 +49,7 @@ impl Namenode {
         let can_be_spared = detector.last_said_fit() >= MEMBERS_MIN;
         // A process that is short of processors stutters too, and so would its successor under the same load.
         let is_busy = cx.held_up_at.is_some_and(|at| cx.since(at) < WINDOW);
-        if self.fitness() != Fitness::Fit || !can_be_spared || is_busy {
+        if !can_be_spared || is_busy {
             return;
         }
         let mut ours: Vec<NodeName> = detector.stuttering(cx);
@@ -65,8 +63,7 @@ impl Namenode {
         ours.sort_unstable();
         ours.dedup();
         if ours.len() >= 2 {
-            tracing::warn!(peers = ?ours, "our links keep pausing and no others do: this machine is losing packets");
-            self.admission.found_sick(me, Sickness::Stalled, &self.cx);
+            self.stand_down(format_args!("it is losing packets, to judge by its links with {ours:?}"));
         }
     }
 }

@@ -132,6 +132,8 @@ pub struct Report {
     pub learned_bytes: u64,
     /// The peers whose heartbeats keep coming late.
     pub stuttering: Vec<NodeName>,
+    /// How many datanodes have lately reported to it, or asked it who the coordinator is.
+    pub datanodes_in_touch: u32,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

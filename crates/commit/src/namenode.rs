@@ -1,5 +1,6 @@
 //! A namenode's whole part in the protocol. This file routes events to its roles; the rules are theirs.
 
+use std::fmt::Display;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,9 +15,12 @@ use crate::election::Election;
 use crate::log::weight;
 use crate::member::Member;
 use crate::message::{Answer, DiskReport, Fitness, Report};
+use crate::reach::Reach;
 use crate::{
     BATCH_BYTES_MAX, Effect, Entry, Event, Mark, Message, Names, Process, Settings, Standing, Stored, Tail, View,
 };
+
+const STAND_DOWN_TIME: Duration = Duration::from_secs(3);
 
 pub struct Namenode {
     pub(crate) cx: Context,
@@ -27,6 +31,8 @@ pub struct Namenode {
     pub(crate) detector: Detector,
     pub(crate) admission: Admission,
     pub(crate) declared_lost: Option<NodeName>,
+    pub(crate) reach: Reach,
+    stands_down_until: Duration,
     learned_bytes: u64,
 }
 
@@ -41,6 +47,8 @@ impl Namenode {
             detector: Detector::new(&cx),
             admission: Admission::default(),
             declared_lost: None,
+            reach: Reach::default(),
+            stands_down_until: Duration::ZERO,
             learned_bytes: 0,
             cx,
         }
@@ -53,6 +61,7 @@ impl Namenode {
                 self.detector.expire(&self.cx);
                 self.compare_disks();
                 self.check_own_links();
+                self.check_reach(passed);
                 self.tick_coordinator(passed);
                 self.review();
             }
@@ -199,8 +208,17 @@ impl Namenode {
         self.member.stored().decided()
     }
 
+    /// Asks to be neither coordinator nor member for a while, if the others can do without us.
+    pub(crate) fn stand_down(&mut self, why: impl Display) {
+        if self.cx.now >= self.stands_down_until {
+            tracing::warn!("this namenode is standing down: {why}");
+        }
+        self.stands_down_until = self.cx.now + STAND_DOWN_TIME;
+    }
+
     pub(crate) fn fitness(&self) -> Fitness {
         match self.member.fitness() {
+            Fitness::Fit if self.cx.now < self.stands_down_until => Fitness::Slow,
             Fitness::Fit if !self.admission.admits(self.cx.me.name, Default::default(), &self.cx) => Fitness::Slow,
             fitness => fitness,
         }
@@ -215,6 +233,7 @@ impl Namenode {
             declared_lost: self.declared_lost,
             learned_bytes: self.learned_bytes,
             stuttering: self.detector.stuttering(&self.cx),
+            datanodes_in_touch: self.reach.datanodes,
         }
     }
 

@@ -127,7 +127,7 @@ impl Fetcher {
         let answer = self.channel(addr).call_with_body(&request, Bytes::new(), self.timeout).await;
         let (response, body) = answer.map_err(|error| error.to_string())?;
         let table = match response {
-            Ok(Response::Ranges(mut results)) if results.len() == 1 => results.remove(0),
+            Ok(Response::Ranges { tables: mut results, .. }) if results.len() == 1 => results.remove(0),
             Ok(_) => return Err("the answer was not the range asked for".to_owned()),
             Err(refusal) => Err(refusal),
         };

@@ -18,6 +18,7 @@ mod reporter;
 mod scrub;
 mod service;
 pub mod store;
+mod vitals;
 
 use std::io;
 use std::sync::Arc;
@@ -77,7 +78,7 @@ impl Datanode {
         let reporter = Reporter {
             host: heartbeats.host.clone(),
             work_host: host.clone(),
-            disk,
+            disk: disk.clone(),
             link: CoordinatorLink::new(&heartbeats.host, &vital(&heartbeats.network), &config.roster),
             gate,
             store: store.clone(),
@@ -91,6 +92,8 @@ impl Datanode {
             serve(&host, listener, move |call| served.clone().answer(call)),
             heartbeats.host.spawn(reporter.run()),
             host.spawn(store.clone().tidy()),
+            host.spawn(store.meter.clone().watch_waking(host.clone())),
+            host.spawn(store.meter.clone().try_disk_while_sick(host.clone(), disk)),
         ];
         if tunables.scrub_bytes_per_s > 0 {
             let scrub = scrub::scrub(host.clone(), store.clone(), tunables.scrub_bytes_per_s, tunables.scrub_pause);

@@ -92,6 +92,7 @@ impl Reporting {
             uncompressed_bytes: usage.uncompressed_bytes,
             free_bytes: usage.free_bytes,
             load: usage.load,
+            vitals: node.store.meter.vitals(node.host.now()),
             news: news.clone(),
         };
         let orders = match node.link.call(&Request::Report(Box::new(report)), node.host.now() + REPORT_TIMEOUT).await {
@@ -124,6 +125,7 @@ impl Reporting {
         if !orders.heard {
             return self.outbox.unheard();
         }
+        self.node.store.meter.set_sick(orders.is_sick);
         // Before the verdicts, since its list may have been read before they were reached.
         if let Some(check) = orders.check.take() {
             self.start_check(check);

@@ -76,7 +76,7 @@ impl Service {
             _ => self.host.blocking(move || redact(asked, stored)).await,
         };
         self.sent_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
-        Reply::with_body(Ok(Response::Ranges(results)), body)
+        Reply::with_body(Ok(Response::Ranges { tables: results, is_sick: self.store.meter.is_sick() }), body)
     }
 
     fn receipt(&self, StoredCopy { copy, bytes, checksum }: StoredCopy) -> Response {

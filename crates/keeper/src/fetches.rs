@@ -48,9 +48,11 @@ struct Running {
 impl Fetches {
     /// A datanode that has not reported yet has none, for its first report is off cue and abandons its fetches.
     pub fn has_room(&self, target: &Datanode, now: Instant, config: &Config) -> bool {
+        // It may be the only place that there is for a copy.
+        let fetches_max = if target.sickness().is_some() { 1 } else { config.fetches_max as usize };
         target.presence == Presence::Reporting
             && self.intakes.get(&target.name).is_none_or(|intake| {
-                intake.running.len() < ITEMS_MAX.min(config.fetches_max as usize)
+                intake.running.len() < ITEMS_MAX.min(fetches_max)
                     && intake.running_bytes < config.fetching_bytes_max
                     && intake.paid_until <= now + config.heartbeat
             })
@@ -140,12 +142,13 @@ impl Fetches {
     }
 }
 
-/// The addresses of the live datanodes among `holders`, in random order.
+/// The addresses of the live datanodes among `holders`, in random order but for the sick, who come last.
 pub fn addresses(registry: &Registry, holders: &[NodeName], rng: &mut impl Rng) -> Vec<String> {
     let live = holders.iter().filter_map(|&name| registry.get(name)).filter(|datanode| datanode.is_live());
-    let mut addresses: Vec<_> = live.map(|datanode| datanode.row.location.addr.clone()).collect();
-    addresses.shuffle(rng);
-    addresses
+    let mut live = Vec::from_iter(live);
+    live.shuffle(rng);
+    live.sort_by_key(|datanode| datanode.sickness().is_some());
+    live.iter().map(|datanode| datanode.row.location.addr.clone()).collect()
 }
 
 impl Shared {

@@ -18,7 +18,7 @@
 //!
 //! | module | owns |
 //! |---|---|
-//! | `registry`, `placement` | the datanodes; where copies go |
+//! | `registry`, `health`, `placement` | the datanodes; which of them are sick; where copies go |
 //! | `receipts` | which copies a commit may count on |
 //! | `reports`, `verdicts`, `watches` | the dialogue with each datanode; what becomes of each copy that it reports |
 //! | `inventory`, `fsck` | comparing disks with rows |
@@ -33,6 +33,7 @@ mod config;
 mod evacuation;
 mod fetches;
 mod fsck;
+mod health;
 mod inventory;
 mod placement;
 mod receipts;
@@ -53,7 +54,7 @@ use pactfs_namespace::{Draft, NewBlock};
 use pactfs_store::Store;
 use pactfs_types::config::{COPIES_MAX, COPIES_MIN, Layout};
 use pactfs_types::coordinator::Refusal;
-use pactfs_types::datanode::DatanodeInfo;
+use pactfs_types::datanode::{DatanodeInfo, Sickness};
 use pactfs_types::keeper::{Orders, Report, Request, Response};
 use pactfs_types::ticket::{Key, Receipt, Signed};
 use pactfs_types::{BlockId, FilesystemId, Identity, NodeName, Position, Reign, TxnId};
@@ -171,6 +172,10 @@ impl Keeper {
 
     pub fn datanodes(&self) -> Vec<DatanodeInfo> {
         self.shared.registry.read().describe()
+    }
+
+    pub fn sick_datanodes(&self) -> Vec<(NodeName, Sickness)> {
+        self.shared.registry.read().all().filter_map(|it| Some((it.name, it.sickness()?))).collect()
     }
 
     pub fn space(&self) -> pactfs_types::keeper::Space {

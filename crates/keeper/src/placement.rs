@@ -109,7 +109,7 @@ pub fn place(registry: &Registry, wish: &Wish, rng: &mut impl Rng) -> Result<Vec
             sites.clear();
         }
         let unused = |datanode: &Datanode| !chosen.contains(&datanode.name);
-        let welcome = |datanode: &Datanode| unused(datanode) && !wish.avoid.contains(&datanode.name);
+        let welcome = |it: &Datanode| unused(it) && it.sickness().is_none() && !wish.avoid.contains(&it.name);
         let attainable = Distance::attainable_from(registry, &sites);
         let distances = Distance::FARTHEST_FIRST;
         let far = |least, datanode: &Datanode| Distance::from(&sites, datanode.site) >= least;

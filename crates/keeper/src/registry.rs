@@ -14,13 +14,14 @@ use std::time::Duration;
 
 use pactfs_namespace::{Draft, Key, Table, View};
 use pactfs_types::coordinator::Refusal;
-use pactfs_types::datanode::DatanodeInfo;
-use pactfs_types::keeper::{Location, Report};
+use pactfs_types::datanode::{DatanodeInfo, Sickness};
+use pactfs_types::keeper::{Location, Report, Vitals};
 use pactfs_types::{Incarnation, NodeName};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
+use crate::health::{Health, Norm};
 
 /// A datanode may be silent for so many times the lateness that most share, on top of the usual limit.
 const LATENESS_MARGIN: u32 = 4;
@@ -75,15 +76,22 @@ pub struct Gauges {
     pub uncompressed_bytes: u64,
     pub free_bytes: u64,
     pub load: u32,
+    pub vitals: Vitals,
 }
 
 impl Gauges {
     /// Until its first report, a datanode is taken to have room.
-    const UNKNOWN: Self = Self { used_bytes: 0, uncompressed_bytes: 0, free_bytes: 1 << 40, load: 0 };
+    const UNKNOWN: Self = Self {
+        used_bytes: 0,
+        uncompressed_bytes: 0,
+        free_bytes: 1 << 40,
+        load: 0,
+        vitals: Vitals { write_time: None, busy_for: Duration::ZERO, lateness: Duration::ZERO },
+    };
 
     pub fn of(report: &Report) -> Self {
-        let Report { used_bytes, uncompressed_bytes, free_bytes, load, .. } = *report;
-        Self { used_bytes, uncompressed_bytes, free_bytes, load }
+        let Report { used_bytes, uncompressed_bytes, free_bytes, load, vitals, .. } = *report;
+        Self { used_bytes, uncompressed_bytes, free_bytes, load, vitals }
     }
 
     /// How many bytes of blocks, as their rows count them, lie in so many of this disk.
@@ -109,6 +117,7 @@ pub struct Datanode {
     pub gauges: Gauges,
     /// Since this mark it has written a report that left nothing untold. `None` until this process has, in this reign.
     pub told_all_in: Option<Mark>,
+    health: Health,
     silent_for: Duration,
     /// For how long it had been silent when its last report came.
     last_silence: Duration,
@@ -119,6 +128,10 @@ pub struct Datanode {
 impl Datanode {
     pub fn is_live(&self) -> bool {
         self.presence != Presence::Down
+    }
+
+    pub fn sickness(&self) -> Option<Sickness> {
+        self.health.sickness.filter(|_| self.is_live())
     }
 
     /// Whether a copy here helps a commit.
@@ -153,7 +166,8 @@ impl Datanode {
     }
 
     fn takes_copies(&self, block_bytes: u32) -> bool {
-        self.is_in_service() && self.gauges.free_bytes >= block_bytes.into()
+        let hangs = self.sickness() == Some(Sickness::DiskHangs);
+        self.is_in_service() && !hangs && self.gauges.free_bytes >= block_bytes.into()
     }
 }
 
@@ -169,6 +183,7 @@ pub struct Registry {
     hosts: usize,
     /// Of the takers, as of the last tick.
     mean_fullness: f64,
+    norm: Norm,
     mark: Mark,
 }
 
@@ -185,6 +200,7 @@ impl Registry {
             taker_hosts: 0,
             hosts: 0,
             mean_fullness: 0.0,
+            norm: Norm::default(),
             mark: 0,
         };
         registry.reindex();
@@ -199,6 +215,7 @@ impl Registry {
             row,
             gauges: Gauges::UNKNOWN,
             told_all_in: None,
+            health: Health::default(),
             silent_for: Duration::ZERO,
             last_silence: Duration::ZERO,
             report_in_hand: false,
@@ -367,8 +384,28 @@ impl Registry {
             }
         }
         silent.into_iter().for_each(|name| self.mark_down(name, "it is silent"));
+        self.judge_health(config.tick);
         let fullness: f64 = self.takers.iter().map(|&index| self.datanodes[index].gauges.fullness()).sum();
         self.mean_fullness = fullness / self.takers.len().max(1) as f64;
+    }
+
+    fn judge_health(&mut self, passed: Duration) {
+        let is_reporting = |datanode: &Datanode| datanode.presence == Presence::Reporting;
+        self.norm.update(self.datanodes.iter().filter(|it| is_reporting(it)).map(|it| it.gauges.vitals));
+        let mut has_news = false;
+        for Datanode { name, health, gauges, .. } in self.datanodes.iter_mut().filter(|it| is_reporting(it)) {
+            let before = health.sickness;
+            health.judge(gauges.vitals, &self.norm, passed);
+            match health.sickness {
+                unchanged if unchanged == before => continue,
+                Some(sickness) => tracing::warn!(datanode = %name, ?sickness, ?gauges.vitals, "datanode is sick"),
+                None => tracing::info!(datanode = %name, "datanode is well again"),
+            }
+            has_news = true;
+        }
+        if has_news {
+            self.reindex();
+        }
     }
 
     pub fn describe(&self) -> Vec<DatanodeInfo> {
@@ -382,6 +419,7 @@ impl Registry {
                 rack,
                 live: datanode.is_live(),
                 draining: datanode.row.draining,
+                sickness: datanode.sickness(),
                 used_bytes,
                 free_bytes: if datanode.presence == Presence::Reporting { free_bytes } else { 0 },
             }

@@ -231,7 +231,19 @@ impl Shared {
         } else {
             heartbeat_ms
         };
-        Orders { heard: true, pause_ms, verdicts, ended, revoked, delete, fetch, check, ..self.no_orders(dialogue) }
+        let is_sick = self.registry.read().is(name, |datanode| datanode.sickness().is_some());
+        Orders {
+            heard: true,
+            pause_ms,
+            is_sick,
+            verdicts,
+            ended,
+            revoked,
+            delete,
+            fetch,
+            check,
+            ..self.no_orders(dialogue)
+        }
     }
 
     /// Copies that decided rows have doomed.

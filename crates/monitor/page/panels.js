@@ -54,12 +54,16 @@ export function drawCluster({ status, roster, viewer, scheduler, workers, datano
   fill("view", [...roster.namenodes.map(replica), ...roster.arbiters.map(arbiter)]);
 
   const datanode = (it) => {
-    const [tone, state] = !it.live ? ["red", "dead"] : it.draining ? ["amber", "draining"] : ["green", size(it.used_bytes)];
+    const [tone, state] =
+      !it.live ? ["red", "dead"]
+      : it.sickness ? ["amber", it.sickness.replace("_", " ")]
+      : it.draining ? ["amber", "draining"]
+      : ["green", size(it.used_bytes)];
     return node(it.name, tone, state, bar(tone, it.live ? it.used_bytes : 0, it.used_bytes + it.free_bytes));
   };
   // Of hundreds only the first few are in sight, so those in trouble come first.
   const byName = (a, b) => a.name.localeCompare(b.name, "en", { numeric: true });
-  const inOrder = (datanodes ?? []).toSorted((a, b) => a.live - b.live || b.draining - a.draining || byName(a, b));
+  const inOrder = (datanodes ?? []).toSorted((a, b) => a.live - b.live || !a.sickness - !b.sickness || b.draining - a.draining || byName(a, b));
   byId("datanode-count").textContent = datanodes ? `${inOrder.filter((it) => it.live).length} of ${inOrder.length} live` : "";
   fill("datanodes", inOrder.map(datanode), faint(datanodes ? "none yet" : "unknown"));
 

@@ -245,6 +245,8 @@ impl Coordinator {
         status.open_transactions = self.sessions.open_transactions() as u64;
         status.datanodes_live = census.live;
         status.datanodes_dead = census.dead;
+        status.datanodes_sick = self.keeper.sick_datanodes();
+        status.advice.extend(status.datanodes_sick.iter().map(|(name, sickness)| sickness.advice(*name)));
         status.under_replicated_blocks = census.under_replicated_blocks;
         if census.is_endangered {
             status.advice.push("Some blocks have fewer than two copies. If that lasts, run `pactfs fsck`.".to_owned());

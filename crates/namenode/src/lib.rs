@@ -8,6 +8,7 @@
 //! the outcome), in that order.
 
 mod admission;
+mod callers;
 mod config;
 mod coordinator;
 mod departure;
@@ -43,6 +44,7 @@ use parking_lot::RwLock;
 use tokio::sync::Notify;
 
 use crate::admission::{Applicant, Class, Lane};
+use crate::callers::Callers;
 pub use crate::config::Config;
 use crate::coordinator::Coordinator;
 pub use crate::ledger::has_ended;
@@ -69,6 +71,7 @@ pub struct VitalSide {
 pub struct Namenode {
     node: Arc<Node>,
     _reigns: Task,
+    _counting: Task,
     _server: Task,
     _vital_server: Option<Task>,
 }
@@ -83,6 +86,7 @@ struct Node {
     ticket_key: Key,
     coordinator: RwLock<Option<Arc<Coordinator>>>,
     took_over: Notify,
+    callers: Callers,
 }
 
 impl Namenode {
@@ -111,11 +115,13 @@ impl Namenode {
             config: Arc::new(config),
             coordinator: RwLock::new(None),
             took_over: Notify::new(),
+            callers: Callers::default(),
         });
         let reigns = vital.host.spawn(node.clone().reign_whenever_elected());
+        let counting = vital.host.spawn(node.clone().count_callers());
         let server = node.serve(&host, listener, Lane::Ordinary);
         let vital_server = vital.listener.map(|listener| node.serve(&vital.host, listener, Lane::Vital));
-        Ok(Self { node, _reigns: reigns, _server: server, _vital_server: vital_server })
+        Ok(Self { node, _reigns: reigns, _counting: counting, _server: server, _vital_server: vital_server })
     }
 
     pub fn status(&self) -> Status {
@@ -162,6 +168,7 @@ impl Node {
     }
 
     async fn answer(&self, call: Call<protocol::Coordinator>, lane: Lane) -> Result<Response, Refusal> {
+        self.callers.note(&call.peer, || self.host.now());
         let class = Class::of(call.peer.role, &call.request, lane)?;
         match call.request {
             Request::AwaitReign { after, wait_ms } => {
@@ -222,6 +229,7 @@ impl Node {
             clients_unheard: 0,
             datanodes_live: 0,
             datanodes_dead: 0,
+            datanodes_sick: Vec::new(),
             under_replicated_blocks: None,
             commits: None,
         };

@@ -96,6 +96,11 @@ impl Replica {
         }
     }
 
+    /// How many datanodes have called lately. A coordinator that far fewer can reach than another namenode hands over.
+    pub fn set_datanodes_in_touch(&self, count: u32) {
+        self.shared.with(|core| core.node.set_datanodes_in_touch(count));
+    }
+
     /// Lets views form without this namenode, or with `None` withdraws that. It is enough to tell one namenode that can
     /// write. It lasts until the lost one is a member again, or this process ends.
     pub fn declare_lost(&self, namenode: Option<NodeName>) -> pactfs_types::Result<()> {

@@ -2,6 +2,8 @@
 //!
 //! A script runs on a calm cluster. It is still run from several seeds, for their shapes, settings and schedules.
 
+mod sick;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
@@ -17,7 +19,7 @@ use pactfs_types::op::Detail;
 use pactfs_types::{CopyId, ErrorKind, FsPath, Identity, Role};
 
 use crate::knobs::Knobs;
-use crate::machine::{Cut, Image, Process};
+use crate::machine::{Image, Process};
 use crate::nemesis::DATANODE_LOSSES;
 use crate::world::World;
 
@@ -259,43 +261,5 @@ fn a_client_that_stalls_in_its_turn_holds_up_only_its_rivals_and_not_for_long() 
         assert!(commits.load(Relaxed) > before);
         txn.mkdir(&path("/won")).await.unwrap();
         assert_eq!(txn.commit().await.unwrap_err().kind, ErrorKind::Conflict);
-    });
-}
-
-fn with_default_timeouts(knobs: &mut Knobs) {
-    knobs.namenode.replica.settings = Default::default();
-    knobs.options.timeout = 30 * SECOND;
-}
-
-/// Makes one folder after another for `time`, and returns the longest that one took.
-async fn longest_write(world: &World, client: &Client, time: Duration) -> Duration {
-    let (until, mut longest) = (world.host.now() + time, Duration::ZERO);
-    while world.host.now() < until {
-        let began = world.host.now();
-        client.mkdir_all(&path(&format!("/{}", began.0.as_micros()))).await.unwrap();
-        longest = longest.max(world.host.now() - began);
-        world.host.sleep(SECOND / 20).await;
-    }
-    longest
-}
-
-#[test]
-fn one_namenode_with_a_hung_disk_or_no_power_stalls_writes_for_under_a_second() {
-    play_adjusted(24, with_default_timeouts, |world| async move {
-        let client = world.client(Role::User);
-        longest_write(&world, &client, 3 * SECOND).await;
-        let coordinator = world.wiretap.lock().view.as_ref().unwrap().coordinator;
-        let is_coordinator = world.dice.percent(50);
-        let sick = world.all(Role::Namenode).find(|it| (it.name == coordinator) == is_coordinator).unwrap();
-        let mut _no_reset = None;
-        if world.dice.percent(70) {
-            sick.environment.disk_micros.store(world.dice.pick(&[3_000_000, 1_000_000_000]), Relaxed);
-        } else {
-            let to = world.machines.iter().map(|it| it.name).chain([world.director.name]).collect();
-            _no_reset = Some(world.fabric.sever(Cut { from: vec![sick.name], to, loses_frames: false }));
-            sick.kill();
-        }
-        let longest = longest_write(&world, &client, 10 * SECOND).await;
-        assert!(longest < SECOND, "{} stalled a write for {longest:?}", sick.name);
     });
 }

@@ -66,7 +66,11 @@ pub enum Response {
     PartTaken,
     Stored(Signed<Receipt>),
     /// For each range, its chunks as the writer described them, or the datanode if it had to blank some bytes.
-    Ranges(Vec<Result<Vec<Chunk>, Refusal>>),
+    Ranges {
+        tables: Vec<Result<Vec<Chunk>, Refusal>>,
+        /// The coordinator has found this datanode sick, so other copies are to be preferred.
+        is_sick: bool,
+    },
     /// The part will be written in its turn. Its queue last moved this long ago.
     Queued {
         still_ms: u32,
@@ -105,6 +109,29 @@ pub struct DatanodeInfo {
     pub rack: String,
     pub live: bool,
     pub draining: bool,
+    pub sickness: Option<Sickness>,
     pub used_bytes: u64,
     pub free_bytes: u64,
+}
+
+/// How a datanode that reports is far worse than its peers. It is given work only when no other can do it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Sickness {
+    SlowDisk,
+    DiskHangs,
+    /// Its process keeps being held up, as on a machine that is swapping or short of processors.
+    Starved,
+}
+
+impl Sickness {
+    pub fn advice(self, name: NodeName) -> String {
+        match self {
+            Self::SlowDisk => format!("The disk of {name} is far slower than its peers', so it is avoided; check it."),
+            Self::DiskHangs => format!("The disk of {name} does not answer, so it gets no new blocks; check it."),
+            Self::Starved => {
+                format!("{name} keeps being held up, so it is avoided; check its machine's load and memory.")
+            }
+        }
+    }
 }

@@ -24,6 +24,8 @@
 //! None of these states is on disk: after a restart every copy counts as kept, and checks find those that are not.
 //! A datanode holds at most one copy of a block, and never deletes one unbidden, not even a corrupt one.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::ticket::{ReadTicket, Signed};
@@ -55,7 +57,19 @@ pub struct Report {
     pub free_bytes: u64,
     /// How many reads and writes it is serving or has queued.
     pub load: u32,
+    pub vitals: Vitals,
     pub news: News,
+}
+
+/// How fast a datanode has been in the last few seconds.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Vitals {
+    /// What its disk takes for each fsync or MiB written. `None` if it has been idle.
+    pub write_time: Option<Duration>,
+    /// The age of the oldest write that its disk has in hand.
+    pub busy_for: Duration,
+    /// How late its timers fire.
+    pub lateness: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,6 +118,8 @@ pub struct Orders {
     /// for the next one, and sends that at once.
     pub heard: bool,
     pub pause_ms: u32,
+    /// It is to tell its readers so, and to keep trying its disk.
+    pub is_sick: bool,
     /// One for each of [`News::stored`], in order.
     pub verdicts: Vec<Verdict>,
     /// Copies that wait for these transactions are new again. Applied after `verdicts`.
@@ -128,6 +144,7 @@ impl Orders {
             now_ms,
             heard: false,
             pause_ms: 0,
+            is_sick: false,
             verdicts: Vec::new(),
             ended: Vec::new(),
             revoked: Vec::new(),

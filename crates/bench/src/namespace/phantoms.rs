@@ -71,6 +71,7 @@ async fn report(host: Host, link: CoordinatorLink, location: Location) {
         uncompressed_bytes: used_bytes,
         free_bytes,
         load: 0,
+        vitals: Default::default(),
         news,
     };
     loop {

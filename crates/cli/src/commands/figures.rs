@@ -29,6 +29,10 @@ impl Measured for Namenode {
         metrics.gauge("pactfs_open_transactions", "Open transactions.", status.open_transactions);
         metrics.gauge("pactfs_datanodes_live", "Datanodes that report.", status.datanodes_live);
         metrics.gauge("pactfs_datanodes_dead", "Datanodes that do not.", status.datanodes_dead);
+        let label = |(name, sickness): &(_, _)| format!("datanode=\"{name}\",sickness={}", serde_json::json!(sickness));
+        let sick = Vec::from_iter(status.datanodes_sick.iter().map(label));
+        metrics.gauge("pactfs_datanodes_sick", "Live ones that are far slower than their peers.", sick.len() as u64);
+        metrics.flags("pactfs_datanode_sick", "Each of those, and what ails it.", sick);
         if let Some(blocks) = status.under_replicated_blocks {
             metrics.gauge("pactfs_under_replicated_blocks", "Blocks short of copies.", blocks);
         }

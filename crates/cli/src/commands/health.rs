@@ -77,6 +77,7 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
         }
         Sickness::Failing => format!("Attempts keep meeting trouble on {name}, so it gets few; see its log."),
     }));
+    let sick_datanodes = BTreeMap::from_iter(status.datanodes_sick.iter().map(|(name, it)| (name.to_string(), it)));
     let dashboard = super::dashboard::url(&roster, scheduler);
     let report = json!({
         "coordinator": status.coordinator,
@@ -90,6 +91,7 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
         "batching": status.batching,
         "replicating": status.replicating,
         "datanodes": {"live": status.datanodes_live, "dead": status.datanodes_dead},
+        "sick_datanodes": sick_datanodes,
         "under_replicated_blocks": status.under_replicated_blocks,
         "workers": {"live": workers.len(), "slots": slots, "busy_slots": busy_slots, "sick": sick},
         "jobs": jobs,
@@ -205,6 +207,7 @@ async fn df(context: &Context, client: &Client) -> Result<()> {
             let state = match (it.live, it.draining) {
                 (false, _) => "dead",
                 (true, true) => "draining",
+                (true, false) if it.sickness.is_some() => "sick",
                 (true, false) => "live",
             };
             row![it.name, state, size(it.used_bytes), size(it.free_bytes), it.addr, it.rack]

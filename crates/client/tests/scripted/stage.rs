@@ -119,6 +119,7 @@ impl Stage {
                 rack: rack.into(),
                 live: true,
                 draining: false,
+                sickness: None,
                 used_bytes: 0,
                 free_bytes: 0,
             });
@@ -165,7 +166,7 @@ async fn act_datanode(world: Arc<Mutex<World>>, place: usize, call: Call<Datanod
     let mood = world.lock().disks[place].mood;
     match mood {
         _ if mood != Mood::Paused && matches!(&call.request, datanode::Request::Get(none) if none.is_empty()) => {
-            return Reply::new(Ok(datanode::Response::Ranges(Vec::new())));
+            return Reply::new(Ok(datanode::Response::Ranges { tables: Vec::new(), is_sick: false }));
         }
         Mood::Queueing { still_ms, .. } if matches!(call.request, datanode::Request::AskAfter(_)) => {
             return Reply::new(Ok(datanode::Response::Queued { still_ms }));
@@ -214,7 +215,7 @@ impl Disk {
             *body.last_mut().unwrap() ^= u8::from(self.mood == Mood::Rotten);
             Ok(table.to_vec())
         });
-        Reply::with_body(Ok(datanode::Response::Ranges(tables.collect())), body.into())
+        Reply::with_body(Ok(datanode::Response::Ranges { tables: tables.collect(), is_sick: false }), body.into())
     }
 }
 

@@ -102,21 +102,26 @@ impl Lane {
     /// Writes groups until the queue is empty.
     pub fn run(&self, store: &BlockStore, lane: usize) {
         while let Some(group) = self.next_group(store.host.now()) {
-            let mut writer = Writer { store, lane, uploads: &mut self.uploads.lock() };
-            let (mut waiting, bytes) = (Vec::new(), group.iter().map(|(part, _)| cost(part)).sum());
-            for (part, answer) in group {
-                match if part.is_withdrawn() { Err(Refusal::Busy) } else { writer.take(&part) } {
-                    Ok(Taken::Whole) => waiting.push((part.whole.block, answer)),
-                    Ok(Taken::Answer(stored)) => _ = answer.send(Ok(stored)),
-                    Err(refusal) => _ = answer.send(Err(refusal)),
-                }
+            let bytes = group.iter().map(|(part, _)| cost(part)).sum();
+            store.meter.time(&store.host, bytes, || self.write_group(store, lane, group, bytes));
+        }
+    }
+
+    fn write_group(&self, store: &BlockStore, lane: usize, group: Vec<(Part, oneshot::Sender<Outcome>)>, bytes: u64) {
+        let mut writer = Writer { store, lane, uploads: &mut self.uploads.lock() };
+        let mut waiting = Vec::new();
+        for (part, answer) in group {
+            match if part.is_withdrawn() { Err(Refusal::Busy) } else { writer.take(&part) } {
+                Ok(Taken::Whole) => waiting.push((part.whole.block, answer)),
+                Ok(Taken::Answer(stored)) => _ = answer.send(Ok(stored)),
+                Err(refusal) => _ = answer.send(Err(refusal)),
             }
-            let (began, will_sync) = (store.host.now(), writer.uploads.values().any(|upload| upload.unflushed));
-            writer.commit(waiting);
-            writer.flush_parts();
-            if will_sync {
-                self.queue.lock().pace.note(bytes, store.host.now() - began);
-            }
+        }
+        let (began, will_sync) = (store.host.now(), writer.uploads.values().any(|upload| upload.unflushed));
+        writer.commit(waiting);
+        writer.flush_parts();
+        if will_sync {
+            self.queue.lock().pace.note(bytes, store.host.now() - began);
         }
     }
 

@@ -38,6 +38,7 @@ use self::record::Reach;
 use self::segments::Segments;
 pub use self::slot::TABLE_BYTES;
 use crate::Tunables;
+use crate::vitals::Meter;
 
 /// Reads that wait for the disk at once. Each takes a thread.
 const DISK_READS_MAX: usize = 16;
@@ -61,6 +62,7 @@ pub struct BlockStore {
     disk_free_bytes: AtomicU64,
     doomed: Notify,
     found_corrupt: Notify,
+    pub(crate) meter: Arc<Meter>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,6 +101,7 @@ impl BlockStore {
             disk_free_bytes: AtomicU64::new(0),
             doomed: Notify::new(),
             found_corrupt: Notify::new(),
+            meter: Arc::default(),
         };
         store.disk_free_bytes();
         Ok(Arc::new(store))

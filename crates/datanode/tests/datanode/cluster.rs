@@ -202,7 +202,7 @@ impl Node {
     /// Reads a block, which must yield the right bytes and sums or none.
     pub async fn get_with(&self, block: &Block, permit: ReadPermit) -> Result<(), Refusal> {
         let request = Request::Get(vec![BlockRange { permit, offset: 0, bytes: block.data.len() as u32 }]);
-        let (Response::Ranges(mut results), body) = self.call(request, Bytes::new()).await? else {
+        let (Response::Ranges { tables: mut results, .. }, body) = self.call(request, Bytes::new()).await? else {
             panic!("no ranges")
         };
         let table = results.remove(0).inspect_err(|_| assert!(body.is_empty()))?;

@@ -164,7 +164,10 @@ async fn malformed_puts_and_gets_are_refused_and_store_nothing() {
         assert!(matches!(node.call(Request::Get(ranges), Bytes::new()).await, Err(Refusal::Invalid(_))));
     }
     let ranges = vec![range(CHUNK_BYTES, CHUNK_BYTES), range(u32::MAX, CHUNK_BYTES), range(0, CHUNK_BYTES)];
-    let Ok((Response::Ranges(results), body)) = node.call(Request::Get(ranges), Bytes::new()).await else { panic!() };
+    let Ok((Response::Ranges { tables: results, .. }, body)) = node.call(Request::Get(ranges), Bytes::new()).await
+    else {
+        panic!()
+    };
     assert!(matches!(results[..], [Ok(_), Err(Refusal::Invalid(_)), Ok(_)]));
     assert_eq!(body, [&block.data[CHUNK..2 * CHUNK], &block.data[..CHUNK]].concat());
 }

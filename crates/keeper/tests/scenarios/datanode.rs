@@ -93,6 +93,7 @@ impl Datanode {
             uncompressed_bytes: used_bytes,
             free_bytes: DISK_BYTES - used_bytes,
             load: 0,
+            vitals: Default::default(),
             news: News { stored, ..self.news.clone() },
         }
     }

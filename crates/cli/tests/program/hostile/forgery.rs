@@ -95,7 +95,7 @@ async fn a_read_ticket_serves_only_its_bearer_and_its_block() {
         let get =
             datanode::Request::Get(vec![BlockRange { permit: ReadPermit::Reader(vec![ticket]), offset: 0, bytes: 7 }]);
         let answer = eve.ask_datanode(secret.datanodes[0], &get, Bytes::new()).await;
-        let Ok(datanode::Response::Ranges(ranges)) = answer else { panic!("{answer:?}") };
+        let Ok(datanode::Response::Ranges { tables: ranges, .. }) = answer else { panic!("{answer:?}") };
         assert_eq!(ranges, [Err(datanode::Refusal::BadTicket)]);
     }
 }
@@ -121,7 +121,7 @@ async fn a_read_ticket_shows_nothing_that_was_overwritten_or_cut_off() {
             let range = BlockRange { permit: ReadPermit::Reader(tickets), offset: 0, bytes: bytes as u32 };
             let channel = target.channel::<Datanode>(&eve.network, &block.datanodes[0]);
             let answer = channel.call_with_body(&datanode::Request::Get(vec![range]), Bytes::new(), LONG).await;
-            let Ok((Ok(datanode::Response::Ranges(mut tables)), body)) = answer else { panic!("{answer:?}") };
+            let Ok((Ok(datanode::Response::Ranges { mut tables, .. }), body)) = answer else { panic!("{answer:?}") };
             tables.remove(0).map(|_| body)
         };
         let mut shown = [&written[..10], &[0; 5], &written[15..30]].concat();
