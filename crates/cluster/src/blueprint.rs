@@ -12,11 +12,12 @@ use pactfs_types::{Identity, NodeName, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{read_toml, sync_folder, write_toml};
-use crate::{NodeConfig, Secrets};
+use crate::{NodeConfig, Secrets, TimeoutsTable};
 
 const FILE: &str = "cluster.toml";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Blueprint {
     /// Whether `cluster up` runs these nodes, on this machine.
     #[serde(default)]
@@ -25,6 +26,8 @@ pub struct Blueprint {
     master_key: Key,
     authority: Authority,
     nodes: Vec<NodePlan>,
+    #[serde(default)]
+    timeouts: TimeoutsTable,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,7 +50,8 @@ impl Blueprint {
     /// A cluster with fresh keys and no nodes yet.
     pub fn new(layout: Layout) -> Result<Self> {
         let (master_key, authority) = (Key(rand::random()), Authority::generate()?);
-        Ok(Self { local: false, layout: layout.check()?, master_key, authority, nodes: Vec::new() })
+        let (nodes, timeouts) = Default::default();
+        Ok(Self { local: false, layout: layout.check()?, master_key, authority, nodes, timeouts })
     }
 
     pub fn exists_in(dir: &Path) -> bool {
@@ -136,6 +140,7 @@ impl Blueprint {
             self.nodes_of(Role::Namenode).count() >= 2,
             "no commit is acknowledged by fewer than 2 namenodes; give at least 2, and 3 to ride out a failure"
         );
+        self.timeouts.check().with_context(|| format!("cannot use {}", dir.join(FILE).display()))?;
         let roster = self.roster();
         for node in &self.nodes {
             write_toml(&Self::node_file(dir, node.name), &self.config_of(node, &roster)?)?;
@@ -160,7 +165,14 @@ impl Blueprint {
             _ => None,
         };
         let credentials = self.authority.issue(&Identity::new(node.role, &node.name))?;
-        Ok(NodeConfig { name: node.name, layout: self.layout, roster: roster.clone(), credentials, secrets })
+        Ok(NodeConfig {
+            name: node.name,
+            layout: self.layout,
+            roster: roster.clone(),
+            credentials,
+            secrets,
+            timeouts: self.timeouts.clone(),
+        })
     }
 }
 

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 pub fn read_toml<T: DeserializeOwned>(file: &Path) -> Result<T> {
     let text = fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
     // The error's own display quotes the offending line, which may hold a key.
-    toml::from_str(&text).map_err(|error| anyhow!("{} is not what pactfs wrote: {}", file.display(), error.message()))
+    toml::from_str(&text).map_err(|error| anyhow!("{} is not valid: {}", file.display(), error.message()))
 }
 
 /// Replaces `file` with one that only its owner can read. A crash leaves the old file or the new.

@@ -19,7 +19,9 @@ mod node_config;
 mod ports;
 mod process;
 mod ready;
+mod timeouts;
 
 pub use blueprint::{Blueprint, NodePlan};
 pub use local::{LocalCluster, NodeStatus, Settings};
 pub use node_config::{NodeConfig, Secrets};
+pub use timeouts::{Timeouts, TimeoutsTable};

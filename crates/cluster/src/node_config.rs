@@ -2,14 +2,17 @@
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use pactfs_net::Credentials;
 use pactfs_types::NodeName;
 use pactfs_types::config::{Layout, Roster};
 use pactfs_types::ticket::Key;
 use serde::{Deserialize, Serialize};
 
+use crate::TimeoutsTable;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct NodeConfig {
     pub name: NodeName,
     pub layout: Layout,
@@ -17,6 +20,9 @@ pub struct NodeConfig {
     /// These state the node's role.
     pub credentials: Credentials,
     pub secrets: Option<Secrets>,
+    /// Last, so that a line added to the file lands in it.
+    #[serde(default)]
+    pub timeouts: TimeoutsTable,
 }
 
 /// The keys for tickets and receipts. Other roles get none.
@@ -29,6 +35,8 @@ pub enum Secrets {
 
 impl NodeConfig {
     pub fn load(file: &Path) -> Result<Self> {
-        crate::files::read_toml(file)
+        let config: Self = crate::files::read_toml(file)?;
+        config.timeouts.check().with_context(|| format!("cannot use {}", file.display()))?;
+        Ok(config)
     }
 }

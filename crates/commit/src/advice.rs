@@ -109,9 +109,7 @@ impl Namenode {
         let behind = self.member.stored().decided().0.saturating_sub(disk.standing.decided.position.0);
         match disk.fitness {
             Fitness::Full => Some(format!("{name} has a full disk: free some space, and it rejoins by itself.")),
-            Fitness::Slow => {
-                Some(format!("{name} has been much slower than the others: look at its disk and network."))
-            }
+            Fitness::Slow => Some(format!("{name} is much slower than the others, or losing packets: see its log.")),
             _ if is_outside && disk.write_time > self.planner(None).stall_limit / 2 => Some(format!(
                 "{name} is not a member, because its disk takes {} ms over a write. It rejoins when that is mended.",
                 disk.write_time.as_millis()

@@ -42,6 +42,7 @@ mod proposer;
 mod reach;
 mod reads;
 mod settings;
+mod starvation;
 mod view;
 mod yielding;
 

@@ -134,6 +134,8 @@ pub struct Report {
     pub stuttering: Vec<NodeName>,
     /// How many datanodes have lately reported to it, or asked it who the coordinator is.
     pub datanodes_in_touch: u32,
+    /// The share of its time for which it has lately been held up.
+    pub starvation: f32,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -16,6 +16,7 @@ use crate::log::weight;
 use crate::member::Member;
 use crate::message::{Answer, DiskReport, Fitness, Report};
 use crate::reach::Reach;
+use crate::starvation::Starvation;
 use crate::{
     BATCH_BYTES_MAX, Effect, Entry, Event, Mark, Message, Names, Process, Settings, Standing, Stored, Tail, View,
 };
@@ -32,6 +33,7 @@ pub struct Namenode {
     pub(crate) admission: Admission,
     pub(crate) declared_lost: Option<NodeName>,
     pub(crate) reach: Reach,
+    pub(crate) starvation: Starvation,
     stands_down_until: Duration,
     learned_bytes: u64,
 }
@@ -48,6 +50,7 @@ impl Namenode {
             admission: Admission::default(),
             declared_lost: None,
             reach: Reach::default(),
+            starvation: Starvation::default(),
             stands_down_until: Duration::ZERO,
             learned_bytes: 0,
             cx,
@@ -62,6 +65,7 @@ impl Namenode {
                 self.compare_disks();
                 self.check_own_links();
                 self.check_reach(passed);
+                self.check_starvation(passed);
                 self.tick_coordinator(passed);
                 self.review();
             }
@@ -234,6 +238,7 @@ impl Namenode {
             learned_bytes: self.learned_bytes,
             stuttering: self.detector.stuttering(&self.cx),
             datanodes_in_touch: self.reach.datanodes,
+            starvation: self.starvation.0,
         }
     }
 

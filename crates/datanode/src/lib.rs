@@ -92,7 +92,7 @@ impl Datanode {
             serve(&host, listener, move |call| served.clone().answer(call)),
             heartbeats.host.spawn(reporter.run()),
             host.spawn(store.clone().tidy()),
-            host.spawn(store.meter.clone().watch_waking(host.clone())),
+            heartbeats.host.spawn(store.meter.clone().watch_waking(heartbeats.host.clone())),
             host.spawn(store.meter.clone().try_disk_while_sick(host.clone(), disk)),
         ];
         if tunables.scrub_bytes_per_s > 0 {

@@ -200,6 +200,21 @@ mod tests {
     }
 
     #[test]
+    fn a_sick_datanode_comes_last_even_on_the_writers_host() {
+        let mut registry = Registry::of("dn0@r/a dn1@r/b dn2@r/c dn3@r/d");
+        for (name, ms) in [("dn0", 90), ("dn1", 2), ("dn2", 2), ("dn3", 2)] {
+            let mut gauges = registry.get(name.parse().unwrap()).unwrap().gauges;
+            gauges.vitals.write_time = Some(std::time::Duration::from_millis(ms));
+            registry.heard(name.parse().unwrap(), gauges);
+        }
+        let config = crate::Config { silence_max: std::time::Duration::from_secs(60), ..Default::default() };
+        (0..30).for_each(|_| registry.tick(&config));
+        let wish = Wish { copies: 3, spares: 2, near: Some("a"), avoid: &[] };
+        let placed = place(&registry, &wish, &mut rand::rng()).unwrap();
+        assert_eq!(&*placed[3], "dn0");
+    }
+
+    #[test]
     fn strides_are_prime() {
         assert!(STRIDES.iter().all(|stride| (2..1000).all(|divisor| stride % divisor != 0)));
     }

@@ -7,6 +7,7 @@ mod costs;
 mod data;
 mod errands;
 mod plan;
+mod sick;
 mod tree;
 
 use std::path::PathBuf;
@@ -27,6 +28,7 @@ use self::data::{Expected, Source, Tally};
 pub(crate) use self::errands::run_as_task;
 use self::errands::{Crew, Errand, Finding};
 use self::plan::{Kind, Plan, USERS};
+use self::sick::{Illness, Patient};
 use self::tree::{Chore, Tree};
 use crate::Report;
 use crate::faults::{self, Progress};
@@ -40,6 +42,13 @@ pub(crate) struct Options {
     /// Attempts fail and sleep, and nodes are paused and killed; on other machines by you, at the marks printed
     #[arg(long)]
     troubled: bool,
+    /// Throughout the night these nodes are ten times slower, by being stopped for nine tenths of the time
+    #[arg(long, value_name = "NODES", value_delimiter = ',', num_args = 0..=1, conflicts_with_all = ["bare", "troubled"])]
+    #[arg(default_missing_value = "coordinator,datanode")]
+    sick: Vec<Patient>,
+    /// The nodes of --sick are killed instead, to compare with
+    #[arg(long, requires = "sick")]
+    absent: bool,
     /// Runs the same programs on local files, with no cluster
     #[arg(long, conflicts_with = "troubled")]
     bare: bool,
@@ -103,6 +112,10 @@ pub(crate) async fn run(
     let before = Reading::take(&testbed, &admin).await?;
     eprintln!("running");
     let progress = Progress::new(plan.jobs.iter().map(|job| job.name.clone()), plan.tasks(), &testbed)?;
+    let illness = match options.sick.as_slice() {
+        [] => None,
+        patients => Some(Illness::begin(testbed.local()?, &admin, patients, options.absent).await?),
+    };
     let start = Instant::now();
     let (bystanders, chore) = (bystanders.start(), tree.map(Tree::start));
     let jobs = try_join_all(plan.jobs.iter().zip(&specs).map(async |(job, spec)| {
@@ -119,6 +132,10 @@ pub(crate) async fn run(
         }
     };
     let ((statuses, time), ()) = tokio::try_join!(timed, faults)?;
+    if let Some(illness) = illness {
+        admin.status().await?.advice.iter().for_each(|advice| eprintln!("status says: {advice}"));
+        computing(move || drop(illness)).await?;
+    }
 
     let mut report = describe(Report::new("seconds", time.as_secs_f64()), &statuses);
     report = Reading::take(&testbed, &admin).await?.describe(&before, plan.tasks(), report);

@@ -20,6 +20,7 @@ use pactfs_net::{TlsNetwork, Visitor};
 use pactfs_replica::Arbiter;
 use pactfs_store::Store;
 use pactfs_types::Role;
+use pactfs_types::ticket::Key;
 use tokio::sync::mpsc;
 
 use super::figures::Measured;
@@ -169,7 +170,7 @@ impl Serve {
         let running: Running = match &self {
             Self::Namenode { data, peer_listen, .. } => node.start_namenode(data, peer_listen.as_deref())?,
             Self::Arbiter(_) => {
-                Arc::new(Arbiter::start(Host::current(), node.network.clone(), node.listen()?, node.replica_config())?)
+                Arc::new(Arbiter::start(Host::current(), node.network.clone(), node.listen()?, node.replica_config()?)?)
             }
             Self::Datanode(flags) => node.start_datanode(flags)?,
             Self::Scheduler(flags) => node.start_scheduler(flags)?,
@@ -247,10 +248,21 @@ impl Node {
         Ok(Arc::new(LocalDisk::claim(data, &owner).with_context(|| format!("cannot use {}", data.display()))?))
     }
 
-    fn replica_config(&self) -> pactfs_replica::Config {
-        let mut config = pactfs_replica::Config::default();
+    fn replica_config(&self) -> Result<pactfs_replica::Config> {
+        let (mut config, timeouts) = (pactfs_replica::Config::default(), self.config.timeouts.check()?);
         config.roster.clone_from(&self.config.roster);
-        config
+        (config.settings.silence, config.settings.stall) = (timeouts.namenode_silence, timeouts.namenode_stall);
+        Ok(config)
+    }
+
+    fn namenode_config(&self, master_key: Key) -> Result<pactfs_namenode::Config> {
+        let mut config = pactfs_namenode::Config::new(self.config.roster.clone(), master_key, self.config.layout);
+        let timeouts = self.config.timeouts.check()?;
+        tracing::info!(?timeouts);
+        (config.replica, config.lease) = (self.replica_config()?, timeouts.session_lease);
+        (config.keeper.silence_max, config.keeper.grace) = (timeouts.datanode_silence, timeouts.repair_grace);
+        config.keeper.fetch_bytes_per_second = timeouts.repair_bytes_per_second;
+        Ok(config)
     }
 
     fn start_namenode(&self, data: &Path, peer_listen: Option<&str>) -> Result<Running> {
@@ -265,7 +277,7 @@ impl Node {
         let next_port = split_addr(&self.listen_addr).map(|(host, port)| format!("{host}:{}", u32::from(port) + 1));
         let listener = listen(&*network, peer_listen.or(next_port.as_deref()).unwrap_or_default())?;
         let peers = PeerSide { host: Host::on_tokio(peer_runtime.clone()), network, listener };
-        let config = pactfs_namenode::Config::new(self.config.roster.clone(), master_key, self.config.layout);
+        let config = self.namenode_config(master_key)?;
         let lanes = self.network.listen_in_lanes(&self.listen_addr, &vital_runtime);
         let [listener, vital_listener] = lanes.with_context(|| cannot_listen(&self.listen_addr))?;
         let vital = VitalSide { host: Host::on_tokio(vital_runtime), listener: Some(vital_listener) };

@@ -126,6 +126,13 @@ pub enum Node {
         dir: PathBuf,
         name: String,
     },
+    /// Check cluster.toml after you have edited its timeouts, and write every node's file again
+    #[command(after_help = "Example:\n  pactfs node rewrite --dir keys")]
+    Rewrite {
+        /// The folder that `init` or `cluster up` wrote
+        #[arg(long)]
+        dir: PathBuf,
+    },
 }
 
 fn node_role() -> impl TypedValueParser<Value = Role> {
@@ -136,7 +143,7 @@ fn node_role() -> impl TypedValueParser<Value = Role> {
 
 impl Node {
     pub fn run(self, context: &Context) -> Result<()> {
-        let (Self::Add { dir, .. } | Self::Remove { dir, .. }) = &self;
+        let (Self::Add { dir, .. } | Self::Remove { dir, .. } | Self::Rewrite { dir }) = &self;
         let mut blueprint = Blueprint::load(dir)?;
         let local = blueprint.local.then(|| LocalCluster::open(dir, &std::env::current_exe()?)).transpose()?;
         let (node, mut advice) = match (&self, local) {
@@ -161,6 +168,11 @@ impl Node {
                 blueprint.save(dir)?;
                 std::fs::remove_file(Blueprint::node_file(dir, node.name))?;
                 (node, format!("Removed {name}.\n"))
+            }
+            (Self::Rewrite { .. }, _) => {
+                blueprint.save(dir)?;
+                let advice = "Hand out the namenodes' and arbiters' files, and restart those nodes one at a time.";
+                return context.report(&blueprint.nodes(), || advice.to_owned());
             }
         };
         if !matches!(node.role, Role::Datanode | Role::Worker) {

@@ -162,6 +162,18 @@ fn a_data_folder_in_use_or_of_another_cluster_is_refused() {
 }
 
 #[test]
+fn timeouts_reach_the_namenodes_and_bad_ones_are_refused() {
+    let cluster = Cluster::stopped(small());
+    cluster.sh("echo 'repair_grace = \"1s\"' >>cluster/cluster.toml");
+    cluster.try_sh("pactfs node rewrite --dir cluster").failed(1, "timeouts.repair_grace is 1s");
+    cluster.sh("sed -i 's/\"1s\"/\"10m\"/' cluster/cluster.toml; pactfs node rewrite --dir cluster");
+    cluster.up().unwrap();
+    cluster.sh("grep 'repair_grace: 600s' cluster/logs/nn1.log");
+    cluster.sh("echo 'sesion_lease = \"1m\"' >>cluster/nodes/nn1.toml");
+    cluster.try_sh("pactfs namenode --config cluster/nodes/nn1.toml --data new").failed(1, "`sesion_lease`");
+}
+
+#[test]
 fn a_user_has_only_a_users_rights() {
     let (cluster, other) = (Cluster::new(), Cluster::stopped(small()));
     cluster.add_user("ada", "lab");

@@ -54,6 +54,7 @@ pub struct Stored {
 #[derive(Default)]
 pub struct Disk {
     pub mood: Mood,
+    pub is_sick: bool,
     pub incarnation: u64,
     pub blocks: BTreeMap<BlockId, Stored>,
     pub gets: usize,
@@ -163,10 +164,10 @@ async fn act_coordinator(world: Arc<Mutex<World>>, call: Call<Coordinator>) -> R
 }
 
 async fn act_datanode(world: Arc<Mutex<World>>, place: usize, call: Call<Datanode>) -> Reply<Datanode> {
-    let mood = world.lock().disks[place].mood;
+    let Disk { mood, is_sick, .. } = world.lock().disks[place];
     match mood {
         _ if mood != Mood::Paused && matches!(&call.request, datanode::Request::Get(none) if none.is_empty()) => {
-            return Reply::new(Ok(datanode::Response::Ranges { tables: Vec::new(), is_sick: false }));
+            return Reply::new(Ok(datanode::Response::Ranges { tables: Vec::new(), is_sick }));
         }
         Mood::Queueing { still_ms, .. } if matches!(call.request, datanode::Request::AskAfter(_)) => {
             return Reply::new(Ok(datanode::Response::Queued { still_ms }));
@@ -202,7 +203,7 @@ impl Disk {
 
     fn get(&mut self, ranges: &[datanode::BlockRange]) -> Reply<Datanode> {
         self.gets += 1;
-        let mut body = Vec::new();
+        let (mut body, is_sick) = (Vec::new(), self.is_sick);
         let tables = ranges.iter().map(|range| {
             let block = match &range.permit {
                 ReadPermit::Reader(tickets) => tickets[0].claim.block,
@@ -215,7 +216,7 @@ impl Disk {
             *body.last_mut().unwrap() ^= u8::from(self.mood == Mood::Rotten);
             Ok(table.to_vec())
         });
-        Reply::with_body(Ok(datanode::Response::Ranges { tables: tables.collect(), is_sick: false }), body.into())
+        Reply::with_body(Ok(datanode::Response::Ranges { tables: tables.collect(), is_sick }), body.into())
     }
 }
 

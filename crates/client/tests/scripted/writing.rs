@@ -79,6 +79,36 @@ async fn a_put_outwaits_its_timeout_in_a_queue_that_moves_but_not_in_one_that_is
     assert_eq!(stage.copies(), [0, 1, 1, 1, 0]);
 }
 
+/// The ticket's only copy in another rack was in a long queue that moved, so the writer never turned to its spares.
+#[tokio::test]
+async fn a_put_does_not_wait_in_the_queue_of_a_sick_datanode() {
+    let (probe_after, stuck_after) = (Duration::from_millis(10), Duration::from_millis(400));
+    let last_copies_grace = Duration::from_millis(1);
+    let stage = Stage::new("aabb", Options { probe_after, stuck_after, last_copies_grace, ..patient() });
+    stage.world().disks[2].mood = Mood::Queueing { delay: Duration::from_secs(3600), still_ms: 0 };
+    stage.world().disks[2].is_sick = true;
+    stage.client.put(&path("/a"), noise(10)).await.unwrap();
+    assert_eq!(stage.copies(), [1, 1, 0, 1]);
+}
+
+#[tokio::test]
+async fn a_datanode_that_says_it_is_sick_is_passed_over_until_it_says_it_is_well() {
+    let stage = Stage::new("aaa", Options { suspect_for: Duration::from_millis(1), ..patient() });
+    stage.client.put(&path("/a"), noise(10)).await.unwrap();
+    stage.world().disks[0].is_sick = true;
+    stage.world().disks[1..].iter_mut().for_each(|disk| disk.mood = Mood::Rotten);
+    stage.client.read(&path("/a")).await.unwrap();
+    stage.world().disks[1..].iter_mut().for_each(|disk| disk.mood = Mood::Well);
+    for _ in 0..100 {
+        stage.client.read(&path("/a")).await.unwrap();
+    }
+    assert_eq!(stage.world().disks[0].gets, 1);
+    stage.world().disks[0].is_sick = false;
+    while stage.world().disks[0].gets == 1 {
+        stage.client.read(&path("/a")).await.unwrap();
+    }
+}
+
 #[tokio::test]
 async fn a_third_copy_that_never_comes_does_not_hold_up_the_commit() {
     let stage = Stage::new("aaa", Options { last_copies_grace: Duration::from_millis(1), ..patient() });

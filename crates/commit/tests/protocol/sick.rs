@@ -144,3 +144,19 @@ fn a_network_that_loses_everyones_packets_does_not_pass_the_office_round() {
     longest_stall(&mut world, 60);
     assert!(world.promises.reigns.len() <= 2, "{} reigns", world.promises.reigns.len());
 }
+
+#[test]
+fn a_namenode_that_runs_a_tenth_of_the_time_stands_down_unless_all_do() {
+    for (starved, view) in [("a", "b:bc+X"), ("c", "a:ab+X"), ("abcXY", "a:abc+X")] {
+        let mut world = cluster(1);
+        for round in 0..200 {
+            for (is_paused, seconds) in [(true, 0.09), (false, 0.01)] {
+                starved.chars().for_each(|letter| world.node(letter).is_paused = is_paused);
+                world.work(seconds);
+            }
+            assert!(round < 20 || world.view() == view, "{} after {round} rounds", world.view());
+        }
+        world.work(6.0);
+        assert_eq!(members(&world), "abc");
+    }
+}

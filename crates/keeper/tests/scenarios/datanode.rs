@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pactfs_types::keeper::{Check, Checked, Cue, Location, News, Orders, Report, StoredCopy, Verdict};
+use pactfs_types::keeper::{Check, Checked, Cue, Location, News, Orders, Report, StoredCopy, Verdict, Vitals};
 use pactfs_types::{BlockId, CopyId, Incarnation};
 use tokio::sync::watch;
 
@@ -27,6 +27,7 @@ pub struct Datanode {
     corrupt: BTreeSet<CopyId>,
     nonces: u32,
     pub news: News,
+    pub vitals: Vitals,
 }
 
 impl Datanode {
@@ -40,6 +41,7 @@ impl Datanode {
             corrupt: BTreeSet::new(),
             nonces: 0,
             news: News::default(),
+            vitals: Vitals::default(),
         }
     }
 
@@ -93,7 +95,7 @@ impl Datanode {
             uncompressed_bytes: used_bytes,
             free_bytes: DISK_BYTES - used_bytes,
             load: 0,
-            vitals: Default::default(),
+            vitals: self.vitals,
             news: News { stored, ..self.news.clone() },
         }
     }

@@ -395,3 +395,16 @@ async fn a_repair_uses_many_datanodes_of_a_large_cluster_but_not_all() {
     let holders = BTreeSet::from_iter(blocks.iter().map(|&block| rig.on_disks(block)));
     assert!((60..120).contains(&holders.len()), "{} datanodes fetched", holders.len());
 }
+
+#[tokio::test]
+async fn a_datanode_whose_disk_hangs_gets_no_blocks_and_no_commit_waits_for_its_rack() {
+    let mut rig = Rig::start("a@r/h b@r/i c@r/j d@s/k").await;
+    let block = rig.store_block("a b");
+    assert!(!rig.commit(block, "a b"));
+    rig.set_write_time("a b c", 2, 0);
+    rig.set_write_time("d", 2, 5000);
+    rig.until("it is found sick", |rig| !rig.keeper.sick_datanodes().is_empty()).await;
+    assert!(rig.report("d").await.is_sick && !rig.report("a").await.is_sick);
+    assert!(!rig.keeper.place(3, Some("k"), &[]).unwrap().contains(&name("d")));
+    assert!(rig.commit(block, "a b"));
+}

@@ -94,6 +94,14 @@ impl Rig {
         self.datanode(datanode).restart();
     }
 
+    pub fn set_write_time(&mut self, datanodes: &str, write_ms: u64, busy_ms: u64) {
+        let [write_time, busy_for] = [write_ms, busy_ms].map(Duration::from_millis);
+        for datanode in datanodes.split(' ') {
+            let vitals = &mut self.datanode(datanode).vitals;
+            (vitals.write_time, vitals.busy_for) = (Some(write_time), busy_for);
+        }
+    }
+
     pub fn wipe(&mut self, datanode: &str) {
         self.datanode(datanode).wipe();
     }

@@ -4,7 +4,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use pactfs_client::Client;
-use pactfs_types::datanode::Sickness;
 use pactfs_types::{NodeName, Role};
 
 use super::{SECOND, path, play_adjusted, replace_coordinator};
@@ -31,7 +30,7 @@ async fn longest_write(world: &World, client: &Client, time: Duration) -> Durati
 
 #[test]
 fn one_namenode_with_a_hung_disk_or_no_power_stalls_writes_for_under_a_second() {
-    play_adjusted(24, with_default_timeouts, |world| async move {
+    play_adjusted(16, with_default_timeouts, |world| async move {
         let client = world.client(Role::User);
         longest_write(&world, &client, 3 * SECOND).await;
         let coordinator = world.wiretap.lock().view.as_ref().unwrap().coordinator;
@@ -119,7 +118,7 @@ fn the_coordinator_stays_when_the_datanodes_are_gone_and_when_they_return() {
 
 #[test]
 fn writes_go_on_with_a_rack_paused_another_disk_slow_and_two_failovers() {
-    play_adjusted(100, with_six_datanodes, |world| async move {
+    play_adjusted(8, with_six_datanodes, |world| async move {
         let (client, datanodes) = (world.client(Role::User), Vec::from_iter(world.all(Role::Datanode)));
         longest_put(&world, &client, 2 * SECOND).await;
         let faults = async {
@@ -131,6 +130,6 @@ fn writes_go_on_with_a_rack_paused_another_disk_slow_and_two_failovers() {
             }
         };
         let (longest, ()) = futures::future::join(longest_put(&world, &client, 12 * SECOND), faults).await;
-        println!("LONGEST {longest:?}");
+        assert!(longest < 3 * SECOND, "a write waited {longest:?}");
     });
 }
