@@ -68,6 +68,7 @@ No promise rests on any of this. Only the stall does.
   against the two fastest, and goes when it has been behind them for 5 s more than it has not. A slow coordinator applies
   the same rule to itself, stops saying that it leads, and is taken over from. For the same reason a view change waits out
   busy disks; our first version started it again after 2 s, which only gave them more to write.
+  Since then a member that has stalled outright goes after 0.5 s: see [sick-namenodes](sick-namenodes.md).
 - **Flapping.** Nobody answers a PROBE while it hears a working coordinator, so an outsider cannot unseat one. Readmission
   is free the first time and doubles from 0.1 s to 30 s, unless the view needs the node.
 - **Reads** ask only the arbiter, in rounds that all waiting reads share, and turn to the members if it is late.

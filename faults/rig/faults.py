@@ -12,7 +12,7 @@ from typing import Callable
 
 from record import now
 
-LONG_PAUSE_S, FLOOD_S = 30, 8
+LONG_PAUSE_S, FLOOD_S, SICK_S = 30, 8, 16
 JOBS_UNDER_CUT, JOBS_UNDER_CUT_S = 6, 120
 NAMENODES = ["coordinator", "namenode"]
 STORING = [*NAMENODES, "datanode"]
@@ -258,6 +258,41 @@ def slow_disk(scene, role):
     stall_s, until = scene.draw.choice([0.05, 0.3, 1, 5]), now() + 4
     while now() < until:
         node.disk.stall(stall_s)
+
+
+# Sick machines. Each lasts longer than writes may stall, so the cluster must work round it and not just wait.
+
+
+@fault("sick: hung disk", STORING, "volume", masked=True)
+def hung_disk(scene, role):
+    scene.claim(role).disk.stall(SICK_S)
+
+
+@fault("sick: ten times slower", STORING, masked=True)
+def ten_times_slower(scene, role):
+    node, until = scene.claim(role), now() + SICK_S
+    while now() < until:
+        node.pause()
+        time.sleep(0.09)
+        node.resume()
+        time.sleep(0.01)
+
+
+@fault("sick: power cut that sends no reset", STORING, "network", masked=True)
+def silent_power_cut(scene, role):
+    """A killed process's kernel closes its connections. A machine without power tells nobody."""
+    node = scene.claim(role)
+    with contextlib.ExitStack() as silence:
+        silence.enter_context(separated(scene, [node]))
+        with crashed(scene, node):
+            time.sleep(SICK_S)
+            silence.close()
+
+
+@fault("sick: coordinator cut off from the datanodes", needs="network", masked=True)
+def cut_from_datanodes(scene, _role):
+    with separated(scene, [scene.pick("coordinator")], scene.cluster.with_role("datanode")):
+        time.sleep(SICK_S)
 
 
 # The network and clocks. These claim nobody, so they fall on nodes that suffer other faults too.

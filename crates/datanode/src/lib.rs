@@ -6,6 +6,8 @@
 //!                └────────► store ◄──── scrub, fetch ◄────────────┘
 //! ```
 //!
+//! `vitals` measures how fast it is, for the reports.
+//!
 //! It decides nothing about the life of a block: it never deletes a copy unbidden, and knows nothing of files.
 
 mod allegiance;
