@@ -29,7 +29,7 @@ use super::launch::{Launch, withhold};
 use super::meter::{Excess, Limits};
 use super::premises::AttemptFolder;
 use super::setback::{Fallible, Setback};
-use super::streams::{Feed, SplitSource, StderrTail, on_thread, store_all, wide_pipe};
+use super::streams::{Feed, SplitSource, StderrTail, sort_all, store_all, wide_pipe};
 use super::timeout::Timeout;
 use super::warden::{Exit, Sighting};
 use super::{LocalJob, Shop, data, shell};
@@ -293,10 +293,8 @@ impl Attempt {
         let store = |stdout| {
             store_all(stdout, setting.txn.stager(None), &self.timeout.storing).map(|staged| staged.map(Printed::Part))
         };
-        let sort = |partitioning| {
-            let mut sorter = Sorter::new(partitioning, self.budget());
-            move |mut stdout: PipeReader| on_thread(move |_| sorter.read_from(&mut stdout).map(|()| sorter))
-        };
+        let scratch_bytes = self.shop.premises.limits.scratch_bytes;
+        let sort = |partitioning| move |stdout| sort_all(stdout, partitioning, self.budget(), scratch_bytes);
         match (self.assignment.attempt.task.stage, &spec.setup, &spec.reduce) {
             (Stage::Setup, Some(setup), _) => {
                 let log = |stdout| self.stderr.follow(stdout).map(|logged| logged.map(|()| Printed::Nothing));

@@ -4,7 +4,7 @@
 //! in a bounded pool, the feeders of commands that cannot start would leave no thread to drain those that have.
 
 use std::collections::VecDeque;
-use std::io::{self, PipeReader, PipeWriter, Write};
+use std::io::{self, PipeReader, PipeWriter, Read, Write};
 use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::LazyLock;
@@ -14,7 +14,7 @@ use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use pactfs_client::{Files, Reader, Staged, Stager};
-use pactfs_records::{ReadAt, Split};
+use pactfs_records::{Budget, Partitioning, ReadAt, Sorter, Split};
 use pactfs_types::{Error, FsPath};
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
@@ -22,6 +22,7 @@ use tokio::net::unix::pipe::Receiver;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::oneshot;
 
+use super::meter::mib;
 use super::setback::{Fallible, Setback};
 use super::timeout::Wait;
 
@@ -174,6 +175,23 @@ pub(super) async fn store_all(stdout: PipeReader, mut stager: Stager, storing: &
             buffer.reserve(PIPE_BYTES);
         }
     }
+}
+
+/// Takes a command's stdout for sorting. What does not fit in memory goes to the disk that all of the worker's tasks share.
+pub(super) async fn sort_all(
+    stdout: PipeReader,
+    partitioning: Partitioning,
+    budget: Budget,
+    scratch_bytes: u64,
+) -> Fallible<Sorter> {
+    let bytes_max = scratch_bytes.saturating_add(budget.memory_bytes as u64);
+    let (mut sorter, mut stdout) = (Sorter::new(partitioning, budget), Read::take(stdout, bytes_max));
+    let sorter = on_thread(move |_| sorter.read_from(&mut stdout).map(|()| sorter)).await?;
+    if sorter.bytes() == bytes_max {
+        let why = format!("printed more than its worker can sort, whose --task-scratch is {}", mib(scratch_bytes));
+        return Err(Setback::Failed(why));
+    }
+    Ok(sorter)
 }
 
 /// The end of what an attempt's commands wrote to stderr.

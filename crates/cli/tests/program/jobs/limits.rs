@@ -56,9 +56,13 @@ fn processes_and_scratch_space_are_bounded() {
         ("exec > file; rm file; head -c 9M /dev/urandom; sleep 1000", "--task-scratch is 8MiB"),
     ];
     let said = cases.map(|(command, _)| failure(&rig, &format!("command = '{command}'")));
+    // What a map prints is sorted on the same disk, once it is too much for memory.
+    let runaway = "max_attempts = 1\nreduce.command = 'wc'\nmap.command = 'seq -f %0999g 100000'";
+    let runaway = rig.try_sh(&format!("pactfs job run {}", rig.spec("runaway", "/in", runaway))).stderr;
     let within = rig.run("within", "/in", "map.command = 'head -c 7M /dev/urandom > a; ln a b; ln -s /usr c; cat'");
     worker.kill().unwrap();
     worker.wait().unwrap();
     said.iter().zip(cases).for_each(|(said, (_, says))| assert!(said.contains(says), "{said}"));
+    assert!(runaway.contains("printed more") && runaway.contains("--task-scratch is 8MiB"), "{runaway}");
     assert_eq!(within, "x\n");
 }
