@@ -63,6 +63,8 @@ struct WrittenStage {
 
 impl Spec {
     pub fn parse(text: &str) -> Result<(Self, Lines), Mistake> {
+        // The parser would keep Windows line endings within a command of several lines.
+        let text = &text.replace("\r\n", "\n");
         let source = Source { newlines: text.match_indices('\n').map(|(offset, _)| offset).collect() };
         if text.len() > SPEC_BYTES_MAX {
             let message = "the spec passes 64KiB here; match inputs with globs, and ship long scripts in `files`";
@@ -312,6 +314,13 @@ mod tests {
     }
 
     /// Such a spec once overflowed the stack of the scheduler that parsed it.
+    /// Bash takes `set -e` with a carriage return for a mistake, and goes on without it.
+    #[test]
+    fn windows_line_endings_do_not_reach_a_command() {
+        let text = format!("{HEAD}map.command = '''\nset -e\nsort > a\n'''\n").replace('\n', "\r\n");
+        assert_eq!(Spec::parse(&text).unwrap().0.map.command, "set -e\nsort > a\n");
+    }
+
     #[test]
     fn a_deeply_nested_spec_is_refused() {
         let opening = format!("{{{}=", ["a"; 79].join("."));

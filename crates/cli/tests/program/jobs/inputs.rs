@@ -78,3 +78,17 @@ fn jobs_beyond_a_users_budget_of_tasks_wait_under_this_scheduler_and_the_next() 
     let other = if running == "first" { "second" } else { "first" };
     eventually("the other ran", || rig.status(other).state == JobState::Running);
 }
+
+#[test]
+fn a_job_reads_the_output_that_it_replaces_only_if_its_input_names_that() {
+    let rig = Rig::new(1, 1);
+    rig.put("/out/sample", "x\n");
+    let stages = "replace = true\nmap.command = 'cat'";
+    assert_eq!(rig.run("inside", "/out", stages), "x\n");
+    for input in ["/out", "/out/*"] {
+        let said = rig.refused(&format!("pactfs job run --again {}", rig.spec("inside", input, stages)));
+        assert!(said.contains("/out/inside/part-00000") && said.contains("own earlier output"), "{said}");
+    }
+    rig.sh(&format!("pactfs job run --again {}", rig.spec("inside", "/out/inside/part-*", stages)));
+    assert_eq!(rig.output("inside"), "x\n");
+}
