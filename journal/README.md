@@ -20,6 +20,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [patch-commits](patch-commits.md) | How does one sequencer keep up with thousands of tasks that patch shared files? |
 | [commit-queue](commit-queue.md) | Why did commits queue on 256 machines, with the coordinator a third busy? |
 | [side-reads](side-reads.md) | Can another member say where a transaction's bytes are, and does that help? |
+| [task-cost](task-cost.md) | What does a task cost the one coordinator, and how was that cut? |
 | [overload](overload.md) | Why did throughput sag at 16 times the load? |
 
 | blocks | the question |
@@ -31,6 +32,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [compression](compression.md) | Which codec, and where? |
 | [block-references](block-references.md) | When can nothing reach a block? |
 | [reclaim-and-repair](reclaim-and-repair.md) | What do datanodes delete and copy, and on whose word? |
+| [copysets](copysets.md) | How does a worker write to few datanodes, and what does that cost repair? |
 | [taking-a-disk](taking-a-disk.md) | When is it safe to take a disk, and what may an operator be told while the coordinator does not know? |
 
 | jobs | the question |

@@ -55,6 +55,8 @@ The coordinator's processor is **not** spared, since it still walks each range t
 
 Each side read also decodes its session's row, which lists that session's open transactions, and takes the replica's lock to ask whether it is a member. That is from reading; neither was timed with thousands open in one session.
 
+The coordinator has since stopped walking each range, and [side reads now do spare its processor](task-cost.md#side-reads-stay).
+
 ## A frozen rack, and short reads
 
 Analysts' p99 had been 312 ms in the troubled night on 125 machines, and we had put that down to scale. A rehearsal on 8 machines, with one frozen, gave 310. That is the 100 ms before a client probes a datanode and the 200 that it waits for the answer,
