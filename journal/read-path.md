@@ -76,4 +76,22 @@ jobs, in the machine's first minute, cost twice as much. A profile just after th
 | `vmsplice` into the pipe | Not built. A task could keep the pages, and read what the worker next put there. |
 | reading a datanode on the same machine without socket and TLS | Not built. On 500 machines few reads are local. |
 
-The programs of `bench pipelines` use about 400 core-seconds for each GB of reads, so one pass at this cost is a hundredth of a night.
+## The night of real programs: no gain yet
+
+`pactfs bench pipelines`, with `data` and `outputs` at dfc47b2. This is one run on a noisy host, against medians of three at 4ea1618, which used `mount = true`.
+
+| | 4ea1618 | dfc47b2 | aim |
+|---|---|---|---|
+| fetched by 32 tasks on four workers, of a 72 MiB reference | 1,317 MiB | 164 MiB | at most once for each worker |
+| 100 region queries, served over asked | 19 | 1.47 | 2 |
+| the night, over the same commands on local files | 1.29 | 1.34 | 1.05 |
+
+The night keeps every core busy, and 247 of its 1,555 core-seconds were not the tasks'. At the cost above, its 11 GB of reads explain about 43 of those. It also writes
+10 GB, with three copies, and stores a task's outputs only after its command has ended.
+
+**A wrong guess:** that with so little kernel read-ahead, a reader on a saturated machine would wait for our threads at every 64 KiB. Four hashing tasks and their cluster
+shared four cores of the busy machine. In about 1.8 s a task slept 0.17 to 0.28 s with 64 KiB, 0.12 to 0.26 s with 1 MiB, and 0.14 to 0.25 s with a short time slice for our threads.
+
+## Not tried
+
+Only root may open `/dev/fuse` on this machine. So a worker that is not root, which mounts through `fusermount3`, has never served `data`. Tasks under accounts have used it.

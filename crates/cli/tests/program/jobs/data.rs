@@ -10,7 +10,12 @@ use crate::support::{eventually, random_bytes};
 
 pub fn can_mount() -> bool {
     let device = std::fs::File::options().read(true).write(true).open("/dev/fuse");
-    device.inspect_err(|error| _ = writeln!(std::io::stderr(), "SKIPPED a test of `data`: /dev/fuse: {error}")).is_ok()
+    let device = device.and_then(|_| std::process::Command::new("fusermount3").arg("--version").output());
+    device
+        .inspect_err(|error| {
+            _ = writeln!(std::io::stderr(), "SKIPPED a test of `data`, which takes /dev/fuse and fusermount3: {error}")
+        })
+        .is_ok()
 }
 
 struct Killed(std::process::Child);
