@@ -277,6 +277,7 @@ fn tasks_that_a_job_lacks_are_never_handed_out_whatever_a_worker_says() {
         number: 0,
         duplicate: false,
         spare: false,
+        lends_slot: false,
         local: false,
         allowance: Resources::ONE_CORE,
     };

@@ -165,13 +165,12 @@ impl Script {
     }
 
     fn end(&mut self, attempt: Attempt, verdict: Verdict) {
-        let ending = Ending {
-            stderr_lines: 0,
-            verdict,
-            duration: Duration::from_millis(50),
-            usage: Default::default(),
-            stderr: "oh no\n".into(),
-        };
+        self.end_after(attempt, verdict, Duration::from_millis(50), false);
+    }
+
+    fn end_after(&mut self, attempt: Attempt, verdict: Verdict, duration: Duration, mostly_waited: bool) {
+        let (usage, stderr) = (Default::default(), "oh no\n".into());
+        let ending = Ending { verdict, duration, mostly_waited, usage, stderr, stderr_lines: 0 };
         self.report(attempt, Progress::Ended(Arc::new(ending)));
     }
 
@@ -339,6 +338,7 @@ fn a_new_scheduler_runs_only_what_is_neither_won_nor_running() {
             number: 0,
             duplicate: false,
             spare: false,
+            lends_slot: false,
             local: false,
             allowance: Resources::ONE_CORE,
         }
@@ -375,6 +375,7 @@ fn a_new_scheduler_waits_for_workers_that_enrol_slowly() {
             number: 0,
             duplicate: false,
             spare: false,
+            lends_slot: false,
             local: false,
             allowance: Resources::ONE_CORE,
         };
