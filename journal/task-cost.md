@@ -28,6 +28,17 @@ The figures are processor microseconds for each patch task, from one profile of 
 
 ## The result
 
+On one machine at a load of 120 to 180, alternately, with nights of 2,048 tasks of one kind. Such a load makes the sequencer's figures vary twofold, and the analysts add about four requests to each task.
+
+| µs for each task | `4ea1618` | shortly before `35dca4e` |
+|---|---|---|
+| patch: the coordinator's processor time | 3,171; 3,390; 2,957 | 2,481; 2,198; 2,471 |
+| patch: the sequencer, by the clock | 490; 911; 677 | 379; 567; 572 |
+| scatter: the coordinator's processor time | 2,056; 1,831; 2,153 | 1,733; 1,528; 1,655 |
+| scatter: the sequencer, by the clock | 176; 184; 242 | 151; 263; 218 |
+
+The batches' bytes did not fall: about 6.7 KB for a patch, and 1.5 KB for a scatter.
+
 On 128 separate machines at `a2f79f6` a task cost the sequencer 84 µs and the coordinator 0.85 ms, at about 2,000 tasks a second. That includes the gain from maps that commit nothing.
 **If those costs held at 9,000 a second, the sequencer would be three quarters busy and the coordinator's 8 cores nearly full**, which misses the aim. Part of both is for each batch or each second, and should shrink for each task as the rate grows.
 
