@@ -78,5 +78,6 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [speed-review](speed-review.md) | What did a second reader find in the work on speed and scale, and are its fault tests as strict? |
 | [edges-review](edges-review.md) | What did a second reader find in the mount, the benchmarks and Python? |
 | [last-review](last-review.md) | What did a second reader find in the last changes, and are their fault tests as strict? |
+| [hostile-and-careless-users](reviews/hostile-and-careless-users.md) | What could a hostile user and a careless one still do, once jobs had `data`, `outputs` and `resume`? |
 | [first-use](first-use.md) | Do our own instructions work, for root and for an ordinary user? |
 | [fair-peers](fair-peers.md) | What is a fair comparison with Spark, MapReduce and HDFS? |

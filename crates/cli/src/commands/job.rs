@@ -26,7 +26,7 @@ Example:
   pactfs job run count.toml")]
 #[command(defer = true)]
 pub enum Job {
-    /// Submit a job and wait: exit 0 once it is published, 1 if it fails
+    /// Submit a job and wait: exit 0 once it is published, 1 if it fails. Ctrl-C leaves the job running
     #[command(after_help = "Example:\n  pactfs job run count.toml")]
     Run(Submit),
     /// Submit a job, and return once it is durable
