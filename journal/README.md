@@ -7,6 +7,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | metadata | the question |
 |---|---|
 | [election](election.md) | How do we go on without a node, if not by a majority vote? |
+| [sick-namenodes](sick-namenodes.md) | How is one sick namenode found in half a second, when a busy disk stalls all of them for longer? |
 | [log-and-catch-up](log-and-catch-up.md) | How does a checked protocol survive real disks and long logs? |
 | [concurrency-control](concurrency-control.md) | How are transactions serializable with no locks? |
 | [fewer-conflicts](fewer-conflicts.md) | How do two `mkdir -p` both commit, and how is a doomed attempt stopped at no cost to commits? |
@@ -28,6 +29,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [block-store](block-store.md) | A file for each block, or segments? |
 | [tickets](tickets.md) | What can a datanode judge without a clock? |
 | [client-uploads](client-uploads.md) | Is that datanode paused, or only busy, even past overload? |
+| [sick-datanodes](sick-datanodes.md) | Who can tell a slow datanode from a popular one, and why did a write wait 23 s? |
 | [sending-copies](sending-copies.md) | Does the client send every copy, or do datanodes pass them along? |
 | [compression](compression.md) | Which codec, and where? |
 | [block-references](block-references.md) | When can nothing reach a block? |

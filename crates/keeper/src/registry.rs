@@ -134,6 +134,10 @@ impl Datanode {
         self.health.sickness.filter(|_| self.is_live())
     }
 
+    fn hangs(&self) -> bool {
+        self.sickness() == Some(Sickness::DiskHangs)
+    }
+
     /// Whether a copy here helps a commit.
     pub fn is_in_service(&self) -> bool {
         self.is_live() && !self.row.draining && !self.row.written_off
@@ -141,7 +145,7 @@ impl Datanode {
 
     /// Whether a copy that the rows list here is known to exist, so that another may be given up for it.
     pub fn is_trusted(&self) -> bool {
-        self.presence == Presence::Reporting && self.row.inventoried && !self.row.written_off
+        self.presence == Presence::Reporting && self.row.inventoried && !self.row.written_off && !self.hangs()
     }
 
     /// Whether the keeper knows of every copy that it has gained or lost, as of its last report.
@@ -155,6 +159,7 @@ impl Datanode {
             _ if self.is_accounted_for() => return None,
             Presence::Down => "is down",
             Presence::Presumed => "has yet to report to the new coordinator",
+            Presence::Reporting if self.hangs() => "has a disk that does not answer",
             Presence::Reporting => "is having its copies checked",
         };
         Some(format!("{} {why}", self.name))
@@ -166,8 +171,7 @@ impl Datanode {
     }
 
     fn takes_copies(&self, block_bytes: u32) -> bool {
-        let hangs = self.sickness() == Some(Sickness::DiskHangs);
-        self.is_in_service() && !hangs && self.gauges.free_bytes >= block_bytes.into()
+        self.is_in_service() && !self.hangs() && self.gauges.free_bytes >= block_bytes.into()
     }
 }
 

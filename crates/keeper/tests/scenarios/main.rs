@@ -407,4 +407,6 @@ async fn a_datanode_whose_disk_hangs_gets_no_blocks_and_no_commit_waits_for_its_
     assert!(rig.report("d").await.is_sick && !rig.report("a").await.is_sick);
     assert!(!rig.keeper.place(3, Some("k"), &[]).unwrap().contains(&name("d")));
     assert!(rig.commit(block, "a b"));
+    let survey = rig.ask(Request::Survey { only: None, so_far: None }).await.unwrap();
+    assert!(format!("{survey:?}").contains("d has a disk that does not answer"), "{survey:?}");
 }
