@@ -65,6 +65,14 @@ It now stands down when it has been late for its ticks for over half of the last
 A datanode whose report goes unanswered already asks every namenode who leads. So each namenode counts the datanodes that called it in the last 2 s. A busy coordinator
 is called by as many as the others are, and dead datanodes call nobody. One that has half as many as another, for 1.2 s, hands over, and those that are cut off too go last in line.
 
+## What the fault check then found
+
+Its first run with sick machines kept every promise, but twice a hung disk stalled writes for 7.9 s. Each time another namenode had lost power behind a cut network just before. Eight seconds
+after the cut healed, its kernel delivered a heartbeat of the dead process. The coordinator took that for a restart, evicted the healthy successor, and so needed the hung one.
+A heartbeat from another incarnation is now ignored while the one that we know is still being heard. We do not remember which incarnations are dead, since a late heartbeat could put the living one on that list.
+
+With two namenodes sick at once, the same run showed a view of two keeping a hung member although a merely slow one was waiting, and two slow ones changing places twice a second. Both are mended.
+
 ## Why our checks missed these
 
 The protocol's test of a slow member asked only that it be gone after 15 s. No test measured the wait of a writer, and the fault check allows 15 s.

@@ -62,6 +62,8 @@ impl Detector {
         let Some(peer) = self.peers.get_mut(&process.name) else { return };
         let since = match &peer.heard {
             Some(last) if last.process == process && last.sequence >= sequence => return,
+            // After a cut, the last words of a process that has died may come in among its successor's.
+            Some(last) if last.process != process && cx.since(last.at) <= cx.settings.silence / 2 => return,
             Some(last) if last.process == process && last.hears_us => {
                 if !hears_us {
                     tracing::info!(peer = %process.name, "lost touch: it no longer hears us");

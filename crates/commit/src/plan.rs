@@ -35,7 +35,7 @@ impl Planner<'_> {
         let able = disks.filter(|(process, disk)| disk.fitness.can_write() && self.has_caught_up(*process, disk));
         let (welcome, mut barred): (Vec<_>, Vec<_>) =
             able.partition(|(process, disk)| self.is_welcome(*process, disk) && !self.has_slow_disk(*process, disk));
-        barred.sort_by_key(|(_, disk)| disk.busy_for);
+        barred.sort_by_key(|(process, disk)| (disk.busy_for > self.stall_limit, !self.is_member(*process)));
         let mut members: Vec<_> = welcome.iter().map(|(process, _)| *process).chain([self.cx.me]).collect();
         // Back-off never keeps out a namenode that the view needs.
         members.extend(barred.iter().map(|(process, _)| *process).take(MEMBERS_MIN.saturating_sub(members.len())));
@@ -53,17 +53,25 @@ impl Planner<'_> {
 
     fn has_caught_up(&self, process: Process, disk: &DiskReport) -> bool {
         // It votes for all that we decide, though its last report may be from before a burst.
-        let is_in_step = self.current.is_some_and(|view| view.members.contains(&process))
-            && disk.standing.log_epoch >= self.log.log_epoch();
+        let is_in_step = self.is_member(process) && disk.standing.log_epoch >= self.log.log_epoch();
         let is_ahead = disk.standing.rank() > self.log.standing().rank();
         // Half, so that what it lacks is still in memory when the view changes.
         let is_close = |missing| missing <= self.cx.settings.recent_bytes / 2;
         is_in_step || is_ahead || self.log.recent_bytes_missing_from(&disk.standing).is_some_and(is_close)
     }
 
-    /// Whether an outsider's disk would soon have it evicted again.
+    fn is_member(&self, process: Process) -> bool {
+        self.current.is_some_and(|view| view.members.contains(&process))
+    }
+
     fn has_slow_disk(&self, process: Process, disk: &DiskReport) -> bool {
-        self.current.is_some_and(|view| !view.members.contains(&process)) && disk.write_time > self.stall_limit / 2
+        match self.current {
+            // It would soon be evicted again.
+            Some(_) if !self.is_member(process) => disk.write_time > self.stall_limit / 2,
+            // Its votes are the pace, so they never show that it has stalled.
+            Some(view) if view.members.len() == MEMBERS_MIN => disk.busy_for > self.stall_limit,
+            _ => false,
+        }
     }
 
     pub fn is_welcome(&self, process: Process, disk: &DiskReport) -> bool {

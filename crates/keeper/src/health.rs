@@ -12,7 +12,7 @@ const OUTLIER_FACTOR: u32 = 5;
 /// Fewer could not outvote the one that is sick.
 const WITNESSES_MIN: usize = 3;
 /// Below these nobody would notice, whatever the peers do.
-const WRITE_TIME_MIN: Duration = Duration::from_millis(5);
+const WRITE_TIME_MIN: Duration = Duration::from_millis(10);
 const LATENESS_MIN: Duration = Duration::from_millis(20);
 const HANG_MIN: Duration = Duration::from_secs(1);
 const TIME_TO_CONVICT: Duration = Duration::from_secs(2);
@@ -53,7 +53,8 @@ impl Norm {
         } else if self.lateness.is_some_and(|usual| vitals.lateness > limit(usual, LATENESS_MIN)) {
             Some(Sickness::Starved)
         } else {
-            (write_time > limit(self.write_time, WRITE_TIME_MIN)).then_some(Sickness::SlowDisk)
+            // That floor is not lowered for the sick, or a healthy disk might never pass its own trial.
+            (write_time > limit(self.write_time, Duration::ZERO).max(WRITE_TIME_MIN)).then_some(Sickness::SlowDisk)
         }
     }
 }
@@ -139,7 +140,7 @@ mod tests {
     fn a_sick_datanode_is_trusted_again_only_when_it_has_recovered_even_if_the_others_are_idle() {
         let (idle, sick) = (Vitals::default(), Some(Sickness::SlowDisk));
         let spells =
-            [(3, writing(20), writing(2)), (60, writing(7), idle), (2, writing(2), idle), (2, writing(2), idle)];
+            [(3, writing(50), writing(5)), (60, writing(20), idle), (2, writing(5), idle), (2, writing(5), idle)];
         assert_eq!(verdicts(&spells), [sick, sick, sick, None]);
     }
 }

@@ -160,3 +160,38 @@ fn a_namenode_that_runs_a_tenth_of_the_time_stands_down_unless_all_do() {
         assert_eq!(members(&world), "abc");
     }
 }
+
+#[test]
+fn a_late_heartbeat_from_a_dead_process_does_not_evict_its_successor() {
+    let mut world = cluster(1);
+    world.catch(|it| it.from() == 'c' && it.message.is_heartbeat());
+    world.run(0.1);
+    world.kill('c');
+    world.run(0.1);
+    world.catch(|_| false);
+    world.start('c');
+    world.work(1.0);
+    let before = world.highest_sealed;
+    for _ in 0..10 {
+        world.caught.clone().into_iter().for_each(|packet| world.deliver(packet));
+        world.tick();
+    }
+    world.work(1.0);
+    assert_eq!((world.view(), world.highest_sealed), ("a:abc+X".into(), before));
+}
+
+#[test]
+fn a_namenode_that_stood_down_is_better_than_a_member_whose_disk_hangs() {
+    let mut world = cluster(1);
+    for round in 0..60 {
+        if round == 30 {
+            assert_eq!(world.view(), "a:ab+X");
+            world.node('b').ticks_per_sync = FROZEN;
+        }
+        for (is_paused, seconds) in [(true, 0.09), (false, 0.01)] {
+            world.node('c').is_paused = is_paused;
+            world.work(seconds);
+        }
+    }
+    assert_eq!(world.view(), "a:ac+X");
+}

@@ -407,6 +407,11 @@ async fn a_datanode_whose_disk_hangs_gets_no_blocks_and_no_commit_waits_for_its_
     assert!(rig.report("d").await.is_sick && !rig.report("a").await.is_sick);
     assert!(!rig.keeper.place(3, Some("k"), &[]).unwrap().contains(&name("d")));
     assert!(rig.commit(block, "a b"));
-    let survey = rig.ask(Request::Survey { only: None, so_far: None }).await.unwrap();
-    assert!(format!("{survey:?}").contains("d has a disk that does not answer"), "{survey:?}");
+    let mut survey = Request::Survey { only: None, so_far: None };
+    for _ in 0..50 {
+        assert!(rig.ask_again(&mut survey).is_none(), "an operator is told that he may take a disk");
+        rig.rounds(1).await;
+    }
+    let answer = format!("{:?}", rig.ask(survey).await);
+    assert!(answer.contains("d has a disk that does not answer"), "{answer}");
 }
