@@ -233,6 +233,10 @@ on the wrong one is told `ESTALE`, and the kernel's second lookup gets a node of
 must serve locks itself, since the kernel keeps them by node. And a write must drop the pages of the file's other nodes. What is still refused
 is a write past a padded page through a descriptor that could be sending that page.
 
+**The second try stopped `tail -f`.** Run by hand beside a loop of copies, it printed 10 lines of 40. A copy made between two writes shared its node and froze its
+size, and our test had always written first. Readers of a file that may still grow now get a node each. SQLite, with four writers and mappings, passed its
+integrity check over the new locks in both journal modes.
+
 Raising a size used to take a commit and a read of the real last byte, and made a padded page if that byte began one. We now send the
 notification with an unreadable address: the kernel raises the size, and then fails to copy.
 

@@ -121,7 +121,8 @@ impl Kernel {
         // A flush also tells us to release a process's locks.
         flags.set(FopenFlags::FOPEN_NOFLUSH, !access.write && is_transaction);
         flags.set(FopenFlags::FOPEN_DIRECT_IO, !is_transaction);
-        if !is_transaction && let Err(fault) = node.pages.add_handle(access, *is_first_try) {
+        let seen = self.tree.lock(node).await?.shown();
+        if !is_transaction && let Err(fault) = node.pages.add_handle(access, &seen, *is_first_try) {
             self.reservations.expect_retry(&self.tree, thread, true);
             return Err(fault);
         }

@@ -27,9 +27,13 @@ use rustix::param::page_size;
 use rustix::process::{Pid, test_kill_process};
 use tokio::task::spawn_blocking;
 
+use crate::attributes::now_ns;
 use crate::fault::{Fault, Result};
 use crate::file::Access;
 use crate::nodes::Node;
+
+/// Readers share the pages of a file that has not changed for this long. No answer's truth rests on it.
+const FINISHED_AFTER_NS: i64 = 3600 * 1_000_000_000;
 
 /// What we know of the kernel's copy of one node.
 #[derive(Default)]
@@ -50,6 +54,8 @@ struct Facts {
     /// The thread that may have yet to take in an answer that the kernel cannot disregard.
     forced_by: Option<u32>,
     readers: usize,
+    /// Those of them that can write too.
+    updaters: usize,
     /// The handles that cannot read, and so cannot map or send either.
     pure_writers: usize,
 }
@@ -117,24 +123,31 @@ impl Pages {
     }
 
     /// Counts a new handle, unless it and those that are open might hinder each other and it can go elsewhere.
-    pub fn add_handle(&self, access: Access, can_go_elsewhere: bool) -> Result<()> {
+    pub fn add_handle(&self, access: Access, stat: &Stat, can_go_elsewhere: bool) -> Result<()> {
         let facts = &mut *self.facts.lock();
         let is_growing = facts.readers > 0 && !facts.written_bytes.is_multiple_of(page_size() as u64);
+        // One who maps it would end its growth for all on his node. Only a file that looks finished is worth that risk.
+        let is_risky = facts.readers > 0
+            && facts.updaters == 0
+            && !stat.size.is_multiple_of(page_size() as u64)
+            && (facts.cached == Cached::Nothing || now_ns().saturating_sub(stat.mtime_ns) < FINISHED_AFTER_NS);
         let clashes = match access {
             Access { read: false, .. } => facts.readers > 0,
             // Those that both read and write stay together, so that their shared mappings agree.
-            Access { write, .. } => facts.pure_writers > 0 || (is_growing && !write),
+            Access { write, .. } => facts.pure_writers > 0 || (!write && (is_growing || is_risky)),
         };
         if clashes && can_go_elsewhere {
             return Err(Fault::STALE);
         }
         *if access.read { &mut facts.readers } else { &mut facts.pure_writers } += 1;
+        facts.updaters += usize::from(access.read && access.write);
         Ok(())
     }
 
     pub fn remove_handle(&self, access: Access) {
         let facts = &mut *self.facts.lock();
         *if access.read { &mut facts.readers } else { &mut facts.pure_writers } -= 1;
+        facts.updaters -= usize::from(access.read && access.write);
         if facts.readers == 0 {
             // The next open drops the pages.
             facts.cached = Cached::Nothing;

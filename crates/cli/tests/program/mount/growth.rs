@@ -70,6 +70,27 @@ fn one_who_follows_a_log_is_not_hindered_by_one_who_maps_it() {
     }
 }
 
+/// `tail -f` once stopped for good when a copy was made between two of the log's writes.
+#[test]
+fn nor_by_one_who_maps_it_during_a_lull_whichever_came_first() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mounted = Mounted::new(&cluster, "mount");
+    cluster.put("/f", b"old");
+    let open = || File::open(mounted.path("f")).unwrap();
+    let (earlier, mapper) = (open(), open());
+    assert_eq!(read_by_mapping(&mapper), b"old");
+    let (later, last) = (open(), open());
+    assert_eq!(read_by_mapping(&last), b"old");
+    cluster.sh("printf new | pactfs write --append /f");
+    assert_eq!([earlier, later].map(|follower| follower.metadata().unwrap().len()), [6, 6]);
+
+    let mapper = open();
+    assert_eq!(read_by_mapping(&mapper), b"oldnew");
+    let follower = open();
+    cluster.sh("printf ! | pactfs write --append /f");
+    assert_eq!(follower.metadata().unwrap().len(), 7);
+}
+
 #[test]
 fn a_mapping_shows_what_a_writer_on_another_node_overwrites() {
     let Some(cluster) = cluster(&[]) else { return };
