@@ -40,5 +40,6 @@ pub use resources::Resources;
 pub use scheduler::{Scheduler, SchedulerConfig};
 pub use submission::Submission;
 pub use worker::{
-    Descendants, HeartbeatSide, WAITING_NAME, Worker, WorkerConfig, become_warden_if_asked, restore_withheld,
+    Descendants, HeartbeatSide, Script, ScriptInput, ScriptOutput, WAITING_NAME, Worker, WorkerConfig,
+    become_warden_if_asked, restore_withheld,
 };

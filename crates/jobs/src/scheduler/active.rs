@@ -95,6 +95,7 @@ impl Active {
     /// Returns once another scheduler has the lease.
     pub async fn serve_term(self: &Arc<Self>, lease_client: &Client, history: Duration) {
         tokio::select! {
+            biased;
             () = self.hold_lease(lease_client) => {}
             () = self.tick() => {}
             () = self.save_timelines() => {}

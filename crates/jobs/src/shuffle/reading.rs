@@ -4,7 +4,6 @@
 //! is fetched whole, with one request to each holder for every few MiB. Otherwise it is merged in groups, whose readers each
 //! fetch their next share of the memory as they run dry. Lines with equal keys always come in the order of their maps.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 use std::ops::Range;
@@ -16,6 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pactfs_client::FileRange;
 use pactfs_records::{Budget, Partition, merge};
 use pactfs_types::{Error, NodeName};
+use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::runtime::Handle;
 
@@ -51,7 +51,6 @@ struct Piece<'a> {
 }
 
 struct Sources<'a> {
-    runtime: &'a Handle,
     depot: &'a Depot,
     shelf: Arc<Shelf>,
     input: &'a ReduceInput,
@@ -59,7 +58,7 @@ struct Sources<'a> {
     /// The most that one holder may enclose in its cut.
     enclosed_max: u64,
     /// The holders whose runs are read from the filesystem after all.
-    bypassed: RefCell<FxHashSet<NodeName>>,
+    bypassed: Mutex<FxHashSet<NodeName>>,
 }
 
 impl ReduceInput {
@@ -71,13 +70,7 @@ impl ReduceInput {
         budget: &Budget,
         out: &mut dyn Write,
     ) -> pactfs_records::Result<u64> {
-        let unreadable = |why: String| pactfs_records::Error::Read(io::Error::other(Error::unavailable(why)));
-        let shelf = depot.shelf(self.job.id).map_err(unreadable)?;
-        let partition = self.routes.partitions.get(self.reduce as usize);
-        let partition = partition.ok_or_else(|| unreadable("its job has no such partition".to_owned()))?;
-        let enclosed_max = FETCH_BYTES_MAX.min((budget.memory_bytes / 2 / self.routes.holders.len().max(1)) as u64);
-        let bypassed = RefCell::default();
-        let sources = &Sources { runtime, depot, shelf, input: self, partition, enclosed_max, bypassed };
+        let sources = &self.sources(depot, budget)?;
         let mut pieces = runtime.block_on(sources.pieces()).map_err(pactfs_records::Error::Read)?;
         pieces.sort_unstable_by_key(|piece| piece.run.map);
 
@@ -91,8 +84,8 @@ impl ReduceInput {
             (FETCH_BYTES_MAX.min(read_bytes as u64), merge_budget, FAN_IN)
         };
         let open = |mut pieces: Vec<_>| -> Vec<Box<dyn Read>> {
-            let reader = |piece| -> Box<dyn Read> { Box::new(PieceReader { sources, piece, read_bytes }) };
-            match sources.refill(&mut pieces, read_bytes) {
+            let reader = |piece| -> Box<dyn Read> { Box::new(PieceReader { runtime, sources, piece, read_bytes }) };
+            match runtime.block_on(sources.refill(&mut pieces, read_bytes)) {
                 Ok(()) => pieces.into_iter().map(reader).collect(),
                 Err(error) => vec![Box::new(Unreadable(Some(error)))],
             }
@@ -100,7 +93,26 @@ impl ReduceInput {
         let mut pieces = pieces.into_iter();
         let batches =
             std::iter::from_fn(|| Some(Vec::from_iter(pieces.by_ref().take(batch))).filter(|b| !b.is_empty()));
-        merge(batches.flat_map(open), partition, &merge_budget, out)
+        merge(batches.flat_map(open), sources.partition, &merge_budget, out)
+    }
+
+    /// The same lines without blocking, for the simulator. They must fit in memory.
+    pub async fn merge_in_memory(&self, depot: &Depot, budget: &Budget) -> pactfs_records::Result<Vec<u8>> {
+        let sources = self.sources(depot, budget)?;
+        let mut pieces = sources.pieces().await.map_err(pactfs_records::Error::Read)?;
+        pieces.sort_unstable_by_key(|piece| piece.run.map);
+        sources.refill(&mut pieces, u64::MAX).await.map_err(pactfs_records::Error::Read)?;
+        let (runs, mut lines) = (pieces.into_iter().map(|piece| piece.ready.reader()), Vec::new());
+        merge(runs, sources.partition, budget, &mut lines).map(|_| lines)
+    }
+
+    fn sources<'a>(&'a self, depot: &'a Depot, budget: &Budget) -> pactfs_records::Result<Sources<'a>> {
+        let unreadable = |why: String| pactfs_records::Error::Read(io::Error::other(Error::unavailable(why)));
+        let shelf = depot.shelf(self.job.id).map_err(unreadable)?;
+        let partition = self.routes.partitions.get(self.reduce as usize);
+        let partition = partition.ok_or_else(|| unreadable("its job has no such partition".to_owned()))?;
+        let enclosed_max = FETCH_BYTES_MAX.min((budget.memory_bytes / 2 / self.routes.holders.len().max(1)) as u64);
+        Ok(Sources { depot, shelf, input: self, partition, enclosed_max, bypassed: Mutex::default() })
     }
 }
 
@@ -170,10 +182,11 @@ struct Errand<'a> {
 /// Reading the pieces.
 impl<'a> Sources<'a> {
     /// Fetches from 1 to `read_bytes` for each piece that has run dry before its end.
-    fn refill(&self, pieces: &mut [Piece<'a>], read_bytes: u64) -> io::Result<()> {
+    async fn refill(&self, pieces: &mut [Piece<'a>], read_bytes: u64) -> io::Result<()> {
         let errands = self.errands(pieces.iter().filter(|piece| piece.is_dry()), read_bytes);
-        let errands = stream::iter(errands).map(|errand| self.run(errand)).buffer_unordered(REQUESTS_AT_ONCE);
-        let mut fetched = FxHashMap::from_iter(self.runtime.block_on(errands.try_concat())?);
+        let errands = Vec::from_iter(errands.into_iter().map(|errand| self.run(errand)));
+        let errands = stream::iter(errands).buffer_unordered(REQUESTS_AT_ONCE);
+        let mut fetched = FxHashMap::from_iter(errands.try_concat().await?);
         for piece in pieces.iter_mut().filter(|piece| piece.is_dry()) {
             let short = || Error::corrupt(format!("the run of map {} is shorter than its index", piece.run.map));
             let next = fetched.remove(&piece.run.map).filter(|next| !next.is_empty());
@@ -219,12 +232,12 @@ impl<'a> Sources<'a> {
         holder: Option<&Holder>,
         ranges: &[(RunId, Range<u64>)],
     ) -> Result<Option<Vec<Bytes>>, Starved> {
-        let Some(holder) = holder.filter(|holder| !self.bypassed.borrow().contains(&holder.name)) else {
+        let Some(holder) = holder.filter(|holder| !self.bypassed.lock().contains(&holder.name)) else {
             return Ok(None);
         };
         let direct = self.depot.read(holder, self.input.job.id, ranges);
         let fetched = self.depot.detours.race(&self.input.job, holder, false, direct).await?;
-        self.bypassed.borrow_mut().extend(fetched.is_none().then_some(holder.name));
+        self.bypassed.lock().extend(fetched.is_none().then_some(holder.name));
         Ok(fetched)
     }
 
@@ -254,6 +267,7 @@ impl Piece<'_> {
 }
 
 struct PieceReader<'a> {
+    runtime: &'a Handle,
     sources: &'a Sources<'a>,
     piece: Piece<'a>,
     read_bytes: u64,
@@ -262,7 +276,7 @@ struct PieceReader<'a> {
 impl Read for PieceReader<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.piece.is_dry() {
-            self.sources.refill(std::slice::from_mut(&mut self.piece), self.read_bytes)?;
+            self.runtime.block_on(self.sources.refill(std::slice::from_mut(&mut self.piece), self.read_bytes))?;
         }
         (&mut self.piece.ready).reader().read(buffer)
     }

@@ -7,6 +7,7 @@
 //! Dropping an attempt at any point kills its processes and aborts its transaction, unless the commit has been sent.
 
 mod commit;
+pub(super) mod script;
 
 use std::ffi::OsString;
 use std::io::PipeReader;
@@ -19,7 +20,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use pactfs_client::{Sharing, Staged, TRANSACTION_VARIABLE, Transaction};
 use pactfs_mount::DataView;
-use pactfs_records::{Budget, Partitioning, Sorter};
+use pactfs_records::{Partitioning, Sorter};
 use pactfs_types::coordinator::Watch;
 use pactfs_types::op::Op;
 use pactfs_types::{ErrorKind, FsPath, Writer};
@@ -33,7 +34,7 @@ use super::setback::{Fallible, Setback};
 use super::streams::{Feed, SplitSource, StderrTail, sort_all, store_all, wide_pipe};
 use super::timeout::Timeout;
 use super::warden::{Exit, Sighting};
-use super::{LocalJob, Shop, data, shell};
+use super::{LocalJob, Processes, Runner, Shop, data, shell};
 use crate::job::{DataRead, Job, Win};
 use crate::protocol::{Assignment, Ending, Input, Progress, Usage, Verdict};
 use crate::shuffle::{ReduceInput, Routes};
@@ -49,7 +50,7 @@ pub(super) struct Attempt {
     assignment: Assignment,
     /// Of a reduce.
     routes: Option<Arc<Routes>>,
-    started: Mutex<Option<Instant>>,
+    started: Mutex<Option<pactfs_host::Instant>>,
     usage: Mutex<Usage>,
     mostly_waited: AtomicBool,
     stderr: Arc<StderrTail>,
@@ -60,6 +61,7 @@ pub(super) struct Attempt {
 
 /// What an attempt's commands run in.
 struct Setting<'a> {
+    processes: &'a Processes,
     txn: &'a Transaction,
     sharing: &'a Sharing,
     folder: &'a AttemptFolder,
@@ -86,8 +88,8 @@ struct Ran {
     output_bytes: u64,
     /// For the commit to include.
     last_ops: Vec<Op>,
-    /// Lasts as long as the attempt.
-    folder: AttemptFolder,
+    /// Lasts as long as the attempt. A script has none.
+    folder: Option<AttemptFolder>,
 }
 
 /// What an attempt's last command printed.
@@ -194,9 +196,16 @@ impl Attempt {
     }
 
     async fn run_task(&self, number: u32) -> Fallible<Ran> {
-        let (txn, folder, feed) = tokio::try_join!(self.begin(), self.prepare_folder(), self.start_feed())?;
+        match &self.shop.runner {
+            Runner::Processes(processes) => self.run_processes(processes, number).await,
+            Runner::Script(script) => self.run_script(script, number).await,
+        }
+    }
+
+    async fn run_processes(&self, processes: &Arc<Processes>, number: u32) -> Fallible<Ran> {
+        let (txn, folder, feed) = tokio::try_join!(self.begin(), self.prepare_folder(processes), self.start_feed())?;
         let account = folder.account;
-        let sharing = txn.share_with_couriers(&folder.socket, self.shop.commands.clone());
+        let sharing = txn.share_with_couriers(&folder.socket, processes.commands.clone());
         let sharing = sharing.map_err(|error| Setback::from(std::io::Error::other(error.message)))?;
         if account.is_some() {
             chown(&folder.socket, account, account)?;
@@ -204,13 +213,12 @@ impl Attempt {
 
         let mut data = None;
         if self.job.job.spec.reads_data() {
-            data = Some(data::Data::view(&self.shop, &self.job, account).await?);
+            data = Some(data::Data::view(&self.shop.host, processes, &self.job, account).await?);
         }
 
         let slot = self.take_slot().await?;
-        *self.started.lock() = Some(Instant::now());
-        self.report(Progress::Running { asleep: false, moved_bytes: 0 });
-        let setting = Setting { txn: &txn, sharing: &sharing, folder: &folder, data: data.as_ref(), number };
+        self.note_start();
+        let setting = Setting { processes, txn: &txn, sharing: &sharing, folder: &folder, data: data.as_ref(), number };
         // When a transaction ends under a command, the command fails too, and is not to blame.
         let ran = tokio::select! {
             biased;
@@ -226,7 +234,16 @@ impl Attempt {
         drop(slot);
         let (used_txn, ((input_bytes, printed), data_read)) = (sharing.close(), ran?);
         self.report(Progress::Committing);
-        Ok(Ran { txn, used_txn, input_bytes, printed, data_read, output_bytes: 0, last_ops: Vec::new(), folder })
+        Ok(Ran {
+            txn,
+            used_txn,
+            input_bytes,
+            printed,
+            data_read,
+            output_bytes: 0,
+            last_ops: Vec::new(),
+            folder: Some(folder),
+        })
     }
 
     async fn begin(&self) -> Fallible<Transaction> {
@@ -238,15 +255,15 @@ impl Attempt {
         Ok(txn)
     }
 
-    async fn prepare_folder(&self) -> Fallible<AttemptFolder> {
-        let (job_folder, id) = (self.job.folder(&self.shop).await?, self.assignment.attempt.id);
+    async fn prepare_folder(&self, processes: &Arc<Processes>) -> Fallible<AttemptFolder> {
+        let (job_folder, id) = (self.job.folder(&self.shop.host, processes).await?, self.assignment.attempt.id);
         let mounts = self.job.job.spec.mounts();
         Ok(self.shop.host.blocking(move || job_folder.attempt_folder(id, mounts)).await?)
     }
 
     /// Input is read outside the attempt's transaction: it cannot change, so it belongs in no read set.
     async fn start_feed(&self) -> Fallible<Feed> {
-        let (job, budget, fetching) = (self.job.clone(), self.budget(), self.timeout.fetching.clone());
+        let (job, budget, fetching) = (self.job.clone(), self.shop.budget.clone(), self.timeout.fetching.clone());
         let feed = match (self.assignment.input.clone(), job.job.spec.format.records()) {
             (Input::File { path, split: Some(split) }, Some(format)) => {
                 Feed::start(move |runtime, stdin| {
@@ -298,8 +315,8 @@ impl Attempt {
         let store = |stdout| {
             store_all(stdout, setting.txn.stager(None), &self.timeout.storing).map(|staged| staged.map(Printed::Part))
         };
-        let scratch_bytes = self.shop.premises.limits.scratch_bytes;
-        let sort = |partitioning| move |stdout| sort_all(stdout, partitioning, self.budget(), scratch_bytes);
+        let scratch_bytes = setting.processes.premises.limits.scratch_bytes;
+        let sort = |partitioning| move |stdout| sort_all(stdout, partitioning, self.shop.budget.clone(), scratch_bytes);
         match (self.assignment.attempt.task.stage, &spec.setup, &spec.reduce) {
             (Stage::Setup, Some(setup), _) => {
                 let log = |stdout| self.stderr.follow(stdout).map(|logged| logged.map(|()| Printed::Nothing));
@@ -347,7 +364,7 @@ impl Attempt {
             let moved_bytes = roughly(self.usage.lock().moved_bytes);
             self.report(Progress::Running { asleep, moved_bytes });
         };
-        let command = async { Ok(self.shop.wardens.run(self.launch(setting, program), streams, seen).await?) };
+        let command = async { Ok(setting.processes.wardens.run(self.launch(setting, program), streams, seen).await?) };
         // A feed that fails looks to the command like the end of its input, so the exit alone proves nothing.
         let ((exit, usage), fed, printed, ()) =
             tokio::try_join!(command, feed.feeding, take_stdout(stdout), self.stderr.follow(stderr))?;
@@ -364,7 +381,8 @@ impl Attempt {
     }
 
     fn launch(&self, setting: &Setting, program: &Program) -> Launch {
-        let (premises, attempt, folder) = (&self.shop.premises, self.assignment.attempt, &setting.folder.folder.path);
+        let (premises, attempt, folder) =
+            (&setting.processes.premises, self.assignment.attempt, &setting.folder.folder.path);
         premises.pactfs.note_use();
         let mut environment = premises.environment.clone();
         let mut set = |name: &str, value: OsString| environment.push((name.into(), value));
@@ -429,17 +447,18 @@ impl Attempt {
         self.routes.as_ref().ok_or_else(|| Setback::Interrupted("was not told where its input is".to_owned()))
     }
 
+    fn note_start(&self) {
+        *self.started.lock() = Some(self.shop.host.now());
+        self.report(Progress::Running { asleep: false, moved_bytes: 0 });
+    }
+
     /// Since it got its slot.
     fn elapsed(&self) -> Duration {
-        self.started.lock().map(|started| started.elapsed()).unwrap_or_default()
+        self.started.lock().map(|started| self.shop.host.now() - started).unwrap_or_default()
     }
 
     fn win_path(&self) -> FsPath {
         self.job.job.win(self.assignment.attempt.task)
-    }
-
-    fn budget(&self) -> Budget {
-        Budget { memory_bytes: self.shop.sort_bytes, scratch: self.shop.premises.scratch() }
     }
 
     fn report(&self, progress: Progress) {

@@ -5,12 +5,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures::FutureExt;
+use pactfs_host::Host;
 use pactfs_mount::{DataMount, DataView};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use super::setback::{Fallible, Setback};
-use super::{LocalJob, Shop};
+use super::{LocalJob, Processes};
 use crate::job::DataRead;
 
 pub(super) struct Data {
@@ -23,15 +24,20 @@ impl Data {
         Self { folder, mount: Mutex::default() }
     }
 
-    pub async fn view(shop: &Arc<Shop>, job: &Arc<LocalJob>, account: Option<u32>) -> Fallible<DataView> {
-        let (host, shop, job, runtime) = (&shop.host, shop.clone(), job.clone(), Handle::current());
+    pub async fn view(
+        host: &Host,
+        processes: &Arc<Processes>,
+        job: &Arc<LocalJob>,
+        account: Option<u32>,
+    ) -> Fallible<DataView> {
+        let (processes, job, runtime) = (processes.clone(), job.clone(), Handle::current());
         let view = move || {
-            let mut mount = shop.data.mount.lock();
+            let mut mount = processes.data.mount.lock();
             let serving = match mount.take().filter(DataMount::is_serving) {
                 Some(serving) => serving,
-                None => shop
+                None => processes
                     .wardens
-                    .start_others(|| DataMount::start(&shop.data.folder, runtime), DataMount::janitor)
+                    .start_others(|| DataMount::start(&processes.data.folder, runtime), DataMount::janitor)
                     .map_err(|error| io::Error::other(format!("cannot serve `data`: {error:#}")))?,
             };
             Ok(mount.insert(serving).view(&job.client, &job.job.pin, account))

@@ -3,7 +3,7 @@
 //! Heartbeats have a thread and connections of their own, and share no lock with the rest of the worker. So they wait
 //! neither behind its tasks' traffic nor for a disk or the filesystem.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -30,7 +30,7 @@ pub struct HeartbeatSide {
 }
 
 impl HeartbeatSide {
-    pub(super) fn start(&self, config: &WorkerConfig) -> Vec<Task> {
+    pub(super) fn start(&self, config: &WorkerConfig, scratch: Option<&Path>) -> Vec<Task> {
         let probing = Probing::default();
         let beat = |addr: &str| {
             let channel = Channel::<Scheduling>::new(&self.host, &self.network, addr, Role::Scheduler);
@@ -46,8 +46,9 @@ impl HeartbeatSide {
                 }
             })
         };
-        let probe = self.host.spawn(probe_disk(self.host.clone(), config.folder.join("probe"), probing.clone()));
-        config.roster.schedulers.iter().map(|scheduler| beat(&scheduler.addr)).chain([probe]).collect()
+        let probe = scratch.map(|folder| probe_disk(self.host.clone(), folder.join("probe"), probing.clone()));
+        let probe = probe.map(|probe| self.host.spawn(probe));
+        config.roster.schedulers.iter().map(|scheduler| beat(&scheduler.addr)).chain(probe).collect()
     }
 }
 

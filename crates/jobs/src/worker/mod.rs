@@ -48,6 +48,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pactfs_client::{Client, Commands, Options};
 use pactfs_host::{FRAME_BYTES_MAX, Host, Listener, Network, Task};
+use pactfs_records::Budget;
 use pactfs_types::config::Roster;
 use pactfs_types::{Error, NodeName, User, wire};
 use rustc_hash::FxHashMap;
@@ -59,6 +60,7 @@ use crate::protocol::{Application, Enrol, Enrolment, Order, Request, Response, S
 use crate::shuffle::{Depot, Routes};
 use crate::{Resources, WorkerStatus};
 use attempt::Attempt;
+pub use attempt::script::{Script, ScriptInput, ScriptOutput};
 use data::Data;
 pub use descendants::Descendants;
 use glimpses::Glimpses;
@@ -148,15 +150,28 @@ struct Shop {
     slots: Semaphore,
     /// For attempts that store their `outputs`. Tasks that outrun the network would otherwise fill the scratch disk.
     uploads: Arc<Semaphore>,
-    sort_bytes: usize,
-    commands: Commands,
-    premises: Premises,
-    data: Data,
-    wardens: Wardens,
+    /// Of one sort or merge.
+    budget: Budget,
+    runner: Runner,
     holdings: Holdings,
     kept_lines: KeptLines,
     glimpses: Glimpses,
     depot: Arc<Depot>,
+}
+
+/// How tasks' commands are run.
+enum Runner {
+    Processes(Arc<Processes>),
+    /// In the simulator.
+    Script(Script),
+}
+
+/// All that real commands need of the machine.
+struct Processes {
+    commands: Commands,
+    premises: Premises,
+    data: Data,
+    wardens: Wardens,
 }
 
 /// A job that has attempts on this worker.
@@ -187,19 +202,45 @@ impl Worker {
         config: WorkerConfig,
         commands: Commands,
     ) -> io::Result<Self> {
+        let premises = Premises::open(&host, &config)?;
+        let data = Data::new(premises.folder().join("data"));
+        let runner = Runner::Processes(Arc::new(Processes { commands, premises, data, wardens: Wardens::new()? }));
+        Self::start_with(host, network, listener, heartbeats, config, runner)
+    }
+
+    /// For the simulator: a worker that starts no process and uses no folder. Its runs must fit in `shelf_bytes`.
+    pub fn start_scripted(
+        host: Host,
+        network: Arc<dyn Network>,
+        listener: Box<dyn Listener>,
+        heartbeats: &HeartbeatSide,
+        config: WorkerConfig,
+        script: Script,
+    ) -> io::Result<Self> {
+        Self::start_with(host, network, listener, heartbeats, config, Runner::Script(script))
+    }
+
+    fn start_with(
+        host: Host,
+        network: Arc<dyn Network>,
+        listener: Box<dyn Listener>,
+        heartbeats: &HeartbeatSide,
+        config: WorkerConfig,
+        runner: Runner,
+    ) -> io::Result<Self> {
         if config.slots == 0 {
             return Err(io::Error::other("a worker needs at least one slot"));
         }
-        let (link, runs) = (|| SchedulerLink::new(&host, &network, &config.roster), config.folder.join("runs"));
+        let link = || SchedulerLink::new(&host, &network, &config.roster);
+        let premises = runner.processes().map(|processes| &processes.premises);
+        let (runs, scratch) = premises.map(|it| (it.folder().join("runs"), it.scratch())).unwrap_or_default();
+        let folder = premises.map(|premises| premises.folder().to_owned());
         let shop = Arc::new(Shop {
             host: host.clone(),
             slots: Semaphore::new(config.slots as usize),
             uploads: Arc::new(Semaphore::new(config.slots as usize)),
-            sort_bytes: config.sort_bytes,
-            commands,
-            premises: Premises::open(&host, &config)?,
-            data: Data::new(config.folder.canonicalize()?.join("data")),
-            wardens: Wardens::new()?,
+            budget: Budget { memory_bytes: config.sort_bytes, scratch },
+            runner,
             holdings: Holdings::default(),
             kept_lines: KeptLines::default(),
             glimpses: Glimpses::default(),
@@ -225,7 +266,7 @@ impl Worker {
             capacity: config.capacity(),
             _serving: shop.depot.serve(listener),
             shop,
-            _beating: heartbeats.start(&config),
+            _beating: heartbeats.start(&config, folder.as_deref()),
             _working: host.spawn(foreman.work(link(), config)),
         })
     }
@@ -240,6 +281,12 @@ impl Worker {
 impl Drop for Worker {
     fn drop(&mut self) {
         self.shop.holdings.stop_all();
+    }
+}
+
+impl Runner {
+    fn processes(&self) -> Option<&Arc<Processes>> {
+        if let Self::Processes(processes) = self { Some(processes) } else { None }
     }
 }
 
@@ -274,6 +321,7 @@ impl Foreman {
             self.jobs.clear();
             self.routes.clear();
             tokio::select! {
+                biased;
                 () = self.take_orders(&link, enrolment) => {}
                 () = shop.glimpses.send(&link, enrolment) => {}
                 () = send_reports(&shop, &link, enrolment) => {}
@@ -332,7 +380,7 @@ impl Foreman {
             self.submitters.get_mut(&job.job.user).expect("added with the job").1 = now;
         }
         self.submitters.retain(|_, (_, last_used)| now - *last_used < SESSION_KEPT);
-        self.shop.wardens.dismiss_unused();
+        self.shop.runner.processes().inspect(|processes| processes.wardens.dismiss_unused());
     }
 }
 
@@ -348,7 +396,7 @@ async fn send_reports(Shop { holdings, kept_lines, .. }: &Shop, link: &Scheduler
 
 impl LocalJob {
     /// Fetches and unpacks the job's files, the first time.
-    async fn folder(&self, shop: &Arc<Shop>) -> Fallible<Arc<JobFolder>> {
+    async fn folder(&self, host: &Host, processes: &Arc<Processes>) -> Fallible<Arc<JobFolder>> {
         let unpack = || async {
             let mut bundle = Default::default();
             if self.job.ships_files {
@@ -357,8 +405,8 @@ impl LocalJob {
                 (bundle, _) = wire::decode_within(&packed, wire::USER_VALUES_MAX)
                     .map_err(|why| Error::invalid(format!("the job's files: {why}")))?;
             }
-            let (host, shop, user) = (&shop.host, shop.clone(), self.job.user.name.clone());
-            Fallible::Ok(Arc::new(host.blocking(move || shop.premises.job_folder(&user, bundle)).await?))
+            let (processes, user) = (processes.clone(), self.job.user.name.clone());
+            Fallible::Ok(Arc::new(host.blocking(move || processes.premises.job_folder(&user, bundle)).await?))
         };
         self.folder.get_or_try_init(unpack).await.cloned()
     }

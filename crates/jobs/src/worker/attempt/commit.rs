@@ -35,7 +35,7 @@ impl Attempt {
                 win.output_bytes += staged.bytes;
                 last_ops.splice(..0, [create(part.clone()), staged.write_op(&part, WriteAt::Offset(0))]);
             }
-            Printed::Part(_) | Printed::Nothing => win.left_files = self.has_left_files(&folder).await,
+            Printed::Part(_) | Printed::Nothing => win.left_files = self.has_left_files(folder.as_ref()).await,
         }
         if attempt.task.stage == Stage::Reduce && !self.routes()?.all_saved {
             if used_txn {
@@ -153,12 +153,14 @@ impl Attempt {
         ran.last_ops.push(outputs.signature(&ran.txn));
         let wanted = self.job.job.spec.outputs(attempt.task.stage).to_vec();
         let committed = async {
-            if !wanted.is_empty() {
-                let (path, account) = (ran.folder.folder.path.clone(), ran.folder.account);
+            if let Some((processes, folder)) = self.shop.runner.processes().zip(ran.folder.as_ref())
+                && !wanted.is_empty()
+            {
+                let (path, account) = (folder.folder.path.clone(), folder.account);
                 let find = move || WorkingFolder::open(&path, account).and_then(|it| Ok((it.find(&wanted)?, it)));
                 let ((entries, folder), bytes_max) =
-                    (host.blocking(find).await?, self.shop.premises.limits.scratch_bytes);
-                refuse_links_into(self.shop.premises.folder(), &entries)?;
+                    (host.blocking(find).await?, processes.premises.limits.scratch_bytes);
+                refuse_links_into(processes.premises.folder(), &entries)?;
                 ran.output_bytes = outputs.store(host, &ran.txn, folder, entries, bytes_max).await?;
                 ran.used_txn = true;
             }
@@ -171,10 +173,10 @@ impl Attempt {
     }
 
     /// Whether it has no `outputs`, and made files in its working folder all the same.
-    async fn has_left_files(&self, folder: &AttemptFolder) -> bool {
+    async fn has_left_files(&self, folder: Option<&AttemptFolder>) -> bool {
         let has_no_outputs = self.job.job.spec.outputs(self.assignment.attempt.task.stage).is_empty();
         let Some(job_folder) = self.job.folder.get().filter(|_| has_no_outputs).cloned() else { return false };
-        let path = folder.folder.path.clone();
+        let Some(path) = folder.map(|folder| folder.folder.path.clone()) else { return false };
         self.shop.host.blocking(move || job_folder.has_made_files(&path)).await
     }
 
