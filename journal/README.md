@@ -70,6 +70,8 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [explaining-a-night](explaining-a-night.md) | How do timelines outlive their scheduler, and where do a whole night's figures come from? |
 | [simulator](simulator.md) | What do seeded faults find in the production code, and what do they miss? |
 | [fault-check](fault-check.md) | What did real clients see while nodes failed under load? |
+| [blind-spots](blind-spots.md) | Why did the fault check miss what ordinary users met, and what looks for it now? |
+| [reviews/changed-fault-tests](reviews/changed-fault-tests.md) | Are the fault tests that changed since `4ea1618` as strict? |
 | [scale](scale.md) | What gives way as the cluster and the namespace grow? |
 | [crowd](crowd.md) | Can a night run on a thousand nodes of one machine, and what do they keep when idle? |
 | [security](security.md) | What can a hostile peer do? |

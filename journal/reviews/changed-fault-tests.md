@@ -1,0 +1,49 @@
+# Are the fault tests that changed since `4ea1618` as strict?
+
+This is an independent reading of every change to an existing test under `crates/*/tests`, `crates/sim`, the scheduler's tests, `faults/`
+and `scripts/`, from `4ea1618` to `@END@`. The names of all tests in the repository were also compared, to find those that had gone. Unless a
+row says otherwise, the verdict comes from reading, and nothing was run to confirm it. Tests inside other source files were not read, except those that had gone.
+
+No limit or seed was loosened to make a failing test pass. One change was looser than it needed to be, and has been mended.
+
+## Looser, or with a gap
+
+| change | verdict |
+|---|---|
+| The simulator's operator counted each disk that he replaced as a loss. | **Looser; mended.** After two losses a reader may be told that his open transaction's block is corrupt. So in a spell of maintenance the simulator excused the very loss that `wait-safe` promises to prevent. Replaced disks no longer count for that, and all 450 seeds still pass. |
+| The simulator adds a spell of maintenance to about a third of its runs, before they are judged. | As strict in `cargo test`, whose seeds went from 300 to 450. A later restart could hide a node that was stuck after the first healing, so anyone who gives `scripts/simulate` a number of seeds needs half as many again for the same cover. |
+| The simulator starts namenodes with no separate listener for liveness, and runs those tasks and the datanodes' heartbeats on the ordinary host. | As strict as before, but the new separation itself is not simulated. `faults/` runs it. |
+| The namespace's random test spends 2% of its moves on an early check, which first decides all batches in flight. | Slightly different work for the same seeds: 2 of 36 steps in a hundred moves are gone, and the queue of batches drains a little more often. No assertion was dropped. It never compacts with `Holes::Fill`, which has only two scripted tests. |
+| `has_mounts` looks only at processes that name the test's folder or work in it. | Narrower, for a good reason: other tests' namespaces hold copies of a mount. A process of ours that had cleared its environment and left the folder would now be missed. The test still asserts that it sees the mounts while the tasks run. |
+| The keeper's `ask_until` asks again after `Busy`, where it used to panic. | Slightly looser, but it is what the command does, and the number of rounds is bounded as before. |
+
+## Changed with the design, and as strict
+
+| change | verdict |
+|---|---|
+| `no_process_outlives_its_attempt`: a daemon that holds stdout now fails the job. | The old assertion required the bug. The daemon must still be dead. A job that succeeds with a daemon is in `processes.rs`. |
+| `a_courier_that_is_killed`: the shell's stderr is closed before the kill. | The courier keeps the stderr that it was started with, and the assertion is the same. |
+| Job tests run under task accounts as root, but for three that must reach their worker. | Stricter. Those three would otherwise have done no harm, and passed for nothing. |
+| `rights.rs` no longer requires that a second user's job of the same name is refused. | Names now belong to their user. It gained four refusals, and `names.rs` has the new rule. |
+| `crashes.rs` gains the steps `sealing` and `sealed`. | Stricter. |
+| `lost_runs`: a scheduler that has not heard of a win never says that its run is saved. | Stricter. The positive case moved to after the seal, and two refusals were added. |
+| `lost_runs`: a run from before falling back is never fetched. | Replaced by a test that the routes name the right attempt's fingerprint. That a worker then refuses another run follows from its shelves being keyed by fingerprint, and has no unit test. The jobs in `faults/` whose maps print something new each time check the two together. |
+| `lost_runs`: after falling back, one map still counts as done. | The design now keeps runs that are still there. The point of the test, that the earlier reduce is not believed, is asserted as before. |
+| `lost_runs`: the orders of a huge job, and 50 ms before runs are saved. | The same bound on a frame, for the message that is now the large one. |
+| Two tests of `Routes` are gone, and `locate_all` left the fuzzer. | They went with that code. The fuzzer now also invents samples of keys. |
+| `long_tasks_are_not_all_duplicated` expects 3 duplicates, not 4. | Stricter. |
+| `answers_that_nobody_reads_do_not_pile_up`: the administrator writes the large note. | Users' notes are now too small for it. The attacker is the same, may still read the note, and asks for as much. |
+| `forged_receipts_are_passed_over` lost its case of another block's receipt. | That check moved to the namenode. `only_two_true_receipts_for_the_very_block_commit_it` sends such receipts, and is unchanged. |
+| A datanode tells a new coordinator of its waiting copies again, and the keeper's test waits until restarted datanodes are checked. | Both follow the new protocol. A count of zero before that check was the bug. |
+| `a_member_that_is_only_slow_is_not_sent_everything_again` sets `stall` to 5 s, and `a_namenode_that_takes_over_is_not_braked` turns it off. | With the new default, the member would be evicted before the test could count what it is sent. The assertions are the same, and eviction has new tests. |
+| The simulator draws `stall` and `read_permits_max`. | Stricter: both include awkward values. Each old seed now tells a different story. |
+| `cuts.rs` skips frames that withdraw a call. | Those frames are new, and need no answer. |
+| `permissions.rs`: the administrator makes the link in `/`. | Another user's link there is no longer followed. The expected answers are the same. |
+| The mount's test with real tools has new data, and a spec of its own. | The same comparison with a local disk. |
+| The planted bugs were refreshed. | Those read still plant the same mistakes. |
+@MORE@
+All other changes are new tests, new fields and renames.
+
+## Changes to `faults/`
+
+These were made by the author of this page, so they still need a reader. [blind-spots.md](../blind-spots.md#what-changed-in-the-old-workload) lists them.
