@@ -102,7 +102,7 @@ class Scene:
 
 class Nemesis:
     def __init__(self, cluster, load, recorder, seed, only, is_long):
-        """Only a run that `is_long` has long pauses, and interludes that `only` does not name."""
+        """Only a run that `is_long` has long pauses, and sick machines and interludes that `only` does not name."""
         self._cluster, self._load, self._recorder = cluster, load, recorder
         self._draw = random.Random(seed)
         wanted = [
@@ -110,6 +110,7 @@ class Nemesis:
             for f in CATALOGUE
             if (not only or any(word in f.kind for word in only)) and (is_long or f.do is not long_pause)
         ]
+        wanted = [f for f in wanted if is_long or only or not f.name.startswith("sick:")]
         self._faults = [fault for fault in wanted if fault.is_possible(cluster.features)]
         possible = {fault.name for fault in self._faults}
         missing = {f.kind if f.name in possible else f.name for f in wanted if f not in self._faults}
