@@ -30,7 +30,7 @@ async fn longest_write(world: &World, client: &Client, time: Duration) -> Durati
 
 #[test]
 fn one_namenode_with_a_hung_disk_or_no_power_stalls_writes_for_under_a_second() {
-    play_adjusted(16, with_default_timeouts, |world| async move {
+    play_adjusted(24, with_default_timeouts, |world| async move {
         let client = world.client(Role::User);
         longest_write(&world, &client, 3 * SECOND).await;
         let coordinator = world.wiretap.lock().view.as_ref().unwrap().coordinator;
