@@ -58,12 +58,21 @@ Each rule has a hand-made record in `faults/tests/test_users.py` that breaks it.
 | The command of `pactfs run --mount` got `EIO` on a healthy cluster, twice in 6 minutes (seed 5003). | A transaction that can no longer commit is now ended early, and its calls failed before the command had been signalled. | Mended in the program, by `c01135d`. |
 | The scheduler had three ways beyond a worker's slots, of which the documents gave one. | Found by reading, while writing the check. | `25223a9` bounds and documents them. The check had held the program to the old page, and had not failed. It now holds it to the new one. |
 | `reclaim` failed: two datanodes kept over 2 MiB (seed 5003). | 172 small files were still live. An ended job keeps a file about what it read for 30 days, and each such block keeps a segment's table on the disk. | The new workload was wrong, since `reclaim` supposes that every file has been removed. It now replaces each such job with `--again`, which leaves no file. The limit is the same. |
-@FOUND@
+
 ## Runs
 
-The machine had 32 cores and was shared, with a load of 45 to 120 when we looked.
+The machine had 32 cores and was shared, with a load of 45 to 170 when we looked.
 
-@RUNS@
+| program | seed | minutes of faults | faults | interludes | transactions | pipelines | verdict |
+|---|---|---|---|---|---|---|---|
+| `1aa2e7b` | 5003 | 6.0 | 68 | 3 | 56,826 | 128 | `waits` and `reclaim` broken, as above |
+| `1aa2e7b` | 5004 | 1 | | none | | 23 | `waits` broken once more; no file was left |
+| `a2f79f6` | 5010 | 14.8 | 126 | 9 | 137,346 | 282 | every promise held |
+| `a2f79f6`, with racks | 5011 | 7.4 | 84 | 5 | 72,873 | 162 | every promise held |
+| `73afcc2`, with racks | 5012 | 15.1 | 118 | 8 | 130,440 | 271 | every promise held |
+
+Five short runs of earlier builds broke no promise. The two runs of `scripts/test` also passed at `73afcc2` when confined to two cores.
+No run here had the Python client, and none was on separate machines.
 
 ## What changed in the old workload
 

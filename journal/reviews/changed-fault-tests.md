@@ -1,16 +1,18 @@
 # Are the fault tests that changed since `4ea1618` as strict?
 
 This is an independent reading of every change to an existing test under `crates/*/tests`, `crates/sim`, the scheduler's tests, `faults/`
-and `scripts/`, from `4ea1618` to `@END@`. The names of all tests in the repository were also compared, to find those that had gone. Unless a
+and `scripts/`, from `4ea1618` to `068220f`. The names of all tests in the repository were also compared, to find those that had gone. Unless a
 row says otherwise, the verdict comes from reading, and nothing was run to confirm it. Tests inside other source files were not read, except those that had gone.
 
-No limit or seed was loosened to make a failing test pass. One change was looser than it needed to be, and has been mended.
+We saw no limit that was loosened to make a failing test pass. Three changes were looser than they needed to be, and have been mended.
 
 ## Looser, or with a gap
 
 | change | verdict |
 |---|---|
 | The simulator's operator counted each disk that he replaced as a loss. | **Looser; mended.** After two losses a reader may be told that his open transaction's block is corrupt. So in a spell of maintenance the simulator excused the very loss that `wait-safe` promises to prevent. Replaced disks no longer count for that, and all 450 seeds still pass. |
+| The script of a namenode with a hung disk went from 24 seeds to 16 when it moved to `scripts/sick.rs`. | **Looser; mended.** It passes with 24, and has them again. |
+| Four kinds of sick machine were added to the faults in `faults/`. | **A change of seed in effect; mended.** They reshuffled the deck, so the short run in `scripts/test` would have dealt other faults. Short runs now leave them out unless `--only` names them. Long runs have them, so their old seeds deal anew. |
 | The simulator adds a spell of maintenance to about a third of its runs, before they are judged. | As strict in `cargo test`, whose seeds went from 300 to 450. A later restart could hide a node that was stuck after the first healing, so anyone who gives `scripts/simulate` a number of seeds needs half as many again for the same cover. |
 | The simulator starts namenodes with no separate listener for liveness, and runs those tasks and the datanodes' heartbeats on the ordinary host. | As strict as before, but the new separation itself is not simulated. `faults/` runs it. |
 | The namespace's random test spends 2% of its moves on an early check, which first decides all batches in flight. | Slightly different work for the same seeds: 2 of 36 steps in a hundred moves are gone, and the queue of batches drains a little more often. No assertion was dropped. It never compacts with `Holes::Fill`, which has only two scripted tests. |
@@ -41,7 +43,9 @@ No limit or seed was loosened to make a failing test pass. One change was looser
 | `permissions.rs`: the administrator makes the link in `/`. | Another user's link there is no longer followed. The expected answers are the same. |
 | The mount's test with real tools has new data, and a spec of its own. | The same comparison with a local disk. |
 | The planted bugs were refreshed. | Those read still plant the same mistakes. |
-@MORE@
+| Tests of `data` are skipped without `fusermount3`. | They say so, and `scripts/test` installs it. |
+| The scheduler's random test counts lent slots toward twice a worker's cores. | The same bound, on all that runs. |
+
 All other changes are new tests, new fields and renames.
 
 ## Changes to `faults/`
