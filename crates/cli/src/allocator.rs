@@ -1,7 +1,9 @@
-//! The program's allocator: mimalloc, except under a transaction.
+//! The program's allocator: mimalloc, except for [large] buffers and under a transaction.
 //!
 //! mimalloc gives each size of object pages of its own. That suits a server, but a task's call lives for a
 //! millisecond and would spend much of it touching those pages. It gets the C library's compact heap instead.
+
+mod large;
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::convert::Infallible;
@@ -14,6 +16,8 @@ use pactfs_client::TRANSACTION_VARIABLE;
 use parking_lot::{Condvar, Mutex};
 use rustix::mm::{Advice, madvise};
 
+use self::large::Large;
+
 const WORD_BYTES: usize = size_of::<usize>();
 const HUGE_HEAP_BYTES: usize = 512 << 20;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
@@ -23,6 +27,7 @@ const HOLD_TIME_MAX: Duration = Duration::from_millis(10);
 unsafe extern "C" {
     safe fn mi_collect(force: bool);
     safe fn mi_malloc(size: usize) -> *mut u8;
+    fn mi_free(object: *mut u8);
 }
 
 /// TLS and zstd use the C library's heap, which would otherwise keep a reserve for each thread that there has been.
@@ -68,10 +73,13 @@ pub async fn return_unused_memory() -> Infallible {
 /// Asks for huge pages for the heap's next few hundred MiB, which mimalloc cuts from the range that we free here. The
 /// kernel copies to and from a mount page by page, and finds those of a huge one much sooner. Refusal costs only speed.
 pub fn prefer_huge_pages() {
-    let mut range = Vec::<u8>::with_capacity(HUGE_HEAP_BYTES);
-    let start = range.as_mut_ptr().map_addr(|address| address.next_multiple_of(HUGE_PAGE_BYTES));
-    // SAFETY: the range lies within our own allocation, and this advice changes none of its bytes.
-    _ = unsafe { madvise(start.cast(), HUGE_HEAP_BYTES - HUGE_PAGE_BYTES, Advice::LinuxHugepage) };
+    let range = mi_malloc(HUGE_HEAP_BYTES);
+    let start = range.map_addr(|address| address.next_multiple_of(HUGE_PAGE_BYTES));
+    // SAFETY: this advice changes no bytes, and nothing else knows of the range.
+    unsafe {
+        _ = madvise(start.cast(), HUGE_HEAP_BYTES - HUGE_PAGE_BYTES, Advice::LinuxHugepage);
+        mi_free(range);
+    }
 }
 
 pub struct Allocator;
@@ -84,12 +92,13 @@ static IS_JOINED: LazyLock<bool> = LazyLock::new(|| {
     unsafe { !libc::getenv(name.as_ptr().cast()).is_null() }
 });
 
-// SAFETY: all calls of one process go to the same allocator, and the caller's promises are passed on.
-#[expect(unsafe_op_in_unsafe_fn, reason = "each function is one such call")]
+// SAFETY: within one process a layout always leads to the same allocator, and the caller's promises are passed on.
+#[expect(unsafe_op_in_unsafe_fn, reason = "each function only passes a call on")]
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         match layout.align() {
+            alignment if Large::suits(layout.size(), alignment) => Large.alloc(layout),
             _ if *IS_JOINED => System.alloc(layout),
             // Every object has this much, and asking for it takes a slower path.
             ..=WORD_BYTES => mi_malloc(layout.size()),
@@ -99,16 +108,36 @@ unsafe impl GlobalAlloc for Allocator {
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        if *IS_JOINED { System.alloc_zeroed(layout) } else { MiMalloc.alloc_zeroed(layout) }
+        match *IS_JOINED {
+            _ if Large::suits(layout.size(), layout.align()) => Large.alloc_zeroed(layout),
+            true => System.alloc_zeroed(layout),
+            false => MiMalloc.alloc_zeroed(layout),
+        }
     }
 
     #[inline]
     unsafe fn dealloc(&self, object: *mut u8, layout: Layout) {
-        if *IS_JOINED { System.dealloc(object, layout) } else { MiMalloc.dealloc(object, layout) }
+        match *IS_JOINED {
+            _ if Large::suits(layout.size(), layout.align()) => Large.dealloc(object, layout),
+            true => System.dealloc(object, layout),
+            false => MiMalloc.dealloc(object, layout),
+        }
     }
 
     #[inline]
     unsafe fn realloc(&self, object: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        if *IS_JOINED { System.realloc(object, layout, size) } else { MiMalloc.realloc(object, layout, size) }
+        match (Large::suits(layout.size(), layout.align()), Large::suits(size, layout.align())) {
+            (true, true) => Large.realloc(object, layout, size),
+            (false, false) if *IS_JOINED => System.realloc(object, layout, size),
+            (false, false) => MiMalloc.realloc(object, layout, size),
+            (true, false) | (false, true) => {
+                let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+                if !moved.is_null() {
+                    moved.copy_from_nonoverlapping(object, layout.size().min(size));
+                    self.dealloc(object, layout);
+                }
+                moved
+            }
+        }
     }
 }

@@ -15,6 +15,8 @@ use crate::{Error, LINE_BYTES_MAX, Result};
 /// Small, so that hundreds of them stay in the cache. A buffer grows only once its run has proved long.
 const BUFFER_BYTES_FIRST: usize = 4 << 10;
 const BUFFER_BYTES_MAX: usize = 32 << 10;
+/// Buffers stop growing when all together fill this much of the cache, or else every line would miss it.
+const CACHED_BYTES_MAX: usize = 1 << 20;
 const REFILLS_PER_DOUBLING: usize = 8;
 
 /// Writes the lines of `partition` to `out` in key order, in large pieces, and returns how many bytes that was.
@@ -48,9 +50,10 @@ fn merge_at_once<R: Read>(runs: Vec<R>, partition: &Partition, out: &mut dyn Wri
         Partition::Hash { .. } => (&[][..], None),
         Partition::Range { from, until } => (&from[..], until.as_deref()),
     };
+    let buffer_bytes_max = (CACHED_BYTES_MAX / runs.len().max(1)).clamp(2 * BUFFER_BYTES_FIRST, BUFFER_BYTES_MAX);
     let mut cursors = Vec::with_capacity(runs.len());
     for run in runs {
-        let mut cursor = Cursor::new(run);
+        let mut cursor = Cursor::new(run, buffer_bytes_max);
         while cursor.advance()? {
             if cursor.key().as_slice() >= from {
                 cursors.push(cursor);
@@ -87,6 +90,8 @@ struct Cursor<R> {
     /// None once it has been read to its end.
     run: Option<R>,
     buffer: Vec<u8>,
+    /// Unless a line needs more.
+    buffer_bytes_max: usize,
     filled: usize,
     refills: usize,
     previous: Line,
@@ -102,9 +107,9 @@ struct Line {
 
 impl<R: Read> Cursor<R> {
     /// It starts before the first line.
-    fn new(run: R) -> Cursor<R> {
+    fn new(run: R, buffer_bytes_max: usize) -> Cursor<R> {
         let (buffer, nothing) = (vec![0; BUFFER_BYTES_FIRST], Line::default());
-        Cursor { run: Some(run), buffer, filled: 0, refills: 0, previous: nothing, line: nothing }
+        Cursor { run: Some(run), buffer, buffer_bytes_max, filled: 0, refills: 0, previous: nothing, line: nothing }
     }
 
     #[inline(always)]
@@ -149,7 +154,8 @@ impl<R: Read> Cursor<R> {
         self.buffer.copy_within(self.line.start..self.filled, 0);
         self.filled -= std::mem::take(&mut self.line.start);
         self.refills += 1;
-        let has_proved_long = self.refills.is_multiple_of(REFILLS_PER_DOUBLING) && self.buffer.len() < BUFFER_BYTES_MAX;
+        let has_proved_long =
+            self.refills.is_multiple_of(REFILLS_PER_DOUBLING) && 2 * self.buffer.len() <= self.buffer_bytes_max;
         if has_proved_long || self.filled > self.buffer.len() / 4 * 3 {
             self.buffer.resize(2 * self.buffer.len(), 0);
         }
