@@ -19,6 +19,7 @@ mod sort;
 mod storm;
 mod stream;
 mod testbed;
+mod writes;
 
 use std::path::PathBuf;
 
@@ -46,7 +47,7 @@ pub struct Bench {
     /// Where to put the benchmark's own cluster, which is then stopped but not removed [default: a temporary folder]
     #[arg(long, global = true)]
     dir: Option<PathBuf>,
-    /// The block size of the benchmark's own cluster, in KiB [default: 1024, and for pipelines and reads 65536]
+    /// The block size of the benchmark's own cluster, in KiB [default: 1024, and for pipelines, reads and writes 65536]
     #[arg(long, global = true)]
     block_kib: Option<u32>,
 }
@@ -84,6 +85,9 @@ enum Name {
     /// Tasks read 2 GiB by stdin, `data` and `mount`: the CPU that each adds to a local read, in 64 MiB blocks
     #[command(after_help = "Example:\n  pactfs bench reads --json")]
     Reads,
+    /// Tasks write 1 GiB by stdout and by `mount`: the CPU for each GB with its copies, in 64 MiB blocks
+    #[command(after_help = "Example:\n  pactfs bench writes --json")]
+    Writes,
     /// Sorts 2 GB of 100-byte records
     #[command(after_help = "Example:\n  pactfs bench sort --scale 0.5")]
     Sort,
@@ -95,8 +99,9 @@ impl Bench {
         anyhow::ensure!(self.scale > 0.0 && self.scale <= 1000.0, "--scale must be above 0, and at most 1000");
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
         eprintln!("seed {seed}");
-        let block_kib =
-            self.block_kib.unwrap_or(if matches!(self.name, Name::Pipelines(_) | Name::Reads) { 65536 } else { 1024 });
+        let block_kib = self
+            .block_kib
+            .unwrap_or(if matches!(self.name, Name::Pipelines(_) | Name::Reads | Name::Writes) { 65536 } else { 1024 });
         let layout = Layout { block_bytes: block_kib.saturating_mul(1024), ..Layout::default() }.check()?;
         let settings = match self.name {
             Name::Namespace(_) => Settings { datanodes: 0, schedulers: 0, workers: 0, layout, ..Settings::default() },
@@ -114,6 +119,7 @@ impl Bench {
                 Name::Stream => stream::run(&testbed()?, seed, self.scale).await,
                 Name::Mount { files } => mount::run(&testbed()?, files.get().into(), seed, self.scale).await,
                 Name::Reads => reads::run(&testbed()?, seed, self.scale).await,
+                Name::Writes => writes::run(&testbed()?, seed, self.scale).await,
                 Name::Sort => sort::run(&testbed()?, seed, self.scale).await,
             }
         };

@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use tempfile::TempDir;
 
+use crate::report::median;
 use crate::testbed::{Testbed, run_job, submission};
 use crate::{Report, cpu, noise, scaled};
 
@@ -79,9 +80,4 @@ fn noisy_text(seed: u64, bytes: usize) -> Vec<u8> {
     text.iter_mut().for_each(|byte| *byte = (*byte).max(1));
     (text[0], text[bytes - 1]) = (b'\n', b'\n');
     text
-}
-
-fn median(mut values: Vec<f64>) -> f64 {
-    values.sort_by(f64::total_cmp);
-    values[values.len() / 2]
 }

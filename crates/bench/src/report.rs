@@ -87,3 +87,8 @@ pub(crate) fn write_timeline<'a>(
     }
     Ok(std::fs::write(file, text)?)
 }
+
+pub(crate) fn median(mut values: Vec<f64>) -> f64 {
+    values.sort_by(f64::total_cmp);
+    values[values.len() / 2]
+}
