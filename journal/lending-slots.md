@@ -63,7 +63,3 @@ Two other rules were reasoned about, and not built.
 - **Lend by CPU used.** That needs no new measurement. But it would also run more tasks that sleep, or that wait for somebody's database, and there `--slots` may be the only limit.
 
 Tasks of over 2 s never lend, so a night of real programs is scheduled as before. On one worker of two slots, a job that read a file through `pactfs cat` ran four tasks at once, and one that slept ran two.
-
-## Against 4ea1618
-
-RESULT

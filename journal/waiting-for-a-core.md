@@ -40,5 +40,5 @@ the other side reads. It is now watched for room only when it is full (9edc53a).
 ## What is left
 
 [Keeping blocks on the worker](block-cache.md) saved one of a patch's three trips, but gained little, and was removed. Lending a waiting task's slot would break what
-`--slots` promises. Not waking a task for a write's answer would save two of its six wake-ups, but every other participant would then have to wait for writes
+`--slots` promises ([later we did](lending-slots.md)). Not waking a task for a write's answer would save two of its six wake-ups, but every other participant would then have to wait for writes
 that are still in a socket; we judged 4 core-seconds not worth that risk (reasoned, not built).
