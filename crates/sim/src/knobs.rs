@@ -10,12 +10,15 @@ use pactfs_types::config::{Address, BLOCK_BYTES_MIN, Layout, NamenodeAddress, Ro
 use pactfs_types::ticket::Key;
 
 use crate::dice::Dice;
+use crate::jobs::JobPlan;
 use crate::machine::Weather;
 
 /// The part of an address that says what is served there.
 pub const PEER_SERVICE: &str = "peer";
 pub const COORDINATOR_SERVICE: &str = "coordinator";
 pub const BLOCK_SERVICE: &str = "blocks";
+pub const SCHEDULER_SERVICE: &str = "scheduler";
+pub const SHUFFLE_SERVICE: &str = "shuffle";
 
 #[derive(Debug)]
 pub struct Knobs {
@@ -31,6 +34,10 @@ pub struct Knobs {
     pub trouble: Duration,
     /// The most that each of a client's users rests between two transactions.
     pub rest_ms: u64,
+    /// Each with its slots.
+    pub workers: Vec<(NodeName, u32)>,
+    /// If there are any, clients submit them and do nothing else.
+    pub jobs: Vec<JobPlan>,
 }
 
 fn names(prefix: &str, count: usize) -> impl Iterator<Item = NodeName> {
@@ -69,7 +76,19 @@ impl Knobs {
             rest_ms: trouble_ms / dice.pick(&[4, 8, 8, 16, 16, 64]),
             roster,
             namenode,
+            workers: Vec::new(),
+            jobs: Vec::new(),
         }
+    }
+
+    /// A few runs have enough workers for relays.
+    pub fn add_jobs(&mut self, dice: &Dice) {
+        let scheduler = |name| Address { name, addr: format!("{name}:{SCHEDULER_SERVICE}") };
+        self.roster.schedulers = names("sched", dice.pick(&[1, 2, 2, 3])).map(scheduler).collect();
+        let is_wide = dice.percent(4);
+        let (workers, slots, jobs) = if is_wide { (40, 1, 1) } else { (dice.within(2..=6), 4, dice.within(2..=6)) };
+        self.workers = names("worker", workers as usize).map(|name| (name, dice.within(1..=slots) as u32)).collect();
+        self.jobs = (0..jobs as usize).map(|number| JobPlan::draw(dice, number, self.trouble, is_wide)).collect();
     }
 }
 

@@ -19,6 +19,9 @@ struct Arguments {
     first: u64,
     #[arg(long, default_value_t = 1)]
     seeds: u64,
+    /// Run jobs, in place of clients' own transactions.
+    #[arg(long)]
+    jobs: bool,
     /// One for each core, unless this says otherwise.
     #[arg(long)]
     threads: Option<usize>,
@@ -39,7 +42,8 @@ fn main() -> ExitCode {
     let threads = arguments.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     let (started, mut tally) = (Instant::now(), Tally::new());
     let (mut runs, mut failures, mut steps, mut simulated) = (0, 0, 0, Duration::ZERO);
-    pactfs_sim::run_all(arguments.first..arguments.first + arguments.seeds, threads, |run| {
+    let run = if arguments.jobs { pactfs_sim::run_jobs } else { pactfs_sim::run };
+    pactfs_sim::run_all(run, arguments.first..arguments.first + arguments.seeds, threads, |run| {
         (runs, steps, simulated) = (runs + 1, steps + run.steps, simulated + run.simulated);
         run.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
         if let Err(why) = run.verdict {

@@ -76,6 +76,8 @@ const VIEW_CHANGE: &[Moment] = &[Moment::Seal, Moment::Sealed, Moment::Install, 
 const COMMIT: &[Moment] =
     &[Moment::Prepare, Moment::Vote, Moment::Commit, Moment::Confirm, Moment::CatchUp, Moment::ClientCommit];
 const BLOCKS: &[Moment] = &[Moment::BlockCall, Moment::News, Moment::ClientCommit, Moment::Answer];
+const JOBS: &[Moment] =
+    &[Moment::Report, Moment::Orders, Moment::Fetch, Moment::Fetch, Moment::Saving, Moment::ClientCommit];
 
 /// Whose storage may not be lost just now.
 #[derive(Default)]
@@ -103,10 +105,13 @@ pub struct Nemesis {
 
 impl Nemesis {
     pub fn new(world: Arc<World>, operator: Client) -> Self {
-        use Role::{Arbiter, Datanode, Namenode, User};
-        let dice = &world.dice;
+        use Role::{Arbiter, Datanode, Namenode, Scheduler, User, Worker};
+        let (dice, has_jobs) = (&world.dice, !world.knobs.jobs.is_empty());
         let kinds = FAULTS.iter().filter(|_| dice.percent(60)).chain([&(Fault::Kill, 1)]);
         let (roles, moments): (&[Role], &[&[Moment]]) = match dice.below(4) {
+            0 | 1 if has_jobs => (&[Worker, Worker, Worker, Scheduler], &[JOBS]),
+            2 if has_jobs => (&[Worker, Scheduler, Scheduler], &[JOBS]),
+            _ if has_jobs => (&[Worker, Worker, Scheduler, Namenode, Datanode, User], &[JOBS, COMMIT, BLOCKS]),
             0 | 1 => (&[Namenode, Namenode, Namenode, Arbiter], &[VIEW_CHANGE, COMMIT]),
             2 => (&[Datanode, Datanode, Datanode, Namenode, User], &[BLOCKS]),
             _ => (&[Namenode, Namenode, Arbiter, Datanode, User], &[VIEW_CHANGE, COMMIT, BLOCKS]),
@@ -136,7 +141,7 @@ impl Nemesis {
         let World { dice, host, knobs, fabric, wiretap, .. } = &*self.world;
         fabric.set_weather(self.weather);
         wiretap.lock().sabotage_percent = dice.pick(&[0, 0, 5, 15]);
-        if dice.percent(30) {
+        if dice.percent(if knobs.jobs.is_empty() { 30 } else { 5 }) {
             self.loss_percent = 80;
             _ = host.timeout(knobs.trouble, self.reshuffle_forever()).await;
         } else {

@@ -10,7 +10,7 @@ use pactfs_types::op::WriteAt;
 use pactfs_types::{ErrorKind, FsPath, NodeName, Role, keeper};
 use parking_lot::Mutex;
 
-use crate::check::serial;
+use crate::check::{jobs, serial};
 use crate::history::{ORDER_FILE, Recorder};
 use crate::machine::Cut;
 use crate::model::{Answer, Data, Edit, Question};
@@ -23,6 +23,8 @@ use crate::world::World;
 const RESUME_TIME: Duration = Duration::from_secs(30);
 /// For background work, which some settings slow to a few rows a second.
 const REST_TIME: Duration = Duration::from_secs(120);
+/// For jobs to end, whose commands may each take half a minute.
+const JOBS_TIME: Duration = Duration::from_secs(300);
 const LOOK_EVERY: Duration = Duration::from_millis(300);
 
 type Checked<T = ()> = Result<T, String>;
@@ -61,6 +63,29 @@ pub async fn tell(world: Arc<World>) -> Checked {
     serial::check(&world.history.records(), &order)
 }
 
+pub async fn tell_of_jobs(world: Arc<World>) -> Checked {
+    world.machines.iter().for_each(|machine| world.start(machine.name));
+    let story = Story { user: world.client(Role::User), operator: world.client(Role::Admin), world };
+    let Story { world, operator, user } = &story;
+    Nemesis::new(world.clone(), operator.clone()).run().await;
+
+    story.within(RESUME_TIME, "every namenode is a member", || story.has_full_view()).await?;
+    story.within(RESUME_TIME, "datanodes are in service", || story.undrain()).await?;
+    story.within(JOBS_TIME, "every job ends", || async { story.have_clients_finished() }).await?;
+    story.check_jobs().await?;
+    story.within(REST_TIME, "the blocks come to rest", || async { world.check_blocks_at_rest() }).await?;
+    story.within(RESUME_TIME, "the replicas agree", || async { world.check_replicas_agree() }).await?;
+    // An attempt that was left behind may have tried to commit since.
+    story.check_jobs().await?;
+    user.close().await;
+    for status in world.jobs.lock().told.values() {
+        world.count(format!("jobs: {:?}", status.state));
+        (0..status.duplicates).for_each(|_| world.count("duplicates"));
+        (0..status.counters.recomputed_maps).for_each(|_| world.count("maps recomputed"));
+    }
+    Ok(())
+}
+
 struct Story {
     world: Arc<World>,
     user: Client,
@@ -86,6 +111,21 @@ impl Story {
         };
         let found = host.timeout(limit, trying).await;
         found.map_err(|_| format!("waited {limit:?} in vain until {what}: {why}"))
+    }
+
+    async fn check_jobs(&self) -> Checked {
+        for plan in &self.world.knobs.jobs {
+            let read = || async {
+                let ended = self.world.job_client().wait(&plan.name, |_| {}).await;
+                self.world.note_status(&ended.map_err(|error| error.to_string())?);
+                let parts = self.world.look_at_output(&self.user, plan).await.map_err(|error| error.to_string())?;
+                Ok((parts, self.user.read(&plan.path("effects")).await.map_err(|error| error.to_string())?))
+            };
+            let (parts, effects) = self.within(RESUME_TIME, "a job's end and its files can be read", read).await?;
+            let checked = jobs::check(plan, &self.world.jobs.lock(), parts.as_ref(), &effects);
+            checked.map_err(|why| format!("{}: {why}", plan.name))?;
+        }
+        Ok(())
     }
 
     /// With all namenodes that are running, a running arbiter, and nothing in doubt.

@@ -6,13 +6,14 @@ use std::sync::{Arc, Weak};
 
 use futures::channel::oneshot;
 use pactfs_commit::{Epoch, Message, Process, View};
+use pactfs_jobs::protocol;
 use pactfs_types::coordinator::{Execute, Grant, Held, Request, Start};
 use pactfs_types::{NodeName, wire};
 use rustc_hash::FxBuildHasher;
 
 use crate::check::decisions::Decisions;
 use crate::dice::Dice;
-use crate::knobs::{COORDINATOR_SERVICE, PEER_SERVICE};
+use crate::knobs::{COORDINATOR_SERVICE, PEER_SERVICE, SCHEDULER_SERVICE, SHUFFLE_SERVICE};
 use crate::machine::{Fate, Passage};
 
 /// A kind of message that has just been sent.
@@ -35,6 +36,14 @@ pub enum Moment {
     /// Any answer of a coordinator's.
     Answer,
     BlockCall,
+    /// A worker tells of its attempts.
+    Report,
+    /// Any answer of a scheduler's.
+    Orders,
+    /// A request or an answer between workers.
+    Fetch,
+    /// A reduce wants runs saved, or their holder has saved them.
+    Saving,
 }
 
 /// Picks out one kind of message, from or to one machine. Cuts alone would seldom leave, say, only ACTIVE unheard.
@@ -109,6 +118,9 @@ impl Wiretap {
             _ if passage.frame.withdrawn().is_some() => (None, None),
             COORDINATOR_SERVICE if passage.is_answer => (Some(Moment::Answer), None),
             COORDINATOR_SERVICE => (self.hear_request(passage), None),
+            SCHEDULER_SERVICE if passage.is_answer => (Some(Moment::Orders), None),
+            SCHEDULER_SERVICE => (hear_worker(passage), None),
+            SHUFFLE_SERVICE => (Some(Moment::Fetch), None),
             _ => (Some(Moment::BlockCall), None),
         };
         let Some(moment) = moment else { return Ok(Fate::Unharmed) };
@@ -190,5 +202,13 @@ impl Wiretap {
             }
             _ => None,
         }
+    }
+}
+
+fn hear_worker(passage: &Passage<'_>) -> Option<Moment> {
+    match wire::decode(&passage.frame.head).expect("schedulers are sent requests") {
+        protocol::Request::Report { .. } => Some(Moment::Report),
+        protocol::Request::WantSaved { .. } | protocol::Request::Saved { .. } => Some(Moment::Saving),
+        _ => None,
     }
 }

@@ -2,13 +2,16 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use pactfs_client::{Client, Options};
 use pactfs_datanode::Datanode;
 use pactfs_datanode::store::{BlockStore, Condition};
 use pactfs_host::Host;
+use pactfs_jobs::{JobClient, Scheduler, SchedulerConfig, Worker, WorkerConfig};
 use pactfs_namenode::{Namenode, PeerSide, VitalSide};
 use pactfs_replica::Arbiter;
 use pactfs_store::Store;
@@ -18,13 +21,16 @@ use parking_lot::Mutex;
 use crate::check::copies::Snapshots;
 use crate::dice::Dice;
 use crate::history::History;
-use crate::knobs::{BLOCK_SERVICE, COORDINATOR_SERVICE, Knobs, PEER_SERVICE};
+use crate::jobs::{JobRecord, commands, users};
+use crate::knobs::{BLOCK_SERVICE, COORDINATOR_SERVICE, Knobs, PEER_SERVICE, SCHEDULER_SERVICE, SHUFFLE_SERVICE};
 use crate::machine::{Environment, Executor, Fabric, Fate, Image, Passage, Process, SimDisk};
 use crate::wiretap::Wiretap;
 use crate::{Run, Tally, workload};
 
 /// All clients are this user's, so that none is denied another's files.
 const USER: &str = "ann";
+/// For as long as a job is remembered: longer than any jump of a clock, so that submitting it again always joins it.
+const JOB_HISTORY: Duration = Duration::from_millis(1 << 43);
 
 pub struct World {
     seed: u64,
@@ -38,6 +44,7 @@ pub struct World {
     pub machines: Vec<Machine>,
     pub wiretap: Mutex<Wiretap>,
     pub history: History,
+    pub jobs: Mutex<JobRecord>,
     pub snapshots: Mutex<Snapshots>,
     /// Clients begin no transaction after this is set.
     pub is_winding_down: AtomicBool,
@@ -103,6 +110,8 @@ impl World {
         let roles = (knobs.roster.namenodes.iter().map(|it| (it.name, Role::Namenode)))
             .chain(knobs.roster.arbiters.iter().map(|it| (it.name, Role::Arbiter)))
             .chain(knobs.datanodes.iter().map(|it| (it.name, Role::Datanode)))
+            .chain(knobs.roster.schedulers.iter().map(|it| (it.name, Role::Scheduler)))
+            .chain(knobs.workers.iter().map(|(name, _)| (*name, Role::Worker)))
             .chain(knobs.clients.iter().map(|name| (*name, Role::User)));
         let machines = roles.map(|(name, role)| Machine::new(name, role, &knobs, &dice)).collect();
         let director = Process::new(&executor, "director".parse().expect("it is a plain name"), Arc::default());
@@ -114,6 +123,7 @@ impl World {
                 host: director.host(),
                 wiretap: Mutex::default(),
                 history: History::default(),
+                jobs: Mutex::default(),
                 snapshots: Mutex::default(),
                 is_winding_down: false.into(),
                 is_idle: false.into(),
@@ -189,6 +199,12 @@ impl World {
         Client::new(self.host.clone(), network, &self.knobs.roster, options)
     }
 
+    /// The same for jobs.
+    pub fn job_client(&self) -> JobClient {
+        let network = self.fabric.attach(&self.director, Identity::new(Role::User, USER));
+        JobClient::new(&self.host, &network, &self.knobs.roster, self.knobs.options.timeout)
+    }
+
     /// Starts a machine's program, unless it is running.
     pub fn start(self: &Arc<Self>, name: NodeName) {
         let machine = self.machine(name);
@@ -251,9 +267,28 @@ impl World {
                 self.watch_deletions(process, datanode.store());
                 Box::new(datanode)
             }
+            Role::Scheduler => {
+                let roster = knobs.roster.clone();
+                let config = SchedulerConfig { name, roster, history: JOB_HISTORY, resumable_for: JOB_HISTORY };
+                Box::new(Scheduler::start(host, network.clone(), listen(SCHEDULER_SERVICE)?, config)?)
+            }
+            Role::Worker => {
+                let (listener, script) = (listen(SHUFFLE_SERVICE)?, commands::script(self, &host));
+                let number = knobs.workers.iter().position(|(worker, _)| *worker == name).expect("it is a worker");
+                let (roster, slots, near) = (knobs.roster.clone(), knobs.workers[number].1, format!("host{number}"));
+                let config = WorkerConfig::new(name, roster, PathBuf::new(), slots, near, listener.addr());
+                let config = WorkerConfig { memory_bytes: 1 << 30, timeout: knobs.options.timeout, ..config };
+                let heartbeats = pactfs_jobs::HeartbeatSide { host: host.clone(), network: network.clone() };
+                Box::new(Worker::start_scripted(host, network.clone(), listener, &heartbeats, config, script)?)
+            }
             _ => {
                 let connect = || Client::new(host.clone(), network.clone(), &knobs.roster, knobs.options.clone());
-                workload::run(self, &host, connect).await;
+                if knobs.jobs.is_empty() {
+                    workload::run(self, &host, connect).await;
+                } else {
+                    let jobs = JobClient::new(&host, &network, &knobs.roster, knobs.options.timeout);
+                    users::run(self, &host, connect(), jobs).await;
+                }
                 process.kill();
                 return Ok(());
             }

@@ -2,5 +2,6 @@
 
 pub mod copies;
 pub mod decisions;
+pub mod jobs;
 pub mod rest;
 pub mod serial;

@@ -20,6 +20,8 @@ pub type Script = Arc<dyn Fn(ScriptInput) -> BoxFuture<'static, Option<ScriptOut
 /// What a command would find in its environment and on its stdin.
 pub struct ScriptInput {
     pub job: String,
+    /// As in [`JobStatus`](crate::JobStatus).
+    pub job_id: String,
     pub stage: Stage,
     pub task: u32,
     pub attempt: u32,
@@ -38,8 +40,9 @@ impl Attempt {
     pub(super) async fn run_script(&self, script: &Script, number: u32) -> Fallible<Ran> {
         let (spec, task) = (&self.job.job.spec, self.assignment.attempt.task);
         let (txn, stdin) = tokio::try_join!(self.begin(), self.whole_input())?;
-        let (job, input_bytes) = (spec.name.clone(), stdin.len() as u64);
-        let input = ScriptInput { job, stage: task.stage, task: task.index, attempt: number, stdin, txn: txn.files() };
+        let (job, job_id, input_bytes) = (spec.name.clone(), self.job.job.id.to_string(), stdin.len() as u64);
+        let input =
+            ScriptInput { job, job_id, stage: task.stage, task: task.index, attempt: number, stdin, txn: txn.files() };
 
         let slot = self.take_slot().await?;
         self.note_start();
