@@ -70,6 +70,7 @@ The machine had 32 cores and was shared, with a load of 45 to 170 when we looked
 | `a2f79f6` | 5010 | 14.8 | 126 | 9 | 137,346 | 282 | every promise held |
 | `a2f79f6`, with racks | 5011 | 7.4 | 84 | 5 | 72,873 | 162 | every promise held |
 | `73afcc2`, with racks | 5012 | 15.1 | 118 | 8 | 130,440 | 271 | every promise held |
+| `068220f`, with racks and sick machines | 5013 | 3.6 | 33 | 2 | 28,459 | 57 | every promise held |
 
 Five short runs of earlier builds broke no promise. The two runs of `scripts/test` also passed at `73afcc2` when confined to two cores.
 No run here had the Python client, and none was on separate machines.
