@@ -217,7 +217,7 @@ impl Peer {
         let give_up = async {
             match request {
                 Request::Put(put) => self.neglects(&put.ticket).await,
-                _ => self.host.sleep(self.options.datanode_timeout).await,
+                _ => self.host.sleep_awake(self.options.datanode_timeout).await,
             }
         };
         if !self.is_dialed(lane) {
@@ -342,8 +342,12 @@ impl Peer {
             self.host.detach(async move {
                 if peer.seems_alive().await { _ = alive.send(()) } else { peer.suspect(&"it answers no probe") }
             });
-            if self.host.timeout(patience, is_alive).await.ok() != Some(Ok(())) {
-                return;
+            let asked = self.host.now();
+            match self.host.timeout(patience, is_alive).await {
+                Ok(Ok(())) => {}
+                // A timer that fires late shows that it is we who are slow, and a second call would only add to that.
+                Err(_) if self.host.now() - asked > 2 * patience => return std::future::pending().await,
+                _ => return,
             }
         }
     }

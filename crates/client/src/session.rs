@@ -144,7 +144,7 @@ impl Session {
     fn start(cluster: Arc<Cluster>, id: SessionId, layout: Layout) -> Arc<Self> {
         let state = State { next_seq: 0, open: BTreeMap::new(), renewed_at: cluster.host.now(), ended: false };
         let (report, started) = futures::channel::oneshot::channel();
-        let renewing = cluster.host.spawn(keep_renewing(cluster.clone(), started));
+        let renewing = cluster.host.vital().spawn(keep_renewing(cluster.clone(), started));
         let uploads = watch::Sender::new(());
         let session = Arc::new(Self {
             id,
@@ -227,10 +227,10 @@ async fn close_session(cluster: Arc<Cluster>, session: SessionId) {
 }
 
 async fn keep_renewing(cluster: Arc<Cluster>, started: futures::channel::oneshot::Receiver<Weak<Session>>) {
-    let mut reign = cluster.link.reign();
+    let (host, mut reign) = (cluster.host.vital(), cluster.link.reign());
     let Ok(session) = started.await else { return };
     loop {
-        _ = cluster.host.timeout(cluster.options.renew_every, cluster.link.next_reign(reign)).await;
+        _ = host.timeout(cluster.options.renew_every, cluster.link.next_reign(reign)).await;
         let Some(session) = session.upgrade().filter(|session| !session.state.lock().ended) else { return };
         reign = cluster.link.reign();
         session.renew(reign).await;

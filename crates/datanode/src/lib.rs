@@ -38,12 +38,6 @@ use crate::reporter::Reporter;
 use crate::service::Service;
 use crate::store::BlockStore;
 
-/// Where a datanode reports from. Give it a thread of its own, so that heartbeats never queue behind clients.
-pub struct HeartbeatSide {
-    pub host: Host,
-    pub network: Arc<dyn Network>,
-}
-
 /// A running datanode. It stops when dropped.
 pub struct Datanode {
     service: Arc<Service>,
@@ -56,7 +50,6 @@ impl Datanode {
         host: Host,
         network: Arc<dyn Network>,
         listener: Box<dyn Listener>,
-        heartbeats: &HeartbeatSide,
         disk: Arc<dyn Disk>,
         config: Config,
     ) -> io::Result<Self> {
@@ -78,10 +71,10 @@ impl Datanode {
             sent_bytes: Default::default(),
         });
         let reporter = Reporter {
-            host: heartbeats.host.clone(),
+            host: host.vital(),
             work_host: host.clone(),
             disk: disk.clone(),
-            link: CoordinatorLink::new(&heartbeats.host, &vital(&heartbeats.network), &config.roster),
+            link: CoordinatorLink::new(&host.vital(), &vital(&network), &config.roster),
             gate,
             store: store.clone(),
             fetcher: Arc::new(Fetcher::new(host.clone(), network, store.clone(), tunables.fetch_timeout)),
@@ -92,7 +85,7 @@ impl Datanode {
         let served = service.clone();
         let mut tasks = vec![
             serve(&host, listener, move |call| served.clone().answer(call)),
-            heartbeats.host.spawn(reporter.run()),
+            host.vital().spawn(reporter.run()),
             host.spawn(store.clone().tidy()),
             heartbeats.host.spawn(store.meter.clone().watch_waking(heartbeats.host.clone())),
             host.spawn(store.meter.clone().try_disk_while_sick(host.clone(), disk)),

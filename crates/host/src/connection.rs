@@ -41,7 +41,7 @@ impl Frame {
 pub trait Network: Send + Sync + 'static {
     fn identity(&self) -> &Identity;
     fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Connection>>;
-    /// A connection for heartbeats and leases, which the server may serve ahead of all others.
+    /// A connection for heartbeats and leases, which both ends may serve on threads that do nothing else.
     fn connect_vital(&self, addr: &str) -> BoxFuture<'static, io::Result<Connection>> {
         self.connect(addr)
     }

@@ -21,3 +21,4 @@ pub use futures::future::BoxFuture;
 pub use local_disk::LocalDisk;
 pub use memory::memory_bytes;
 pub use runtime::{Host, Instant, Runtime, Task, TimedOut};
+pub use tokio_runtime::vital_runtime;

@@ -40,6 +40,10 @@ pub trait Runtime: Send + Sync + 'static {
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
     fn spawn(&self, task: BoxFuture<'static, ()>);
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
+    /// See [`Host::vital`]. None if there is no such thread.
+    fn vital(&self) -> Option<Host> {
+        None
+    }
     fn random(&self) -> u64;
     /// Stops the process, because it cannot safely go on; as after a failed fsync.
     fn halt(&self, why: &str) -> !;
@@ -80,6 +84,11 @@ impl Host {
         self.0.cpu_time()
     }
 
+    /// A host whose tasks run on a thread that the whole process keeps for showing that it is alive. They must be brief.
+    pub fn vital(&self) -> Self {
+        self.0.vital().unwrap_or_else(|| self.clone())
+    }
+
     pub fn random(&self) -> u64 {
         self.0.random()
     }
@@ -95,6 +104,15 @@ impl Host {
 
     pub fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         self.0.sleep_until(deadline)
+    }
+
+    /// Sleeps in steps, and does not count the time by which each ends late. So a process that is short of processor time
+    /// waits the longer, and does not blame a peer whose answer it has merely not read yet.
+    pub async fn sleep_awake(&self, time: Duration) {
+        const STEPS: u32 = 8;
+        for _ in 0..STEPS {
+            self.sleep(time / STEPS).await;
+        }
     }
 
     /// If both are ready the result wins, so a process that was paused does not blame its peer.

@@ -1,22 +1,43 @@
 //! The real machine's time, tasks and randomness.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Mutex};
 use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
-use tokio::runtime::Handle;
+use tokio::runtime::{Builder, Handle};
 
 use crate::{Host, Instant, Runtime};
 
 /// Shared by all runtimes of a process, so that their instants can be compared.
 static START: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
 
-struct Tokio(Handle);
+/// The one thread behind [`Host::vital`]. It starts when it is first wanted, and anew in the child of a fork.
+pub fn vital_runtime() -> Handle {
+    static STARTED: Mutex<Option<(u32, Handle)>> = Mutex::new(None);
+    let (process, lock) = (std::process::id(), || STARTED.lock().expect("nothing panics under it"));
+    if let Some((_, runtime)) = lock().as_ref().filter(|(started_in, _)| *started_in == process) {
+        return runtime.clone();
+    }
+    // Not under the lock, which a fork would copy as held.
+    let mut builder = Builder::new_multi_thread();
+    builder.thread_name("vital").worker_threads(1).thread_keep_alive(Duration::from_secs(1)).enable_all();
+    let runtime = builder.build().expect("cannot start a thread");
+    let mut started = lock();
+    match started.as_ref().filter(|(started_in, _)| *started_in == process) {
+        Some((_, rival)) => {
+            runtime.shutdown_background();
+            rival.clone()
+        }
+        None => started.insert((process, Box::leak(Box::new(runtime)).handle().clone())).1.clone(),
+    }
+}
+
+struct Tokio(LazyLock<Handle, Box<dyn FnOnce() -> Handle + Send>>);
 
 impl Host {
     /// A host whose tasks run on `runtime`.
     pub fn on_tokio(runtime: Handle) -> Self {
-        Self::new(Arc::new(Tokio(runtime)))
+        Self::new(Arc::new(Tokio(LazyLock::new(Box::new(|| runtime)))))
     }
 
     /// A host whose tasks run on the caller's tokio runtime.
@@ -52,6 +73,10 @@ impl Runtime for Tokio {
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
         self.0.spawn_blocking(work);
+    }
+
+    fn vital(&self) -> Option<Host> {
+        Some(Host::new(Arc::new(Self(LazyLock::new(Box::new(vital_runtime))))))
     }
 
     fn random(&self) -> u64 {

@@ -90,6 +90,7 @@ struct State {
 
 #[derive(Default)]
 struct Tally {
+    queued: u32,
     served: u32,
     service_time: Duration,
     longest_wait: Duration,
@@ -110,7 +111,7 @@ pub(crate) struct Permit {
 
 impl Admission {
     pub fn new(host: &Host, limit_max: usize) -> Arc<Self> {
-        let state = Mutex::new(State { limit: limit_max, ..State::default() });
+        let state = Mutex::new(State { limit: limit_max.div_ceil(LIMIT_FALL_MAX / 2), ..State::default() });
         Arc::new(Self { host: host.clone(), limit_max, state })
     }
 
@@ -130,6 +131,7 @@ impl Admission {
             let (admit, admitted) = oneshot::channel();
             state.queues[class as usize].push(user, Waiter { since: now, caller: caller.clone(), admit });
             state.figures.waiting += 1;
+            state.this_round.queued += 1;
             admitted
         };
         admitted.await.map_err(|oneshot::Canceled| Refusal::Busy("the coordinator is overloaded".into()))
@@ -164,15 +166,20 @@ impl Admission {
         state.figures.shed += shed.len() as u64;
 
         state.last_round = std::mem::take(&mut state.this_round);
-        let Tally { served, service_time, .. } = state.last_round;
+        let Tally { served, service_time, queued, .. } = state.last_round;
         let limit = if service_time > SERVICE_TIME_TARGET * served {
             // By Little's law, so many at once are served in the time that we aim at.
             (f64::from(served) * SERVICE_TIME_TARGET.div_duration_f64(now - began)) as usize
-        } else {
+        } else if queued == 0 {
+            // Nothing is known of a limit that is not reached.
+            state.limit
+        } else if service_time * 2 > SERVICE_TIME_TARGET * served {
             state.limit + state.limit.div_ceil(4)
+        } else {
+            state.limit * 2
         };
         // One slow sync is not overload, so it falls by steps too.
-        state.limit = limit.max(state.limit * 3 / 4).clamp(self.limit_max.div_ceil(LIMIT_FALL_MAX), self.limit_max);
+        state.limit = limit.max(state.limit * 2 / 3).clamp(self.limit_max.div_ceil(LIMIT_FALL_MAX), self.limit_max);
         drop(state);
         self.fill(now);
     }
@@ -285,11 +292,13 @@ mod tests {
         let (now, admission) = (Host::current().now(), Admission::new(&Host::current(), 2048));
         let limit_after = |served, each| {
             for _ in 0..20 {
-                admission.state.lock().this_round = Tally { served, service_time: each * served, ..Tally::default() };
+                admission.state.lock().this_round =
+                    Tally { served, service_time: each * served, queued: 1, ..Tally::default() };
                 admission.end_round(now, now + ROUND);
             }
             admission.state.lock().limit
         };
+        assert_eq!(limit_after(2000, Duration::from_millis(20)), 2048);
         assert_eq!(limit_after(2000, ROUND), 600);
         assert_eq!(limit_after(10, ROUND), 256);
         assert_eq!(limit_after(2000, Duration::from_millis(5)), 2048);

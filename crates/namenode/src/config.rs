@@ -54,7 +54,7 @@ impl Config {
             batch_changes: 32,
             batches_in_flight_max: 16,
             commit_permits_max: 2048,
-            read_permits_max: 8192,
+            read_permits_max: 4096,
             upkeep_pause: Duration::from_millis(100),
             upkeep_rows: 1024,
         }

@@ -103,7 +103,8 @@ impl Sessions {
             Some(session) if session.opener != Bearer::of(peer) => {
                 Err(Error::denied(format!("session {id} is not {}'s", peer.name)))
             }
-            session => Ok(session),
+            // Any request shows that its client is alive, even if its renewals are held up.
+            session => Ok(session.inspect(|session| session.state.lock().silence = Duration::ZERO)),
         }
     }
 
@@ -270,7 +271,6 @@ impl Coordinator {
             self.change(|_, _| ()).await?;
             return Err(expired.into());
         };
-        session.state.lock().silence = Duration::ZERO;
         if renewal.open.len() > 4 * self.config.user_transactions_max {
             return Err(Refusal::Busy(format!("{} has too many transactions open", session.user.name)));
         }

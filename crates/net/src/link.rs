@@ -25,6 +25,8 @@ const PATIENCE: Duration = Duration::from_millis(200);
 /// It doubles each time, so slow requests get through too.
 const RESEND_AFTER: Duration = Duration::from_secs(3);
 const AWAIT_REIGN_TIME: Duration = Duration::from_secs(1);
+/// The same, on a connection that cannot lose the question. Every client with a session is always asking it.
+const AWAIT_REIGN_TIME_MAX: Duration = Duration::from_secs(10);
 /// Where the back-off begins: at up to 16 ms.
 const BACKOFF_START: u32 = 4;
 
@@ -49,13 +51,26 @@ struct Link {
     namenodes: Vec<(NodeName, Channel<Coordinator>)>,
     /// The same again in the vital lane, for renewals and `status`. Behind other calls a renewal could outwait its lease.
     vital_channels: Vec<Channel<Coordinator>>,
+    vital_host: Host,
     known: Mutex<Known>,
     budget: RetryBudget,
     stretch: u32,
     last_served: Mutex<Option<Instant>>,
     moved: Notify,
-    /// Runs for as long as someone waits for a later reign.
-    search: Mutex<Weak<Task>>,
+    /// Runs for as long as someone waits for a later reign. By [`Lane`].
+    searches: [Mutex<Weak<Task>>; 2],
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Lane {
+    Ordinary,
+    Vital,
+}
+
+impl Lane {
+    fn of(request: &Request) -> Self {
+        if matches!(request, Request::Renew(_) | Request::Status) { Self::Vital } else { Self::Ordinary }
+    }
 }
 
 #[derive(Clone, Default)]
@@ -75,19 +90,21 @@ impl CoordinatorLink {
     /// A link whose calls may take `stretch` times as long as their deadlines allow, for as long as others are being
     /// served. Such a coordinator is only overloaded, and work that is given up and begun again makes that worse.
     pub fn stretching(host: &Host, network: &Arc<dyn Network>, roster: &Roster, stretch: u32) -> Self {
-        let channels = |network: Arc<dyn Network>| {
-            roster.namenodes.iter().map(move |nn| Channel::new(host, &network, &nn.addr, Role::Namenode))
+        let vital_host = host.vital();
+        let channels = |host: Host, network: Arc<dyn Network>| {
+            roster.namenodes.iter().map(move |nn| Channel::new(&host, &network, &nn.addr, Role::Namenode))
         };
         Self(Arc::new(Link {
             host: host.clone(),
-            namenodes: roster.namenodes.iter().map(|nn| nn.name).zip(channels(network.clone())).collect(),
-            vital_channels: channels(vital(network)).collect(),
+            namenodes: roster.namenodes.iter().map(|nn| nn.name).zip(channels(host.clone(), network.clone())).collect(),
+            vital_channels: channels(vital_host.clone(), vital(network)).collect(),
+            vital_host,
             known: Mutex::default(),
             budget: RetryBudget::new(host),
             stretch,
             last_served: Mutex::default(),
             moved: Notify::new(),
-            search: Mutex::default(),
+            searches: Default::default(),
         }))
     }
 
@@ -103,7 +120,8 @@ impl CoordinatorLink {
 
     /// Sends `request` until a coordinator answers it. The answer is from the reign returned, or from a later one.
     pub async fn call(&self, request: &Request, deadline: Instant) -> Result<(Reign, Response), LinkError> {
-        let host = &self.0.host;
+        let lane = Lane::of(request);
+        let (host, next_reign) = (self.0.host_of(lane), |after| self.next_reign_in(lane, after));
         let (mut resend_after, mut failed, mut trouble) = (RESEND_AFTER, 0, None);
         let (mut _searching, mut possibly_sent) = (None, false);
         let (began, first_deadline) = (host.now(), deadline);
@@ -112,21 +130,21 @@ impl CoordinatorLink {
                 let known = self.0.known.lock();
                 (known.reign, known.coordinator)
             };
-            let Some((name, channel)) = coordinator.map(|index| self.0.route(index, request)) else {
-                _ = host.timeout(deadline - host.now(), self.next_reign(reign)).await;
+            let Some((name, channel)) = coordinator.map(|index| self.0.route(index, lane)) else {
+                _ = host.timeout(deadline - host.now(), next_reign(reign)).await;
                 continue;
             };
             // Most calls are answered at once, so they set only this one timer.
             let resend_at = deadline.min(host.now() + resend_after);
             let give_up = async {
                 host.sleep_until(resend_at.min(host.now() + PATIENCE)).await;
-                _ = host.timeout(resend_at - host.now(), self.next_reign(reign)).await;
+                _ = host.timeout(resend_at - host.now(), next_reign(reign)).await;
                 // Here a resend would only lose its place in the queue. The stretch gives a call time as others are served.
                 while self.reign() == reign
                     && channel.loses_no_calls()
                     && let Some(deadline) = self.0.deadline_ahead(began, first_deadline)
                 {
-                    _ = host.timeout(deadline - host.now(), self.next_reign(reign)).await;
+                    _ = host.timeout(deadline - host.now(), next_reign(reign)).await;
                 }
             };
             let answer = channel.call_until(request, Bytes::new(), give_up).await.map(|(answer, _)| answer);
@@ -153,15 +171,15 @@ impl CoordinatorLink {
                 }
             };
             trouble = Some(why);
-            _searching = Some(self.search());
+            _searching = Some(self.search(lane));
             let may_resend = async {
                 host.sleep(backoff::pause(host, BACKOFF_START + failed)).await;
-                if !is_vital(request) {
+                if lane == Lane::Ordinary {
                     self.0.budget.spend().await;
                 }
             };
             // To a new coordinator it is a first try.
-            _ = host.timeout(deadline - host.now(), select(pin!(may_resend), pin!(self.next_reign(reign)))).await;
+            _ = host.timeout(deadline - host.now(), select(pin!(may_resend), pin!(next_reign(reign)))).await;
             failed += 1;
         }
         let trouble = trouble.or_else(|| self.0.known.lock().trouble.clone());
@@ -177,7 +195,7 @@ impl CoordinatorLink {
         timeout: Duration,
     ) -> Vec<(NodeName, Result<Response, LinkError>)> {
         join_all((0..self.0.namenodes.len()).map(|index| async move {
-            let (name, channel) = self.0.route(index, request);
+            let (name, channel) = self.0.route(index, Lane::of(request));
             let answer = match channel.call(request, timeout).await {
                 Ok(Ok(response)) => Ok(response),
                 Ok(Err(Refusal::Failed(error))) => Err(LinkError::Failed(error)),
@@ -202,6 +220,10 @@ impl CoordinatorLink {
 
     /// Waits until calls go to a reign later than `after`, and returns that reign.
     pub async fn next_reign(&self, after: Reign) -> Reign {
+        self.next_reign_in(Lane::Ordinary, after).await
+    }
+
+    async fn next_reign_in(&self, lane: Lane, after: Reign) -> Reign {
         let mut _searching = None;
         loop {
             let moved = self.0.moved.notified();
@@ -209,32 +231,28 @@ impl CoordinatorLink {
             if reign > after {
                 return reign;
             }
-            _searching = Some(self.search());
+            _searching = Some(self.search(lane));
             moved.await;
         }
     }
 
-    fn search(&self) -> Arc<Task> {
-        let mut search = self.0.search.lock();
+    fn search(&self, lane: Lane) -> Arc<Task> {
+        let (host, mut search) = (self.0.host_of(lane), self.0.searches[lane as usize].lock());
         search.upgrade().unwrap_or_else(|| {
             let link = self.0.clone();
-            let task = Arc::new(self.0.host.spawn(async move {
-                join_all((0..link.namenodes.len()).map(|index| link.watch(index))).await;
+            let task = Arc::new(host.spawn(async move {
+                join_all((0..link.namenodes.len()).map(|index| link.watch(index, lane))).await;
             }));
             *search = Arc::downgrade(&task);
             // Or each of a run of slow calls would ask every namenode anew.
-            let (lingering, linger) = (task.clone(), self.0.host.sleep(AWAIT_REIGN_TIME));
-            self.0.host.detach(async move {
+            let (lingering, linger) = (task.clone(), host.sleep(AWAIT_REIGN_TIME));
+            host.detach(async move {
                 linger.await;
                 drop(lingering);
             });
             task
         })
     }
-}
-
-fn is_vital(request: &Request) -> bool {
-    matches!(request, Request::Renew(_) | Request::Status)
 }
 
 impl Link {
@@ -245,19 +263,24 @@ impl Link {
         Some(renewed.min(began + allowed * self.stretch)).filter(|&deadline| self.host.now() < deadline)
     }
 
-    fn route(&self, index: usize, request: &Request) -> (NodeName, &Channel<Coordinator>) {
+    fn host_of(&self, lane: Lane) -> &Host {
+        if lane == Lane::Vital { &self.vital_host } else { &self.host }
+    }
+
+    fn route(&self, index: usize, lane: Lane) -> (NodeName, &Channel<Coordinator>) {
         let (name, channel) = &self.namenodes[index];
-        (*name, if is_vital(request) { &self.vital_channels[index] } else { channel })
+        (*name, if lane == Lane::Vital { &self.vital_channels[index] } else { channel })
     }
 
     /// Keeps asking one namenode whether it has become the coordinator.
-    async fn watch(&self, index: usize) {
-        let (name, channel) = &self.namenodes[index];
+    async fn watch(&self, index: usize, lane: Lane) {
+        let (name, channel) = self.route(index, lane);
         let mut failed = 0;
         loop {
             let after = self.known.lock().reign;
-            let request = Request::AwaitReign { after, wait_ms: AWAIT_REIGN_TIME.as_millis() as u32 };
-            match channel.call(&request, AWAIT_REIGN_TIME * 2).await {
+            let wait = if channel.loses_no_calls() { AWAIT_REIGN_TIME_MAX } else { AWAIT_REIGN_TIME };
+            let request = Request::AwaitReign { after, wait_ms: wait.as_millis() as u32 };
+            match channel.call(&request, wait * 2).await {
                 Ok(Ok(Response::Reigning(reign))) => {
                     let mut known = self.known.lock();
                     if reign > known.reign {
@@ -269,7 +292,7 @@ impl Link {
                 Err(error) => {
                     let trouble = format!("no coordinator was found (namenode {name} at {}: {error})", channel.addr());
                     self.known.lock().trouble = Some(trouble);
-                    self.host.sleep(backoff::pause(&self.host, BACKOFF_START + failed)).await;
+                    self.host_of(lane).sleep(backoff::pause(&self.host, BACKOFF_START + failed)).await;
                     failed += 1;
                 }
             }

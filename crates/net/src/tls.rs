@@ -110,11 +110,15 @@ impl TlsNetwork {
         Arc::new(Door { acceptor: self.acceptor.clone(), visitors: self.visitors.clone(), ordinary, vital })
     }
 
-    fn connect_after(&self, mark: &'static [u8], addr: &str) -> BoxFuture<'static, io::Result<Connection>> {
+    fn connect_on(
+        &self,
+        runtime: &Handle,
+        mark: &'static [u8],
+        addr: &str,
+    ) -> BoxFuture<'static, io::Result<Connection>> {
         let (connector, addr, detects_cuts) = (self.connector.clone(), addr.to_owned(), self.detects_cuts);
         let time_max = self.dial_time_max();
-        let dialing = self
-            .runtime
+        let dialing = runtime
             .spawn(async move { established(timeout(time_max, dial(connector, &addr, detects_cuts, mark)).await??) });
         Box::pin(async move { dialing.await? })
     }
@@ -152,11 +156,11 @@ impl Network for TlsNetwork {
     }
 
     fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Connection>> {
-        self.connect_after(&[], addr)
+        self.connect_on(&self.runtime, &[], addr)
     }
 
     fn connect_vital(&self, addr: &str) -> BoxFuture<'static, io::Result<Connection>> {
-        self.connect_after(&[VITAL_MARK], addr)
+        self.connect_on(&pactfs_host::vital_runtime(), &[VITAL_MARK], addr)
     }
 
     fn dial_time_max(&self) -> Duration {

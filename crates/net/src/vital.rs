@@ -1,8 +1,9 @@
 //! A priority lane for the calls by which processes show that they are alive.
 //!
 //! A heartbeat that shares a socket or a thread with ordinary work waits behind that work, and a busy process is then
-//! taken for a dead one. So such calls get connections of their own. Each announces itself with its first byte, before
-//! the handshake, and a server may give it to threads that serve nothing else.
+//! taken for a dead one. So such calls get connections of their own, which the caller serves on its
+//! [vital thread](pactfs_host::Host::vital). Each announces itself with its first byte, before the handshake, so that a server
+//! can give it to threads that serve nothing else too.
 
 use std::io;
 use std::sync::Arc;

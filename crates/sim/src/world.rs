@@ -260,9 +260,7 @@ impl World {
             }
             Role::Datanode => {
                 let config = knobs.datanodes.iter().find(|config| config.name == name).expect("each has a config");
-                let heartbeats = pactfs_datanode::HeartbeatSide { host: host.clone(), network: network.clone() };
-                let datanode =
-                    Datanode::start(host, network.clone(), listen(BLOCK_SERVICE)?, &heartbeats, disk, config.clone())?;
+                let datanode = Datanode::start(host, network.clone(), listen(BLOCK_SERVICE)?, disk, config.clone())?;
                 machine.state.lock().blocks = Some(datanode.store().clone());
                 self.watch_deletions(process, datanode.store());
                 Box::new(datanode)

@@ -303,10 +303,7 @@ impl Node {
             capacity_bytes: flags.capacity,
             tunables: Default::default(),
         };
-        let heart = daemon::own_threads("heartbeat", 1)?;
-        let network = Arc::new(TlsNetwork::on_tokio(&self.config.credentials, heart.clone())?);
-        let heartbeats = pactfs_datanode::HeartbeatSide { host: Host::on_tokio(heart), network };
-        Ok(Arc::new(Datanode::start(Host::current(), self.network.clone(), listener, &heartbeats, disk, config)?))
+        Ok(Arc::new(Datanode::start(Host::current(), self.network.clone(), listener, disk, config)?))
     }
 
     fn start_scheduler(&self, flags: &SchedulerFlags) -> Result<Running> {
@@ -335,7 +332,7 @@ impl Node {
         config.owns_cgroup = flags.own_cgroup;
         // A worker's folder is claimed for as long as the process lives.
         std::mem::forget(disk);
-        let heart = daemon::own_threads("heartbeat", 1)?;
+        let heart = pactfs_host::vital_runtime();
         let network = Arc::new(TlsNetwork::on_tokio(&self.config.credentials, heart.clone())?.outwaiting_cuts());
         let heartbeats = HeartbeatSide { host: Host::on_tokio(heart.clone()), network };
         Ok(Arc::new(Worker::start(

@@ -93,14 +93,7 @@ impl Cluster {
         };
         Ok(Node {
             name,
-            datanode: Datanode::start(
-                host.clone(),
-                network.clone(),
-                listener,
-                &pactfs_datanode::HeartbeatSide { host: host.clone(), network },
-                Arc::new(disk.clone()),
-                config,
-            )?,
+            datanode: Datanode::start(host.clone(), network, listener, Arc::new(disk.clone()), config)?,
             channel: Channel::new(&host, &self.network(&alice()), &addr, Role::Datanode),
             addr,
             disk,

@@ -22,7 +22,7 @@ const PROBE_GAP: Duration = Duration::from_secs(1);
 /// When the write that the disk has yet to take was begun.
 type Probing = Arc<Mutex<Option<Instant>>>;
 
-/// A host that runs nothing else, and a network whose sockets it serves. That network must keep its connections through
+/// A host that runs no work, and a network whose sockets it serves. That network must keep its connections through
 /// a cut, since the scheduler takes their closing for our death.
 pub struct HeartbeatSide {
     pub host: Host,
