@@ -81,7 +81,7 @@ pub async fn whole(backend: &Backend, ranges: &[FileRange]) -> Result<Vec<Result
     Ok(results)
 }
 
-/// All of each range, with no session; or `None` if they exceed `bytes_max` or anything else stands in the way.
+/// All of each range, with no session; or `None` if they exceed `bytes_max` or a block seems to be gone.
 pub async fn unpinned(
     outside: &Outside,
     ranges: &[FileRange],
@@ -90,20 +90,39 @@ pub async fn unpinned(
     if ranges.len() > ROUND_RANGES_MAX {
         return Ok(None);
     }
-    let located = outside.query(ranges.iter().map(|range| locate(cut_to(range, bytes_max))).collect()).await?;
-    let mut plan = Plan::new(bytes_max);
-    for (range, located) in ranges.iter().zip(located) {
-        plan.add(range, located, None).await?;
+    let cluster = &outside.account.cluster;
+    let (deadline, mut tries) = (cluster.deadline(), 0);
+    loop {
+        let located = outside.query(ranges.iter().map(|range| locate(cut_to(range, bytes_max))).collect()).await?;
+        let mut plan = Plan::new(bytes_max);
+        for (range, located) in ranges.iter().zip(located) {
+            plan.add(range, located, None).await?;
+        }
+        if plan.layouts.iter().flatten().any(|layout| !layout.finished) {
+            return Ok(None);
+        }
+        let read = plan.carry_out(cluster).await?.into_iter().zip(ranges).map(|(read, range)| match read {
+            Ok(portion) => Ok(Ok(portion.parts)),
+            Err(Unread::Refused(error)) => Ok(Err(error)),
+            Err(Unread::Missed(miss)) => Err((miss, range)),
+        });
+        match read.collect() {
+            Ok(read) => return Ok(Some(read)),
+            Err((Miss::NoGoodCopy, _)) => return Ok(None),
+            Err((miss, range)) if cluster.host.now() >= deadline => return Err(out_of_reach(range, &miss)),
+            // A pin would not help, and under overload a session for every reader would only add to it.
+            Err(_) => tries += 1,
+        }
+        cluster.host.sleep(backoff::pause(&cluster.host, tries * 2)).await;
+        cluster.link.budget().spend().await;
+        if tries > 1 {
+            cluster.datanodes.refresh(cluster.deadline()).await?;
+        }
     }
-    if plan.layouts.iter().flatten().any(|layout| !layout.finished) {
-        return Ok(None);
-    }
-    let read = plan.carry_out(&outside.account.cluster).await?.into_iter().map(|read| match read {
-        Ok(portion) => Some(Ok(portion.parts)),
-        Err(Unread::Refused(error)) => Some(Err(error)),
-        Err(Unread::Missed(_)) => None,
-    });
-    Ok(read.collect())
+}
+
+fn out_of_reach(FileRange { path, .. }: &FileRange, miss: &Miss) -> Error {
+    Error::unavailable(format!("no copy of a block of {path} can be reached ({miss}); see `pactfs status`"))
 }
 
 /// As much of each range as one round allows, and some of the first.
@@ -138,8 +157,7 @@ pub async fn round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Vec<Res
                         Err(Error::corrupt(format!("{path} has a block of which {miss}; run `pactfs fsck`")));
                 }
                 Err(Unread::Missed(miss @ Miss::NotNow(_))) if cluster.host.now() >= deadline => {
-                    let why = format!("no copy of a block of {path} can be reached ({miss}); see `pactfs status`");
-                    return Err(driver.met(Error::unavailable(why)));
+                    return Err(driver.met(out_of_reach(&ranges[index], &miss)));
                 }
                 Err(Unread::Missed(_)) => pending.push(index),
             }
@@ -149,6 +167,7 @@ pub async fn round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Vec<Res
         }
         driver.blocks.forget_tickets();
         cluster.host.sleep(backoff::pause(&cluster.host, tries * 2)).await;
+        cluster.link.budget().spend().await;
         cluster.datanodes.refresh(cluster.deadline()).await.map_err(|error| driver.met(error))?;
     }
 }

@@ -87,7 +87,7 @@ impl Datanode {
             serve(&host, listener, move |call| served.clone().answer(call)),
             host.vital().spawn(reporter.run()),
             host.spawn(store.clone().tidy()),
-            heartbeats.host.spawn(store.meter.clone().watch_waking(heartbeats.host.clone())),
+            host.vital().spawn(store.meter.clone().watch_waking(host.vital())),
             host.spawn(store.meter.clone().try_disk_while_sick(host.clone(), disk)),
         ];
         if tunables.scrub_bytes_per_s > 0 {

@@ -49,7 +49,14 @@ impl SchedulerLink {
             let (mut gap, mut limit) = (RETRY_GAP_MIN, SILENCE_MAX);
             loop {
                 in_doubt.fetch_add(1, Ordering::Relaxed);
-                match self.channels[index].call_with_body(request, body.clone(), limit).await {
+                let give_up = async {
+                    self.host.sleep(limit).await;
+                    // Asking again would add to its load, and throw away an answer that may only be waiting for us to read it.
+                    if self.channels[index].loses_no_calls() {
+                        self.host.sleep_awake(patience).await;
+                    }
+                };
+                match self.channels[index].call_until(request, body.clone(), give_up).await {
                     Ok((Err(Refusal::Standby), _)) | Err(CallError::Unreachable(_)) => {
                         in_doubt.fetch_sub(1, Ordering::Relaxed);
                     }
@@ -67,7 +74,12 @@ impl SchedulerLink {
             }
         };
         let asking = select_all((0..self.channels.len()).map(|index| Box::pin(keep_asking(index))));
-        self.host.timeout(patience, asking).await.map(|(response, ..)| response).unwrap_or_else(|_| {
+        let answer = tokio::select! {
+            biased;
+            (response, ..) = asking => Some(response),
+            () = self.host.sleep_awake(patience) => None,
+        };
+        answer.unwrap_or_else(|| {
             let message = format!("no active scheduler answered within {patience:?}; see `pactfs status`");
             Err(if in_doubt.load(Ordering::Relaxed) > 0 {
                 Error::unknown(message)

@@ -139,12 +139,15 @@ impl CoordinatorLink {
             let give_up = async {
                 host.sleep_until(resend_at.min(host.now() + PATIENCE)).await;
                 _ = host.timeout(resend_at - host.now(), next_reign(reign)).await;
-                // Here a resend would only lose its place in the queue. The stretch gives a call time as others are served.
-                while self.reign() == reign
-                    && channel.loses_no_calls()
-                    && let Some(deadline) = self.0.deadline_ahead(began, first_deadline)
-                {
-                    _ = host.timeout(deadline - host.now(), next_reign(reign)).await;
+                // Here a resend would only lose its place in the queue.
+                if channel.loses_no_calls() && host.now() < deadline {
+                    let time_is_up = async {
+                        host.sleep_awake(deadline - host.now()).await;
+                        while let Some(stretched) = self.0.deadline_ahead(began, first_deadline) {
+                            host.sleep_until(stretched).await;
+                        }
+                    };
+                    select(pin!(next_reign(reign)), pin!(time_is_up)).await;
                 }
             };
             let answer = channel.call_until(request, Bytes::new(), give_up).await.map(|(answer, _)| answer);

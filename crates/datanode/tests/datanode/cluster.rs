@@ -142,6 +142,13 @@ impl Node {
         while self.answer(|_| given.clone()).await.cue.is_none_or(|cue| cue.number < first) {}
     }
 
+    /// Waits until the datanode has taken in all the orders that it was given.
+    pub async fn await_report(&self) {
+        while self.reports.lock().await.is_empty() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    }
+
     /// Gives idle orders until some news is `wanted`, and answers that with `then`.
     pub async fn hear(&self, wanted: impl Fn(&News) -> bool, then: Orders) -> News {
         let hearing = async {

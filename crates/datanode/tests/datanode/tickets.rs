@@ -60,6 +60,7 @@ async fn tickets_expire_by_the_time_that_orders_and_other_tickets_teach() {
     let node = Cluster::new().ready_node("dn1").await;
     let block = Block::new(1, 100);
     let later = Validity { issued_ms: NOW.issued_ms + TICKET_LIFE_MS + 1, ..NOW };
+    node.await_report().await;
     node.put_with(&block, node.write_ticket(&block, later)).await.unwrap();
     assert_eq!(node.put(&block).await, Err(Refusal::OldTicket));
     assert_eq!(node.ask_after(node.write_ticket(&block, NOW)).await, Refusal::NoCopy, "a put may outwait its ticket");
