@@ -23,6 +23,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [side-reads](side-reads.md) | Can another member say where a transaction's bytes are, and does that help? |
 | [task-cost](task-cost.md) | What does a task cost the one coordinator, and how was that cut? |
 | [overload](overload.md) | Why did throughput sag at 16 times the load? |
+| [admission](admission.md) | How is overload kept from feeding itself, and who goes first? |
 
 | blocks | the question |
 |---|---|

@@ -13,7 +13,7 @@ Every request ran its steps at once and then queued for the sequencer. A second 
 row that it had read, on the one thread. The longer the queue, the slower it moved. (That is from the code. The profile agrees, with B-tree searches and reads of the store near its top; but first,
 at 22%, came the kernel clearing fresh pages, as 65,536 open transactions would need.)
 
-Now a transaction of one request [waits for one of 2,048 places](../crates/namenode/src/pipeline.rs) *before* it takes its snapshot. Those who wait hold no snapshot and no rows, and count towards the backlog at which
+Now a transaction of one request waits for one of 2,048 places (since replaced by [admission](admission.md)) *before* it takes its snapshot. Those who wait hold no snapshot and no rows, and count towards the backlog at which
 the coordinator refuses more. Transactions of several requests, renewals and the keeper's changes take no place, so they no longer queue behind such a flood.
 
 One run each, on two machines of one kind:
@@ -40,4 +40,4 @@ confirmed blocks (estimated from the rate), so some 30% of the writing was extra
 
 On tmpfs the rate fell too, from 2,169 to 1,169, and there the cores were full. The datanodes took 25 of them, against 16, mostly in the kernel copying into and clearing fresh pages.
 
-The cure that we would try is for a datanode to grant room before a part is sent, so that nothing is refused after crossing the network and queues can be short. It changes the protocol of uploads, and **has not been built**.
+The cure that we would try is for a datanode to grant room before a part is sent, so that nothing is refused after crossing the network and queues can be short. It changes the protocol of uploads, and **has not been built**. [A window at the client](admission.md#blocks-a-window-at-the-client) was built instead.

@@ -260,3 +260,24 @@ async fn nobody_acts_for_a_user_whose_name_would_overfill_a_batch() {
     let worker = namenodes.session(Role::Worker, "worker").await;
     assert_eq!(worker.ask(Request::OpenSession { as_user }).await.unwrap_err(), ErrorKind::Invalid);
 }
+
+/// This thread runs the client's ordinary work, and here gets to none of it for longer than a lease.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_client_whose_own_threads_are_swamped_keeps_its_session() {
+    let lease = Duration::from_secs(2);
+    let namenodes = Namenodes::start(|config| config.lease = lease);
+    let (credentials, roster) =
+        (namenodes.authority.issue(&Identity::new(Role::User, "ada")).unwrap(), namenodes.roster.clone());
+    let swamped = move || {
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            let options = pactfs_client::Options { renew_every: lease / 20, ..Default::default() };
+            let network = Arc::new(TlsNetwork::new(&credentials).unwrap());
+            let client = pactfs_client::Client::new(Host::current(), network, &roster, options);
+            let txn = client.begin().await?;
+            txn.mkdir(&path("/a")).await?;
+            std::thread::sleep(lease * 3 / 2);
+            txn.commit().await
+        })
+    };
+    tokio::task::spawn_blocking(swamped).await.unwrap().unwrap();
+}

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use pactfs_client::{FileRange, Options, TO_THE_END};
 use pactfs_types::ErrorKind;
 use pactfs_types::checksum::Chunk;
@@ -96,4 +98,22 @@ async fn a_stream_gives_exactly_the_range_asked_for() {
         let [start, end] = [offset, offset.saturating_add(length)].map(|at| data.len().min(at as usize));
         assert!(read == data[start..end], "{length} bytes from {offset}");
     }
+}
+
+/// In a starved crowd hundreds of readers each opened a session, and renewed it for ever after.
+#[tokio::test]
+async fn a_reader_whose_datanodes_are_slow_tries_again_without_a_transaction() {
+    let options =
+        Options { datanode_timeout: Duration::from_millis(500), stuck_after: Duration::from_millis(40), ..patient() };
+    let (stage, data) = (Stage::new("aaa", options), noise(99));
+    stage.client.put(&path("/a"), data.clone()).await.unwrap();
+    stage.world().executed.clear();
+    stage.world().disks.iter_mut().for_each(|disk| disk.mood = Mood::Paused);
+    let recover = async {
+        tokio::time::sleep(Duration::from_millis(1500)).await;
+        stage.world().disks.iter_mut().for_each(|disk| disk.mood = Mood::Well);
+    };
+    let file = path("/a");
+    assert_eq!(tokio::join!(stage.client.read(&file), recover).0.unwrap(), data);
+    assert!(stage.world().executed.is_empty());
 }
