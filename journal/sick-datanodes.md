@@ -34,3 +34,15 @@ We first suspected the failovers, since each new coordinator presumes that the p
 
 A block is safe with copies in two racks. With one rack paused, a writer may well have two receipts from a second, and its only put to the third on the slow disk. It counts on that put for as long as the queue moves, up to 30 s,
 and so never tries the healthy datanode next to it. A scripted test of just that waits without end. The writer now stops counting on a sick datanode after a second.
+
+## What was seen
+
+With one datanode's ext4 frozen for 0.2 s at a time, it was named after 2.5 s, and trusted again 7.4 s after the last freeze. After a hang of 16 s that takes longer,
+since the one long write must fade from its mean.
+
+**What a sick datanode costs a night was not measured**, as we had no quiet machine for it. The goal is at most a tenth more than its absence:
+
+    pactfs bench night --sick datanode
+    pactfs bench night --sick datanode --absent
+
+The night on one machine lasts about 10 s, so the 2 to 3 s that it takes to name a datanode will weigh far more there than in a real one.

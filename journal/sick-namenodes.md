@@ -72,6 +72,7 @@ after the cut healed, its kernel delivered a heartbeat of the dead process. The 
 A heartbeat from another incarnation is now ignored while the one that we know is still being heard. We do not remember which incarnations are dead, since a late heartbeat could put the living one on that list.
 
 With two namenodes sick at once, the same run showed a view of two keeping a hung member although a merely slow one was waiting, and two slow ones changing places twice a second. Both are mended.
+The same seed then gave 0.59 s at most for a hung disk. A coordinator whose own disk hangs in a view of two still waits for it.
 
 ## Why our checks missed these
 
