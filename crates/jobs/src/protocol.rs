@@ -64,8 +64,8 @@ pub enum Request {
     Enrol(Enrol),
     /// `received` counts this enrolment's orders so far. Answered by `Orders`, which follow those.
     Poll { enrolment: Enrolment, received: u64 },
-    /// Answered by `Noted`.
-    Report { enrolment: Enrolment, updates: Vec<Update> },
+    /// `sent` counts this enrolment's reports so far. Answered by `Noted`.
+    Report { enrolment: Enrolment, sent: u64, updates: Vec<Update> },
     /// Answered by `Done`.
     Glimpses { enrolment: Enrolment, glimpses: Vec<Glimpse> },
     /// For a reduce that cannot get these maps' runs from their holder, or needs all runs saved. Answered by `Saving`.

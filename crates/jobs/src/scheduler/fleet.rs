@@ -49,6 +49,8 @@ pub(super) struct Worker {
     pub attempts: FxHashSet<AttemptId>,
     /// Those whose end was in its last message. It tells of them again if our answer is lost.
     pub last_ended: FxHashSet<AttemptId>,
+    /// The number of the newest report of this enrolment.
+    pub last_report: u64,
     pub pulse: Pulse,
     pub health: Health,
     /// While it is suspect: those of its runs that jobs are doing without.
@@ -161,6 +163,7 @@ impl Worker {
             committing: 0,
             attempts: FxHashSet::default(),
             last_ended: FxHashSet::default(),
+            last_report: 0,
             pulse: Pulse::default(),
             health: Health::default(),
             suspicion: None,

@@ -40,7 +40,7 @@ impl Active {
             }
             (Role::Worker, Request::Enrol(enrol)) => self.enrol(enrol, connection),
             (Role::Worker, Request::Poll { enrolment, received }) => self.poll(enrolment, received).await,
-            (Role::Worker, Request::Report { enrolment, updates }) => self.report(enrolment, updates),
+            (Role::Worker, Request::Report { enrolment, sent, updates }) => self.report(enrolment, sent, updates),
             (Role::Worker, Request::Glimpses { enrolment, glimpses }) => {
                 self.step(|board| board.note_glimpses(enrolment.worker, glimpses));
                 Ok(Response::Done)
@@ -135,10 +135,10 @@ impl Active {
         }
     }
 
-    fn report(self: &Arc<Self>, enrolment: Enrolment, updates: Vec<Update>) -> Answer {
+    fn report(self: &Arc<Self>, enrolment: Enrolment, sent: u64, updates: Vec<Update>) -> Answer {
         self.step(|board| {
             board.hear_from(enrolment).ok_or(Refusal::NotEnrolled)?;
-            board.note_updates(enrolment.worker, updates);
+            board.note_report(enrolment.worker, sent, updates);
             Ok(Response::Noted(board.take_backup(enrolment.worker)))
         })
     }

@@ -385,9 +385,9 @@ impl Foreman {
 }
 
 async fn send_reports(Shop { holdings, kept_lines, .. }: &Shop, link: &SchedulerLink, enrolment: Enrolment) {
-    loop {
+    for sent in 0.. {
         let updates = holdings.news().await;
-        let report = Request::Report { enrolment, updates: updates.clone() };
+        let report = Request::Report { enrolment, sent, updates: updates.clone() };
         let Some(Response::Noted(backup)) = link.call_same(&report).await else { return };
         kept_lines.update(backup);
         holdings.confirm(&updates);

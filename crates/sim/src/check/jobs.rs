@@ -15,10 +15,10 @@ type Task = (Stage, u32);
 /// `effects` is the content of the file in which commands record themselves.
 pub fn check(plan: &JobPlan, record: &JobRecord, parts: Option<&Parts>, effects: &[u8]) -> Checked {
     let jobs = Vec::from_iter(record.told.values().filter(|job| job.name == plan.name));
+    jobs.iter().try_for_each(|job| check_end(plan, job, &record.executions))?;
     if jobs.len() != 1 && plan.doomed.is_none() && plan.cancelled_after.is_none() {
         return Err(format!("its submissions made {} jobs", jobs.len()));
     }
-    jobs.iter().try_for_each(|job| check_end(plan, job, &record.executions))?;
 
     let mut changed = BTreeMap::new();
     for line in lines(effects) {

@@ -207,7 +207,7 @@ async fn each_role_has_only_its_own_operations() {
         for request in [
             jobs::Request::Enrol(fuzzer.invent()),
             jobs::Request::Poll { enrolment: fuzzer.invent(), received: 0 },
-            jobs::Request::Report { enrolment: fuzzer.invent(), updates: fuzzer.invent() },
+            jobs::Request::Report { enrolment: fuzzer.invent(), sent: 0, updates: fuzzer.invent() },
             jobs::Request::Watch,
         ] {
             let answer = scheduler.call(&request, LONG).await.unwrap();

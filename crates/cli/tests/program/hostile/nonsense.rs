@@ -177,7 +177,7 @@ async fn the_scheduler_takes_any_request_from_a_user_or_a_worker() {
                 update.attempt =
                     if fuzzer.one_in(2) { real } else { jobs::Attempt { job: real.job, ..update.attempt } };
             }
-            _ = call(&rogue, jobs::Request::Report { enrolment, updates }, Bytes::new()).await;
+            _ = call(&rogue, jobs::Request::Report { enrolment, sent: 0, updates }, Bytes::new()).await;
             _ = call(&eve, fuzzer.invent(), Bytes::new()).await;
         }
         _ = call(

@@ -15,6 +15,15 @@ use crate::{AttemptOutcome, Interruption, Rival, Stage};
 const SHORT_TASK_MAX: Duration = Duration::from_secs(10);
 
 impl Board {
+    /// A report that has been overtaken is dropped. It could reopen an attempt that has ended, whose task would then wait
+    /// for it for ever.
+    pub fn note_report(&mut self, worker: NodeName, number: u64, updates: Vec<Update>) {
+        if number >= self.worker(worker).last_report {
+            self.worker(worker).last_report = number;
+            self.note_updates(worker, updates);
+        }
+    }
+
     /// Takes one message of a worker's.
     pub fn note_updates(&mut self, worker: NodeName, updates: Vec<Update>) {
         self.trust(worker);

@@ -44,6 +44,17 @@ fn falling_silent() -> (Script, Attempt, (Enrolment, u64)) {
 }
 
 #[test]
+fn a_report_that_comes_again_after_its_attempt_has_ended_does_not_hold_the_task() {
+    let mut script = Script::new(&[1]);
+    script.submit(0, "ann", 1);
+    let (attempt, worker) = (script.only(Stage::Map), script.workers[0].0.worker);
+    for (number, progress) in [(0, RUNNING), (1, Progress::Returned), (0, RUNNING)] {
+        script.step(|board| board.note_report(worker, number, vec![Update { attempt, progress }]));
+    }
+    assert!(script.board.running_attempts(JOB).all(|(id, _)| id != attempt.id));
+}
+
+#[test]
 fn a_silent_workers_tasks_go_to_others_but_its_attempts_may_still_win() {
     let (mut script, paused, _) = falling_silent();
     let second = script.pass(1300, true);
