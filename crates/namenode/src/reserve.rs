@@ -80,10 +80,7 @@ impl Reserve {
     /// Call this in the sequencer, for a transaction that is about to commit.
     pub fn charge(&self, transaction: &Transaction) -> Result<(), Error> {
         if self.is_short_for(transaction) {
-            return Err(Error::no_space(
-                "the namenodes' disks are too full for this change, and nothing was changed; removing files and \
-                 snapshots still works, so do that or give the namenodes more space",
-            ));
+            return Err(Error::namenodes_full());
         }
         self.charged.fetch_add(cost(transaction), Ordering::Relaxed);
         Ok(())

@@ -15,7 +15,19 @@ pub struct Error {
     pub conflict: Option<Box<Conflict>>,
 }
 
+const NAMENODES_FULL: &str = "the namenodes' disks are too full for this change, and nothing was changed; removing files \
+                              and snapshots still works, so do that or give the namenodes more space";
+
 impl Error {
+    pub fn namenodes_full() -> Self {
+        Self::no_space(NAMENODES_FULL)
+    }
+
+    /// Unlike the limits that are also `NoSpace`, this says nothing against the request, and may pass.
+    pub fn is_namenodes_full(&self) -> bool {
+        self.kind == ErrorKind::NoSpace && self.message.contains(NAMENODES_FULL)
+    }
+
     pub fn lost(txn: TxnId, conflict: Conflict) -> Self {
         let message = format!("transaction {txn} lost a conflict on {conflict}. It changed nothing; run it again");
         Self { kind: ErrorKind::Conflict, message, conflict: Some(Box::new(conflict)) }

@@ -22,6 +22,7 @@ use crate::waypoint::waypoint;
 use crate::{JobState, JobStatus, Stage};
 
 const WAIT_FOR_LINES_MAX: Duration = Duration::from_secs(2);
+const ROOM_LOOK_GAP: Duration = Duration::from_secs(2);
 
 /// What is held for a job from its planning to its end.
 pub(super) struct Planned {
@@ -195,7 +196,13 @@ impl Active {
             // Without it, nobody can join the job later. That is no reason to fail it.
             _ = persist(&self.host, keep).await;
         }
-        self.ledger.publish(&submitter, job, inputs, read_data).await
+        loop {
+            match self.ledger.publish(&submitter, job, inputs, read_data).await {
+                // All of its work would be thrown away. If it is cancelled meanwhile, the next try finds that out.
+                Err(error) if error.is_namenodes_full() => self.host.sleep(ROOM_LOOK_GAP).await,
+                published => return published,
+            }
+        }
     }
 
     /// The commonest mistake in a first job is to write results to the working folder, which is thrown away.

@@ -33,6 +33,7 @@ impl From<Error> for Setback {
             ErrorKind::Expired | ErrorKind::Unavailable | ErrorKind::Unknown => {
                 Self::CutShort(format!("was cut short: {error}"))
             }
+            _ if error.is_namenodes_full() => Self::CutShort(format!("was cut short: {error}")),
             _ => Self::Failed(format!("met an error: {error}")),
         }
     }

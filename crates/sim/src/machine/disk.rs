@@ -21,6 +21,8 @@ pub struct SimDisk(Arc<Mutex<State>>);
 struct State {
     image: Image,
     is_full: bool,
+    /// It takes writes, but says that it has no room.
+    is_nearly_full: bool,
     /// How many more changes the disk takes before that process dies.
     fuse: Option<(usize, Arc<Process>)>,
     at_death: Option<Image>,
@@ -28,7 +30,7 @@ struct State {
 
 impl SimDisk {
     pub fn new(image: Image, is_full: bool) -> Self {
-        Self(Arc::new(Mutex::new(State { image, is_full, fuse: None, at_death: None })))
+        Self(Arc::new(Mutex::new(State { image, is_full, is_nearly_full: false, fuse: None, at_death: None })))
     }
 
     pub fn is_full(&self) -> bool {
@@ -37,6 +39,11 @@ impl SimDisk {
 
     pub fn set_full(&self, is_full: bool) {
         self.0.lock().is_full = is_full;
+    }
+
+    #[cfg(test)]
+    pub fn set_nearly_full(&self, is_nearly_full: bool) {
+        self.0.lock().is_nearly_full = is_nearly_full;
     }
 
     pub fn kill_after(&self, changes: usize, process: Arc<Process>) {
@@ -115,7 +122,8 @@ impl Disk for SimDisk {
     }
 
     fn space(&self) -> io::Result<Space> {
-        Ok(Space { total_bytes: TOTAL_BYTES, free_bytes: if self.is_full() { 0 } else { TOTAL_BYTES } })
+        let State { is_full, is_nearly_full, .. } = *self.0.lock();
+        Ok(Space { total_bytes: TOTAL_BYTES, free_bytes: if is_full || is_nearly_full { 0 } else { TOTAL_BYTES } })
     }
 }
 
