@@ -54,6 +54,8 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [silent-workers](silent-workers.md) | Is that worker dead, or only late? |
 | [shuffle](shuffle.md) | Maps' output in the filesystem, or on the workers? |
 | [cut-links](cut-links.md) | How does the shuffle survive lost links between workers, and need few of them? |
+| [sealing](sealing.md) | How do maps count once without committing, and the scheduler do without maps times reduces? |
+| [relays](relays.md) | How few requests and connections can a wide shuffle need? |
 | [job-names](job-names.md) | Which job does a name stand for, and when is a published one stale? |
 | [resuming](resuming.md) | How does a failed job keep its work, and go on without a task committing twice? |
 | [job-inputs](job-inputs.md) | How are links in an input treated, and how is a scheduler kept from running out of memory? |
