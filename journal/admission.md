@@ -75,8 +75,12 @@ no more than any one node. On 2 cores that is a third of its share in the full c
 | 5 | 73afcc2 | passed, but writes stalled for 17 s and analysts waited 13 s |
 | 2 | 73afcc2 | **failed**: 295 analysts' sessions expired, and the writer's |
 | 2 | with renewals on the vital thread, and any request counting as one | **failed**: the writer's session lived, but the driver gave up on a scheduler that had published its job. One healthy member was evicted for 0.3 s |
+| 3 | 992b2cb | **failed**: no analyst had a session, but one could not use a ticket within its 10 s, for a minute on end. Three coordinators stood down in 9 s |
 CROWD
 
 We had not expected analysts to have sessions at all. A read that missed, as by a timeout or a ticket grown old, began again in a transaction. That opened a session, which was renewed and asked all three namenodes
 a question each second from then on. Such a read now tries again without one, and the question is asked every 10 s. The driver also threw answers away: its timers fired before it had read them. Those timeouts now count only
 time in which the process was running.
+
+The rule that [a starved namenode stands down](sick-namenodes.md#a-starved-process) was new, and took overload for sickness. The coordinator is starved because it coordinates, so each successor was too.
+Now the first stands down, since it cannot know, and a successor that is starved within 10 s stays. The price is that a coordinator which really is sick then stays as well.

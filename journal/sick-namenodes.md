@@ -53,6 +53,7 @@ the fault to be its own. That still can happen.
 
 A namenode that runs for 10 ms in every 100 is never silent, and never 100 ms behind, and yet every commit waits for it. We noticed this only when we wrote the sick night.
 It now stands down when it has been late for its ticks for over half of the last second, and two others for under a quarter as long ([`starvation.rs`](../crates/commit/src/starvation.rs)).
+That passed the office round when it was the load that starved the coordinator, so a successor that is starved within 10 s [now stays](admission.md#small-crowds).
 
 ## A coordinator that the datanodes cannot reach
 

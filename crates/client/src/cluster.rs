@@ -20,6 +20,8 @@ use crate::window::Window;
 const SILENT_NAMENODE_TIME: Duration = Duration::from_secs(1);
 /// How long it goes on asking while all of them are.
 const SILENT_CLUSTER_TIME: Duration = Duration::from_secs(20);
+const STARVED_LATENESS: Duration = Duration::from_secs(1);
+const PATIENCE_RENEWALS_MAX: u32 = 10;
 
 pub struct Cluster {
     pub host: Host,
@@ -46,6 +48,10 @@ impl Cluster {
     /// When to give up on something begun now.
     pub fn deadline(&self) -> Instant {
         self.host.now() + self.options.timeout
+    }
+
+    pub fn patience(&self) -> Patience<'_> {
+        Patience { cluster: self, deadline: self.deadline(), renewals_left: PATIENCE_RENEWALS_MAX }
     }
 
     pub async fn ask(&self, request: &Request) -> Result<Response> {
@@ -114,6 +120,30 @@ impl Cluster {
         best.ok_or_else(|| {
             Error::unavailable(format!("no namenode answers ({}); is the cluster running?", troubles.join("; ")))
         })
+    }
+}
+
+/// The time that is left for something which is tried again and again.
+pub struct Patience<'a> {
+    cluster: &'a Cluster,
+    pub deadline: Instant,
+    renewals_left: u32,
+}
+
+impl Patience<'_> {
+    pub fn has_run_out(&self) -> bool {
+        self.cluster.host.now() >= self.deadline
+    }
+
+    /// Waits between two tries, and for the retry budget. If that ends very late, it is this process that is too slow to
+    /// use its tickets in time, and it gets its time anew.
+    pub async fn pause(&mut self, time: Duration) {
+        let due = self.cluster.host.now() + time;
+        self.cluster.host.sleep_until(due).await;
+        if self.cluster.host.now() - due > STARVED_LATENESS && self.renewals_left > 0 {
+            (self.deadline, self.renewals_left) = (self.cluster.deadline(), self.renewals_left - 1);
+        }
+        self.cluster.link.budget().spend().await;
     }
 }
 

@@ -91,7 +91,7 @@ pub async fn unpinned(
         return Ok(None);
     }
     let cluster = &outside.account.cluster;
-    let (deadline, mut tries) = (cluster.deadline(), 0);
+    let (mut patience, mut tries) = (cluster.patience(), 0);
     loop {
         let located = outside.query(ranges.iter().map(|range| locate(cut_to(range, bytes_max))).collect()).await?;
         let mut plan = Plan::new(bytes_max);
@@ -109,12 +109,11 @@ pub async fn unpinned(
         match read.collect() {
             Ok(read) => return Ok(Some(read)),
             Err((Miss::NoGoodCopy, _)) => return Ok(None),
-            Err((miss, range)) if cluster.host.now() >= deadline => return Err(out_of_reach(range, &miss)),
+            Err((miss, range)) if patience.has_run_out() => return Err(out_of_reach(range, &miss)),
             // A pin would not help, and under overload a session for every reader would only add to it.
             Err(_) => tries += 1,
         }
-        cluster.host.sleep(backoff::pause(&cluster.host, tries * 2)).await;
-        cluster.link.budget().spend().await;
+        patience.pause(backoff::pause(&cluster.host, tries * 2)).await;
         if tries > 1 {
             cluster.datanodes.refresh(cluster.deadline()).await?;
         }
@@ -135,7 +134,7 @@ pub async fn round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Vec<Res
     let cluster = &driver.account.cluster;
     let mut results: Vec<Result<Portion>> = ranges.iter().map(|_| Ok(Portion::default())).collect();
     let mut pending: Vec<usize> = (0..ranges.len()).collect();
-    let (deadline, mut budget, mut tries) = (cluster.deadline(), ROUND_BYTES_MAX, 0);
+    let (mut patience, mut budget, mut tries) = (cluster.patience(), ROUND_BYTES_MAX, 0);
     loop {
         let located = driver.locate(pending.iter().map(|&index| cut_to(&ranges[index], budget)).collect()).await?;
         let mut plan = Plan { is_retry: tries > 0, ..Plan::new(budget) };
@@ -156,7 +155,7 @@ pub async fn round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Vec<Res
                     results[index] =
                         Err(Error::corrupt(format!("{path} has a block of which {miss}; run `pactfs fsck`")));
                 }
-                Err(Unread::Missed(miss @ Miss::NotNow(_))) if cluster.host.now() >= deadline => {
+                Err(Unread::Missed(miss @ Miss::NotNow(_))) if patience.has_run_out() => {
                     return Err(driver.met(out_of_reach(&ranges[index], &miss)));
                 }
                 Err(Unread::Missed(_)) => pending.push(index),
@@ -166,8 +165,7 @@ pub async fn round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Vec<Res
             return Ok(results);
         }
         driver.blocks.forget_tickets();
-        cluster.host.sleep(backoff::pause(&cluster.host, tries * 2)).await;
-        cluster.link.budget().spend().await;
+        patience.pause(backoff::pause(&cluster.host, tries * 2)).await;
         cluster.datanodes.refresh(cluster.deadline()).await.map_err(|error| driver.met(error))?;
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, stream};
+use futures::{StreamExt, stream};
 use pactfs_host::Instant;
 use pactfs_net::{CallError, backoff};
 use pactfs_types::config::{COPIES_MAX, COPIES_MIN};
@@ -84,7 +84,7 @@ impl Upload {
     /// Returns when the block is safe and its other copies have had a short while to follow.
     pub async fn until_settled(&mut self) -> Result<()> {
         let cluster = self.tickets.cluster.clone();
-        let (host, deadline) = (&cluster.host, cluster.deadline());
+        let (host, mut patience) = (&cluster.host, cluster.patience());
         let rounds = self.content.parts.len().div_ceil(PARTS_AT_ONCE) as u32;
         // Small blocks have a lane of their own at the datanodes, and should not wait behind large ones here either.
         let flight = match self.content.bytes {
@@ -103,15 +103,16 @@ impl Upload {
                 continue;
             }
             if self.tickets_used > 0 {
-                let pause = host.sleep(self.pause()).then(|()| cluster.link.budget().spend());
+                let pause = patience.pause(self.pause());
                 tokio::select! {
                     biased;
                     progress = self.await_progress(), if !self.running.is_empty() => { progress?; continue }
-                    () = pause => self.check_hope(deadline)?,
+                    () = pause => {}
                 }
-                cluster.datanodes.refresh(deadline).await?;
+                self.check_hope(patience.deadline)?;
+                cluster.datanodes.refresh(patience.deadline).await?;
             }
-            self.take_ticket(deadline).await?;
+            self.take_ticket(patience.deadline).await?;
         }
         if let Some(flight) = flight {
             flight.land((host.now() - started) / rounds);

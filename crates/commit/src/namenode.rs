@@ -238,7 +238,7 @@ impl Namenode {
             learned_bytes: self.learned_bytes,
             stuttering: self.detector.stuttering(&self.cx),
             datanodes_in_touch: self.reach.datanodes,
-            starvation: self.starvation.0,
+            starvation: self.starvation.share,
         }
     }
 

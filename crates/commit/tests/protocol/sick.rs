@@ -195,3 +195,18 @@ fn a_namenode_that_stood_down_is_better_than_a_member_whose_disk_hangs() {
     }
     assert_eq!(world.view(), "a:ac+X");
 }
+
+/// In a crowd on one machine three coordinators stood down within nine seconds.
+#[test]
+fn a_load_that_starves_whoever_coordinates_does_not_pass_the_office_round() {
+    let (mut world, mut coordinators) = (cluster(1), vec!['a']);
+    for _ in 0..400 {
+        let coordinator = *coordinators.last().unwrap();
+        for (is_paused, seconds) in [(true, 0.09), (false, 0.01)] {
+            world.node(coordinator).is_paused = is_paused;
+            world.work(seconds);
+        }
+        coordinators.extend(world.view().chars().next().filter(|&it| "abc".contains(it) && it != coordinator));
+    }
+    assert_eq!(coordinators, ['a', 'b']);
+}
