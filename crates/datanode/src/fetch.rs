@@ -14,9 +14,9 @@ use bytes::{BufMut, Bytes, BytesMut};
 use futures::{StreamExt, stream};
 use pactfs_compression::StoredChunks;
 use pactfs_host::{Host, Network};
-use pactfs_net::Channel;
+use pactfs_net::{Channel, backoff};
 use pactfs_types::config::BLOCK_BYTES_MAX;
-use pactfs_types::datanode::{BlockRange, Datanode, PART_BYTES, ReadPermit, Request, Response};
+use pactfs_types::datanode::{BlockRange, Datanode, PART_BYTES, ReadPermit, Refusal, Request, Response};
 use pactfs_types::keeper::{Fetch, Source};
 use pactfs_types::{Role, checksum};
 use parking_lot::Mutex;
@@ -83,10 +83,18 @@ impl Fetcher {
         Err("the sources were so slow that the first parts were thrown away".to_owned())
     }
 
-    /// Stores a part, and says whether the copy is now whole.
+    /// Stores a part, and says whether the copy is now whole. It outwaits a full queue, or the reading would be
+    /// wasted, and a busy disk could keep blocks short of copies for as long as it stayed busy.
     async fn put(&self, whole: Whole, part: &StoredChunks) -> Result<bool, String> {
-        let stored = async { self.store.put(Part::of(whole, part)?).await };
-        stored.await.map(|copy| copy.is_some()).map_err(|refusal| refusal.to_string())
+        let part = Part::of(whole, part).map_err(|refusal| refusal.to_string())?;
+        let (deadline, mut failed) = (self.host.now() + self.timeout, 0);
+        loop {
+            match self.store.put(part.clone()).await {
+                Err(Refusal::Busy) if self.host.now() < deadline => failed += 1,
+                stored => return stored.map(|copy| copy.is_some()).map_err(|refusal| refusal.to_string()),
+            }
+            self.host.sleep(backoff::pause(&self.host, failed)).await;
+        }
     }
 
     /// Adds `pieces` of a block, out of the `chunks` that hold them.
