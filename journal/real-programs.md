@@ -37,6 +37,37 @@ the host's processors, and the others 6 s or less.
 So the quiet night took 1.27 to 1.31 times the bare one. 32 tasks fetched 1,317 MiB to read a reference of 72 MiB, which compresses, and
 datanodes served 19 bytes for each that the region queries asked for.
 
+## After
+
+Both programs ran alternately on one machine, and their local outputs had the same checksums, so the work is the same. The host was busy for
+most of it. Each time is followed by the seconds for which that run waited for the host's processors, added up over the 32.
+
+| | 4ea1618 with the benchmark of e7e214e | 126c60a | dfc47b2, earlier and on another machine |
+|---|---|---|---|
+| bare, s | 54.9 (4) | 55.4 (2) | 57.4 (4) |
+| quiet, s | 67.3 (5), 83.0 (109) | 77.0 (108), 79.2 (110) | 77.0 (56) |
+| troubled, s | not run again | 119.6 (159) | 89.2 (12) |
+| quiet: longest task, s | 50, 60 | 56, 59 | 57 |
+| quiet: core-seconds outside attempts' commands | 187, 203 | 162, 163 | 247 |
+| quiet: core-seconds of attempts that did not commit | 8, 0 | 0, 0 | 0 |
+| troubled: the same | | 269 | 190 |
+| small jobs' p99, quiet; troubled, s | 6.5, 6.0 | 3.3, 2.3; 1.4 | 5.9; 11.2 |
+| MiB fetched for 32 readers of the reference | 1,317 | 164 | 164 |
+| bytes served over bytes asked by region queries | 19 | 1.47 | 1.47 |
+
+- **Reached.** No CPU was wasted on a quiet night. The reference crosses once for each of the 4 workers, and the queries are under 2.
+  Both troubled nights are within 1.15 times the quiet one plus its longest task, which is about 146 s. In the slower one the worker was killed
+  50 s into one of the longest alignments.
+- **Missed.** The quiet night was to take 1.05 times the bare one, and took 1.34 to 1.43. We have no run of the new program on a calm host, so
+  we cannot say whether it is faster or slower than the old.
+
+We had guessed that the 1.3 was the cost of moving bytes. Mostly it is not: the night is one chain, of the largest alignment, its merge and its calls,
+and nearly all of the difference is in that alignment, which takes 39 to 43 s on local files and 50 to 60 s here. It runs while every core is taken. The
+bare night gives its first user priority and never runs more than 32 cores' worth. Our scheduler shares between users, and its spare slots took the
+total to between 38 and 41 cores' worth. pactfs's own work, and writing 3 copies to one disk, come on top. We have not separated these causes.
+
+Busy stragglers are also duplicated late. A merge that spun for 30 s got its duplicate after 18 s in one night and 28 s in the other.
+
 ## The other bare night
 
 `bench night --bare` was meant as a limit, but took 8.2 s on 32 cores for about 125 core-seconds of work. We expected a slow dispatcher or a
