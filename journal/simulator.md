@@ -96,10 +96,47 @@ Our wrong guess was that enough random faults would do. They missed `ignore_pend
 runs in ten now only reshuffle who can form a view. They even missed `read_unconfirmed`: every client also wrote, was kept waiting
 by the deposed coordinator, and left it before it could answer wrongly. Each client machine now has an onlooker that only reads.
 
+## Jobs
+
+Exactly-once was rebuilt around the seal, and only the board had been tested under random orders, against models of everything else.
+So `scripts/simulate 0 --seeds 10000 --jobs` adds 1 to 3 schedulers and 2 to 6 workers to the cluster. One run in 25 has 40 workers, since
+relays need more than 32. Clients submit 2 to 6 jobs in place of their transactions. It is a mode of its own, so the other seeds draw what they drew before.
+The nemesis is the same, aimed mostly at workers, schedulers, reports, orders and fetches. `cargo test` runs 60 of these seeds.
+
+| | |
+|---|---|
+| Real | The whole scheduler: lease, takeover, admission, planning, board, sealing, falling back, publication. `JobClient`. The worker's enrolment, heartbeats, orders, reports, slots, commit and recomputation. Sorting, shelves, saving, detours, relays, and a reduce's requests and merge. |
+| Scripted | A task's processes, behind [one closure](../crates/jobs/src/worker/attempt/script.rs). It calls its transaction directly and says whether it did, where a real worker learns that from the shared socket. |
+| Never run | Wardens, pipes, working folders, accounts, mounts, `data`, `outputs`, shipped files, `combine`, `timeout`, `memory`, `after`, `keep_going`, `replace`, and every format but `each-line`. Runs in files, a run too large to shelve, and a partition larger than memory. Runs are a few lines, so pieces come enclosed in their cuts and are not read from a holder afterwards. Maps that print nothing. A second user. |
+
+A map prints the same each time, or something that depends on its attempt's number, or something new. Any execution of a task may record
+itself in a file through its transaction, fail, or take up to 32 s. A reduce prints its own number and all that it was fed. So the output and that
+file say which execution of each task counted, and the check needs nothing of the scheduler's. One execution of each task must explain both its
+output and its effect. An output never changes or goes once anybody has seen it. A command fails by chance at most `max_attempts - 1` times, so a
+job fails if one fault is counted against it. Every job must end within 300 s of the last fault.
+
+Our first check held that a name makes one job. That was wrong: a name that failed or was cancelled makes a new one, as documented. It holds of all other jobs.
+
+It found no wrong answer, and these:
+
+| Bug | First seen | Cause | Fix |
+|---|---|---|---|
+| **A job waited for ever** | 22 of about 5,400 seeds; the 8 that we examined had this cause | A worker's report came again after later ones, and reopened an attempt that had ended. Only a repeat of the very last report was expected. The simulated network repeats frames; we have not seen TCP do it. | Reports are numbered |
+| Namenodes that were full for a second failed a job | 1 of 6,000 | The refused commit counted as the task's own failure, and those are retried at once. | It counts as an interruption |
+| They also failed a job that had finished | by reading, then 1 of 6,000 | Publication gave up, and all the work was thrown away. | It waits for room |
+| A client said `no_space` though there was room | 1 of 6,000 | One datanode was full and another was silent, and only the last refusal was considered. | Only if all have answered |
+
+**One kind is not mended.** If fewer than two datanodes have room, however briefly, a task that writes has failed by its own fault. The other rule would
+let a job that is too large for the cluster keep it full for over an hour. The check does not excuse this, so such seeds fail.
+
+Seven mistakes are planted for it, as `crates/sim/mutants/job_*`. Six fail with a wrong answer: `change_before_saving` at seed 30, `recomputed_without_changes` 32,
+`reduces_not_revoked` 38, `seal_ignores_records` 165, `relay_wrong_partition` 258 and `commit_after_seal` 478. So the test suite's 60 seeds would miss three of them.
+`fall_back_over_saved_run` has not been caught: it seemed so twice, but both seeds had met real bugs of the table above.
+
 ## What it does not check
 
 - Races between threads: a task, or a piece of blocking work, runs until it waits.
-- TLS, redb, jobs, the mounts, joined transactions, links, permissions, changes of the roster, and forgetting a datanode.
+- TLS, redb, tasks' processes, the mounts, joined transactions, links, permissions, changes of the roster, and forgetting a datanode.
 - A failed fsync, and blocks of more than one part (over 1 MiB).
 - That a conflict was necessary.
 - `corrupt` is a failure only until a run has lost two datanodes' storage, because nobody repairs an open transaction's own blocks.

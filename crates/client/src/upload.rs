@@ -50,6 +50,8 @@ pub struct Upload {
     /// The running puts, and for each whether we still count on it.
     running: BTreeMap<NodeName, bool>,
     last_failure: Option<(NodeName, CallFailure)>,
+    /// Whether a datanode could not be reached.
+    has_lost_a_put: bool,
 }
 
 impl Upload {
@@ -73,6 +75,7 @@ impl Upload {
             puts: Race::new(),
             running: BTreeMap::new(),
             last_failure: None,
+            has_lost_a_put: false,
         }
     }
 
@@ -172,8 +175,12 @@ impl Upload {
     }
 
     fn check_hope(&self, deadline: Instant) -> Result<()> {
+        // A datanode that has not answered may have room.
+        let all_have_answered = self.running.is_empty() && !self.has_lost_a_put;
         match &self.last_failure {
-            Some((_, CallFailure::Refused(Refusal::Full))) if self.tickets_used >= FULL_TICKETS_MAX => {
+            Some((_, CallFailure::Refused(Refusal::Full)))
+                if self.tickets_used >= FULL_TICKETS_MAX && all_have_answered =>
+            {
                 Err(Error::no_space("too few datanodes have room for two copies; remove files or add datanodes"))
             }
             _ if self.tickets.cluster.host.now() < deadline => Ok(()),
@@ -239,6 +246,7 @@ impl Upload {
                 if let CallFailure::Refused(Refusal::OldTicket) = failure {
                     self.tickets.forget();
                 }
+                self.has_lost_a_put |= matches!(failure, CallFailure::Lost(_));
                 self.last_failure = Some((name, failure));
             }
         }

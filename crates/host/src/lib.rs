@@ -1,7 +1,8 @@
 //! All that a pactfs process takes from its machine: time, tasks, randomness, a disk and connections.
 //!
-//! Namenodes, arbiters, datanodes and clients reach these only through this crate, so the simulator can run their
-//! production code in one thread, from a seed. For a seed to repeat itself that code must also
+//! Namenodes, arbiters, datanodes, clients, schedulers and workers (but for tasks' processes) reach these only through
+//! this crate, so the simulator can run their production code in one thread, from a seed.
+//! For a seed to repeat itself that code must also
 //!
 //! - write `tokio::select!` with `biased;`, and use nothing else of tokio's but `tokio::sync`;
 //! - never have several tasks wait on one `watch` channel, which wakes them in a random order;

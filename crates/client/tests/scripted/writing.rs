@@ -142,6 +142,15 @@ async fn with_room_on_one_datanode_only_nothing_is_committed() {
 }
 
 #[tokio::test]
+async fn a_full_datanode_beside_a_silent_one_is_no_lack_of_space() {
+    let (probe_after, stuck_after) = (Duration::from_millis(10), Duration::from_millis(50));
+    let stage = Stage::new("aaa", Options { probe_after, stuck_after, ..patient() });
+    stage.world().disks[1].mood = Mood::Full;
+    stage.world().disks[2].mood = Mood::Busy(Duration::from_secs(3));
+    stage.client.put(&path("/a"), noise(10)).await.unwrap();
+}
+
+#[tokio::test]
 async fn copies_on_restarted_datanodes_are_signed_again_and_lost_ones_are_made_again() {
     for (disks_wiped, data) in [0, 2].into_iter().flat_map(|wiped| [(wiped, noise(1000)), (wiped, text(50_000))]) {
         let stage = Stage::new("aaa", patient());

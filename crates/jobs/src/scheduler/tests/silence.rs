@@ -48,8 +48,9 @@ fn a_report_that_comes_again_after_its_attempt_has_ended_does_not_hold_the_task(
     let mut script = Script::new(&[1]);
     script.submit(0, "ann", 1);
     let (attempt, worker) = (script.only(Stage::Map), script.workers[0].0.worker);
-    for (number, progress) in [(0, RUNNING), (1, Progress::Returned), (0, RUNNING)] {
-        script.step(|board| board.note_report(worker, number, vec![Update { attempt, progress }]));
+    for (number, progress) in [(0, Some(RUNNING)), (1, Some(Progress::Returned)), (2, None), (0, Some(RUNNING))] {
+        let updates = Vec::from_iter(progress.map(|progress| Update { attempt, progress }));
+        script.step(|board| board.note_report(worker, number, updates));
     }
     assert!(script.board.running_attempts(JOB).all(|(id, _)| id != attempt.id));
 }
