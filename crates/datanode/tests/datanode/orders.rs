@@ -218,3 +218,19 @@ async fn compaction_gathers_unaligned_ranges_from_here_and_elsewhere() {
     assert_eq!(node.get(&gathered).await, Ok(()));
     assert!(node.datanode.store().usage().used_bytes < 3 * MIB as u64 / 2);
 }
+
+/// In the simulator such a datanode gave up nearly every repair, and blocks were left with one copy for minutes.
+#[tokio::test]
+async fn repairs_outwait_a_full_queue() {
+    let (cluster, blocks) = (Cluster::new(), Vec::from_iter((1..=32).map(|seq| Block::new(seq, 9000))));
+    let holder = cluster.ready_node("dn1").await;
+    for block in &blocks {
+        holder.put(block).await.unwrap();
+    }
+    let tunables = Tunables { queue_bytes_max: 1, fetch_timeout: Duration::from_secs(60), ..Tunables::default() };
+    let node = cluster.start("dn2", TestDisk::default(), tunables).unwrap();
+    node.obey(orders()).await;
+    let fetch = blocks.iter().map(|block| repair(block, &node, &[&holder.addr])).collect();
+    node.answer(|_| Orders { fetch, ..orders() }).await;
+    eventually("all are copied", || node.datanode.store().copies(None).count() == blocks.len()).await;
+}
