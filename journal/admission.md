@@ -38,12 +38,17 @@ program before had one run there, and no analysts beside it:
 |---|---|---|---|---|---|---|
 | before: first come, first served | 118,704 | 123,459 | 126,977 | 111,099 | 128,066 | not measured |
 | one request a turn, medians | 109,649 | 106,754 | 85,157 | 68,211 | 104,153 | 49 ms |
-RESULTS
+| 16 requests a turn (41da976), medians of three later runs on a like machine | 110,713 | 123,165 | 119,664 | 102,589 | 115,778 | 34 ms |
 
 Our guess was that a user's requests share a connection, so that serving them one at a time costs a wake-up and a write for each, at both ends. We did not profile it. Now a turn is 16 requests,
 and [someone who asks little goes ahead of the round](../crates/namenode/src/fair_queue.rs).
 
 In the same run, 16,384 callers who listed folders gave analysts a p99 of 751 ms. The limit had grown to its most while nothing tested it, and took most of a second to fall. Now it grows only while requests queue.
+
+**Two goals are still missed.** At 65,536 callers, creates kept 68%, 83% and 81% of their best rate, against a goal of 90%; the one run before any of this kept 87%. We have not found the rest.
+One suspect is that 2,048 clients each open a vital connection in the middle of so short a step. And in one run, callers who list kept 90%, but analysts beside them had a p99 of 250 ms at 4,096 callers and 197 ms at 16,384, against
+100 ms. A listing's answer is encoded and encrypted after its permit has been given back, so the limit does not see that cost; that is from the code. In all these runs no node was suspected, `status` was always confirmed and
+writable, and a coordinator that was killed under the most callers was replaced within 0.31 s.
 
 ## Blocks: a window at the client
 
@@ -65,6 +70,8 @@ Resends, hedged reads, spare copies and dials share [one token bucket](../crates
 the thousand calls that waited out a change of view would leave at the bucket's trickle. On a connection that detects cuts, nothing is sent again at all. A caller that stops waiting sends a *withdrawal*, and the
 coordinator's queue and the datanodes' disk queues skip that call. Only calls that have not begun are skipped, which is the same as losing them, so no promise about outcomes changes.
 
+The simulator then found (seed 13950) that a repair which met a full disk queue was thrown away, and blocks stayed short for two minutes. It now waits for room.
+
 ## Small crowds
 
 `scripts/crowd --night --nodes 100 --seed 30481874`, with every map making a read, confined to a few cores that other work also used. The driver runs 600 analysts who do not slow down, and the kernel gives it
@@ -76,7 +83,7 @@ no more than any one node. On 2 cores that is a third of its share in the full c
 | 2 | 73afcc2 | **failed**: 295 analysts' sessions expired, and the writer's |
 | 2 | with renewals on the vital thread, and any request counting as one | **failed**: the writer's session lived, but the driver gave up on a scheduler that had published its job. One healthy member was evicted for 0.3 s |
 | 3 | 992b2cb | **failed**: no analyst had a session, but one could not use a ticket within its 10 s, for a minute on end. Three coordinators stood down in 9 s |
-CROWD
+| 5 | 41da976, but for the mend to repairs | passed; the driver's writes stalled for 17 s and its analysts waited 13 s. One healthy coordinator stood down. The 2 and 3 cores were not tried again |
 
 We had not expected analysts to have sessions at all. A read that missed, as by a timeout or a ticket grown old, began again in a transaction. That opened a session, which was renewed and asked all three namenodes
 a question each second from then on. Such a read now tries again without one, and the question is asked every 10 s. The driver also threw answers away: its timers fired before it had read them. Those timeouts now count only
