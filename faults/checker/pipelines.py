@@ -6,12 +6,17 @@ import zlib
 from content import COUNTERS, HOG_MIB, SAMPLE_LINES, SAMPLES, WIDE_TASKS
 
 SPARE_CORES_MAX = 2
+OUTSIDE_CONFLICTS_MAX = 20
+# A duplicate may still be running when its task loses for the last time.
+ATTEMPTS_AT_ONCE = 2
 # What a task of `load.samples` prints. `first` and `last` are the versions of the two halves of the reference.
 Row = collections.namedtuple("Row", "mark sample quality first last secret effects cores")
 
 
 def check_pipelines(history):
-    judges = dict(samples=_samples, count=_count, clash=_clash, crowd=_crowd, hog=_hog, substitute=_substitute)
+    judges = dict(
+        samples=_samples, count=_count, lose=_lose, clash=_clash, crowd=_crowd, hog=_hog, substitute=_substitute
+    )
     for kind, judge in judges.items():
         for event in history.events[kind]:
             for promise, problem in judge(event):
@@ -131,6 +136,24 @@ def _count(job):
         yield "jobs", f"tasks that conflict only with each other ended as {job['status']}"
     elif found != sorted(map(str, range(COUNTERS))) or job["count"].strip() != str(COUNTERS):
         yield "serializable", f"{COUNTERS} tasks that each add one found {found}, and left {job['count']}"
+    # Each task has one attempt that commits. Those that a fault ended are not the conflicts' cost.
+    if COUNTERS + (lost := _conflicts_lost(job, "own_job")) > 3 * COUNTERS:
+        yield "conflicts", f"{COUNTERS} tasks lost {lost} conflicts to each other: {job['attempts']}"
+
+
+def _lose(job):
+    status, lost = job["status"], _conflicts_lost(job, "outsider")
+    if lost >= OUTSIDE_CONFLICTS_MAX + ATTEMPTS_AT_ONCE:
+        yield "conflicts", f"a task lost {lost} conflicts to a writer outside its job: {job['attempts']}"
+    if status["state"] != "published":
+        if lost < OUTSIDE_CONFLICTS_MAX:
+            yield "conflicts", f"a task failed after only {lost} conflicts with outsiders: {status}"
+        if not all(it in status["error"] for it in [f"{job['path']}/count", status["user"], "data = true"]):
+            yield "conflicts", f"its failure does not name the path, the writer and the way round: {status}"
+
+
+def _conflicts_lost(job, rival):
+    return sum(attempt["rival"] == rival for attempt in job["attempts"])
 
 
 def _clash(job):

@@ -24,6 +24,7 @@ PROMISES = {
     "outputs": "what a command and its children leave is committed whole, from one attempt",
     "resume": "a job is resumed or joined only if a fresh run would give the same",
     "limits": "tasks keep to their cores and their memory",
+    "conflicts": "a job's conflicts cost a bounded number of attempts",
     "rights": "users may do exactly what modes and owners allow",
     "mounts": "mounts see what has committed, and lose no write without saying so",
     "waits": "on a mount, a failover is a wait and never an error",
@@ -109,7 +110,8 @@ def _print_totals(history):
     events = history.events
     print(f"of them fickle: {tally(job['state'] for job in events['job'] if job.get('fickle'))}")
     print(f"pipelines: {tally(job['plan'] + ' ' + job['status']['state'] for job in events['samples'])}")
-    print(f"oddities: {tally(kind for kind in ['count', 'clash', 'crowd', 'hog', 'substitute'] for _ in events[kind])}")
+    oddities = ["count", "lose", "clash", "crowd", "hog", "substitute"]
+    print(f"oddities: {tally(kind for kind in oddities for _ in events[kind])}")
     print(f"tries of rights: {tally(it['error'] or 'allowed' for event in events['rights'] for it in event['tries'])}")
     print(f"makers of parents: {tally(error or 'committed' for event in events['merge'] for error in event['errors'])}")
     loads = [sum(cores for _, cores in event["attempts"].values()) for event in events["census"]]

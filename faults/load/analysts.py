@@ -3,7 +3,7 @@
 import itertools
 
 from load.jobs import Job
-from load.oddities import clash, count, crowd, hog, substitute
+from load.oddities import clash, count, crowd, hog, lose, substitute
 from load.rights import Trespass, merge_parents
 from load.samples import Samples
 
@@ -15,7 +15,7 @@ class Analysts:
     def __init__(self, load):
         self._load, self._root = load, f"{load.root}/users"
         self._numbers = itertools.count()
-        self._oddities = itertools.cycle([count, substitute, crowd, substitute, hog, substitute, clash])
+        self._oddities = itertools.cycle([count, substitute, crowd, substitute, hog, substitute, clash, lose])
 
     def build(self):
         """A sticky folder for everybody, with a file in it that only Eve may read."""

@@ -18,6 +18,7 @@ env = {{ ROOT = "{root}" }}
 command = '''{command}'''
 """
 COUNT = "n=$(pactfs cat $ROOT/count) && sleep 0.1 && echo $((n + 1)) | pactfs write --offset 0 $ROOT/count && echo $n"
+LOSE = "pactfs cat $ROOT/count && sleep 0.3"
 CLASH = "mkdir shared && echo $PACTFS_TASK > shared/same"
 # `tail` holds all of its input until that is read. The command hides any failure, as a careless one would.
 HOG = f"head -c {HOG_MIB}M /dev/zero | tail -c {HOG_MIB}M | (head -c 1 >&2; sleep 3; wc -c); echo $PACTFS_ATTEMPT"
@@ -27,7 +28,18 @@ SUBSTITUTE = 'seq "$1" | tee >(sleep 0.3; sort -nr | gzip | "$PACTFS" put - "$0"
 def count(load, user, root, _draw):
     """Every task adds one to the same file, and prints what it found there."""
     seen = _run_job(user, root, COUNTERS, COUNT)
-    load.recorder.add("count", **seen, count=user.insist("read", path=f"{root}/count")["data"].decode())
+    total = user.insist("read", path=f"{root}/count")["data"].decode()
+    load.recorder.add("count", **seen, count=total, attempts=user.attempts(_name(root)))
+
+
+def lose(load, user, root, _draw):
+    """A task reads a file that its submitter keeps writing, so it can win only while a fault stops those writes."""
+
+    def overwrite():
+        user.call("write", path=f"{root}/count", offset=0, data=b"1")
+
+    seen = _run_job(user, root, 1, LOSE, meanwhile=overwrite)
+    load.recorder.add("lose", **seen, attempts=user.attempts(_name(root)))
 
 
 def clash(load, user, root, _draw):
@@ -56,13 +68,13 @@ def substitute(load, user, root, _draw):
     load.recorder.add("substitute", start=start, path=root, **answer, crc=crc)
 
 
-def _run_job(user, root, tasks, command, keys="", max_attempts=1000):
+def _run_job(user, root, tasks, command, keys="", max_attempts=1000, meanwhile=lambda: None):
     start, name = now(), _name(root)
     user.insist("mkdir", path=root, parents=True)
     user.insist("write", path=f"{root}/list", offset=0, data=b"task\n" * tasks)
     user.insist("write", path=f"{root}/count", offset=0, data=b"0\n")
     user.submit(name, SPEC.format(name=name, root=root, max_attempts=max_attempts, keys=keys, command=command))
-    status = user.wait(name)
+    status = user.wait(name, meanwhile)
     output = {path: data.decode(errors="replace") for path, data in user.tree(f"{root}/out").items()}
     return dict(start=start, path=root, status=status, output=output)
 

@@ -79,4 +79,5 @@ class User(Client):
     def attempts(self, name):
         while (attempts := self.program.report("job", "logs", name)) is None:
             self._load.rest(0.5)
-        return [{key: it[key] for key in ["stage", "task", "attempt", "outcome", "memory_bytes"]} for it in attempts]
+        kept = ["stage", "task", "attempt", "outcome", "rival", "memory_bytes"]
+        return [{key: it[key] for key in kept} for it in attempts]

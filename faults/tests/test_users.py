@@ -187,10 +187,25 @@ class Oddities(Case):
     def test_tasks_that_conflict(self):
         found = {f"part-{n}": f"{n}\n" for n in range(content.COUNTERS)}
         good = event("count", status=status("published"), output=found, count=f"{content.COUNTERS}\n")
+        good["attempts"] = [dict(rival="own_job")] * 2 * content.COUNTERS + [dict(rival=None)] * 50
         self.check("", good)
         self.check("serializable", good | dict(output=found | {"part-1": "0\n"}))
         self.check("serializable", good | dict(count="7\n"))
         self.check("jobs", good | dict(status=status("failed")))
+        self.check("conflicts", good | dict(attempts=[*good["attempts"], dict(rival="own_job")]))
+
+    def test_a_task_that_loses_to_an_outsider(self):
+        told = status("failed", error="bob changed /p/count; set `data = true`")
+        for broken, ending, lost in [
+            ("", told, 20),
+            ("", status("published"), 3),
+            ("conflicts", told, 19),
+            ("conflicts", told, 22),
+            ("conflicts", status("published"), 22),
+            ("conflicts", status("failed", error="it lost"), 20),
+        ]:
+            attempts = [dict(rival="outsider")] * lost + [dict(rival="unknown")] * 5
+            self.check(broken, event("lose", status=ending, attempts=attempts))
 
     def test_tasks_that_leave_the_same_file(self):
         self.check("", event("clash", status=status("failed", error="both left shared/same"), output={}))
