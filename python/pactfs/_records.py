@@ -32,6 +32,13 @@ class JobStatus:
     tasks_done: int
     attempts: int
     attempts_running: int
+    conflicts: int
+    """Attempts that lost a conflict."""
+    last_conflict: str | None
+    """The task, the path, how it was read and who changed it. Only the job's owner is told."""
+    duplicates: int
+    peak_memory_bytes: int
+    """The most that any one attempt has used."""
     counters: dict[str, int]
     submitted_ms: int
     ended_ms: int | None
@@ -58,8 +65,13 @@ class Attempt:
     duplicate: bool
     started_ms: int
     duration_ms: int
+    queued_ms: int
+    cores: int
+    memory_bytes: int
+    """What it was allowed, or 0 if there was no limit."""
     cpu_ms: int
-    outcome: Literal["running", "committed", "failed", "interrupted", "superseded"]
+    peak_memory_bytes: int
+    outcome: Literal["running", "committed", "recomputed", "failed", "interrupted", "superseded"]
     reason: str
     stderr: str
     """The end of what its commands wrote there."""

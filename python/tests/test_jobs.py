@@ -68,3 +68,16 @@ def test_a_failed_job_is_resumed_and_a_stale_one_is_not_joined(client, home):
     assert client.jobs.run(spec, again=True).id != resumed.id
     with pytest.raises(pactfs.errors.NotFound):
         client.jobs.status(name, user="nobody")
+
+
+def test_a_job_reports_its_conflicts_duplicates_and_memory(client, home):
+    name = f"sized-{home[1:9]}"
+    client.put(f"{home}/list", b"a\nb\n")
+    stage = {"command": "echo x > $PACTFS_LINE", "outputs": ["*"], "memory": "64MiB"}
+    spec = {"name": name, "input": [f"{home}/list"], "format": "each-line", "output": f"{home}/out", "map": stage}
+    status = client.jobs.run(spec | {"duplicates": False})
+    assert client.listdir(f"{home}/out") == ["a", "b"]
+    assert (status.conflicts, status.last_conflict, status.duplicates) == (0, None, 0)
+    attempts = client.jobs.attempts(name)
+    assert [(attempt.cores, attempt.memory_bytes) for attempt in attempts] == [(1, 64 << 20)] * 2
+    assert status.peak_memory_bytes == max(attempt.peak_memory_bytes for attempt in attempts)
