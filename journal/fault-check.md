@@ -2,7 +2,7 @@
 
 [docs/promises.md](../docs/promises.md) says what `faults/` checks and how. It was written without reading the system's
 code, from the design, the interface, `--help`, the documents and the nodes' logs; only [the last additions](#side-reads-and-catching-up) were aimed by reading some. Its limits were set before their first
-runs and have not changed; the one rule that has is [below](#when-a-mount-may-fail). The last two runs, on the final code, are [with the promises](../docs/promises.md#what-was-checked).
+runs and have not changed; the one rule that has is [below](#when-a-mount-may-fail). The last two runs of that time are [among the runs](runs/fault-check.md).
 
 ## What ran
 
@@ -118,7 +118,7 @@ background ended. A paused `sleep` started in the same way dies too. Start long 
 
 ## Stalls
 
-These are from the first two long runs; [the last two](../docs/promises.md#what-was-checked) have their own.
+These are from the first two long runs; [the last two](runs/fault-check.md) have their own.
 The longest gap between two writes of a probe that tries every 40 ms, so about 0.1 s means none. The hour ran on a
 shared machine, with a load of 50 to 120 on 32 cores when we looked, and with its disks in memory. The separate machines'
 figures are from the 30 minutes, where most faults drew a node at random. Each is the worst of 1 to 16 tries.

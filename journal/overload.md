@@ -23,7 +23,7 @@ One run each, on two machines of one kind:
 | before | 115,669 | 108,181 | 91,471 | 44,799 | 112,999 | 1.51 s | 3.3 | 1,940 MiB |
 | with places | 110,360 | 109,521 | 88,537 | 68,648 | 108,617 | 0.79 s | 6.8 | 1,693 MiB |
 
-The rate is no better than in [earlier runs without places](../docs/performance.md#past-overload), whose p99 was 1.1 s, and we did not time the two alternately. So **the gain in rate is not established**, and it still sags.
+The rate is no better than in [earlier runs without places](runs/performance.md#past-overload), whose p99 was 1.1 s, and we did not time the two alternately. So **the gain in rate is not established**, and it still sags.
 In the median half second of that step the traffic was 90% of that at 4,096, so much of the remaining loss may be the step's start, when 2,048 clients connect and both sides take fresh memory. A longer `--step-time` would tell.
 
 ## Blocks: not the callers, partly ours, and not mended

@@ -71,4 +71,4 @@ was taken out. The tests that kill each party at each step now include the steps
 - The timeline may show two attempts at one map as committed, if the one that changed nothing was heard of first. Only one counts.
 - A map that only reads through its transaction still commits a record and saves its run.
 - A reduce that changes more than its part now needs a scheduler before it can commit, to hear that all runs are saved. It waits for one.
-- The seeded simulator still does not run jobs. `scheduler/tests/interleavings.rs` puts the real board through random orders of steps and faults, against models of the workers and the filesystem.
+- The seeded simulator did not run jobs when this was built, and now does. `scheduler/tests/interleavings.rs` also puts the real board through random orders of steps and faults, against models of the workers and the filesystem.

@@ -5,7 +5,7 @@ the next, in processor and in how busy their host was, so compare only within a 
 
 ## The baseline
 
-Commit **5b4b6db**, tagged `baseline`: the first version whose full nights gave right answers. New seeds for each run.
+Commit **5b4b6db**: the first version whose full nights gave right answers. New seeds for each run.
 
 | night | seconds | commit p99, ms | longest stall, s | analysts' p99, ms | small jobs' p99, s |
 |---|---|---|---|---|---|
