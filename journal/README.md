@@ -89,5 +89,6 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [edges-review](edges-review.md) | What did a second reader find in the mount, the benchmarks and Python? |
 | [last-review](last-review.md) | What did a second reader find in the last changes, and are their fault tests as strict? |
 | [hostile-and-careless-users](reviews/hostile-and-careless-users.md) | What could a hostile user and a careless one still do, once jobs had `data`, `outputs` and `resume`? |
+| [jobs-as-a-new-user](reviews/jobs-as-a-new-user.md) | Does each sentence about jobs hold for a new user, and which test did each known bug leave? |
 | [first-use](first-use.md) | Do our own instructions work, for root and for an ordinary user? |
 | [fair-peers](fair-peers.md) | What is a fair comparison with Spark, MapReduce and HDFS? |

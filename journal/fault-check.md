@@ -106,10 +106,13 @@ in 40 s it breaks `waits` 164 times on `2457b08`, and never on `781670d`.
 
 ### An answer that made no sense
 
-**Not mended.** In seed 4301, transaction 50298 woke from its 30 s, which had seen several failovers, while the coordinator's links were cut one way. `outcome` had just called it open. Within 0.1 s an append failed with
+In seed 4301, transaction 50298 woke from its 30 s, which had seen several failovers, while the coordinator's links were cut one way. `outcome` had just called it open. Within 0.1 s an append failed with
 `unavailable`: "the cluster gave an answer that makes no sense". It did not commit and nothing of it showed, so no rule was broken, but it should have gone on, or expired.
 It is the only one in either of the last two runs, and those on `f6d2868` had none. We found it by reading the record's errors, and have not reproduced it.
 A guess, from reading: a coordinator that is further on than a replaying client answers `Replay` with a later number, and the client accepts only an earlier one.
+
+**That guess was right, and it is mended.** The test is `a_replay_skips_ahead_when_it_returns_to_a_coordinator_that_has_more_of_it`. The check had passed
+over it because it allows `unavailable` after a fault, whatever the message says.
 
 ### Not a bug
 

@@ -68,15 +68,15 @@ All by reading, unless a figure is given.
 - **An interactive transaction could starve.** One that read, thought for 0.1 s and then wrote lost 21 times of 21 to four
   writers. Such work has since been given [turns](sessions-and-pins.md#a-turn-for-losers), of two seconds at most. Slower work can still starve.
 - **A worker parses its tasks' commands**, since [the courier](courier.md). A panic there would stop it, and [could not simply be contained](last-review.md#from-ee60aef-to-ef8a573). [It now is](ending-a-command.md#a-panic-in-a-couriers-arguments).
-- **No quotas, and no fair share of the coordinator's time.** A user can fill the disks, open any number of connections
-  (each may hold a few hundred MiB), send paths through 40 long links, or have thousands of receipts checked in the
-  sequencer again and again. One user can take all the snapshots that users share, or plan 1,000 jobs of 2 million
-  maps, which no scheduler has the memory for. Tasks have no limits on memory or processes.
+- **No quotas.** A user can fill the disks, up to [the namenodes' reserve](disk-reserve.md), open any number of connections
+  (each may hold a few hundred MiB), or have thousands of receipts checked in the sequencer again and again. One user can take all the
+  snapshots that users share. There have since been bounds on [long links](removing-a-tree.md#relatives), [tasks in all](job-inputs.md) and
+  [what one task uses](outputs-and-limits.md), and [users take turns](admission.md) at an overloaded coordinator.
 - **Nothing is revoked.** Certificates do not expire, and groups are written in them. To shut someone out, or to recover
   from a stolen key, takes a new authority.
 - **A worker's or scheduler's key is a superuser's**, and a datanode's can read every block. Without `--task-accounts`,
   as on a local cluster, a task can read its worker's key.
-- **A named snapshot keeps the modes that it was made with**, and any user can make one. A later `chmod` does not reach it.
+- A named snapshot kept the modes that it was made with, so a later `chmod` did not reach it. [That is mended](snapshot-rights.md).
 - Removing a tree checked only its top folder. [That is mended](removing-a-tree.md).
 - **Someone with no credentials can hold all 2,048 handshakes** of a port for 5 s at a time, and so delay new connections.
 - **Namenodes and arbiters are not fuzzed with well-formed messages from each other**, nor disks with damage that keeps its

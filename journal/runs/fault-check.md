@@ -20,6 +20,8 @@ These runs were on one shared machine, without the Python client, and before the
 
 A later program, `068220f`, held every promise for 3.6 minutes, with sick machines too.
 
+The promise `conflicts` was added later. With it, `ef39a37` held every promise for 3 minutes (seed 5020, 27 faults, a build for debugging).
+
 ## An earlier version, for longer and on separate machines
 
 This was the program at `ef8a573`, with the harness of `9240db0`. All its clients were the administrator, and it had no interludes.
