@@ -14,7 +14,7 @@ use pactfs_namespace::View;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::keeper::{News, Request, Response, Verdict};
 use pactfs_types::op::Piece;
-use pactfs_types::{FilesystemId, Identity, Role};
+use pactfs_types::{BlockId, FilesystemId, Identity, Role};
 
 use crate::datanode::BLOCK_BYTES;
 use crate::rig::{Rig, name};
@@ -147,6 +147,15 @@ async fn a_copy_lost_before_its_commit_does_not_count_even_at_the_next_coordinat
     assert!(rig.keeper.judge_receipts(block, &receipts).is_none());
     rig.store_again(block, "b");
     assert!(rig.commit(block, "a b"));
+}
+
+#[tokio::test]
+async fn true_receipts_for_another_block_do_not_count() {
+    let mut rig = Rig::start(FOUR).await;
+    let block = rig.store_block("a b");
+    let receipts = rig.receipts(block, "a b");
+    assert!(rig.keeper.judge_receipts(BlockId { index: block.index + 1, ..block }, &receipts).is_none());
+    assert!(rig.keeper.judge_receipts(block, &receipts).is_some());
 }
 
 #[tokio::test]
