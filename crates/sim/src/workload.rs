@@ -11,7 +11,6 @@ use pactfs_types::{ErrorKind, FsPath, Result};
 
 use crate::history::{ORDER_FILE, Recorder};
 use crate::model::{Data, Edit, Question, Step};
-use crate::nemesis::DATANODE_LOSSES;
 use crate::world::World;
 
 pub const FOLDERS: [&str; 3] = ["/p", "/q", "/r"];
@@ -52,8 +51,7 @@ impl User<'_> {
                 self.world.count(format!("errors: {}", error.kind.name()));
                 // The nemesis does not wait for an open transaction's blocks to be repaired, so two losses can take both copies.
                 // The operator does wait, so the disks that he replaces are no excuse.
-                let replaced = self.world.counted("disks replaced of a datanode");
-                let may_be_own_block = self.world.counted(DATANODE_LOSSES) >= 2 + replaced;
+                let may_be_own_block = self.world.accidental_losses() >= 2;
                 if error.kind == ErrorKind::Corrupt && !may_be_own_block {
                     self.world.fail(format!("a reader was told: {error}"));
                 }

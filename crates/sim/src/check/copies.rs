@@ -48,6 +48,11 @@ impl Snapshots {
 }
 
 impl World {
+    /// The losses of a datanode's storage that the nemesis has caused. The operator's replacing of disks is left out.
+    pub fn accidental_losses(&self) -> u64 {
+        self.counted(DATANODE_LOSSES) - self.counted("disks replaced of a datanode")
+    }
+
     /// Runs a commit, and looks at the disks if it is acknowledged.
     pub async fn check_commit(&self, txn: Recorder<'_>, last: Vec<Edit>) -> pactfs_types::Result<()> {
         let losses = || (self.counted(DATANODE_LOSSES), self.wiretap.lock().may_hide_a_loss());
@@ -82,7 +87,7 @@ impl World {
         let Some(row) = view.block(block) else {
             // Session 0 is compaction's, whose transactions have no rows.
             let is_open = block.txn.session.0 != 0 && !pactfs_namenode::has_ended(view, block.txn);
-            let may_be_corrupt = self.counted(DATANODE_LOSSES) > 0 && view.is_doomed(datanode, copy);
+            let may_be_corrupt = self.accidental_losses() > 0 && view.is_doomed(datanode, copy);
             if is_open && !may_be_corrupt {
                 return Err("its transaction may still commit".into());
             }
