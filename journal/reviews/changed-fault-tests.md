@@ -48,6 +48,36 @@ We saw no limit that was loosened to make a failing test pass. Three changes wer
 
 All other changes are new tests, new fields and renames.
 
-## Changes to `faults/`
+## A second reading, of the changes above and of those that came later
 
-These were made by the author of this page, so they still need a reader. [blind-spots.md](../blind-spots.md#what-changed-in-the-old-workload) lists them.
+The changes to `faults/` were made by the author of the tables above. So another independent reader, who wrote none of the code, read them, read
+the doubtful rows again, and read every change to an existing test from `068220f` on. [blind-spots.md](../blind-spots.md#what-changed-in-the-old-workload) lists what changed in the workload.
+
+### Looser, or with a gap
+
+| change | verdict |
+|---|---|
+| `forged_receipts_are_passed_over` lost its case of another block's receipt. | **Looser; mended.** The verdict above was too kind. The old case was another block of the *same* transaction, and the test that was said to stand in sends another transaction's. When we made the keeper compare only the transactions, all of its old tests passed. `true_receipts_for_another_block_do_not_count` fails on that. |
+| Replaced disks no longer excuse a reader's `corrupt`. | As strict as at first, but the same count **also excused deleting a copy of an open transaction; mended**, and the 450 seeds pass. A replaced disk still lets the keeper count on one copy that is gone, since it cannot yet know. |
+| The rule on cores was rewritten in `1c0b621`. | **Looser than its first form**, which allowed one task for each user beyond the slots, and had not failed. The new bounds are those that the scheduler documents and enforces, and lent slots would now break the old rule. One gap is left: `/proc` does not tell a retry from a duplicate, so retries are only counted, and their cores are not. The scheduler's random test has that bound. |
+| Two workers of the four have no accounts, and only they run the stages that mount. | Half of the workers run tasks as they did. A stage that mounts has two workers where it had four. **No task both mounts and has an account**, here or in `cargo test`, on a machine where only root may open `/dev/fuse`. The run does not list that among what it left out. |
+| `has_mounts` looks only at some processes. | Narrower, as said above. Every process that a test starts has the folder in its environment or arguments, or works in it, and the test's own mounts are always looked at. We left it. |
+
+### As strict
+
+| change | verdict |
+|---|---|
+| After `reclaim` failed on seed 5003, the workload replaces each ended pipeline with `--again`. | The test was wrong: it measures the disks once every file is removed, and a file was left on purpose. The limit and the time are the same, all the old workload is reclaimed as before, and the change adds a check of `--again`. So nothing under faults waits for such a file to expire. `ended_jobs_are_forgotten_in_time…` shows that it goes. Seed 5003 itself was not run again until [the last check](../fault-check.md#the-last-check). |
+| The clients, mounts and jobs are an ordinary user's. | Stricter. The same requests are judged by the same rules, and a wrong refusal now shows too. |
+| The side effects of a *fickle* job are compared only where its mark says that it writes. | Only the new jobs are fickle. The old ones are judged as before. |
+| A record may have interludes in place of episodes. | As strict. One with neither still fails. |
+| Sick machines are left out of short runs. | It restores the deck that seed 1 had at `4ea1618`. They were not left out because of a failure. |
+| The script of a hung disk has 24 seeds again. | Restored. |
+| `Settings.stall` is 5 s in one of the commit protocol's races. | As strict. That was the bound on a slow member when the test was written, and its assertions are the same. |
+| `Settings.stall` is off in `a_namenode_that_takes_over_is_not_braked_by_its_store`. | As strict. The test already turned off every other timeout, so that only the brake can delay it. |
+| The simulator draws `stall` from 3, 8 and 30 ticks. | Stricter at the short end. At 30 ticks it is 0.9 to 2.7 s, so members that are slow and stay are still simulated. |
+| The simulator's faults for runs with jobs. | Runs without jobs draw just what they did. |
+| `scripts/crowd --night` always does what `--touch` did. | Stricter. The easier form is gone, and the limits are the same. |
+| `tickets_expire_by_the_time…` first waits for the datanode's report. | The assertions are the same. It waits for the orders whose time the test goes on to rely on. |
+| The fair queue's test expects runs of 16. | It follows the new design, and still fixes the exact order. It is not a fault test. |
+| `Request::Report` gained a field. | The forged and the random reports carry it, and nothing else changed. |
