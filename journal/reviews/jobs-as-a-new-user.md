@@ -32,7 +32,7 @@ documents alone, as an ordinary user whose tasks ran under accounts. What it did
 - **Tasks' connections share no budget for the whole worker.** One semaphore would let a stalled task hold up all the others, so it needs a guaranteed share for each. We left it.
 - **Never seen working:** memory bounded by a cgroup, the blame for a real kill by the kernel, `data` on a worker that is not root, and, in this review, `mount = true` under a task
   account, since only root could open `/dev/fuse`.
-- **Not repeated at their first size:** 6,000 sleepers on 6,000 slots (300 were), and the healed cut on separate machines (it was tried in network namespaces of one).
+- **Not repeated at their first size:** 6,000 sleepers on 6,000 real slots (300 were, and 6,000 in a test of the scheduler alone), and the healed cut on separate machines (it was tried in network namespaces of one).
 
 ## The known bugs, and the tests that they left
 
