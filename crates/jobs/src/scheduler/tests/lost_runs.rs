@@ -269,18 +269,7 @@ fn tasks_that_a_job_lacks_are_never_handed_out_whatever_a_worker_says() {
     let mut script = Script::new(&[]);
     script.admit(JOB, "ann");
     let (id, task) = (AttemptId(Term(1), 0), TaskId { stage: Stage::Map, index: 9 });
-    let attempt = Attempt {
-        id,
-        job: JOB,
-        generation: Generation::default(),
-        task,
-        number: 0,
-        duplicate: false,
-        spare: false,
-        lends_slot: false,
-        local: false,
-        allowance: Resources::ONE_CORE,
-    };
+    let attempt = first_attempt(id, JOB, task);
     script.enrol("w0", 4, vec![Update { attempt, progress: Progress::Running { asleep: true, moved_bytes: 0 } }]);
     script.plan(JOB, 1, &[]);
     script.enrol_with_shelves("w1", 4, vec![], vec![(JOB, vec![7, u32::MAX])]);

@@ -198,6 +198,22 @@ fn tasks(attempts: &[Attempt]) -> Vec<(u32, u32)> {
     attempts.iter().map(|attempt| (attempt.task.index, attempt.number)).collect()
 }
 
+/// As a worker reports it to a new scheduler.
+fn first_attempt(id: AttemptId, job: JobId, task: TaskId) -> Attempt {
+    Attempt {
+        id,
+        job,
+        generation: Generation::default(),
+        task,
+        number: 0,
+        duplicate: false,
+        spare: false,
+        lends_slot: false,
+        local: false,
+        allowance: Resources::ONE_CORE,
+    }
+}
+
 #[test]
 fn slots_are_shared_between_users_and_then_between_their_jobs() {
     let mut script = Script::new(&[]);
@@ -330,18 +346,7 @@ fn a_new_scheduler_runs_only_what_is_neither_won_nor_running() {
     let (mut script, job) = (Script::new(&[]), JobId(Term(1), 0));
     let attempt = |index| {
         let (id, task) = (AttemptId(Term(1), u64::from(index)), TaskId { stage: Stage::Map, index });
-        Attempt {
-            id,
-            job,
-            generation: Generation::default(),
-            task,
-            number: 0,
-            duplicate: false,
-            spare: false,
-            lends_slot: false,
-            local: false,
-            allowance: Resources::ONE_CORE,
-        }
+        first_attempt(id, job, task)
     };
     let running =
         |index| vec![Update { attempt: attempt(index), progress: Progress::Running { asleep: false, moved_bytes: 0 } }];
@@ -367,18 +372,7 @@ fn a_new_scheduler_waits_for_workers_that_enrol_slowly() {
     for (index, gap_ms) in (0..).zip([1000, 300, 300, 600, 900, 1500]) {
         assert!(script.pass(gap_ms, true).is_empty());
         let (id, task) = (AttemptId(Term(1), u64::from(index)), TaskId { stage: Stage::Map, index });
-        let attempt = Attempt {
-            id,
-            job,
-            generation: Generation::default(),
-            task,
-            number: 0,
-            duplicate: false,
-            spare: false,
-            lends_slot: false,
-            local: false,
-            allowance: Resources::ONE_CORE,
-        };
+        let attempt = first_attempt(id, job, task);
         script.enrol(
             &format!("w{index}"),
             2,
