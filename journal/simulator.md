@@ -131,7 +131,13 @@ let a job that is too large for the cluster keep it full for over an hour. The c
 
 Seven mistakes are planted for it, as `crates/sim/mutants/job_*`. Six fail with a wrong answer: `change_before_saving` at seed 30, `recomputed_without_changes` 32,
 `reduces_not_revoked` 38, `seal_ignores_records` 165, `relay_wrong_partition` 258 and `commit_after_seal` 478. So the test suite's 60 seeds would miss three of them.
-`fall_back_over_saved_run` has not been caught: it seemed so twice, but both seeds had met real bugs of the table above.
+`fall_back_over_saved_run` is missed by 5,000 seeds. It seemed caught twice, but both seeds had met real bugs of the table above.
+
+After those fixes 1 of 12,000 new seeds failed (`scripts/simulate 10000 --seeds 12000 --jobs`, just before 5451169), and it was of the kind that is not mended.
+That is 79 simulated hours, 42,797 published jobs, 617,959 executions, 21,743 duplicates and 11,651 recomputed maps.
+
+At that commit 3 of 100 seeds did not repeat themselves, though the 6 that the test suite compares did. The scheduler had two `watch` channels with several
+waiters: the end of its term, and a job's end. Neither now wakes two calls of one task. Two runs of 400 seeds then took the same 46,575,950 steps.
 
 ## What it does not check
 

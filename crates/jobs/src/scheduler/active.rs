@@ -11,7 +11,7 @@ use pactfs_net::Caller;
 use pactfs_types::{NodeName, Result, User};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::watch;
+use tokio::sync::SetOnce;
 
 use super::board::{Board, Now, TICK};
 use super::budget::Budget;
@@ -50,8 +50,16 @@ pub(super) struct Active {
     submitters: Mutex<FxHashMap<User, Client>>,
     jobs_made: AtomicU64,
     contact: Mutex<Contact>,
-    /// Closes when the term ends.
-    term_lasts: watch::Receiver<()>,
+    term_ended: Arc<SetOnce<()>>,
+}
+
+/// Dropping it ends the term.
+pub(super) struct TermGuard(Arc<SetOnce<()>>);
+
+impl Drop for TermGuard {
+    fn drop(&mut self) {
+        _ = self.0.set(());
+    }
 }
 
 /// With the filesystem.
@@ -61,19 +69,19 @@ struct Contact {
 }
 
 impl Active {
-    /// Takes up the jobs that earlier schedulers left. The term lasts until the returned sender is dropped.
+    /// Takes up the jobs that earlier schedulers left. The term lasts until the returned guard is dropped.
     pub async fn begin(
         host: &Host,
         client: &Client,
         config: &SchedulerConfig,
         term: Term,
-    ) -> Result<(Arc<Self>, watch::Sender<()>)> {
+    ) -> Result<(Arc<Self>, TermGuard)> {
         let ledger = Ledger::new(host, client, term, config.resumable_for);
         let mut inherited = ledger.active_jobs().await?;
         // The oldest ask for room in the budget first.
         inherited.sort_by_key(|job| job.id);
         tracing::info!(term = term.0, jobs = inherited.len(), "now the active scheduler");
-        let (term_guard, term_lasts) = watch::channel(());
+        let term_guard = TermGuard(Arc::default());
         let active = Arc::new(Self {
             name: config.name,
             host: host.clone(),
@@ -86,7 +94,7 @@ impl Active {
             planned: Mutex::default(),
             dependents: Default::default(),
             contact: Mutex::new(Contact { lease_seen: host.now(), stall_ended: host.now() }),
-            term_lasts,
+            term_ended: term_guard.0.clone(),
         });
         inherited.into_iter().for_each(|job| active.admit(job));
         Ok((active, term_guard))
@@ -105,10 +113,9 @@ impl Active {
 
     /// Gives nothing if the term ends first.
     pub async fn within_term<T>(&self, work: impl Future<Output = T>) -> Option<T> {
-        let mut term_lasts = self.term_lasts.clone();
         tokio::select! {
             biased;
-            _ = term_lasts.changed() => None,
+            _ = self.term_ended.wait() => None,
             result = work => Some(result),
         }
     }

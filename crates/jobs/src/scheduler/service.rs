@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use pactfs_net::{Call, Caller};
 use pactfs_types::{Error, NodeName, Role, User};
 
@@ -197,7 +198,10 @@ impl Active {
                 let waiting_for = self.read(|board| board.waiting_for(board.named(name)?.job.id));
                 return Ok(JobStatus { waiting_for, ..status });
             }
-            let ended = self.host.timeout(HOLD_TIME, async { verdict.wait_for(Option::is_some).await.ok()?.clone() });
+            // In a task of its own, since a `watch` would wake one connection's calls in an order that no seed decides.
+            let (waiting, ended) = async move { verdict.wait_for(Option::is_some).await.ok()?.clone() }.remote_handle();
+            self.host.detach(waiting);
+            let ended = self.host.timeout(HOLD_TIME, ended);
             let newest =
                 || self.read(|board| board.named(name).map(JobProgress::status)).filter(|it| it.id == status.id);
             return Ok(ended.await.ok().flatten().or_else(newest).unwrap_or(status));
