@@ -44,6 +44,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [real-programs](real-programs.md) | What does pactfs cost real aligners and callers, and why did the bare night leave cores idle? |
 | [waiting-for-a-core](waiting-for-a-core.md) | Why is a seventh of the processors idle during the night, and can priorities fill it? |
 | [lending-slots](lending-slots.md) | Where do the troubled night's seconds go, and should a task that waits keep its slot? |
+| [large-buffers](large-buffers.md) | What do large buffers cost a sort, and where does the CPU for writing go? |
 | [starting-a-task](starting-a-task.md) | What does a task pay to start, and to call `pactfs`? |
 | [courier](courier.md) | Can a task call `pactfs` without starting it? |
 | [block-cache](block-cache.md) | Is it worth keeping the blocks to which small reads return? |

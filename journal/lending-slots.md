@@ -63,3 +63,25 @@ Two other rules were reasoned about, and not built.
 - **Lend by CPU used.** That needs no new measurement. But it would also run more tasks that sleep, or that wait for somebody's database, and there `--slots` may be the only limit.
 
 Tasks of over 2 s never lend, so a night of real programs is scheduled as before. On one worker of two slots, a job that read a file through `pactfs cat` ran four tasks at once, and one that slept ran two.
+
+## Against 4ea1618
+
+**The goal of 1.4 times was missed, and the night is no faster than it was.** Troubled nights on seed 7, alternately after one of each to warm up, on another
+idle machine of the same kind. The second program is a176cd2, with a switch in its allocator that was left on.
+
+| | 4ea1618 | a176cd2 |
+|---|---|---|
+| seconds | 10.32, 10.43, 10.62 | 10.05, 10.29, 10.77 |
+| processors busy, core-seconds | 271, 272, 267 | 265, 273, 282 |
+| idle | 61, 61, 71 | 56, 55, 62 |
+| tasks' own processes | 83, 84, 83 | 91, 93, 96 |
+| workers | 104, 108, 104 | 100, 104, 110 |
+| datanodes | 35, 36, 35 | 30, 31, 32 |
+| namenodes | 23, 22, 22 | 16, 16, 16 |
+| wardens | 3, 3, 3 | 7, 7, 7 |
+| longest write stall, s | 0.61, 0.62, 0.62 | 0.63, 0.63, 0.61 |
+| analysts' p99, ms | 38, 38, 30 | 34, 37, 36 |
+
+What the namenodes and datanodes have saved, tasks and wardens now spend. Before lending, aee1fea had been 5 to 10% slower than 4ea1618 in a sitting of its own.
+The kept form of lending was not timed against its absence, nor on many machines. To reach the goal a night may use at most 240 core-seconds, with no processor idle.
+We found no one change that saves over 4%.
