@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use clap::Args;
+use futures::FutureExt;
 use pactfs_client::{CLUSTER_VARIABLE, Files, TRANSACTION_VARIABLE, Transaction};
 use pactfs_jobs::{Descendants, WAITING_NAME};
 use pactfs_mount::{Mount, Scope};
@@ -139,7 +140,11 @@ impl Run {
             biased;
             ended = txn.ended() => ended.map_err(anyhow::Error::from),
             () = stop_asked => Err(anyhow!("stopped by a signal, so transaction {} changed nothing", txn.id())),
-            status = running.wait() => return Mounted::finish(mounted, status?).await,
+            // News of the command's death can overtake that of the transaction's end, for which we stopped it.
+            status = running.wait() => match txn.ended().now_or_never() {
+                Some(ended) => ended.map_err(anyhow::Error::from),
+                None => return Mounted::finish(mounted, status?).await,
+            },
         };
         stop();
         ended?;
