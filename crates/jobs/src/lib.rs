@@ -25,7 +25,6 @@ mod scheduler;
 mod shuffle;
 mod spec;
 mod submission;
-mod trial;
 mod waypoint;
 mod worker;
 

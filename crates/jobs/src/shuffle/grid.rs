@@ -31,7 +31,7 @@ pub struct Grid {
 impl Grid {
     /// Gives none where relays would not pay.
     pub(super) fn for_shuffle(holders: usize, reduces: usize, bytes: u64) -> Option<Self> {
-        if holders <= DIRECT_HOLDERS_MAX || crate::trial::has("direct") {
+        if holders <= DIRECT_HOLDERS_MAX {
             return None;
         }
         let rows = holders.isqrt();

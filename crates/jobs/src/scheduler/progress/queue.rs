@@ -130,15 +130,12 @@ impl JobProgress {
     }
 
     pub fn keeps_to_crew(&self) -> bool {
-        !crate::trial::has("spread") && self.job.spec.reduce.is_some() && self.crew.members.len() >= crew::SIZE_GRANTED
+        self.job.spec.reduce.is_some() && self.crew.members.len() >= crew::SIZE_GRANTED
     }
 
     /// Whether its stage would end much sooner with more workers. `at_once` is how many of its tasks run now.
     pub fn may_recruit(&self, at_once: u32, now: Instant) -> bool {
         let Phase::Running(stage) = self.phase else { return false };
-        if crate::trial::has("eager") {
-            return true;
-        }
         // The tasks that have ended may be the short ones.
         let task_time = self.pace(stage).mean_time().unwrap_or_default().max(now - self.last_ending);
         task_time.saturating_mul(self.waiting_count().div_ceil(at_once.max(1))) > crew::WAIT_MAX
