@@ -204,8 +204,6 @@ pub struct Attempt {
     pub duplicate: bool,
     /// It runs beyond its worker's slots, and so waits for none.
     pub spare: bool,
-    /// It is expected to do little but wait for the filesystem, and so leaves its slot to another attempt.
-    pub lends_slot: bool,
     pub local: bool,
     /// Reserved for it on its worker, which enforces the memory.
     pub allowance: Resources,
@@ -281,8 +279,6 @@ pub struct Ending {
     pub verdict: Verdict,
     /// Since it got its slot.
     pub duration: Duration,
-    /// Whether its commands spent over half of their time waiting for their transaction's answers.
-    pub mostly_waited: bool,
     pub usage: Usage,
     pub stderr: String,
     pub stderr_lines: u64,

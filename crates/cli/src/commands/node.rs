@@ -123,7 +123,7 @@ pub struct WorkerFlags {
     /// Scratch space for tasks, and for maps' output
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
-    /// Tasks at once; a short one that mostly waits for the filesystem lends its slot to a second [default: one for each core]
+    /// Tasks at once [default: one for each core]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     slots: Option<u32>,
     /// The memory that tasks may reserve [default: all of the machine's]

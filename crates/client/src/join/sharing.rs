@@ -72,11 +72,6 @@ impl Sharing {
         activity.busy_since.max(activity.last_answer).filter(|_| activity.in_progress > 0)
     }
 
-    /// For how long, in all, some participant has been waiting for us.
-    pub fn time_waited(&self) -> Duration {
-        self.shared.activity.lock().time_busy
-    }
-
     /// Cuts the participants off, and says whether any of them made a request. If none did, none will be acted on.
     pub fn close(self) -> bool {
         let mut activity = self.shared.activity.lock();
@@ -119,8 +114,6 @@ struct Activity {
     in_progress: usize,
     busy_since: Option<Instant>,
     last_answer: Option<Instant>,
-    /// Up to the last moment at which nothing was in progress.
-    time_busy: Duration,
     closed: bool,
 }
 
@@ -142,9 +135,6 @@ impl Drop for InProgress<'_> {
     fn drop(&mut self) {
         let mut activity = self.0.lock();
         (activity.in_progress, activity.last_answer) = (activity.in_progress - 1, Some(Instant::now()));
-        if let Activity { in_progress: 0, busy_since: Some(since), .. } = *activity {
-            activity.time_busy += since.elapsed();
-        }
     }
 }
 

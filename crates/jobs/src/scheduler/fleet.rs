@@ -42,8 +42,6 @@ pub(super) struct Worker {
     pub capacity: Resources,
     /// By its attempts that have a slot or wait for one.
     pub held: Resources,
-    /// How many of those have lent theirs, whose cores `held` leaves out.
-    pub lent_slots: u32,
     /// How many of its attempts have given theirs up.
     pub committing: usize,
     pub attempts: FxHashSet<AttemptId>,
@@ -159,7 +157,6 @@ impl Worker {
             addr: enrol.addr.clone(),
             capacity: Resources { cores: enrol.capacity.cores.clamp(1, Resources::CORES_MAX), ..enrol.capacity },
             held: Resources::default(),
-            lent_slots: 0,
             committing: 0,
             attempts: FxHashSet::default(),
             last_ended: FxHashSet::default(),
@@ -188,8 +185,7 @@ impl Worker {
         let (slots, taken) = (self.capacity.cores, self.held + reserved.unwrap_or_default());
         // A worker whose slots turn over quickly also holds attempts that wait with their input fetched, so that no slot
         // idles for a round trip. Behind long tasks it holds none, since another worker may come free first.
-        let unlent = slots.saturating_sub(self.lent_slots);
-        let ahead = if reserved.is_some() { 0 } else { unlent.min((self.recent_exits / 2.0) as u32) };
+        let ahead = if reserved.is_some() { 0 } else { slots.min((self.recent_exits / 2.0) as u32) };
         // A slow worker runs one small task at a time, which is enough to show when it has recovered.
         let (slots, ahead) = if self.is_slow() { (1, 0) } else { (slots, ahead) };
         let has_room = taken.cores < slots + ahead && self.has_place_for_commit() && self.attempts.len() < open_max;
@@ -210,7 +206,7 @@ impl Worker {
 
     /// Whether it can run such a task beyond its slots, and not be more than twice as full as it should be.
     pub fn can_stretch_to(&self, needs: Resources) -> bool {
-        self.has_memory_for(needs) && (self.held + needs).cores + self.lent_slots <= 2 * self.capacity.cores
+        self.has_memory_for(needs) && (self.held + needs).cores <= 2 * self.capacity.cores
     }
 
     /// In arbitrary units.

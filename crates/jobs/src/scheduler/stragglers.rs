@@ -35,8 +35,6 @@ pub(super) struct Size {
 #[derive(Default)]
 pub(super) struct Pace {
     commits: u32,
-    /// How many of those had mostly waited for the filesystem.
-    waiters: u32,
     /// These three are sums.
     seconds: f64,
     planned_bytes: f64,
@@ -57,10 +55,9 @@ pub(super) struct Candidate {
 }
 
 impl Pace {
-    pub fn note_commit(&mut self, time: Duration, size: Size, mostly_waited: bool) {
+    pub fn note_commit(&mut self, time: Duration, size: Size) {
         self.slowest = self.slowest.max(self.lateness(time, size).unwrap_or_default());
         self.commits += 1;
-        self.waiters += u32::from(mostly_waited);
         self.seconds += time.as_secs_f64();
         self.planned_bytes += size.planned_bytes as f64;
         self.moved_bytes += size.moved_bytes as f64;
@@ -68,11 +65,6 @@ impl Pace {
 
     pub fn mean_time(&self) -> Option<Duration> {
         Duration::try_from_secs_f64(self.seconds / f64::from(self.commits)).ok()
-    }
-
-    /// Whether a few tasks have finished, and three in four of them mostly waited for the filesystem.
-    pub fn tasks_mostly_wait(&self) -> bool {
-        self.waiters >= 3 && self.waiters >= self.commits - self.commits / 4
     }
 
     /// A task that is smaller than its peers is not expected to be quicker, since their time may all be overhead.

@@ -14,7 +14,6 @@ use std::io::PipeReader;
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::chown;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
@@ -52,7 +51,6 @@ pub(super) struct Attempt {
     routes: Option<Arc<Routes>>,
     started: Mutex<Option<pactfs_host::Instant>>,
     usage: Mutex<Usage>,
-    mostly_waited: AtomicBool,
     stderr: Arc<StderrTail>,
     timeout: Timeout,
     /// From before it gives up its slot, if it has `outputs`.
@@ -109,7 +107,6 @@ impl Attempt {
             routes,
             started: Mutex::new(None),
             usage: Mutex::default(),
-            mostly_waited: AtomicBool::default(),
             timeout: Timeout::default(),
             upload_permit: Mutex::default(),
         }
@@ -125,8 +122,7 @@ impl Attempt {
         self.shop.glimpses.close(self.assignment.attempt.id);
         self.report(verdict.map_or(Progress::Returned, |verdict| {
             let (duration, usage, (stderr, stderr_lines)) = (self.elapsed(), *self.usage.lock(), self.stderr.text());
-            let mostly_waited = self.mostly_waited.load(Ordering::Relaxed);
-            Progress::Ended(Arc::new(Ending { verdict, duration, mostly_waited, usage, stderr, stderr_lines }))
+            Progress::Ended(Arc::new(Ending { verdict, duration, usage, stderr, stderr_lines }))
         }));
     }
 
@@ -226,7 +222,6 @@ impl Attempt {
             ran = data::watch(setting.data, self.run_commands(&setting, feed)) => ran,
             timeout = self.time_out(&setting) => Err(timeout),
         };
-        self.mostly_waited.store(sharing.time_waited() > self.elapsed() / 2, Ordering::Relaxed);
         if ran.is_ok() && !self.job.job.spec.outputs(self.assignment.attempt.task.stage).is_empty() {
             let permit = self.shop.uploads.clone().acquire_owned().await;
             *self.upload_permit.lock() = permit.ok();
@@ -292,7 +287,7 @@ impl Attempt {
 
     async fn take_slot(&self) -> Fallible<Option<SemaphorePermit<'_>>> {
         let attempt = self.assignment.attempt;
-        if attempt.spare || attempt.lends_slot {
+        if attempt.spare {
             return Ok(None);
         }
         match self.shop.host.timeout(SLOT_WAIT_MAX, self.shop.slots.acquire_many(attempt.allowance.cores)).await {

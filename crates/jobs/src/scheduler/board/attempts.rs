@@ -38,8 +38,8 @@ pub(super) struct Live {
 impl Live {
     /// What it takes of its worker. A sleeper's duplicate uses the cores that the sleeper does not.
     fn footprint(&self) -> Resources {
-        let Attempt { allowance, duplicate, spare, lends_slot, .. } = self.attempt;
-        Resources { cores: if lends_slot || (duplicate && spare) { 0 } else { allowance.cores }, ..allowance }
+        let Attempt { allowance, duplicate, spare, .. } = self.attempt;
+        Resources { cores: if duplicate && spare { 0 } else { allowance.cores }, ..allowance }
     }
 }
 
@@ -110,7 +110,6 @@ impl Board {
         let worker = self.worker(name);
         worker.attempts.insert(attempt.id);
         worker.held = worker.held + live.footprint();
-        worker.lent_slots += u32::from(attempt.lends_slot);
         self.live.insert(attempt.id, live);
     }
 
@@ -119,14 +118,12 @@ impl Board {
         if !std::mem::take(&mut live.needs_slot) {
             return;
         }
-        let (Attempt { job, allowance, spare, lends_slot, .. }, name, footprint) =
-            (live.attempt, live.worker, live.footprint());
+        let (Attempt { job, allowance, spare, .. }, name, footprint) = (live.attempt, live.worker, live.footprint());
         if !live.doubted {
             self.shares.give_back(job, allowance, spare, self.now.instant);
         }
         let worker = self.worker(name);
         (worker.held, worker.committing) = (worker.held - footprint, worker.committing + 1);
-        worker.lent_slots -= u32::from(lends_slot);
         self.lift_reservation(name);
     }
 

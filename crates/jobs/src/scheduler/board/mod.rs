@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `presence` | workers that come, fall silent, speak again or go |
 //! | `placing`, with `eligibility` and `reservations` | which task goes to which worker |
-//! | `spare_slots`, `lending`, `duplicates` | attempts beyond a worker's slots, in those of tasks that wait, and beside a slow one |
+//! | `spare_slots`, `duplicates` | attempts beyond a worker's slots, and beside a slow one |
 //! | `updates` | what workers say of their attempts |
 //! | `glimpses` | what they show of them, for people to read |
 //! | `runs` | runs that are wanted, saved or lost |
@@ -19,7 +19,6 @@ mod attempts;
 mod duplicates;
 mod eligibility;
 mod glimpses;
-mod lending;
 mod placing;
 mod presence;
 mod reservations;

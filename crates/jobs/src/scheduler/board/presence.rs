@@ -43,7 +43,6 @@ impl Board {
         let mut worker = Worker::new(enrolment, &enrol);
         if let Some(former) = self.fleet.workers.remove(&name) {
             (worker.held, worker.committing, worker.health) = (former.held, former.committing, former.health);
-            worker.lent_slots = former.lent_slots;
             (worker.attempts, worker.last_ended) = (former.attempts, former.last_ended);
         }
         let mut undelivered = worker.attempts.clone();

@@ -131,7 +131,7 @@ impl Board {
     }
 
     /// Notes what an ending says of the attempt's worker, of its stage's pace, and of the whole cluster's.
-    fn learn_from(&mut self, id: AttemptId, Ending { verdict, duration, mostly_waited, usage, .. }: &Ending) {
+    fn learn_from(&mut self, id: AttemptId, Ending { verdict, duration, usage, .. }: &Ending) {
         let (now, workers, live) = (self.now.instant, self.fleet.workers.len(), &self.live[&id]);
         let (task, name) = (live.attempt.task, live.worker);
         let job = self.jobs.get_mut(&live.attempt.job).expect("a job outlasts its attempts");
@@ -147,7 +147,7 @@ impl Board {
                 health.note_commit();
                 is_slow.into_iter().for_each(|is_slow| health.note_time(*duration, is_slow, now));
                 if health.sickness.is_none() {
-                    job.note_pace(task, *duration, usage.moved_bytes, *mostly_waited);
+                    job.note_pace(task, *duration, usage.moved_bytes);
                 }
                 // One worker's many late attempts must not pass for everybody's.
                 if let Some(lateness) = lateness.filter(|_| !health.has_slow_streak()) {

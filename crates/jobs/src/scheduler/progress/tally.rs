@@ -107,9 +107,9 @@ impl JobProgress {
         &self.stages[stage as usize].pace
     }
 
-    pub fn note_pace(&mut self, task: TaskId, time: Duration, moved_bytes: u64, mostly_waited: bool) {
+    pub fn note_pace(&mut self, task: TaskId, time: Duration, moved_bytes: u64) {
         let size = self.size(task, moved_bytes);
-        self.stages[task.stage as usize].pace.note_commit(time, size, mostly_waited);
+        self.stages[task.stage as usize].pace.note_commit(time, size);
     }
 
     /// How many of a stage's tasks have won, and how many it has.

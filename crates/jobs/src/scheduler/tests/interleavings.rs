@@ -258,7 +258,7 @@ impl World {
         };
         if let Some(verdict) = if held.is_stopped { Some(Verdict::Stopped) } else { verdict } {
             let (duration, usage, stderr) = (Duration::from_millis(50), Default::default(), String::new());
-            let ending = Ending { verdict, duration, usage, stderr, stderr_lines: 0, mostly_waited: false };
+            let ending = Ending { verdict, duration, usage, stderr, stderr_lines: 0 };
             (held.progress, held.is_reported) = (Progress::Ended(Arc::new(ending)), false);
         }
         self.workers[nth].held.insert(id, held);

@@ -165,12 +165,13 @@ impl Script {
     }
 
     fn end(&mut self, attempt: Attempt, verdict: Verdict) {
-        self.end_after(attempt, verdict, Duration::from_millis(50), false);
-    }
-
-    fn end_after(&mut self, attempt: Attempt, verdict: Verdict, duration: Duration, mostly_waited: bool) {
-        let (usage, stderr) = (Default::default(), "oh no\n".into());
-        let ending = Ending { verdict, duration, mostly_waited, usage, stderr, stderr_lines: 0 };
+        let ending = Ending {
+            stderr_lines: 0,
+            verdict,
+            duration: Duration::from_millis(50),
+            usage: Default::default(),
+            stderr: "oh no\n".into(),
+        };
         self.report(attempt, Progress::Ended(Arc::new(ending)));
     }
 
@@ -208,7 +209,6 @@ fn first_attempt(id: AttemptId, job: JobId, task: TaskId) -> Attempt {
         number: 0,
         duplicate: false,
         spare: false,
-        lends_slot: false,
         local: false,
         allowance: Resources::ONE_CORE,
     }

@@ -107,24 +107,3 @@ fn users_with_nothing_running_get_spare_slots_beside_a_job_that_keeps_all_of_its
     }
     assert!(matches!(script.chores[..], [Chore::Publish]) && script.stopped.is_empty());
 }
-
-#[test]
-fn only_short_tasks_that_mostly_wait_lend_their_slots_and_each_slot_only_once() {
-    for (needs, seconds, mostly_waited, at_once) in [
-        ("", 1, true, 8),
-        ("", 1, false, 4),
-        ("", 60, true, 4),
-        ("cores = 2", 1, true, 2),
-        ("memory = '800MiB'", 1, true, 5),
-    ] {
-        let mut script = Script::new(&[4]);
-        script.submit_needing(0, "ann", 1000, needs);
-        let mut running = script.poll();
-        for _ in 0..20 {
-            let (verdict, duration) = (Verdict::Committed(Win::default()), Duration::from_secs(seconds));
-            script.end_after(running.remove(0), verdict, duration, mostly_waited);
-            running.extend(script.pass(1000, true));
-        }
-        assert_eq!(running.len(), at_once, "{needs:?}, {seconds} s, {mostly_waited}");
-    }
-}

@@ -62,7 +62,7 @@ impl History {
             _ => Verdict::Committed(Win::default()),
         };
         self.held.remove(&attempt.id);
-        self.script.end_after(attempt, verdict, Duration::from_millis(50), attempt.job.1 % 2 == 0);
+        self.script.end(attempt, verdict);
     }
 
     fn disturb_a_worker(&mut self) {
@@ -98,7 +98,7 @@ impl History {
         }
         for worker in self.script.board.fleet.workers.values() {
             assert!(worker.held.memory_bytes <= worker.capacity.memory_bytes);
-            assert!(worker.held.cores + worker.lent_slots <= 2 * worker.capacity.cores);
+            assert!(worker.held.cores <= 2 * worker.capacity.cores);
         }
         let ended = self.script.board.jobs.values().filter(|job| job.phase == Phase::Ending).map(|job| job.job.id);
         Vec::from_iter(ended).into_iter().for_each(|id| self.script.step(|board| board.remove(id)));

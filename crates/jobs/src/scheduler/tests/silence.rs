@@ -259,14 +259,8 @@ fn a_repeated_enrolment_changes_nothing_but_a_restart_loses_what_the_worker_held
 fn an_ending_that_is_told_again_since_our_answer_was_lost_counts_once() {
     let (mut script, attempt, _) = falling_silent();
     let verdict = Verdict::Conflicted(Rival::Unknown, String::new());
-    let ending = Ending {
-        verdict,
-        duration: Duration::ZERO,
-        usage: Default::default(),
-        stderr: String::new(),
-        stderr_lines: 0,
-        mostly_waited: false,
-    };
+    let ending =
+        Ending { verdict, duration: Duration::ZERO, usage: Default::default(), stderr: String::new(), stderr_lines: 0 };
     let progress = Progress::Ended(Arc::new(ending));
     script.report(attempt, progress.clone());
     (0..2).for_each(|_| script.enrol("w0", 1, vec![Update { attempt, progress: progress.clone() }]));

@@ -110,14 +110,8 @@ impl Model {
     fn end(&mut self, (attempt, since, behaviour): (Attempt, u64, Behaviour), verdict: Verdict) {
         let ms = self.clock_ms - since;
         let usage = Usage { moved_bytes: ms * behaviour.bytes_per_ms, ..Usage::default() };
-        let ending = Ending {
-            verdict,
-            duration: Duration::from_millis(ms),
-            usage,
-            stderr: String::new(),
-            stderr_lines: 0,
-            mostly_waited: false,
-        };
+        let ending =
+            Ending { verdict, duration: Duration::from_millis(ms), usage, stderr: String::new(), stderr_lines: 0 };
         self.script.report(attempt, Progress::Ended(Arc::new(ending)));
     }
 
