@@ -23,8 +23,8 @@ use parking_lot::Mutex;
 const RESERVE_BYTES_MAX: i64 = 1 << 30;
 /// About the most disk that a byte of a batch takes: in the log, in half-empty pages, and as the version that it replaces.
 const DISK_BYTES_PER_BYTE: i64 = 4;
-/// What the old version of a removed row may take, if it has a user's largest note.
-const REMOVED_ROW_BYTES: i64 = 8 << 10;
+/// What removing a row may take while its old version is kept: a new copy of its page. Each KiB of a note counts as a row.
+const REMOVED_ROW_BYTES: i64 = 4 << 10;
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
 const UNLIMITED: i64 = i64::MAX / 2;
 
@@ -87,16 +87,16 @@ impl Reserve {
     }
 
     /// Taking a removed tree apart frees nothing while a snapshot sees it, and takes room for its old versions.
-    /// Says whether there is room for one more round of so many `rows`.
-    pub fn admit_upkeep(&self, rows: usize) -> bool {
+    /// Says how many rows the next round may take, if any. The database never gives back what it has grown by, so a
+    /// round that went beyond the room could leave too little for any commit, for good.
+    pub fn admit_upkeep(&self, rows_max: usize) -> Option<usize> {
         let mut upkeep = self.upkeep.lock();
-        let has_room = upkeep.room_bytes > 0;
-        if has_room {
-            let bytes = rows as i64 * REMOVED_ROW_BYTES;
-            upkeep.room_bytes -= bytes;
-            upkeep.unflushed.push((self.store.applied(), bytes));
-        }
-        has_room
+        let rows = (upkeep.room_bytes / REMOVED_ROW_BYTES).min(rows_max as i64);
+        (rows > 0).then(|| {
+            upkeep.room_bytes -= rows * REMOVED_ROW_BYTES;
+            upkeep.unflushed.push((self.store.applied(), rows * REMOVED_ROW_BYTES));
+            rows as usize
+        })
     }
 
     pub async fn measure_forever(self: Arc<Self>) {

@@ -51,10 +51,11 @@ impl Coordinator {
 
     /// Takes removed trees apart, and passes changes of a file's copies on to its blocks.
     async fn do_chores_forever(self: Arc<Self>) -> Result<(), Deposed> {
-        let rows = self.config.upkeep_rows;
         loop {
             self.host.sleep(self.config.upkeep_pause).await;
-            while View::newest(&self.store).counters().has_chores() && self.reserve.admit_upkeep(rows) {
+            while View::newest(&self.store).counters().has_chores()
+                && let Some(rows) = self.reserve.admit_upkeep(self.config.upkeep_rows)
+            {
                 self.pipeline.submit(move |draft| draft.do_chores(rows)).await?;
             }
         }

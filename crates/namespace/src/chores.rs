@@ -55,7 +55,7 @@ impl Draft {
     }
 
     /// Takes removed trees and files apart, and carries changes of copies to blocks. It deals with about `budget`
-    /// inodes, names and extents.
+    /// inodes, names, extents and KiB of notes.
     pub fn do_chores(&mut self, mut budget: usize) {
         while budget > 0 && self.has_chores() {
             let key = chore_key(self.counters.chores_done);
@@ -101,13 +101,14 @@ impl Draft {
             }
         }
         let after = entries.get(budget - 1).map(|(last, _)| Entry::name(last).to_owned());
+        let mut spent = entries.len();
         if after.is_none() {
-            self.remove_inode(folder);
+            spent += self.remove_inode(folder);
             if self.view().row(&Removers::key(folder)).is_some() {
                 self.remove(Removers::key(folder));
             }
         }
-        (entries.len(), after.is_some().then_some(Chore::DismantleFolder { folder, after }))
+        (spent, after.is_some().then_some(Chore::DismantleFolder { folder, after }))
     }
 
     fn dismantle_file(&mut self, file: InodeId, offset: u64, budget: usize) -> (usize, Option<Chore>) {
@@ -115,13 +116,13 @@ impl Draft {
         let mut references = References::default();
         extents.iter().for_each(|&stored| self.remove_extent(file, stored, &mut references));
         self.settle(references);
-        if resume.is_none() {
-            self.remove_inode(file);
-        }
-        (extents.len(), resume.map(|offset| Chore::DismantleFile { file, offset }))
+        let note_kib = if resume.is_none() { self.remove_inode(file) } else { 0 };
+        (extents.len() + note_kib, resume.map(|offset| Chore::DismantleFile { file, offset }))
     }
 
-    fn remove_inode(&mut self, inode: InodeId) {
+    /// Returns how many KiB its note had.
+    fn remove_inode(&mut self, inode: InodeId) -> usize {
+        let note_kib = self.view().row(&note_key(inode)).map_or(0, |note| note.value.len() >> 10);
         self.seal_fate(inode);
         self.remove(Inode::key(inode));
         for key in [size_key(inode), note_key(inode), Activity::key(inode)] {
@@ -129,6 +130,7 @@ impl Draft {
                 self.remove(key);
             }
         }
+        note_kib
     }
 
     fn recopy(&mut self, file: InodeId, offset: u64, budget: usize) -> (usize, Option<Chore>) {
