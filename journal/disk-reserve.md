@@ -21,5 +21,18 @@ then took only 7 MiB more, for good. We changed both at once, so we do not know 
 **Jobs were a way round it.** At first all of a scheduler's commits were exempt. An [independent review](reviews/hostile-and-careless-users.md) filled disks of
 128 MiB with one job whose attempts failed with 8 KiB on stderr, after which no scheduler answered. New jobs and timelines are now written under a name that is not exempt.
 
+**Taking a tree apart could use up the reserve for good.** The test that fills the disks and removes it all failed once in five runs of the whole suite, and then in
+4 of 36 runs that were starved of processor. A flush that came while old versions were still kept grew the database by 20 to 33 MiB, where 18 had been allowed. That left too
+little truly free for any commit, and the file never shrinks. We had charged 8 KiB for each row, and let a whole round of 1,024 start on any room at all.
+
+| change | starved runs that failed |
+|---|---|
+| none | 4 of 36 |
+| a round is cut to the room that is left | 3 of 48, and 10 of 72 |
+| that, and a row costs 4 KiB, with each KiB of a note counted as one more row | 0 of 72 |
+
+Those runs waited 70 s for the room, where the test waits 120. In the last of them the second fullest database reached 99 MiB, and writes stopped from 102 on, so the margin is thin on so small a disk.
+The coordinator releases a round's charge at its own flush, though another member may not have flushed yet. That may be why followers grew most, and we have not changed it.
+
 **Known gaps.** Sessions, outcomes and the resuming and retiring of jobs are not charged, so a user who makes them without pause can still eat into the reserve until they are
 forgotten. And one user can still use up all the room outside the reserve, which stops everybody's writes until his files are removed.

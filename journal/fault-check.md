@@ -4,6 +4,28 @@
 code, from the design, the interface, `--help`, the documents and the nodes' logs; only [the last additions](#side-reads-and-catching-up) were aimed by reading some. Its limits were set before their first
 runs and have not changed; the one rule that has is [below](#when-a-mount-may-fail). The last two runs of that time are [among the runs](runs/fault-check.md).
 
+## The last check
+
+These runs were made by an independent checker, on one shared machine of 32 cores, with release builds and without the Python client.
+
+| commit | seed | minutes of faults | faults | transactions | result |
+|---|---|---|---|---|---|
+| `36be254`, with racks | 6001 | 8.3, of a run of 10 | 62, and 5 interludes | 101,869 | held |
+| `36be254` | 5003, which had broken `waits` and `reclaim` | 6.0 | 57, and 3 interludes | 52,728 | held |
+| `1d91d16`, with racks | 6002 | 3.8 | 38, and 3 interludes | 35,947 | **`waits` broken 7 times, and `conflicts` once** |
+
+In seed 6002 one namenode's disk was full while a link of another was cut. For two seconds writes were refused with `no_space`, where they should have waited.
+The [reserve](disk-reserve.md) goes by the second roomiest namenode that answers, and with one silent that is the full one. In the same seconds two attempts
+were left out of a job's timeline, whose lines are dropped when there is no room, so the check counted 18 lost conflicts where the job had counted 20.
+
+The simulator failed none of 5,000 new seeds on each of the two commits, nor of 2,000 with jobs on the first.
+
+Running the whole suite again and again found two bugs, each as a test that failed only sometimes.
+
+- **`pactfs run` could miss why its transaction had ended**, and so not retry a conflict. It stops its command when the transaction is doomed, and could hear of the
+  command's death first. With a pause of 0.1 s put between the two, two tests failed before the mend and none after.
+- **Taking a removed tree apart could fill the namenodes' disks for good.** [The reserve's entry](disk-reserve.md) has the runs.
+
 ## What ran
 
 | where | commit | minutes | faults | transactions | jobs | result |

@@ -59,7 +59,7 @@ the doubtful rows again, and read every change to an existing test from `068220f
 |---|---|
 | `forged_receipts_are_passed_over` lost its case of another block's receipt. | **Looser; mended.** The verdict above was too kind. The old case was another block of the *same* transaction, and the test that was said to stand in sends another transaction's. When we made the keeper compare only the transactions, all of its old tests passed. `true_receipts_for_another_block_do_not_count` fails on that. |
 | Replaced disks no longer excuse a reader's `corrupt`. | As strict as at first, but the same count **also excused deleting a copy of an open transaction; mended**, and the 450 seeds pass. A replaced disk still lets the keeper count on one copy that is gone, since it cannot yet know. |
-| The rule on cores was rewritten in `1c0b621`. | **Looser than its first form**, which allowed one task for each user beyond the slots, and had not failed. The new bounds are those that the scheduler documents and enforces, and lent slots would now break the old rule. One gap is left: `/proc` does not tell a retry from a duplicate, so retries are only counted, and their cores are not. The scheduler's random test has that bound. |
+| The rule on cores was rewritten in `1c0b621`. | **Looser than its first form**, which allowed one task for each user beyond the slots, and had not failed. The new bounds are those that the scheduler documents and enforces, and the old rule would refuse a user's second spare slot, which the documents allow. One gap is left: `/proc` does not tell a retry from a duplicate, so retries are only counted, and their cores are not. The scheduler's random test has that bound. |
 | Two workers of the four have no accounts, and only they run the stages that mount. | Half of the workers run tasks as they did. A stage that mounts has two workers where it had four. **No task both mounts and has an account**, here or in `cargo test`, on a machine where only root may open `/dev/fuse`. The run does not list that among what it left out. |
 | `has_mounts` looks only at some processes. | Narrower, as said above. Every process that a test starts has the folder in its environment or arguments, or works in it, and the test's own mounts are always looked at. We left it. |
 
@@ -80,4 +80,7 @@ the doubtful rows again, and read every change to an existing test from `068220f
 | `scripts/crowd --night` always does what `--touch` did. | Stricter. The easier form is gone, and the limits are the same. |
 | `tickets_expire_by_the_time…` first waits for the datanode's report. | The assertions are the same. It waits for the orders whose time the test goes on to rely on. |
 | The fair queue's test expects runs of 16. | It follows the new design, and still fixes the exact order. It is not a fault test. |
-| `Request::Report` gained a field. | The forged and the random reports carry it, and nothing else changed. |
+| `Request::Report` gained a field. | The forged and the random reports all carry the number 0. The scheduler drops only lower numbers than the last, so it still acts on each of them. |
+| The promise `conflicts`, and its job that loses to an outsider. | Stricter. The other odd jobs now share their turn with one more, and came up 18 times each in 6 minutes. |
+| The simulator's check of jobs lets one name make several jobs. | It is new, and allows that only where the job was planned to fail or be cancelled. Each of those is judged, and at most one may be published. |
+| The test of lent slots is gone. | It went with that feature. The random test's bound on cores is the same. |
