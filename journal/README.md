@@ -79,6 +79,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [reviews/changed-fault-tests](reviews/changed-fault-tests.md) | Are the fault tests that changed since `4ea1618` as strict? |
 | [runs/fault-check](runs/fault-check.md) | What did each long run of the fault check cover, and how long did writes wait? |
 | [runs/performance](runs/performance.md) | What did each run of the benchmarks give, alone and beside the peers? |
+| [runs/scale](runs/scale.md) | What did earlier programs do on many machines, in crowds and with large namespaces? |
 | [scale](scale.md) | What gives way as the cluster and the namespace grow? |
 | [crowd](crowd.md) | Can a night run on a thousand nodes of one machine, and what do they keep when idle? |
 | [security](security.md) | What can a hostile peer do? |

@@ -80,7 +80,7 @@ connection of their own (799c8c8), which a command that ends within two seconds 
 
 ## A coordinator that is slow but answering
 
-In [the crowd that runs a night](../docs/scale.md#a-crowd-on-one-machine), the coordinator gets no more of the machine than any of the thousand nodes that wait for it. In one run 190 attempts were cut short, each by a request that had waited its 30 s.
+In [the crowd that runs a night](runs/scale.md#a-crowd-on-one-machine), the coordinator gets no more of the machine than any of the thousand nodes that wait for it. In one run 190 attempts were cut short, each by a request that had waited its 30 s.
 Running them again only adds to such a load, and a real attempt may hold hours of work.
 
 A longer timeout for workers would also keep one that is cut off waiting, with its tasks. So since `35051ea` a worker's request gets its time anew whenever the coordinator answers another, up to ten timeouts in all. With no answers at all it gives up

@@ -1,7 +1,7 @@
 # A night on a thousand nodes of one machine, and what they keep when idle
 
 Three things were not met. The crowd's tasks were not a night's. After work a worker kept up to 37 MiB, against a limit of 30. And the idle coordinator used over a tenth of a core.
-The second is mended, the first only partly, and the third hardly. [docs/scale.md](../docs/scale.md#a-crowd-on-one-machine) has the final figures. The machine had 32 cores, and was busy with other tests throughout.
+The second is mended, the first only partly, and the third hardly. [runs/scale.md](runs/scale.md#a-crowd-on-one-machine) has the final figures. The machine had 32 cores, and was busy with other tests throughout.
 
 ## Holding a night open
 
@@ -108,3 +108,17 @@ That is little more than the noise, and an hour later, with the machine busier, 
 |---|---|
 | Report once a second, and hold the answer until there are orders | Orders would come sooner. But the gap between reports and the lateness that is forgiven add up to the 2 s in which a frozen datanode is noticed, and crowds already take healthy ones to be down |
 | Leave most heartbeats unanswered | It would save a quarter at most, and a datanode would learn later that the coordinator had been paused and replaced |
+
+## The crowd passes
+
+At 36be254 `scripts/crowd --night --touch --seed 30481874` passed three times running on an otherwise idle machine of 32 cores, with its limits unchanged. No attempt was lost and no worker was suspected. Saved runs now [stay on their workers too](sealing.md), and the coordinator
+[admits work by class](admission.md); we did not separate the two.
+
+| run | a write after the kill, s | from the gate until the outputs were checked, s | longest stall, s | analysts' p99, s |
+|---|---|---|---|---|
+| 1, on a busy host | 1.37 | 22.0 | **31.6** | **22.6** |
+| 2 | 0.72 | 15.9 | **7.0** | **4.5** |
+| 3 | 0.84 | 22.1 | **10.1** | **7.2** |
+
+The check has no limit on the last two columns, which are far beyond the night's guards. We suspect the driver, which competes with 1,000 nodes for the cores, but did not show it.
+The plain crowd passed once, with 3 duplicates among 6,000 tasks. Its idle coordinator used 0.11 to 0.12 cores, and its idle datanodes and workers at most 23 MiB and 7 threads.

@@ -121,4 +121,4 @@ What remains, by reading:
 | `60b1330`, `9240db0`: the fault check gains ledgers, floods, and three faults around a namenode that is catching up | Added, with their own rules. No limit or rule was loosened. The older faults get a little less of each hour, and a seed tells another story. A run with no flood still passes, and its report says so |
 | `bfbabb7`, `02e7ae0`: `scripts/crowd` without `--night` | Exactly as strict |
 | The same, with `--night`, which is new | It failed at 500 nodes, and that form is kept unchanged as `--night --touch`. **Plain `--night` was made afterwards and is weaker**: a lighter load, two in five transactions in use, and a shorter wait. It may stand beside the first, but passing it would not answer that failure |
-| At `35051ea`, `--night --touch` failed on its seed, and then passed on a new one | The test is unchanged, and [both runs are reported](../docs/scale.md#with-a-nights-tasks). A pass on another seed does not answer a failure, so **it stands as failing** |
+| At `35051ea`, `--night --touch` failed on its seed, and then passed on a new one | The test is unchanged, and [both runs are reported](runs/scale.md#with-a-nights-tasks). A pass on another seed does not answer a failure, so **it stands as failing** |

@@ -85,3 +85,8 @@ idle machine of the same kind. The second program is a176cd2, with a switch in i
 What the namenodes and datanodes have saved, tasks and wardens now spend. Before lending, aee1fea had been 5 to 10% slower than 4ea1618 in a sitting of its own.
 The kept form of lending was not timed against its absence, nor on many machines. To reach the goal a night may use at most 240 core-seconds, with no processor idle.
 We found no one change that saves over 4%.
+
+## Lending was taken out
+
+e68d859 has it, and 36be254 removes it. `--slots` promises how many tasks run at once, and lending doubled that for the sake of tasks under 2 s, which the customer's are not.
+Without it, alternately on seed 7, the troubled night took 10.4, 10.0 and 10.6 s against 10.7, 9.6 and 9.6 at 4ea1618. So its gain on one machine is a few percent at most. On [128 machines](relays.md#what-was-measured) it may have been a tenth, but those grew slower between the runs.

@@ -112,7 +112,7 @@ It still grows as maps times reduces, in time and in memory. Leaving the search 
 
 ## Large namespaces, on earlier programs
 
-[docs/scale.md](../docs/scale.md#large-namespaces) has the present figures.
+[runs/scale.md](runs/scale.md#large-namespaces) has the present figures.
 
 At `f6d2868`, on one machine of 32 cores and 125 GiB that other tests kept at a load of 27 to 52, with 1 MiB blocks:
 

@@ -56,7 +56,7 @@ A new scheduler used to give workers 0.5 s to say what they run; it now waits wh
 | 99c00c1, with the longer challenge | 6 of 6 | none; none | none, in ten challenges | 8.9, 11.7, 10.2, 12.1, 16.2, 9.8 |
 
 The last two were built just before those commits were rebased. On one busy machine of 32 cores it then passed once at 4c0cce3 and three times of three at f6d2868, with nobody suspected
-([docs/scale.md](../docs/scale.md#a-crowd-on-one-machine)).
+([runs/scale.md](runs/scale.md#a-crowd-on-one-machine)).
 
 What a real fault costs, in seconds for a job on 4 workers of 8 slots, alternately, on a machine at load 50:
 
