@@ -54,7 +54,7 @@ The trial was a set of switches, and was never on main. We had expected lending 
 
 **What we kept** (e68d859) decides in the scheduler, since a worker with two slots and tasks of 300 ms is handed nothing ahead, and so would have nobody to lend to.
 It lends whole slots, each once at most, and a worker's attempts stay within twice its slots, which spare slots allowed already.
-[The rule](../docs/concepts/scheduling.md#tasks-that-wait) looks only at a stage's finished tasks.
+The rule looks only at a stage's finished tasks.
 
 Two other rules were reasoned about, and not built.
 
