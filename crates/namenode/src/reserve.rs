@@ -123,7 +123,9 @@ impl Reserve {
         let second_best = |bytes: fn(&Room) -> i64| {
             let mut all = Vec::from_iter(own.iter().chain(others.iter().flatten()).map(bytes));
             all.sort_unstable();
-            all.get(all.len().saturating_sub(2)).map_or(UNLIMITED, |&bytes| bytes.min(UNLIMITED))
+            // One that is away may have room, and may be back in a moment.
+            let rank = if all.len() > self.others.len() { 2 } else { 1 };
+            all.get(all.len().saturating_sub(rank)).map_or(UNLIMITED, |&bytes| bytes.min(UNLIMITED))
         };
         self.charged_max.store(charged + second_best(|room| room.growth_bytes), Ordering::Relaxed);
         let mut upkeep = self.upkeep.lock();

@@ -133,3 +133,16 @@ fn writes_go_on_with_a_rack_paused_another_disk_slow_and_two_failovers() {
         assert!(longest < 3 * SECOND, "a write waited {longest:?}");
     });
 }
+
+#[test]
+fn one_full_namenode_beside_an_absent_one_is_no_lack_of_space() {
+    play_adjusted(8, with_default_timeouts, |world| async move {
+        let client = world.client(Role::User);
+        longest_write(&world, &client, 3 * SECOND).await;
+        let mut namenodes = world.all(Role::Namenode);
+        namenodes.next().unwrap().disk().set_nearly_full(true);
+        namenodes.next().unwrap().kill();
+        drop(namenodes);
+        longest_write(&world, &client, 5 * SECOND).await;
+    });
+}
