@@ -13,12 +13,19 @@ These runs were made by an independent checker, on one shared machine of 32 core
 | `36be254`, with racks | 6001 | 8.3, of a run of 10 | 62, and 5 interludes | 101,869 | held |
 | `36be254` | 5003, which had broken `waits` and `reclaim` | 6.0 | 57, and 3 interludes | 52,728 | held |
 | `1d91d16`, with racks | 6002 | 3.8 | 38, and 3 interludes | 35,947 | **`waits` broken 7 times, and `conflicts` once** |
+| `9a005d0`, with racks | 6002 | 3.6 | 37 | 37,667 | held |
+| before `9a005d0`, only full disks, kills and cut links of namenodes | 6003 | 2.1 | 29 | 22,655 | **`waits` broken 94 times, and `conflicts` 3 times** |
+| `9a005d0`, the same faults | 6003 | 2.1 | 29 | 23,225 | **`waits` broken 22 times** |
 
 In seed 6002 one namenode's disk was full while a link of another was cut. For two seconds writes were refused with `no_space`, where they should have waited.
-The [reserve](disk-reserve.md) goes by the second roomiest namenode that answers, and with one silent that is the full one. In the same seconds two attempts
+The [reserve](disk-reserve.md) went by the second roomiest namenode that answered, and with one silent that was the full one. In the same seconds two attempts
 were left out of a job's timeline, whose lines are dropped when there is no room, so the check counted 18 lost conflicts where the job had counted 20.
+Since `9a005d0` the reserve goes by the roomiest while a member is silent. The timeline still drops lines when there is no room.
 
-The simulator failed none of 5,000 new seeds on each of the two commits, nor of 2,000 with jobs on the first.
+Seed 6003 still fails. All 22 errors are `ENOSPC` on a mount, and all fall in two spells, of a second or two each, in which two of the three namenodes' disks were full.
+The reserve refuses writes then by design, and `waits` allows no such error. One of the two is wrong. Neither has been changed, and the choice needs an independent review.
+
+The simulator failed none of 5,000 new seeds on each of `36be254` and `1d91d16`, nor of 2,000 with jobs on the first.
 
 Running the whole suite again and again found two bugs, each as a test that failed only sometimes.
 
