@@ -13,7 +13,7 @@ These runs were made by an independent checker, on one shared machine of 32 core
 | `36be254`, with racks | 6001 | 8.3, of a run of 10 | 62, and 5 interludes | 101,869 | held |
 | `36be254` | 5003, which had broken `waits` and `reclaim` | 6.0 | 57, and 3 interludes | 52,728 | held |
 | `1d91d16`, with racks | 6002 | 3.8 | 38, and 3 interludes | 35,947 | **`waits` broken 7 times, and `conflicts` once** |
-| `9a005d0`, with racks | 6002 | 3.6 | 37 | 37,667 | held |
+| `9a005d0`, with racks | 6002 | 3.6 | 37, and 3 interludes | 37,667 | held |
 | before `9a005d0`, only full disks, kills and cut links of namenodes | 6003 | 2.1 | 29 | 22,655 | **`waits` broken 94 times, and `conflicts` 3 times** |
 | `9a005d0`, the same faults | 6003 | 2.1 | 29 | 23,225 | **`waits` broken 22 times** |
 

@@ -84,3 +84,12 @@ the doubtful rows again, and read every change to an existing test from `068220f
 | The promise `conflicts`, and its job that loses to an outsider. | Stricter. The other odd jobs now share their turn with one more, and came up 18 times each in 6 minutes. |
 | The simulator's check of jobs lets one name make several jobs. | It is new, and allows that only where the job was planned to fail or be cancelled. Each of those is judged, and at most one may be published. |
 | The test of lent slots is gone. | It went with that feature. The random test's bound on cores is the same. |
+
+## The last changes
+
+A further independent reading, of the code alone, covered `a45ea09`, `0755280`, `7c92860`, `c15ee5a`, `b8706bc`, and everything from `36be254` to `9a005d0`.
+It found no test weakened. It noted these gaps:
+
+- `b8706bc` and `1d91d16` fix bugs that existing tests found only sometimes, and add no test that finds them every time.
+- `7c92860` changes the order in which the scheduler wakes, so a simulated run of jobs may differ from that of the same seed before it. The 12,000 seeds with jobs ran before it.
+- A run of `faults/` with interludes alone passes without the check of stalls, which covers only episodes.

@@ -3,7 +3,8 @@
 //! A removal is a commit like any other, so on a full disk it could not be made, and nobody could free anything. The
 //! coordinator therefore asks the members each second how much room they have, and charges each commit against that
 //! until it asks again. It goes by the second roomiest, since two members can go on alone: one whose disk is smaller, or
-//! is filled by something else, is evicted as before and stops nobody.
+//! is filled by something else, is evicted as before and stops nobody. While a member does not answer it goes by the
+//! roomiest, since the silent one may have room.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
