@@ -1,0 +1,310 @@
+//! Calls to one datanode, and the failure detector that says when to stop counting on it.
+//!
+//! A paused datanode closes no connection. A timeout short enough to catch that would also fire under load, when
+//! sending every block again elsewhere is the worst thing to do. So we judge the datanode and not the call:
+//!
+//! - A datanode that is answering any of our calls is only busy.
+//! - One that has fallen silent is probed, on a connection that carries no uploads. If the probe goes unanswered too,
+//!   it is paused or dead.
+//! - One that answers probes, but no calls for a long time, has a stuck disk.
+//!
+//! In the last two cases it becomes a *suspect*, which is used only as a last resort until it answers a later probe.
+//!
+//! Under overload a datanode may have so many clients that each hears nothing for seconds. So a writer asks about its
+//! block, and keeps waiting for as long as the block is in a queue that moves.
+//!
+//! One client cannot tell a slow datanode from a busy one, but the coordinator can. It tells a slow datanode that it is
+//! *sick*, and the datanode passes that on in its answers.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::channel::oneshot;
+use pactfs_host::{Host, Instant, Network};
+use pactfs_net::{CallError, Channel, RetryBudget, backoff};
+use pactfs_types::datanode::{DatanodeInfo, DatanodeProtocol, Refusal, Request, Response};
+use pactfs_types::ticket::{Signed, WriteTicket};
+use pactfs_types::{NodeName, Result, Role};
+use parking_lot::Mutex;
+
+use crate::config::Options;
+
+/// About how many times a call must be scheduled in this process, if it has to dial first.
+const STEPS_OF_A_CALL: u32 = 16;
+
+/// Each has its own connection, so that reads and probes never queue behind our uploads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum DataLane {
+    Read,
+    Write,
+}
+
+#[derive(Clone, Debug)]
+pub enum CallFailure {
+    Refused(Refusal),
+    Lost(CallError),
+}
+
+impl fmt::Display for CallFailure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Refused(refusal) => refusal.fmt(f),
+            Self::Lost(error) => error.fmt(f),
+        }
+    }
+}
+
+/// One datanode.
+pub struct DatanodePeer {
+    pub name: NodeName,
+    pub is_near: bool,
+    pub machine: String,
+    pub rack: String,
+    host: Host,
+    options: Arc<Options>,
+    budget: RetryBudget,
+    /// By [`DataLane`].
+    channels: [Channel<DatanodeProtocol>; 2],
+    calls_in_flight: AtomicUsize,
+    health: Mutex<PeerHealth>,
+    probing: tokio::sync::Mutex<()>,
+}
+
+#[derive(Default)]
+struct PeerHealth {
+    /// By [`DataLane`]. Probes do not count, but an answer that a put is in a moving queue does.
+    last_answer: [Instant; 2],
+    last_sign_of_life: Instant,
+    last_failed_probe: Option<Instant>,
+    /// Set for a suspect, which stays one until it answers a probe. No user's call has to find that out.
+    next_probe: Option<Instant>,
+    /// Whether it last said that it is sick. If so it stays a suspect.
+    is_sick: bool,
+}
+
+impl DatanodePeer {
+    pub fn new(
+        host: &Host,
+        network: &Arc<dyn Network>,
+        options: &Arc<Options>,
+        budget: &RetryBudget,
+        info: DatanodeInfo,
+    ) -> Self {
+        Self {
+            name: info.name,
+            is_near: options.near.as_ref() == Some(&info.host),
+            channels: [(); 2].map(|()| Channel::new(host, network, &info.addr, Role::Datanode)),
+            machine: info.host,
+            rack: info.rack,
+            host: host.clone(),
+            options: options.clone(),
+            budget: budget.clone(),
+            calls_in_flight: AtomicUsize::new(0),
+            health: Mutex::new(PeerHealth {
+                next_probe: info.sickness.map(|_| host.now() + options.suspect_for),
+                is_sick: info.sickness.is_some(),
+                ..PeerHealth::default()
+            }),
+            probing: Default::default(),
+        }
+    }
+
+    pub fn is_at(&self, info: &DatanodeInfo) -> bool {
+        self.channels[0].addr() == info.addr && self.machine == info.host && self.rack == info.rack
+    }
+
+    pub fn is_dialed(&self, lane: DataLane) -> bool {
+        self.channels[lane as usize].is_dialed()
+    }
+
+    pub fn calls_in_flight(&self) -> usize {
+        self.calls_in_flight.load(Ordering::Relaxed)
+    }
+
+    pub async fn call(&self, lane: DataLane, request: &Request, body: Bytes) -> Result<(Response, Bytes), CallFailure> {
+        struct InFlight<'a>(&'a AtomicUsize);
+        impl Drop for InFlight<'_> {
+            fn drop(&mut self) {
+                self.0.fetch_sub(1, Ordering::Relaxed);
+            }
+        }
+
+        self.calls_in_flight.fetch_add(1, Ordering::Relaxed);
+        let _in_flight = InFlight(&self.calls_in_flight);
+        let give_up = async {
+            match request {
+                Request::Put(put) => self.put_times_out(&put.ticket).await,
+                _ => self.host.sleep_awake(self.options.datanode_timeout).await,
+            }
+        };
+        if !self.is_dialed(lane) {
+            // Dialling never waits for the budget, since the call has no other way to go. But a client that dials much
+            // hedges less.
+            self.budget.try_spend_spare();
+        }
+        let answer = self.channels[lane as usize].call_until(request, body, give_up).await;
+        let (answer, body) = answer.map_err(CallFailure::Lost).inspect_err(|failure| self.suspect(failure))?;
+        {
+            let (mut health, now) = (self.health.lock(), self.host.now());
+            (health.last_answer[lane as usize], health.last_sign_of_life) = (now, now);
+        }
+        if answer.is_ok() {
+            self.budget.note_answer();
+        }
+        self.note_answer(&answer);
+        answer.map(|response| (response, body)).map_err(CallFailure::Refused)
+    }
+
+    /// Takes note of what an answer says about the datanode itself.
+    fn note_answer(&self, answer: &Result<Response, Refusal>) {
+        match answer {
+            Err(refusal @ Refusal::Full) => self.suspect(refusal),
+            Ok(Response::Ranges { is_sick, .. }) => {
+                self.health.lock().is_sick = *is_sick;
+                if *is_sick {
+                    self.suspect(&"it is sick");
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Resolves when a put with `ticket`, made now, has timed out. Time in a queue that moves does not count.
+    async fn put_times_out(&self, ticket: &Signed<WriteTicket>) {
+        let (host, options) = (&self.host, &self.options);
+        let (mut give_up_at, latest) = (host.now() + options.datanode_timeout, host.now() + options.timeout);
+        while host.now() + options.stuck_after / 2 < give_up_at {
+            host.sleep(options.stuck_after / 2).await;
+            let question = Request::AskAfter(ticket.clone());
+            let answer = self.channels[DataLane::Read as usize].call(&question, options.stuck_after).await;
+            if let Ok(Ok(Response::Queued { still_ms })) = answer
+                && Duration::from_millis(still_ms.into()) < options.stuck_after
+            {
+                self.health.lock().last_answer[DataLane::Write as usize] = host.now();
+                give_up_at = give_up_at.max(latest.min(host.now() + options.datanode_timeout));
+            }
+        }
+        host.sleep_until(give_up_at).await;
+    }
+
+    pub fn suspect(&self, why: &dyn fmt::Display) {
+        if self.health.lock().next_probe.replace(self.host.now() + self.options.suspect_for).is_none() {
+            tracing::debug!(datanode = %self.name, %why, "avoiding a datanode");
+        }
+    }
+
+    pub fn is_suspect(self: &Arc<Self>) -> bool {
+        let mut health = self.health.lock();
+        let Some(next_probe) = &mut health.next_probe else { return false };
+        let now = self.host.now();
+        if now >= *next_probe {
+            *next_probe = now + self.options.probe_timeout + self.options.suspect_for;
+            if !self.is_dialed(DataLane::Read) && !self.budget.try_spend_spare() {
+                // At a random time, or the same few of a lost rack would always get the tokens.
+                *next_probe = *next_probe + backoff::pause(&self.host, u32::MAX);
+                return true;
+            }
+            let peer = self.clone();
+            self.host.detach(async move {
+                if peer.probe().await && !peer.health.lock().is_sick {
+                    peer.health.lock().next_probe = None;
+                }
+            });
+        }
+        true
+    }
+
+    /// Resolves when a call made now on `lane` should no longer be counted on, and the budget allows another in its
+    /// place.
+    pub async fn stalled(self: Arc<Self>, lane: DataLane) {
+        self.falls_silent(lane).await;
+        self.budget.spend().await;
+    }
+
+    async fn falls_silent(&self, lane: DataLane) {
+        let (started, options) = (self.host.now(), &self.options);
+        // A needless second read costs little, and a reader is waiting.
+        let stuck_after = if lane == DataLane::Read { options.stuck_after / 4 } else { options.stuck_after };
+        loop {
+            let due = self.host.now() + options.probe_after;
+            self.host.sleep_until(due).await;
+            // Each step of the call has waited for this process as long as the timer did, which is not the datanode's
+            // doing.
+            let started = started + (self.host.now() - due) * STEPS_OF_A_CALL;
+            let quiet = self.host.now() - started.max(self.health.lock().last_answer[lane as usize]);
+            if quiet >= options.probe_after && !self.seems_alive().await {
+                return self.suspect(&"it answers no probe");
+            }
+            let quiet = self.host.now() - started.max(self.health.lock().last_answer[lane as usize]);
+            if quiet >= stuck_after {
+                return self.suspect(&"it answers only probes");
+            }
+            if self.health.lock().is_sick && self.host.now() - started >= stuck_after {
+                return;
+            }
+        }
+    }
+
+    /// As `stalled`, for a read so short that asking another copy too costs less than waiting to be sure.
+    /// A datanode that is only waiting for its disk answers the probe, and so its load is not doubled.
+    pub async fn stalled_short_read(self: Arc<Self>) {
+        tokio::select! {
+            biased;
+            () = self.falls_silent(DataLane::Read) => {}
+            () = self.leaves_a_probe_waiting() => {}
+        }
+        self.budget.spend().await;
+    }
+
+    async fn leaves_a_probe_waiting(self: &Arc<Self>) {
+        let patience = self.options.short_read_patience;
+        loop {
+            self.host.sleep(patience).await;
+            // The probe runs to its end even if the read does not, so that later reads can avoid the datanode.
+            let (peer, (alive, is_alive)) = (self.clone(), oneshot::channel());
+            self.host.detach(async move {
+                if peer.seems_alive().await { _ = alive.send(()) } else { peer.suspect(&"it answers no probe") }
+            });
+            let asked = self.host.now();
+            match self.host.timeout(patience, is_alive).await {
+                Ok(Ok(())) => {}
+                // A timer that fires late shows that it is we who are slow, and a second call would only add to that.
+                Err(_) if self.host.now() - asked > 2 * patience => return std::future::pending().await,
+                _ => return,
+            }
+        }
+    }
+
+    /// All the calls that are waiting share one probe.
+    async fn seems_alive(&self) -> bool {
+        let _probing = self.probing.lock().await;
+        let (started, options) = (self.host.now(), &self.options);
+        {
+            let health = self.health.lock();
+            if started - health.last_sign_of_life < options.probe_after {
+                return true;
+            }
+            if health.last_failed_probe.is_some_and(|failed| started - failed < options.probe_after) {
+                return false;
+            }
+        }
+        let answered = self.probe().await;
+        let (mut health, now) = (self.health.lock(), self.host.now());
+        // A timer that fires late shows that it was we who were not running.
+        let alive = answered || health.last_sign_of_life > started || now - started > options.probe_timeout * 5 / 4;
+        health.last_failed_probe = (!alive).then_some(now);
+        alive
+    }
+
+    async fn probe(&self) -> bool {
+        let nothing = Request::Get(Vec::new());
+        let answer = self.channels[DataLane::Read as usize].call(&nothing, self.options.probe_timeout).await;
+        let Ok(answer) = answer else { return false };
+        self.health.lock().last_sign_of_life = self.host.now();
+        self.note_answer(&answer);
+        true
+    }
+}

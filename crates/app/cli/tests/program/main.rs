@@ -1,0 +1,25 @@
+//! Drives the real program and its real processes. One binary, with a module for each topic, keeps linking cheap.
+
+mod audit;
+mod backups;
+mod bad_input;
+mod batch;
+mod benchmarks;
+mod block_life;
+mod caching;
+mod documents;
+mod files;
+mod hostile;
+mod jobs;
+mod library;
+mod limits;
+mod local_cluster;
+mod maintenance;
+mod mount;
+mod namenode_disks;
+mod operations;
+mod quotas;
+mod run;
+mod support;
+mod transfer;
+mod upgrades;

@@ -1,0 +1,259 @@
+//! The path of a transaction, from its first request to its commit. This file reads in the order in which things
+//! happen.
+//!
+//! 1. [`Coordinator::execute`] finds the session, checks a worker's warrant, waits for admission, and finds or begins
+//!    the transaction.
+//! 2. [`Coordinator::run_request`] runs the request's steps on the transaction's snapshot.
+//! 3. [`Coordinator::commit`] queues the transaction for the sequencer, through [`Coordinator::sequence`], and waits.
+//! 4. [`Coordinator::decide`] runs in the sequencer. It checks the receipts of new blocks and the disk reserve, has the
+//!    reads validated and the quotas checked, and adds the writes and the outcome to the open batch.
+//! 5. Once that batch is on every member's disk, `commit` tells the auditor, and answers the client.
+//!
+//! Commits are idempotent. Only `decide` can commit a transaction, and it first looks in the [transaction
+//! table](crate::txn_table) for an earlier end. So any request may come twice, late, or to a new coordinator. And no
+//! client hears that its transaction will never commit until a decided batch says so.
+//!
+//! What happens after a conflict is in [`super::retry`].
+
+use std::sync::Arc;
+
+use pactfs_namespace::{Draft, ReadView};
+use pactfs_types::audit::AuditOutcome;
+use pactfs_types::coordinator::{Execute, Executed, Outcome, Refusal, Start};
+use pactfs_types::op::Step;
+use pactfs_types::{BlockId, Error, ErrorKind, Identity};
+
+use super::end::expired;
+use super::retry::PendingCommit;
+use super::steps::{StepsRun, answer_bytes, check_count};
+use crate::admission::{Applicant, Permit};
+use crate::auditor::Requester;
+use crate::coordinator::Coordinator;
+use crate::progress::{Postponed, TxnProgress};
+use crate::rights::check_still_acts_for;
+use crate::sessions::OpenTxn;
+use crate::txn_table;
+
+enum Decision {
+    Committed,
+    Aborted(Error),
+    /// These blocks lack receipts. It is still open.
+    NeedCopies(Vec<u32>),
+    /// It would use the namenodes' reserve. It is still open.
+    NoRoom,
+    /// An earlier request ended it, with this outcome if that is still known.
+    EndedBefore(Option<Outcome>),
+}
+
+impl Decision {
+    fn audit_outcome(&self) -> Option<AuditOutcome> {
+        match self {
+            Self::Committed => Some(AuditOutcome::Done),
+            Self::Aborted(error) if error.is_over_quota() => Some(AuditOutcome::Refused(error.message.clone())),
+            _ => None,
+        }
+    }
+}
+
+impl Coordinator {
+    pub(crate) async fn execute(
+        self: &Arc<Self>,
+        peer: &Identity,
+        applicant: Applicant<'_>,
+        request: Execute,
+    ) -> Result<Executed, Refusal> {
+        let Some(session) = self.sessions.get_own(request.txn.session, peer)? else {
+            let outcome = self.outcome_without_session(request.txn).await?;
+            return self.answer_for(request.txn, Some(outcome), expired(request.txn));
+        };
+        let warranted =
+            check_still_acts_for(ReadView::newest(&self.store), peer, &session.user, request.warrant.as_deref());
+        if let Err(error) = warranted.and_then(|()| check_count(&request.steps)) {
+            return self.refuse(request.txn, error).await;
+        }
+        // Before the snapshot is taken, or that would grow stale in the queue: dearer to validate, and likelier to lose.
+        let permit = self.admit(applicant, &session.user, request.commit).await?;
+        let (open, unseen) = match self.find_or_begin(&session, request.txn, &request.start) {
+            Ok(found) => found,
+            Err(error) => return self.refuse(request.txn, error).await,
+        };
+        let mut executed = self.run_request(peer, open, request, unseen, Some(permit)).await?;
+        if let Executed::Open { results, .. }
+        | Executed::NeedCopies { results, .. }
+        | Executed::Committed { results: Some(results) } = &mut executed
+        {
+            self.add_tickets(peer, results);
+        }
+        Ok(executed)
+    }
+
+    /// Runs the request's steps, and commits if it asks to. `unseen` says that nobody has seen the snapshot yet.
+    async fn run_request(
+        self: &Arc<Self>,
+        peer: &Identity,
+        open: Arc<OpenTxn>,
+        request: Execute,
+        mut unseen: bool,
+        mut permit: Option<Permit>,
+    ) -> Result<Executed, Refusal> {
+        let mut progress = open.lock_progress(&mut permit).await;
+        if let Some(answer) = progress.answer_out_of_order(request.number) {
+            return Ok(answer);
+        }
+        if let Start::Retry { lost_seq } = request.start
+            && unseen
+        {
+            drop(permit.take());
+            self.begin_retry(&open, &mut progress, lost_seq).await?;
+        }
+        let postponed = progress.postponed.take();
+        if matches!((&postponed, &request.start), (Some(Postponed::Unseen), Start::Fresh | Start::Retry { .. })) {
+            (progress.transaction, unseen) = (Some(self.start_over(&open)), true);
+        }
+        let grant = open.grant();
+        let transaction = match progress.transaction.take() {
+            Some(transaction) => transaction,
+            None if progress.next == 0 => self.new_transaction(&open),
+            // An earlier copy of this request took it to its end, or was cut off on the way.
+            None => return self.refuse(open.id, expired(open.id)).await,
+        };
+        progress.keep_receipts(
+            open.id,
+            request.receipts.iter().filter_map(|signed| self.block_manager.authenticate(signed)),
+        );
+        let steps: Arc<[Step]> = request.steps.into();
+        let StepsRun { mut transaction, results, was_brief } = match postponed {
+            Some(Postponed::Ran(results)) => StepsRun { transaction, results, was_brief: false },
+            _ => self.run_steps(transaction, steps.clone(), grant.claim.read_only, &mut permit).await,
+        };
+        self.auditor.note_steps(Requester::within(peer, open.id), &mut transaction);
+        let held_bytes = transaction.bytes() + progress.receipts_bytes() + answer_bytes(&results);
+        if !open.hold(held_bytes, self.config.user_bytes_max) {
+            drop((transaction, results));
+            let user = &open.session.user.name;
+            let why = format!("{user}'s open transactions hold too much of the coordinator's memory; end some");
+            return self.refuse(open.id, Error::unavailable(why)).await;
+        }
+        progress.transaction = Some(transaction);
+        // Even one that only read: were its commit acknowledged unrecorded, a successor would call it aborted.
+        if request.commit {
+            let rerunnable = unseen.then_some(steps);
+            return self.commit(peer, PendingCommit { open, progress, results, rerunnable, was_brief }, permit).await;
+        }
+
+        // Later requests read the same snapshot, which stays whole in our store for as long as we are not deposed.
+        if !matches!(request.start, Start::Granted(_)) {
+            self.leadership.confirm().await?;
+        } else if self.leadership.is_deposed() {
+            return Err(Refusal::NotCoordinator);
+        }
+        Ok(progress.answered(Executed::Open { grant, results }))
+    }
+
+    /// Has the transaction decided, and answers once the batch with that decision is on every member's disk.
+    async fn commit(
+        self: &Arc<Self>,
+        peer: &Identity,
+        pending: PendingCommit,
+        mut permit: Option<Permit>,
+    ) -> Result<Executed, Refusal> {
+        // Nobody is refused on an old measurement, since space may just have been freed.
+        if pending.progress.transaction.as_ref().is_some_and(|transaction| self.reserve.is_short_for(transaction)) {
+            drop(permit.take());
+            self.reserve.measure().await;
+        }
+        let (asked, open) = (self.host.now(), pending.open.clone());
+        let requester = Requester::within(peer, open.id);
+        let Ok((decision, PendingCommit { mut progress, results, rerunnable, .. })) =
+            self.sequence(pending, permit, Self::decide).await
+        else {
+            // Our successor may yet decide its batch, and will not know what is in it.
+            self.audit(requester, &mut *open.progress.lock().await, Some(AuditOutcome::InDoubt));
+            return Err(Refusal::NotCoordinator);
+        };
+        self.audit(requester, &mut progress, decision.audit_outcome());
+
+        let ended = |progress: &mut TxnProgress, outcome| {
+            progress.transaction = None;
+            if !progress.receipts.is_empty() {
+                self.announce_end(open.id, outcome);
+            }
+        };
+        match decision {
+            Decision::Committed => {
+                let latency = self.host.now() - asked;
+                self.commits.lock().record(latency);
+                ended(&mut progress, Outcome::Committed);
+                Ok(progress.answered(Executed::Committed { results: Some(results) }))
+            }
+            Decision::Aborted(error) => {
+                self.commits.lock().record_refusal(&error);
+                ended(&mut progress, Outcome::Aborted);
+                Err(error.into())
+            }
+            Decision::NeedCopies(block_indexes) => {
+                Ok(progress.answered(Executed::NeedCopies { grant: open.grant(), results, block_indexes }))
+            }
+            Decision::NoRoom => {
+                progress.transaction.take_if(|_| rerunnable.is_some());
+                progress.postponed =
+                    Some(if rerunnable.is_some() { Postponed::Unseen } else { Postponed::Ran(results) });
+                Err(Refusal::NoRoom(Error::namenodes_full()))
+            }
+            Decision::EndedBefore(outcome) => self.answer_for(open.id, outcome, expired(open.id)),
+        }
+    }
+
+    /// Records what a rerun has read, and the transaction's changes if they have an `outcome`.
+    fn audit(&self, requester: Requester<'_>, progress: &mut TxnProgress, outcome: Option<AuditOutcome>) {
+        let Some(transaction) = &mut progress.transaction else { return };
+        self.auditor.note_steps(requester, transaction);
+        if let Some(outcome) = outcome {
+            self.auditor.note_commit(requester, transaction, outcome);
+        }
+    }
+
+    /// Runs inside the sequencer. Returns `None`, and leaves the transaction open, if it conflicts and `may_lose`.
+    fn decide(&self, draft: &mut Draft, pending: &PendingCommit, may_lose: bool) -> Option<Decision> {
+        let PendingCommit { open, progress, results, .. } = pending;
+        let txn = open.id;
+        if !open.session.allows(txn.seq) || txn_table::recorded(draft.view(), txn).is_some() {
+            open.session.release(txn.seq);
+            return Some(Decision::EndedBefore(txn_table::outcome(draft.view(), txn)));
+        }
+        let transaction = progress.transaction.as_ref().expect("its steps have run");
+        let committed = match results.iter().find_map(|result| result.as_ref().err()) {
+            Some(failure) => Err(failure.clone()),
+            None if !transaction.has_writes() => Ok(()),
+            None => {
+                let (mut blocks, mut lacking) = (Vec::new(), Vec::new());
+                for index in transaction.blocks_named().into_iter().map(|named| named.index) {
+                    let receipts = progress.receipts.get(&index).map_or(&[][..], Vec::as_slice);
+                    match self.block_manager.judge_receipts(BlockId { txn, index }, receipts) {
+                        Some(block) => blocks.push(block),
+                        None => lacking.push(index),
+                    }
+                }
+                if !lacking.is_empty() {
+                    return Some(Decision::NeedCopies(lacking));
+                }
+                if !self.reserve.try_charge(transaction) {
+                    return Some(Decision::NoRoom);
+                }
+                draft.commit(transaction, &blocks)
+            }
+        };
+        if committed.as_ref().is_err_and(|error| error.kind == ErrorKind::Conflict) {
+            if may_lose {
+                return None;
+            }
+            self.turns.note_loss(txn, &progress.losses, transaction, draft);
+        }
+        match committed {
+            Ok(()) => txn_table::record(draft, txn, true, self.served_time()),
+            Err(_) => txn_table::record_refusal(draft, txn, self.served_time()),
+        }
+        open.session.release(txn.seq);
+        Some(committed.map_or_else(Decision::Aborted, |()| Decision::Committed))
+    }
+}

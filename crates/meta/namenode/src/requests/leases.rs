@@ -1,0 +1,96 @@
+//! Session leases: opening, renewing and ending a client's session.
+//!
+//! One renewal keeps all of a client's transactions open. It lists them, and any that it leaves out is aborted. It also
+//! carries their grants, which is how a new coordinator learns which snapshots are still in use.
+
+use pactfs_namespace::{Draft, ReadView};
+use pactfs_types::coordinator::{Held, Outcome, Refusal, Renewal, Response};
+use pactfs_types::delegation::Delegation;
+use pactfs_types::ticket::Bearer;
+use pactfs_types::{Error, Identity, Role, SessionId, TxnId};
+use std::sync::Arc;
+
+use crate::coordinator::Coordinator;
+use crate::registry;
+use crate::rights::rights_of;
+use crate::txn_table::{self, Marks, SessionRow};
+
+/// The kernel's limit on a machine's name.
+const HOST_BYTES_MAX: usize = 64;
+
+impl Coordinator {
+    pub(crate) async fn open_session(
+        self: &Arc<Self>,
+        peer: &Identity,
+        as_user: Option<Delegation>,
+        host: Option<String>,
+    ) -> Result<Response, Refusal> {
+        let peer = peer.clone();
+        // It ends up in a row, and on an administrator's terminal.
+        let host = host.filter(|host| host.len() <= HOST_BYTES_MAX && host.bytes().all(|byte| byte.is_ascii_graphic()));
+        let id = self.change(move |this, draft| this.add_session(draft, &peer, as_user.as_ref(), host)).await??;
+        Ok(Response::Session { id, layout: self.config.layout, lease_ms: self.config.lease.as_millis() as u64 })
+    }
+
+    /// Runs inside the sequencer, so that a change to the registry either comes first or finds this session.
+    fn add_session(
+        &self,
+        draft: &mut Draft,
+        peer: &Identity,
+        as_user: Option<&Delegation>,
+        host: Option<String>,
+    ) -> Result<SessionId, Refusal> {
+        let user = rights_of(draft.view(), peer, as_user)?;
+        if !matches!(peer.role, Role::User | Role::Admin) && registry::is_node_revoked(draft.view(), &peer.name) {
+            return Err(Error::revoked(&peer.name).into());
+        }
+        if self.sessions.count_of(&user) >= self.config.user_transactions_max {
+            return Err(Refusal::Busy(format!("{} has too many clients connected", user.name)));
+        }
+        let row = SessionRow { opener: Bearer::of(peer), user, marks: Marks::default(), host };
+        let id = txn_table::new_session_id(draft);
+        txn_table::put_session(draft, id, &row);
+        self.sessions.add(id, row, None);
+        Ok(id)
+    }
+
+    pub(crate) async fn renew(self: &Arc<Self>, peer: &Identity, renewal: Renewal) -> Result<Response, Refusal> {
+        let expired = Error::expired(format!("session {} has expired, and its transactions with it", renewal.session));
+        let Some(session) = self.sessions.get_own(renewal.session, peer)? else {
+            // Its end may still be on its way to the members.
+            self.change(|_, _| ()).await?;
+            return Err(expired.into());
+        };
+        if renewal.open.len() > 4 * self.config.user_transactions_max {
+            return Err(Refusal::Busy(format!("{} has too many transactions open", session.user.name)));
+        }
+
+        // An older renewal may lack snapshots that an earlier reign gave after it was drawn up.
+        let mut complete = renewal.reign == self.leadership.reign();
+        for (seq, held) in &renewal.open {
+            match held {
+                Held::Snapshot(grant) if grant.claim.txn == (TxnId { session: session.id, seq: *seq }) => {
+                    self.resume(&session, grant);
+                }
+                Held::Awaited => complete = false,
+                Held::Nothing | Held::Snapshot(_) => {}
+            }
+        }
+        let open: Vec<u64> = renewal.open.iter().map(|&(seq, _)| seq).collect();
+        let account = registry::account(ReadView::newest(&self.store), &session.user.name);
+        let is_outdated =
+            account.is_some_and(|account| !session.user.superuser && account.groups != session.user.groups);
+        let renewed =
+            self.change(move |this, draft| session.narrow(draft, renewal.next_seq, open, complete, this.served_time()));
+        let (aborted, abandoned) = renewed.await?.ok_or(expired)?;
+        abandoned.into_iter().for_each(|txn| self.announce_end(txn, Outcome::Aborted));
+        Ok(Response::Renewed { aborted, is_outdated })
+    }
+
+    /// Ends a session, and with it all its transactions.
+    pub(crate) async fn end_session(self: Arc<Self>, id: SessionId) -> Result<(), Refusal> {
+        let ended = self.change(move |this, draft| this.sessions.end(draft, id, this.served_time()));
+        ended.await?.into_iter().for_each(|txn| self.announce_end(txn, Outcome::Aborted));
+        Ok(())
+    }
+}
