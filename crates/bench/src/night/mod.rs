@@ -1,0 +1,248 @@
+//! The main job: 40 jobs of 8 users, submitted together, while analysts work and, if it is troubled, nodes fail.
+
+mod bare;
+mod bystanders;
+mod check;
+mod costs;
+mod data;
+mod errands;
+mod plan;
+mod sick;
+mod tree;
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use futures::future::{OptionFuture, try_join_all};
+use pactfs_client::Client;
+use pactfs_jobs::{AttemptReport, Interruption, JobStatus};
+use pactfs_types::coordinator::{Request, Response};
+use pactfs_types::keeper;
+
+pub(crate) use self::bare::run_job as run_bare_job;
+use self::bystanders::Bystanders;
+use self::costs::Reading;
+use self::data::{Expected, Source, Tally};
+pub(crate) use self::errands::run_as_task;
+use self::errands::{Crew, Errand, Finding};
+use self::plan::{Kind, Plan, USERS};
+use self::sick::{Illness, Patient};
+use self::tree::{Chore, Tree};
+use crate::Report;
+use crate::faults::{self, Progress};
+use crate::parallel::{computing, cores, in_parallel};
+use crate::place::Place;
+use crate::report::write_timeline;
+use crate::testbed::{Testbed, await_start, run_job, submission};
+
+#[derive(Args, Debug)]
+pub(crate) struct Options {
+    /// Attempts fail and sleep, and nodes are paused and killed; on other machines by you, at the marks printed
+    #[arg(long)]
+    troubled: bool,
+    /// Throughout the night these nodes are ten times slower, by being stopped for nine tenths of the time
+    #[arg(long, value_name = "NODES", value_delimiter = ',', num_args = 0..=1, conflicts_with_all = ["bare", "troubled"])]
+    #[arg(default_missing_value = "coordinator,datanode")]
+    sick: Vec<Patient>,
+    /// The nodes of --sick are killed instead, to compare with
+    #[arg(long, requires = "sick")]
+    absent: bool,
+    /// Runs the same programs on local files, with no cluster
+    #[arg(long, conflicts_with = "troubled")]
+    bare: bool,
+    /// Has the workers make the input and read the output, which for many machines is much sooner done
+    #[arg(long, conflicts_with = "bare")]
+    spread: bool,
+    /// Each map, its work done and its transaction open, waits for this shell command, and is not duplicated
+    #[arg(long, value_name = "COMMAND", conflicts_with_all = ["bare", "troubled"])]
+    hold: Option<String>,
+    /// Runs only the jobs of these kinds, as for a comparison with a system that cannot run the others
+    #[arg(long, value_delimiter = ',')]
+    kinds: Vec<Kind>,
+    /// Runs only the N jobs whose size is nearest the mean, as for a comparison with a much slower system
+    #[arg(long, value_name = "N")]
+    jobs: Option<usize>,
+    /// Writes the input and a list of the jobs to this local folder, for another system to run
+    #[arg(long, value_name = "DIR", requires = "bare")]
+    export: Option<PathBuf>,
+    /// Afterwards, waits until the orphans have left the disks, and says how long that took
+    #[arg(long, conflicts_with = "bare")]
+    await_reclaim: bool,
+    /// Meanwhile someone removes, or keeps listing, a tree of a million files
+    #[arg(long, value_name = "CHORE", conflicts_with = "bare")]
+    tree: Option<Chore>,
+    /// Writes every attempt's start, duration and outcome to this file, as JSON lines
+    #[arg(long, value_name = "FILE", conflicts_with = "bare")]
+    timeline: Option<PathBuf>,
+    /// Submits the jobs at this second since 1970, so that faults on other machines can be timed by the clock
+    #[arg(long, value_name = "SECOND", conflicts_with = "bare")]
+    start_at: Option<u64>,
+}
+
+pub(crate) async fn run(
+    testbed: impl FnOnce() -> Result<Testbed>,
+    options: Options,
+    seed: u64,
+    scale: f64,
+) -> Result<Report> {
+    let mut plan = Plan::draw(seed, scale, &options.kinds, options.troubled);
+    if let Some(count) = options.jobs {
+        plan.keep_typical(count);
+    }
+    if options.bare {
+        return bare::run(&plan, options.export).await;
+    }
+    let testbed = testbed()?;
+    let admin = testbed.admin()?;
+    let place = Place::Cluster(admin.files(), testbed.root.clone());
+    eprintln!("making the input of {} jobs and {} tasks", plan.jobs.len(), plan.tasks());
+    let crew = if options.spread { Crew::Workers(&testbed) } else { Crew::Driver };
+    let expected = load(&plan, &place, crew).await?;
+    testbed.make_public(&admin, "results").await?;
+    let bystanders = Bystanders::gather(&testbed, &plan).await?;
+    let users = (0..USERS).map(|user| testbed.jobs(Some(&format!("user{user}")))).collect::<Result<Vec<_>>>()?;
+    let specs = plan.jobs.iter().map(|job| submission(&job.spec(&testbed.root, options.hold.as_deref())));
+    let specs = specs.collect::<Result<Vec<_>>>()?;
+    let tree = OptionFuture::from(options.tree.map(|chore| Tree::grow(&testbed, chore, scale))).await.transpose()?;
+    testbed.settle(&admin).await?;
+    await_start(options.start_at).await?;
+
+    let before = Reading::take(&testbed, &admin).await?;
+    eprintln!("running");
+    let progress = Progress::new(plan.jobs.iter().map(|job| job.name.clone()), plan.tasks(), &testbed)?;
+    let illness = match options.sick.as_slice() {
+        [] => None,
+        patients => Some(Illness::begin(testbed.local()?, &admin, patients, options.absent).await?),
+    };
+    let start = Instant::now();
+    let (bystanders, chore) = (bystanders.start(), tree.map(Tree::start));
+    let jobs = try_join_all(plan.jobs.iter().zip(&specs).map(async |(job, spec)| {
+        let status = run_job(&users[job.user], spec).await?;
+        progress.note(&status);
+        anyhow::Ok(status)
+    }));
+    let timed = async { Ok((jobs.await?, start.elapsed())) };
+    let faults = async {
+        match testbed.local() {
+            Ok(_) if options.troubled => faults::inject(&testbed, &progress, start).await,
+            Ok(_) => Ok(()),
+            Err(_) => progress.print_marks(start).await,
+        }
+    };
+    let ((statuses, time), ()) = tokio::try_join!(timed, faults)?;
+    if let Some(illness) = illness {
+        admin.status().await?.advice.iter().for_each(|advice| eprintln!("status says: {advice}"));
+        computing(move || drop(illness)).await?;
+    }
+
+    let mut report = describe(Report::new("seconds", time.as_secs_f64()), &statuses);
+    report = Reading::take(&testbed, &admin).await?.describe(&before, plan.tasks(), report);
+    // The guards stay under watch for as long as the chore outlasts the night.
+    if let Some(chore) = chore {
+        report = chore.finish(report).await?;
+    }
+    report = bystanders.finish(report).await?;
+    if options.await_reclaim {
+        await_reclaim(&admin).await?;
+        report = report.with("orphans_gone_s", (start.elapsed() - time).as_secs_f64());
+    }
+    let timeline = timeline(&testbed, &statuses).await?;
+    report = describe_reruns(report, &timeline);
+    if let Some(file) = options.timeline {
+        write_timeline(timeline.iter().map(|(job, attempt)| (job.to_string(), attempt)), &file)?;
+    }
+    eprintln!("the last output was published after {:.2} s; checking", time.as_secs_f64());
+    check::all(&plan, expected, &place, crew).await?;
+    eprintln!("all {} outputs are right", plan.jobs.len());
+    testbed.clean_up(&admin).await?;
+    Ok(report)
+}
+
+/// Makes every job's input, and returns what its output must be.
+async fn load(plan: &Plan, place: &Place, crew: Crew<'_>) -> Result<Vec<Expected>> {
+    let mut errands = Vec::new();
+    for job in &plan.jobs {
+        place.make_folder(&job.input_folder()).await?;
+        if job.kind == Kind::Patch {
+            place.write(&job.reference_file(), Vec::new()).await?;
+        }
+        errands.extend((0..job.files()).map(|file| Errand::Make { job: job.clone(), file }));
+    }
+    let mut findings = crew.run(errands, place).await?.into_iter();
+    let expectations = plan.jobs.iter().cloned().map(|job| {
+        let mut total = Tally::default();
+        for finding in findings.by_ref().take(job.files()) {
+            if let Finding::Made(tally) = finding {
+                total += tally;
+            }
+        }
+        computing(move || Source::new(job).expected(&total))
+    });
+    in_parallel(cores(), expectations).await
+}
+
+fn describe(report: Report, jobs: &[JobStatus]) -> Report {
+    let total = |figure: fn(&JobStatus) -> u64| jobs.iter().map(figure).sum::<u64>();
+    report
+        .with("tasks", total(|job| job.tasks))
+        .with("attempts", total(|job| job.attempts))
+        .with("failed_attempts", total(|job| job.counters.failed_attempts))
+        .with("duplicate_attempts", total(|job| job.counters.duplicate_attempts))
+        .with("interrupted_attempts", total(|job| job.counters.interrupted_attempts))
+        .with("recomputed_maps", total(|job| job.counters.recomputed_maps))
+        .with("input_mib", total(|job| job.counters.input_bytes) >> 20)
+        .with("shuffle_mib", total(|job| job.counters.shuffle_bytes) >> 20)
+        .with("task_cpu_s", total(|job| job.counters.cpu_ms) as f64 / 1e3)
+}
+
+/// Waits until the datanodes hold no more than the copies of present files.
+async fn await_reclaim(admin: &Client) -> Result<()> {
+    let (copies, start) = (u64::from(admin.layout().await?.copies), Instant::now());
+    loop {
+        let space = space(admin).await?;
+        // Sums and rounding to the disk's pages take a little beside each copy.
+        let allowed = copies * (space.live_bytes + space.live_bytes / 100 + space.blocks * 8192);
+        // Orphans could hide in what compression saves, so the copies are also counted as they were written.
+        let held_bytes = space.used_bytes.max(space.uncompressed_bytes);
+        if space.pinned_bytes + space.awaiting_reclaim_bytes == 0 && held_bytes <= allowed {
+            return Ok(());
+        }
+        ensure!(start.elapsed() < Duration::from_secs(60), "orphans are still there after a minute: {space:?}");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}
+
+async fn space(admin: &Client) -> Result<keeper::Space> {
+    match admin.request(&Request::Keeper(keeper::Request::Space)).await? {
+        Response::Keeper(keeper::Response::Space(space)) => Ok(space),
+        _ => anyhow::bail!("the coordinator did not say how much space is used"),
+    }
+}
+
+/// Every attempt, with its job's name.
+async fn timeline<'a>(testbed: &Testbed, jobs: &'a [JobStatus]) -> Result<Vec<(&'a str, AttemptReport)>> {
+    let (client, mut timeline) = (testbed.jobs(None)?, Vec::new());
+    for job in jobs {
+        timeline.extend(
+            client
+                .of_user(Some(&job.user))
+                .attempts(&job.name)
+                .await?
+                .into_iter()
+                .map(|attempt| (&job.name[..], attempt)),
+        );
+    }
+    Ok(timeline)
+}
+
+/// A fault of a namenode could run a task again only by way of the first two causes, or of a needless duplicate.
+fn describe_reruns(report: Report, timeline: &[(&str, AttemptReport)]) -> Report {
+    let caused_by = |cause| timeline.iter().filter(|(_, attempt)| attempt.cause == Some(cause)).count();
+    report
+        .with("interrupted_by_filesystem", caused_by(Interruption::Filesystem))
+        .with("interrupted_by_conflict", caused_by(Interruption::Conflict))
+        .with("interrupted_by_worker", caused_by(Interruption::Worker) + caused_by(Interruption::WorkerLost))
+        .with("interrupted_by_lost_run", caused_by(Interruption::Shuffle))
+}

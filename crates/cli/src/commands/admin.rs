@@ -1,0 +1,139 @@
+//! `admin`: what an operator does about lost namenodes and about datanodes that come and go.
+//!
+//! The coordinator checks who is asking; nothing here does.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use clap::Subcommand;
+use pactfs_client::Client;
+use pactfs_types::coordinator::{Request, Response};
+use pactfs_types::{NodeName, keeper};
+use serde_json::json;
+
+use crate::context::Context;
+use crate::{output, units};
+
+pub const UNEXPECTED: &str = "the coordinator's answer makes no sense; is it running another version of pactfs?";
+const WATCH_PAUSE: Duration = Duration::from_millis(200);
+/// How often a script's log is told what a command waits for.
+const LOG_PAUSE: Duration = Duration::from_secs(10);
+
+/// Look after namenodes and datanodes. For administrators
+#[derive(Subcommand)]
+#[command(after_help = "Example:\n  pactfs admin drain dn7 && pactfs admin forget dn7")]
+#[command(defer = true)]
+pub enum Admin {
+    /// Let writes go on without a namenode that will not return. Be sure that it is not running
+    #[command(after_help = "Example:\n  pactfs admin declare-lost nn3")]
+    DeclareLost {
+        #[arg(required_unless_present = "withdraw")]
+        namenode: Option<NodeName>,
+        /// Take the declaration back
+        #[arg(long, conflicts_with = "namenode")]
+        withdraw: bool,
+    },
+    /// Wait until it is safe to take away any one disk or machine: a datanode's, a namenode's or an arbiter's
+    #[command(after_help = "Example:\n  systemctl start pactfs-datanode@dn7 && pactfs admin wait-safe")]
+    WaitSafe,
+    /// Move all copies off a datanode, and wait until that is done. It goes on if you stop waiting
+    #[command(after_help = "Example:\n  pactfs admin drain dn7")]
+    Drain { datanode: NodeName },
+    /// Take a draining datanode back into service
+    #[command(after_help = "Example:\n  pactfs admin undrain dn7")]
+    Undrain { datanode: NodeName },
+    /// Forget a stopped datanode, once its copies have been made again elsewhere
+    #[command(after_help = "Example:\n  pactfs admin forget dn7")]
+    Forget {
+        datanode: NodeName,
+        /// Give up its copies, even the last of a block
+        #[arg(long)]
+        force: bool,
+    },
+    /// Move copies off the fullest datanodes. It stops if you do
+    #[command(after_help = "Example:\n  pactfs admin rebalance --within 5")]
+    Rebalance {
+        /// How far above the mean a disk may stay, in percent of its size
+        #[arg(long, value_name = "PERCENT", default_value_t = 10)]
+        within: u8,
+    },
+}
+
+impl Admin {
+    pub async fn run(self, context: &Context, client: &Client) -> Result<()> {
+        let (request, done) = match self {
+            Self::DeclareLost { namenode, .. } => return declare_lost(context, client, namenode).await,
+            Self::Drain { datanode } => {
+                ask_keeper(client, keeper::Request::Drain(datanode)).await?;
+                let done = format!("{datanode} is drained; stop it, then `pactfs admin forget {datanode}`");
+                (keeper::Request::Survey { only: Some(datanode), so_far: None }, done)
+            }
+            Self::WaitSafe => (
+                keeper::Request::Survey { only: None, so_far: None },
+                "it is safe to take one disk or machine".to_owned(),
+            ),
+            Self::Undrain { datanode } => {
+                (keeper::Request::Undrain(datanode), format!("{datanode} is back in service"))
+            }
+            Self::Forget { datanode, force } => {
+                (keeper::Request::Forget { datanode, force }, format!("{datanode} is forgotten"))
+            }
+            Self::Rebalance { within } => {
+                (keeper::Request::Rebalance { within_percent: within }, "the datanodes are balanced".to_owned())
+            }
+        };
+        see_through(client, request).await?;
+        context.report(&json!({"done": true}), || done)
+    }
+}
+
+/// Repeats `request` until the keeper says that its work is done, and shows what it waits for.
+async fn see_through(client: &Client, mut request: keeper::Request) -> Result<()> {
+    let (progress, mut logged_at) = (output::progress(None, "{spinner} {msg}"), Instant::now());
+    loop {
+        let why = match ask_keeper(client, request.clone()).await? {
+            keeper::Response::Done => return Ok(()),
+            keeper::Response::Waiting(why) => why,
+            keeper::Response::Rebalancing { bytes_to_move } => format!("{} to go", units::size(bytes_to_move)),
+            keeper::Response::Surveying { hazard, so_far } => {
+                let keeper::Request::Survey { only, .. } = request else { bail!(UNEXPECTED) };
+                request = keeper::Request::Survey { only, so_far };
+                hazard
+            }
+            _ => bail!(UNEXPECTED),
+        };
+        if progress.is_hidden() && logged_at.elapsed() >= LOG_PAUSE {
+            logged_at = Instant::now();
+            eprintln!("still waiting: {why}");
+        }
+        progress.set_message(why);
+        tokio::time::sleep(WATCH_PAUSE).await;
+    }
+}
+
+/// There may be no coordinator, so every namenode is told.
+async fn declare_lost(context: &Context, client: &Client, namenode: Option<NodeName>) -> Result<()> {
+    let roster = context.config()?.roster;
+    let answers = client.request_of_each_namenode(&Request::DeclareLost { namenode }).await;
+    let (mut told, mut refusals) = (Vec::new(), Vec::new());
+    for (asked, answer) in roster.namenodes.iter().zip(answers) {
+        match answer {
+            Ok(_) => told.push(asked.name),
+            Err(error) => refusals.push(format!("{}: {error}", asked.name)),
+        }
+    }
+    if told.is_empty() {
+        bail!("no namenode took the declaration:\n  {}", refusals.join("\n  "));
+    }
+    context.report(&json!({"told": told, "not_told": refusals}), || {
+        let not_told: String = refusals.iter().map(|refusal| format!("\nnot told: {refusal}")).collect();
+        format!("told {}; `pactfs status` shows when writes resume{not_told}", output::list(&told))
+    })
+}
+
+pub async fn ask_keeper(client: &Client, request: keeper::Request) -> Result<keeper::Response> {
+    match client.request(&Request::Keeper(request)).await? {
+        Response::Keeper(response) => Ok(response),
+        _ => bail!(UNEXPECTED),
+    }
+}

@@ -1,0 +1,188 @@
+//! `cat` and `get`. Each reads one snapshot; `get` gives its copy its name only once it is whole.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, Write};
+use std::os::fd::AsFd;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use futures::{StreamExt, TryStreamExt};
+use indicatif::ProgressBar;
+use pactfs_client::{Files, Reader, TO_THE_END};
+use pactfs_types::FsPath;
+use pactfs_types::op::{Detail, Kind, Stat};
+
+use super::inspect::At;
+use crate::walk::walk;
+use crate::{output, units};
+
+const FILES_AT_ONCE: usize = 16;
+
+#[derive(Args)]
+#[command(after_help = "Example:\n  pactfs cat --offset 1MiB --length 4KiB /reads/sample.fastq")]
+pub struct Cat {
+    /// Where to start in each file
+    #[arg(long, value_name = "N", value_parser = units::parse_size)]
+    offset: Option<u64>,
+    /// The most to print of each file
+    #[arg(long, value_name = "N", value_parser = units::parse_size)]
+    length: Option<u64>,
+    #[command(flatten)]
+    at: At,
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<FsPath>,
+}
+
+impl Cat {
+    pub async fn run(self, files: &Files, sink: &mut impl Sink) -> Result<()> {
+        let mut files = self.at.of(files);
+        if self.paths.len() > 1 {
+            files = files.consistent().await?;
+        }
+        for path in &self.paths {
+            let reader = files.reader(path, self.offset.unwrap_or(0), self.length.unwrap_or(TO_THE_END));
+            if !print(reader, sink).await? {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// False if the reader of stdout has left, as `head` does.
+async fn print(mut reader: Reader, sink: &mut impl Sink) -> Result<bool> {
+    while let Some(bytes) = reader.next().await? {
+        match sink.print(&bytes).await {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(false),
+            written => written.context("cannot write to stdout")?,
+        }
+    }
+    Ok(true)
+}
+
+/// Our stdout, or a courier's.
+pub trait Sink {
+    fn print(&mut self, bytes: &[u8]) -> impl Future<Output = io::Result<()>> + Send;
+}
+
+/// Unlike the standard one, it does not search every byte for a newline.
+pub struct Stdout(File);
+
+impl Stdout {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self(io::stdout().as_fd().try_clone_to_owned()?.into()))
+    }
+}
+
+impl Sink for Stdout {
+    async fn print(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_all(bytes)
+    }
+}
+
+#[derive(Args)]
+#[command(after_help = "Example:\n  pactfs get -r /results/kmers ./kmers")]
+pub struct Get {
+    /// Copy a whole tree
+    #[arg(short, short_alias = 'R')]
+    recursive: bool,
+    #[command(flatten)]
+    at: At,
+    path: FsPath,
+    /// The new name itself, never a folder to copy into; - for stdout
+    local: PathBuf,
+}
+
+impl Get {
+    pub async fn run(self, files: &Files) -> Result<()> {
+        let files = self.at.of(files).consistent().await?;
+        if self.local == Path::new("-") {
+            return print(files.reader(&self.path, 0, TO_THE_END), &mut Stdout::new()?).await.map(drop);
+        }
+        let stat = files.stat(&self.path).await?;
+        let got = match stat.kind {
+            Kind::Dir => self.get_tree(&files, &stat).await,
+            _ => self.get_file(&files, &stat).await,
+        };
+        got.with_context(|| format!("cannot copy {} to {}", self.path, self.local.display()))
+    }
+
+    async fn get_file(&self, files: &Files, stat: &Stat) -> Result<()> {
+        ensure!(!self.local.is_dir(), "that is a folder; give the new file's own name");
+        let progress = output::byte_progress(Some(stat.size));
+        // A device, a pipe or a link is written through, since a rename would destroy it.
+        if self.local.symlink_metadata().is_ok_and(|existing| !existing.is_file()) {
+            return download(files, &self.path, &File::create(&self.local)?, &progress).await;
+        }
+        let draft = draft_builder().tempfile_in(self.folder())?;
+        download(files, &self.path, draft.as_file(), &progress).await?;
+        keep_attributes(draft.as_file(), stat)?;
+        draft.persist(&self.local)?;
+        Ok(())
+    }
+
+    async fn get_tree(&self, files: &Files, top: &Stat) -> Result<()> {
+        ensure!(self.recursive, "it is a folder; add -r to copy the whole tree");
+        let is_free = !self.local.exists() || self.local.read_dir().is_ok_and(|mut names| names.next().is_none());
+        ensure!(is_free, "that exists; give a new name, or remove it first");
+        let mut entries = Vec::new();
+        walk(files, &self.path, Detail::Stats, |name, entry| entries.extend(entry.stat.map(|stat| (name, stat))))
+            .await?;
+
+        let draft = draft_builder().permissions(Permissions::from_mode(0o700)).tempdir_in(self.folder())?;
+        for (name, stat) in &entries {
+            match &stat.target {
+                Some(target) => std::os::unix::fs::symlink(target, draft.path().join(name))?,
+                None if stat.kind == Kind::Dir => fs::create_dir(draft.path().join(name))?,
+                None => {}
+            }
+        }
+        let folders = Vec::from_iter(entries.extract_if(.., |(_, stat)| stat.kind == Kind::Dir));
+        entries.retain(|(_, stat)| stat.kind == Kind::File);
+        let progress =
+            output::byte_progress(Some(entries.iter().fold(0, |sum, (_, stat)| stat.size.saturating_add(sum))));
+        let get_one = async |(name, stat): &(String, Stat)| {
+            let file = File::create_new(draft.path().join(name))?;
+            download(files, &self.path.join(name)?, &file, &progress).await?;
+            anyhow::Ok(keep_attributes(&file, stat)?)
+        };
+        futures::stream::iter(&entries).map(get_one).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
+        for (name, stat) in folders.iter().rev() {
+            keep_attributes(&File::open(draft.path().join(name))?, stat)?;
+        }
+        keep_attributes(&File::open(draft.path())?, top)?;
+        fs::rename(draft.path(), &self.local)?;
+        _ = draft.keep();
+        Ok(())
+    }
+
+    fn folder(&self) -> &Path {
+        self.local.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+    }
+}
+
+fn draft_builder() -> tempfile::Builder<'static, 'static> {
+    let mut builder = tempfile::Builder::new();
+    builder.prefix(".pactfs-get-");
+    builder
+}
+
+fn keep_attributes(local: &File, stat: &Stat) -> io::Result<()> {
+    let since = Duration::from_nanos(stat.mtime_ns.unsigned_abs());
+    local.set_modified(if stat.mtime_ns < 0 { UNIX_EPOCH - since } else { UNIX_EPOCH + since })?;
+    // The copy has another owner, with whose rights a program was never meant to run.
+    let bits = if stat.kind == Kind::Dir { 0o3777 } else { 0o777 };
+    local.set_permissions(Permissions::from_mode((stat.mode & bits).into()))
+}
+
+async fn download(files: &Files, path: &FsPath, mut file: &File, progress: &ProgressBar) -> Result<()> {
+    let mut reader = files.reader(path, 0, TO_THE_END);
+    while let Some(bytes) = reader.next().await? {
+        file.write_all(&bytes)?;
+        progress.inc(bytes.len() as u64);
+    }
+    Ok(())
+}

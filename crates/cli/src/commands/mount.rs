@@ -1,0 +1,52 @@
+//! `mount`: the filesystem as a folder, for every day. `run --mount` is the same within one transaction.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use pactfs_client::TRANSACTION_VARIABLE;
+use pactfs_mount::Scope;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::Level;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use crate::context::{Context, Threads, joined_socket};
+use crate::{allocator, output};
+
+#[derive(Args)]
+#[command(after_help = "Example:\n  mkdir ~/files; pactfs mount ~/files &\n\n\
+It stays in the foreground. To unmount, interrupt it or run `fusermount3 -u DIR`.")]
+pub struct Mount {
+    /// An empty folder
+    dir: PathBuf,
+}
+
+impl Mount {
+    pub fn run(self, context: &Context) -> Result<()> {
+        ensure!(
+            joined_socket().is_none(),
+            "this mount would commit outside the transaction; use `pactfs run --mount`, or unset {TRANSACTION_VARIABLE}"
+        );
+        allocator::prefer_huge_pages();
+        context.with_client(Threads::Many, async |client| {
+            let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+            let mut mount = start(Scope::Everyday(client.clone()), &self.dir).await?;
+            output::note(format_args!("mounted on {}", self.dir.display()));
+            tokio::select! {
+                () = mount.unmounted() => {}
+                _ = interrupt.recv() => {}
+                _ = terminate.recv() => {}
+            }
+            mount.finish().await
+        })
+    }
+}
+
+/// Programs get only a number for an error, so the mount's own account of it goes to stderr.
+pub async fn start(scope: Scope, dir: &Path) -> Result<pactfs_mount::Mount> {
+    let to_stderr = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_ansi(false);
+    let warnings = Targets::new().with_target("pactfs_mount", Level::WARN);
+    _ = tracing_subscriber::registry().with(to_stderr).with(warnings).try_init();
+    pactfs_mount::Mount::start(scope, dir).await
+}

@@ -1,0 +1,363 @@
+//! The commands that each run one node in the foreground.
+//!
+//! A node has no orderly way to stop: it must survive a crash anyway, so a signal simply ends the process.
+
+use std::ops::Range;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, bail, ensure};
+use clap::{Args, Subcommand};
+use pactfs_cluster::{NodeConfig, Secrets};
+use pactfs_datanode::Datanode;
+use pactfs_host::{Host, Listener, LocalDisk, Network};
+use pactfs_jobs::{HeartbeatSide, Scheduler, SchedulerConfig, Worker, WorkerConfig};
+use pactfs_monitor::{Dashboard, Site};
+use pactfs_namenode::{Namenode, PeerSide, VitalSide};
+use pactfs_net::{TlsNetwork, Visitor};
+use pactfs_replica::Arbiter;
+use pactfs_store::Store;
+use pactfs_types::Role;
+use pactfs_types::ticket::Key;
+use tokio::sync::mpsc;
+
+use super::figures::Measured;
+use crate::address::{default_port, split_addr, with_port};
+use crate::context::{Context, cores, host_name};
+use crate::{allocator, daemon, output, units};
+
+const REPLICA_THREADS: usize = 2;
+/// The sequencer may fill one.
+const VITAL_THREADS: usize = 3;
+
+#[derive(Subcommand)]
+#[command(defer = true)]
+pub enum Serve {
+    /// Run a namenode, which keeps a replica of all names and may become the coordinator
+    #[command(after_help = "Example:\n  pactfs namenode --config nn1.toml --data /var/lib/pactfs/nn1")]
+    Namenode {
+        #[command(flatten)]
+        flags: Flags,
+        /// Its data folder
+        #[arg(long, value_name = "DIR")]
+        data: PathBuf,
+        /// Where to listen for other namenodes and arbiters [default: the port after --listen's]
+        #[arg(long, value_name = "ADDR")]
+        peer_listen: Option<String>,
+    },
+    /// Run an arbiter, which lets namenodes go on when one of them fails. It has no disk
+    #[command(after_help = "Example:\n  pactfs arbiter --config arb1.toml")]
+    Arbiter(Flags),
+    /// Run a datanode, which stores blocks
+    #[command(
+        after_help = "Example:\n  pactfs datanode --config dn1.toml --data /disk1/pactfs --advertise 10.0.0.7 --rack r2"
+    )]
+    Datanode(DatanodeFlags),
+    /// Run a scheduler of jobs. One is active, and the others stand by
+    #[command(after_help = "Example:\n  pactfs scheduler --config sched1.toml")]
+    Scheduler(SchedulerFlags),
+    /// Run a worker, which runs jobs' tasks
+    #[command(
+        after_help = "Example:\n  pactfs worker --config worker1.toml --data /scratch/pactfs --task-accounts 60000-60999"
+    )]
+    Worker(WorkerFlags),
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Every node")]
+pub struct Flags {
+    /// Its file from `pactfs init`: nodes/NAME.toml
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Where to listen [default: every interface, at the advertised port]
+    #[arg(long, value_name = "ADDR")]
+    listen: Option<String>,
+    /// Where others reach it [default: as given to `init`, or else this machine's name]
+    #[arg(long, value_name = "HOST[:PORT]")]
+    advertise: Option<String>,
+    /// Threads for the network and for computing
+    #[arg(long, value_name = "N")]
+    threads: Option<std::num::NonZeroUsize>,
+    /// What to log on stderr, such as `debug` or `info,pactfs_replica=debug`
+    #[arg(long, value_name = "FILTER", env = "PACTFS_LOG", default_value = "info")]
+    log: String,
+    /// `json` logs one object a line, as --json does
+    #[arg(long, value_name = "FORMAT", env = "PACTFS_LOG_FORMAT", default_value = "text", value_parser = ["text", "json"])]
+    log_format: String,
+}
+
+#[derive(Args)]
+pub struct DatanodeFlags {
+    /// Its data folder
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// The machine, so that copies go to different ones [default: this machine's name]
+    #[arg(long)]
+    host: Option<String>,
+    /// The rack, likewise
+    #[arg(long, default_value = "default")]
+    rack: String,
+    /// The most to store, if that is less than the disk holds
+    #[arg(long, value_name = "SIZE", value_parser = units::parse_size)]
+    capacity: Option<u64>,
+    #[command(flatten)]
+    flags: Flags,
+}
+
+#[derive(Args)]
+pub struct SchedulerFlags {
+    /// How long a job that has ended keeps its name, its status and its logs
+    #[arg(long, value_name = "TIME", env = "PACTFS_JOB_HISTORY", default_value = "30d", value_parser = units::parse_duration)]
+    job_history: Duration,
+    /// How long a failed job with `keep_going` keeps its work for `job resume`
+    #[arg(long, value_name = "TIME", env = "PACTFS_RESUMABLE_FOR", default_value = "7d", value_parser = units::parse_duration)]
+    resumable_for: Duration,
+    #[command(flatten)]
+    flags: Flags,
+}
+
+#[derive(Args)]
+pub struct WorkerFlags {
+    /// Scratch space for tasks, and for maps' output
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Tasks at once [default: one for each core]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    slots: Option<u32>,
+    /// The memory that tasks may reserve [default: all of the machine's]
+    #[arg(long, value_name = "SIZE", value_parser = crate::units::parse_size)]
+    memory: Option<u64>,
+    /// The machine, as its datanodes name it [default: this machine's name]
+    #[arg(long)]
+    host: Option<String>,
+    /// On a shared cluster: unused user ids, under which tasks run apart from the node and each other. Needs root
+    #[arg(long, value_name = "FIRST-LAST", value_parser = parse_accounts)]
+    task_accounts: Option<Range<u32>>,
+    /// The most processes and threads that one task may have
+    #[arg(long, value_name = "N", default_value_t = WorkerConfig::TASK_PROCESSES)]
+    task_processes: u32,
+    /// The most that one task may keep in its working folder [default: half of that disk]
+    #[arg(long, value_name = "SIZE", value_parser = units::parse_size)]
+    task_scratch: Option<u64>,
+    /// The cgroup v2 that it starts in is its own, as with systemd's Delegate=, so the kernel can enforce tasks' limits
+    #[arg(long)]
+    own_cgroup: bool,
+    #[command(flatten)]
+    flags: Flags,
+}
+
+impl Serve {
+    pub fn run(self, context: &Context) -> Result<()> {
+        // With its main thread and its disk threads, an idle datanode or worker stays within eight.
+        let (role, flags, threads) = match &self {
+            Self::Namenode { flags, .. } => (Role::Namenode, flags, cores().clamp(2, 12)),
+            Self::Arbiter(flags) => (Role::Arbiter, flags, 1),
+            Self::Datanode(datanode) => (Role::Datanode, &datanode.flags, cores().clamp(2, 4)),
+            Self::Scheduler(scheduler) => (Role::Scheduler, &scheduler.flags, cores().clamp(2, 4)),
+            Self::Worker(worker) => (Role::Worker, &worker.flags, cores().clamp(2, 4)),
+        };
+        daemon::start_logging(&flags.log, context.json || flags.log_format == "json")?;
+        daemon::raise_open_file_limit();
+        let stays_small = matches!(role, Role::Datanode | Role::Worker);
+        if stays_small {
+            allocator::share_one_c_heap();
+        }
+        let runtime = daemon::runtime(role.name(), flags.threads.map_or(threads, usize::from))?;
+        let _entered = runtime.enter();
+        let (node, visitors) = Node::load(role, flags)?;
+        let running: Running = match &self {
+            Self::Namenode { data, peer_listen, .. } => node.start_namenode(data, peer_listen.as_deref())?,
+            Self::Arbiter(_) => {
+                Arc::new(Arbiter::start(Host::current(), node.network.clone(), node.listen()?, node.replica_config()?)?)
+            }
+            Self::Datanode(flags) => node.start_datanode(flags)?,
+            Self::Scheduler(flags) => node.start_scheduler(flags)?,
+            Self::Worker(flags) => node.start_worker(flags, context)?,
+        };
+        let dashboard = (role == Role::Scheduler)
+            .then(|| Dashboard::start(Host::current(), node.network.clone(), node.config.roster.clone()));
+        let (credentials, measured) = (node.config.credentials.clone(), running.clone());
+        let site = Site { credentials, measure: Box::new(move |metrics| measured.measure(metrics)), dashboard };
+        let _site = site.serve(&Host::current(), visitors);
+        tracing::info!(name = %node.config.name, role = role.name(), listen = node.listen_addr, "started");
+        // `cluster up` waits for this line.
+        output::print(&format!("{} has started", node.config.name))?;
+
+        runtime.block_on(async {
+            tokio::select! {
+                told = daemon::told_to_stop() => told,
+                never = allocator::return_unused_memory(), if stays_small => match never {},
+            }
+        })?;
+        tracing::info!("stopping, as asked");
+        std::process::exit(0)
+    }
+}
+
+/// What every role starts from.
+struct Node {
+    config: NodeConfig,
+    network: Arc<TlsNetwork>,
+    listen_addr: String,
+    advertised_addr: String,
+}
+
+type Running = Arc<dyn Measured>;
+
+impl Node {
+    fn load(role: Role, flags: &Flags) -> Result<(Node, mpsc::Receiver<Visitor>)> {
+        let config = NodeConfig::load(&flags.config)?;
+        let mut network = TlsNetwork::new(&config.credentials)?;
+        let visitors = network.visitors();
+        let (name, actual_role) = (config.name, network.identity().role.name());
+        ensure!(
+            actual_role == role.name(),
+            "{} is {name}'s file; run `pactfs {actual_role}` with it",
+            flags.config.display()
+        );
+
+        let roster = &config.roster;
+        let others = roster.arbiters.iter().chain(&roster.schedulers).map(|it| (it.name, &it.addr));
+        let listed = roster.namenodes.iter().map(|it| (it.name, &it.addr)).chain(others).find(|it| it.0 == name);
+        let listening = flags.listen.as_deref().and_then(split_addr);
+        let port = listening.map_or(default_port(role), |(_, port)| port);
+        let advertised_addr = match (listed, flags.advertise.as_ref().map(|host| with_port(host, port))) {
+            (Some((_, listed)), Some(asked)) if asked != *listed => {
+                bail!("everyone's file says that {name} is at {listed}; to move it, use `pactfs node remove` and `add`")
+            }
+            (Some((_, listed)), _) => listed.clone(),
+            (None, Some(asked)) => asked,
+            (None, None) => match listening {
+                Some((host, _)) if !matches!(host, "0.0.0.0" | "[::]") => with_port(host, port),
+                _ => with_port(&host_name(), port),
+            },
+        };
+        let port = split_addr(&advertised_addr).map_or(port, |(_, port)| port);
+        let listen_addr = with_port(flags.listen.as_deref().unwrap_or("0.0.0.0"), port);
+        Ok((Node { config, network: Arc::new(network), listen_addr, advertised_addr }, visitors))
+    }
+
+    fn listen(&self) -> Result<Box<dyn Listener>> {
+        listen(&*self.network, &self.listen_addr)
+    }
+
+    fn claim(&self, data: &Path) -> Result<Arc<LocalDisk>> {
+        let owner = format!("{} of cluster {}", self.config.name, self.config.credentials.cluster_id());
+        Ok(Arc::new(LocalDisk::claim(data, &owner).with_context(|| format!("cannot use {}", data.display()))?))
+    }
+
+    fn replica_config(&self) -> Result<pactfs_replica::Config> {
+        let (mut config, timeouts) = (pactfs_replica::Config::default(), self.config.timeouts.check()?);
+        config.roster.clone_from(&self.config.roster);
+        (config.settings.silence, config.settings.stall) = (timeouts.namenode_silence, timeouts.namenode_stall);
+        Ok(config)
+    }
+
+    fn namenode_config(&self, master_key: Key) -> Result<pactfs_namenode::Config> {
+        let mut config = pactfs_namenode::Config::new(self.config.roster.clone(), master_key, self.config.layout);
+        let timeouts = self.config.timeouts.check()?;
+        tracing::info!(?timeouts);
+        (config.replica, config.lease) = (self.replica_config()?, timeouts.session_lease);
+        (config.keeper.silence_max, config.keeper.grace) = (timeouts.datanode_silence, timeouts.repair_grace);
+        config.keeper.fetch_bytes_per_second = timeouts.repair_bytes_per_second;
+        Ok(config)
+    }
+
+    fn start_namenode(&self, data: &Path, peer_listen: Option<&str>) -> Result<Running> {
+        let Some(Secrets::Namenode { master_key }) = self.config.secrets.clone() else { bail!(NO_KEYS) };
+        let disk = self.claim(data)?;
+        let store =
+            Store::open(data.join("store")).with_context(|| format!("cannot open the store in {}", data.display()))?;
+        // So that votes and heartbeats never queue behind clients.
+        let peer_runtime = daemon::own_threads("replica", REPLICA_THREADS)?;
+        let vital_runtime = daemon::own_threads("vital", VITAL_THREADS)?;
+        let network = Arc::new(TlsNetwork::on_tokio(&self.config.credentials, peer_runtime.clone())?);
+        let next_port = split_addr(&self.listen_addr).map(|(host, port)| format!("{host}:{}", u32::from(port) + 1));
+        let listener = listen(&*network, peer_listen.or(next_port.as_deref()).unwrap_or_default())?;
+        let peers = PeerSide { host: Host::on_tokio(peer_runtime.clone()), network, listener };
+        let config = self.namenode_config(master_key)?;
+        let lanes = self.network.listen_in_lanes(&self.listen_addr, &vital_runtime);
+        let [listener, vital_listener] = lanes.with_context(|| cannot_listen(&self.listen_addr))?;
+        let vital = VitalSide { host: Host::on_tokio(vital_runtime), listener: Some(vital_listener) };
+        Ok(Arc::new(Namenode::start(Host::current(), listener, vital, peers, disk, store, config)?))
+    }
+
+    fn start_datanode(&self, flags: &DatanodeFlags) -> Result<Running> {
+        let Some(Secrets::Datanode { ticket_key, receipt_key }) = self.config.secrets.clone() else { bail!(NO_KEYS) };
+        let disk = self.claim(&flags.data)?;
+        let listener = self.listen()?;
+        let addr = match (self.advertised_addr.strip_suffix(":0"), split_addr(&listener.addr())) {
+            (Some(host), Some((_, chosen_port))) => with_port(host, chosen_port),
+            _ => self.advertised_addr.clone(),
+        };
+        let config = pactfs_datanode::Config {
+            name: self.config.name,
+            addr,
+            host: flags.host.clone().unwrap_or_else(host_name),
+            rack: flags.rack.clone(),
+            roster: self.config.roster.clone(),
+            ticket_key,
+            receipt_key,
+            capacity_bytes: flags.capacity,
+            tunables: Default::default(),
+        };
+        Ok(Arc::new(Datanode::start(Host::current(), self.network.clone(), listener, disk, config)?))
+    }
+
+    fn start_scheduler(&self, flags: &SchedulerFlags) -> Result<Running> {
+        let config = SchedulerConfig {
+            name: self.config.name,
+            roster: self.config.roster.clone(),
+            history: flags.job_history,
+            resumable_for: flags.resumable_for,
+        };
+        Ok(Arc::new(Scheduler::start(Host::current(), self.network.clone(), self.listen()?, config)?))
+    }
+
+    fn start_worker(&self, flags: &WorkerFlags, context: &Context) -> Result<Running> {
+        let disk = self.claim(&flags.data)?;
+        if flags.task_accounts.is_some() {
+            std::fs::set_permissions(&flags.data, PermissionsExt::from_mode(0o711))?;
+        }
+        let (slots, host) = (flags.slots.unwrap_or(cores() as u32), flags.host.clone().unwrap_or_else(host_name));
+        let folder = std::path::absolute(flags.data.join("tasks"))?;
+        let (roster, addr) = (self.config.roster.clone(), self.advertised_addr.clone());
+        let mut config = WorkerConfig::new(self.config.name, roster, folder, slots, host, addr);
+        config.memory_bytes = flags.memory.unwrap_or(config.memory_bytes);
+        config.timeout = context.timeout;
+        config.task_accounts.clone_from(&flags.task_accounts);
+        (config.task_processes, config.task_scratch_bytes) = (flags.task_processes, flags.task_scratch);
+        config.owns_cgroup = flags.own_cgroup;
+        // A worker's folder is claimed for as long as the process lives.
+        std::mem::forget(disk);
+        let heart = pactfs_host::vital_runtime();
+        let network = Arc::new(TlsNetwork::on_tokio(&self.config.credentials, heart.clone())?.outwaiting_cuts());
+        let heartbeats = HeartbeatSide { host: Host::on_tokio(heart.clone()), network };
+        Ok(Arc::new(Worker::start(
+            Host::current(),
+            self.network.clone(),
+            self.listen()?,
+            &heartbeats,
+            config,
+            Arc::new(super::by_courier::run),
+        )?))
+    }
+}
+
+const NO_KEYS: &str = "this node's file lacks its keys; copy it again from the folder that `pactfs init` wrote";
+
+fn listen(network: &dyn Network, addr: &str) -> Result<Box<dyn Listener>> {
+    network.listen(addr).with_context(|| cannot_listen(addr))
+}
+
+fn cannot_listen(addr: &str) -> String {
+    format!("cannot listen on {addr}; stop what holds it, or give --listen")
+}
+
+pub fn parse_accounts(text: &str) -> Result<Range<u32>, &'static str> {
+    let parse = |(first, last): (&str, &str)| Some(first.parse().ok()?..last.parse::<u32>().ok()?.checked_add(1)?);
+    let accounts = text.split_once('-').and_then(parse).filter(|accounts| accounts.start > 0 && !accounts.is_empty());
+    accounts.ok_or("write a range of user ids above 0, such as 60000-60999")
+}

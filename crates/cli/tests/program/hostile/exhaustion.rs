@@ -1,0 +1,113 @@
+//! Small requests that would cost a node a great deal.
+
+use pactfs_host::Frame;
+use pactfs_types::wire;
+
+use super::*;
+
+const MEMORY_MIB_MAX: u64 = 1500;
+
+#[track_caller]
+fn assert_modest(target: &Target, node: &str) {
+    let peak_mib = target.cluster.peak_memory_mib(node);
+    assert!(peak_mib < MEMORY_MIB_MAX, "{node} has used {peak_mib} MiB");
+}
+
+fn query(steps: Vec<Step>) -> Request {
+    Request::Query { as_user: None, at: None, steps }
+}
+
+/// An operation can take one byte on the wire, and over a hundred in memory.
+#[tokio::test]
+async fn a_request_of_millions_of_operations_is_not_unpacked() {
+    let target = Target::new();
+    let eve = target.peer(Role::User, "eve");
+    let ops = 30 << 20;
+    let mut head = wire::encode(&query(vec![vec![]])).to_vec();
+    head.pop();
+    head.extend(wire::encode(&ops));
+    head.resize(head.len() + ops, wire::encode(&Op::ListSnapshots)[0]);
+    let mut raw = eve.network.connect(eve.coordinator.addr()).await.unwrap();
+    raw.sender.send(Frame { call: 1, head: head.into(), body: Bytes::new() });
+    raw.receiver.receive().await;
+    assert_modest(&target, &target.coordinator);
+    target.assert_unharmed();
+}
+
+#[tokio::test]
+async fn answers_that_nobody_reads_do_not_pile_up() {
+    let target = Target::new();
+    let eve = target.peer(Role::User, "eve");
+    let note = Op::WriteNote { path: path("/n"), note: vec![1; 256 << 10].into() };
+    let admin = target.peer(Role::Admin, "admin");
+    admin
+        .commit(admin.begin().await, vec![Op::Mkdir { path: path("/n"), parents: false, mode: None }, note], vec![])
+        .await
+        .unwrap();
+    let head = wire::encode(&query(vec![vec![Op::ReadNote { path: path("/n") }; 60]]));
+    let mut raw = eve.network.connect(eve.coordinator.addr()).await.unwrap();
+    // While no read can be confirmed, the coordinator takes them all in.
+    let others: Vec<_> = target.cluster.ps().into_iter().filter(|node| *node.name != *target.coordinator).collect();
+    others.iter().for_each(|node| target.cluster.pause(&node.name).unwrap());
+    (1..=200).for_each(|call| raw.sender.send(Frame { call, head: head.clone(), body: Bytes::new() }));
+    raw.sender.send(Frame { call: 0, head: wire::encode(&Request::Status), body: Bytes::new() });
+    raw.receiver.receive().await.unwrap();
+    others.iter().for_each(|node| target.cluster.resume(&node.name).unwrap());
+    target.assert_unharmed();
+    assert_modest(&target, &target.coordinator);
+}
+
+/// A frame that is too large ends its connection, and every other call on it, again at each retry.
+#[tokio::test]
+async fn no_answer_outgrows_a_frame() {
+    let target = Target::new();
+    let eve = target.peer(Role::User, "eve");
+    let link = Op::Symlink { target: "x/".repeat(2000), path: path("/link") };
+    eve.commit(eve.begin().await, vec![link], vec![]).await.unwrap();
+    let stat = Op::Stat { path: path("/link"), follow: false };
+    let missing = Op::Stat { path: path("/link"), follow: true };
+    for steps in [vec![vec![stat; 1000]; 20], vec![vec![missing]; 20], vec![vec![Op::ListSnapshots]; 900_000]] {
+        eve.coordinator.call(&query(steps), LONG).await.unwrap().ok();
+    }
+}
+
+/// Placement runs under a lock that commits need.
+#[tokio::test]
+async fn a_writer_may_avoid_only_so_many_datanodes() {
+    let target = Target::new();
+    let eve = target.peer(Role::User, "eve");
+    let avoid = vec!["nobody".parse().unwrap(); 1_000_000];
+    let request = Request::Allocate { txn: eve.begin().await, first: 0, count: 1, copies: 3, near: None, avoid };
+    let answer = eve.coordinator.call(&request, LONG).await.unwrap();
+    assert!(matches!(answer, Err(Refusal::Failed(_))), "{answer:?}");
+}
+
+#[test]
+fn a_glob_through_links_that_loop_is_refused() {
+    let target = Target::with_jobs();
+    target.cluster.sh("pactfs mkdir /loop; for n in $(seq 10); do pactfs ln -s /loop /loop/$n; done");
+    target.cluster.sh(r#"printf 'name="a"\ninput=["/loop/*/*/*/*/*"]\noutput="/out"\nmap.command="cat"' > loop.toml"#);
+    target.cluster.try_sh("pactfs job submit loop.toml").failed(1, "links");
+
+    target.cluster.sh("echo x | pactfs put - /deep/1/2/3/4/5/6/7/8/9/f");
+    let input = format!("/deep{}/f", "/**".repeat(30));
+    target
+        .cluster
+        .sh(&format!(r#"printf 'name="b"\ninput=["{input}"]\noutput="/out"\nmap.command="cat"' > deep.toml"#));
+    assert_eq!(target.cluster.sh("pactfs job run deep.toml > /dev/null; pactfs cat /out/part-00000"), "x\n");
+}
+
+/// A job's files are kept where its submitter can change them, and a hole costs nothing to store.
+#[test]
+fn a_worker_does_not_read_a_huge_bundle() {
+    let target = Target::with_jobs();
+    target.cluster.kill("worker1").unwrap();
+    target.cluster.sh(
+        r#"printf 'name="a"\ninput=["/kept"]\noutput="/out"\nmax_attempts=1\n[map]\ncommand="cat"\nfiles=["a.toml"]' > a.toml
+        pactfs job submit a.toml
+        pactfs truncate --size 1000MiB /.pactfs/jobs/active/$(pactfs ls /.pactfs/jobs/active)/work/bundle"#,
+    );
+    target.cluster.start("worker1").unwrap();
+    target.cluster.try_sh("pactfs job wait a");
+    assert!(target.cluster.peak_memory_mib("worker1") < 500);
+}

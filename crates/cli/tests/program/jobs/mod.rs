@@ -1,0 +1,22 @@
+//! Jobs, run by the real program on clusters of real processes.
+
+mod answers;
+#[cfg(target_arch = "x86_64")]
+mod courier;
+mod crashes;
+mod cut_links;
+mod data;
+mod doomed;
+mod endings;
+mod inputs;
+mod limits;
+mod lost_runs;
+mod names;
+mod outputs;
+mod processes;
+mod resuming;
+mod rig;
+mod rights;
+mod scheduling;
+mod sealing;
+mod tampering;

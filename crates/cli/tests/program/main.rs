@@ -1,0 +1,17 @@
+//! Drives the real program and its real processes. One binary, with a module for each topic, keeps linking cheap.
+
+mod bad_input;
+mod batch;
+mod block_life;
+mod files;
+mod hostile;
+mod jobs;
+mod library;
+mod limits;
+mod local_cluster;
+mod maintenance;
+mod mount;
+mod namenode_disks;
+mod operations;
+mod run;
+mod support;

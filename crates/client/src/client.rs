@@ -1,0 +1,144 @@
+//! A connection to a cluster, with one user's rights.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use pactfs_host::{Host, Network};
+use pactfs_net::TlsNetwork;
+use pactfs_types::config::{Layout, Roster};
+use pactfs_types::coordinator::{OpenTransaction, Outcome, Request, Response, Status};
+use pactfs_types::datanode::DatanodeInfo;
+use pactfs_types::{Error, Result, TxnId, User};
+
+use crate::backend::{Backend, Outside};
+use crate::cluster::{Cluster, unexpected};
+use crate::session::Account;
+use crate::{ClientConfig, Files, Options, Transaction};
+
+/// A connection to a cluster. Clones share it, and any number of tasks may use it at once.
+///
+/// It dereferences to [`Files`], where each call is a transaction of its own.
+#[derive(Clone)]
+pub struct Client {
+    account: Arc<Account>,
+    files: Files,
+}
+
+impl Client {
+    /// A client on the caller's tokio runtime. It dials nobody until it is first used.
+    pub fn connect(config: &ClientConfig, options: Options) -> Result<Self> {
+        let network = TlsNetwork::new(&config.credentials)
+            .map_err(|error| Error::invalid(format!("the credentials are unusable: {error}")))?;
+        Ok(Self::new(Host::current(), Arc::new(network), &config.roster, options))
+    }
+
+    /// A client on any host and network, such as a node's own or the simulator's.
+    pub fn new(host: Host, network: Arc<dyn Network>, roster: &Roster, options: Options) -> Self {
+        Self::of(Account::new(Cluster::new(host, network, roster, options), None))
+    }
+
+    /// A client with `user`'s rights that shares this one's connections and budgets. Only workers, schedulers and
+    /// administrators may do this. Keep the result: each has its own session, which costs a commit to open and ends when it is dropped.
+    pub fn acting_for(&self, user: User) -> Self {
+        Self::of(Account::new(self.account.cluster.clone(), Some(user)))
+    }
+
+    fn of(account: Arc<Account>) -> Self {
+        Self { files: Files(Backend::Cluster(Outside { account: account.clone(), at: None })), account }
+    }
+
+    /// Begins a transaction at no round trip: it takes its snapshot with its first request.
+    pub async fn begin(&self) -> Result<Transaction> {
+        self.account.begin(None, None).await
+    }
+
+    /// Begins another try at the work with which `lost` met a conflict. Work that keeps losing gets a turn: for up to
+    /// two seconds from its first request, other commits that would change what it lost on are held back.
+    pub async fn begin_again(&self, lost: TxnId) -> Result<Transaction> {
+        self.account.begin(None, Some(lost)).await
+    }
+
+    /// Begins a transaction that has its snapshot when this returns.
+    pub async fn begin_now(&self) -> Result<Transaction> {
+        self.begin().await?.with_snapshot().await
+    }
+
+    /// Begins a transaction that reads a named snapshot and cannot write.
+    pub async fn begin_at(&self, snapshot: &str) -> Result<Transaction> {
+        self.account.begin(Some(snapshot.to_owned()), None).await
+    }
+
+    /// Runs `work` in a transaction and commits it, unless `work` has. After a conflict, or the end of our session,
+    /// it backs off and runs `work` again, as [`Self::begin_again`] describes, until the timeout.
+    pub async fn transact<T, F>(&self, work: impl FnMut(Transaction) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        self.account.transact(None, work).await
+    }
+
+    /// What became of any transaction. One that ended long ago gives `Unknown`.
+    pub async fn outcome(&self, txn: TxnId) -> Result<Outcome> {
+        let cluster = &self.account.cluster;
+        cluster.ask_outcome(&Request::Outcome { txn }, cluster.deadline()).await
+    }
+
+    /// Aborts any transaction of ours, unless its commit came first.
+    pub async fn abort(&self, txn: TxnId) -> Result<Outcome> {
+        let cluster = &self.account.cluster;
+        cluster.ask_outcome(&Request::Abort { txn }, cluster.deadline()).await
+    }
+
+    pub async fn transactions(&self) -> Result<Vec<OpenTransaction>> {
+        match self.request(&Request::Transactions).await? {
+            Response::Transactions(open) => Ok(open),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// The coordinator's account of the cluster or, if there is none just now, another namenode's.
+    pub async fn status(&self) -> Result<Status> {
+        self.account.cluster.status().await
+    }
+
+    pub async fn datanodes(&self) -> Result<Vec<DatanodeInfo>> {
+        match self.request(&Request::Datanodes).await? {
+            Response::Datanodes(datanodes) => Ok(datanodes),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// The cluster's block size and usual number of copies. It opens the session.
+    pub async fn layout(&self) -> Result<Layout> {
+        Ok(self.account.session().await?.layout)
+    }
+
+    /// Sends any request to the coordinator, through failovers; for administrators' requests.
+    pub async fn request(&self, request: &Request) -> Result<Response> {
+        self.account.cluster.ask(request).await
+    }
+
+    /// Sends a request once to each namenode, coordinator or not, and returns the answers in the roster's order.
+    pub async fn request_of_each_namenode(&self, request: &Request) -> Vec<Result<Response>> {
+        let cluster = &self.account.cluster;
+        cluster.ask_each_namenode(request, cluster.options.timeout).await
+    }
+
+    /// Waits briefly for copies still on their way, and ends the session, which aborts its open transactions.
+    pub async fn close(&self) {
+        self.account.close().await;
+    }
+
+    /// This client as a [`Files`].
+    pub fn files(&self) -> Files {
+        self.files.clone()
+    }
+}
+
+impl Deref for Client {
+    type Target = Files;
+
+    fn deref(&self) -> &Files {
+        &self.files
+    }
+}

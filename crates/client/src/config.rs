@@ -1,0 +1,118 @@
+//! What a client is told: where its cluster is and who it is, from a file; and how patient to be, by its caller.
+
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::time::Duration;
+
+use pactfs_net::{Authority, Credentials};
+use pactfs_types::config::Roster;
+use pactfs_types::{Error, Result};
+use serde::{Deserialize, Serialize};
+
+/// The environment variable that names a [`ClientConfig`] file.
+pub const CLUSTER_VARIABLE: &str = "PACTFS_CLUSTER";
+/// The environment variable that names the socket of a [shared](crate::Transaction::share) transaction.
+pub const TRANSACTION_VARIABLE: &str = "PACTFS_TXN";
+/// The environment variable that, set to `off`, clears [`Options::compress`].
+const COMPRESSION_VARIABLE: &str = "PACTFS_COMPRESSION";
+
+/// The contents of a `client.toml`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ClientConfig {
+    pub roster: Roster,
+    pub credentials: Credentials,
+    /// Signs new users' credentials. Only the administrator's file has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub authority: Option<Authority>,
+}
+
+impl ClientConfig {
+    pub fn load(file: impl AsRef<Path>) -> Result<Self> {
+        let name = file.as_ref().display();
+        let advice = "name the client.toml that `pactfs cluster up`, `init` or `user add` wrote";
+        let text = fs::read_to_string(&file)
+            .map_err(|error| Error::invalid(format!("cannot read {name}: {error}; {advice}")))?;
+        // The error's own display quotes the offending line, which may hold a private key.
+        toml::from_str(&text).map_err(|error| Error::invalid(format!("{name}: {}; {advice}", error.message())))
+    }
+
+    /// Loads the file that [`CLUSTER_VARIABLE`] names.
+    pub fn from_env() -> Result<Self> {
+        let missing = || Error::invalid(format!("no cluster was named; set {CLUSTER_VARIABLE} to its client.toml"));
+        Self::load(std::env::var_os(CLUSTER_VARIABLE).ok_or_else(missing)?)
+    }
+
+    /// Writes the file. A new one is readable by its owner alone.
+    pub fn save(&self, file: impl AsRef<Path>) -> Result<()> {
+        let text = toml::to_string(self).expect("a configuration always encodes");
+        let opened = fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(&file);
+        opened
+            .and_then(|mut opened| opened.write_all(text.as_bytes()))
+            .map_err(|error| Error::invalid(format!("cannot write {}: {error}", file.as_ref().display())))
+    }
+}
+
+/// A client's patience and budgets. None of them affects an answer, only how soon it comes.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// How long to keep trying one request, or one block, before giving up.
+    pub timeout: Duration,
+    /// A request may take this many timeouts, as long as the coordinator answers some other within each.
+    pub overload_stretch: u32,
+    /// The host whose datanodes to prefer.
+    pub near: Option<String>,
+    pub renew_every: Duration,
+    /// How long a datanode may leave all our calls unanswered before we probe it.
+    pub probe_after: Duration,
+    /// A datanode that leaves a probe unanswered for this long is taken to be paused.
+    pub probe_timeout: Duration,
+    /// How long a short read waits before it probes, and then for the probe before it asks another copy too.
+    pub short_read_patience: Duration,
+    /// A datanode that answers probes, but none of our calls for this long, is taken to have a stuck disk.
+    pub stuck_after: Duration,
+    /// The limit on one call to a datanode, not counting the time that a put spends in a queue which moves.
+    pub datanode_timeout: Duration,
+    /// How long a datanode that failed is avoided before it is probed again.
+    pub suspect_for: Duration,
+    /// How long a read waits for another name-replica before it asks the coordinator.
+    pub side_read_timeout: Duration,
+    /// How long a block with two copies waits for the rest, so that their receipts ride with the commit.
+    pub last_copies_grace: Duration,
+    /// The most bytes of small writes held in memory, over all transactions.
+    pub buffer_bytes_max: u32,
+    /// The most bytes of whole blocks on their way to datanodes; but three blocks may go at once whatever their size.
+    pub upload_bytes_max: u32,
+    /// Whether to compress what this client writes. It reads either kind.
+    pub compress: bool,
+}
+
+impl Options {
+    /// The defaults, but without compression if `PACTFS_COMPRESSION` is `off`.
+    pub fn from_env() -> Self {
+        Self { compress: std::env::var_os(COMPRESSION_VARIABLE).is_none_or(|value| value != "off"), ..Self::default() }
+    }
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            timeout: Duration::from_secs(30),
+            overload_stretch: 1,
+            near: None,
+            renew_every: Duration::from_secs(2),
+            probe_after: Duration::from_millis(100),
+            probe_timeout: Duration::from_millis(200),
+            short_read_patience: Duration::from_millis(25),
+            stuck_after: Duration::from_secs(1),
+            datanode_timeout: Duration::from_secs(5),
+            suspect_for: Duration::from_millis(500),
+            side_read_timeout: Duration::from_millis(100),
+            last_copies_grace: Duration::from_millis(25),
+            buffer_bytes_max: 64 << 20,
+            upload_bytes_max: 48 << 20,
+            compress: true,
+        }
+    }
+}

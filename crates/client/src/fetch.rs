@@ -1,0 +1,263 @@
+//! Getting ranges of blocks from datanodes, verified.
+//!
+//! Ranges are widened to whole chunks and merged into spans, and the spans given to one datanode share a request.
+//! A span whose copy is bad, missing or stalled moves to its next copy. No byte is returned before its chunk's sum
+//! has been checked. The writer made that sum, unless our tickets name only part of the chunk: then the datanode checks
+//! the writer's, blanks the rest, and makes a new one. A chunk that passes and yet does not decompress is the same in
+//! every copy, so no other is tried.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pactfs_compression::StoredChunks;
+use pactfs_types::datanode::{BlockRange, GET_BYTES_MAX, ReadPermit, Refusal, Request, Response};
+use pactfs_types::{BlockId, NodeName, Result, checksum};
+
+use crate::cluster::Cluster;
+use crate::codec::Codec;
+use crate::datanodes::{CallFailure, Lane, Peer};
+use crate::race::{Progress, Race};
+
+/// No span crosses a multiple of this, so a large block is read from all of its copies at once.
+const SPAN_BYTES_MAX: u32 = 1 << 20;
+const GET_RANGES_MAX: usize = 1024;
+/// Each takes about a hundred of the values that a user's request may hold.
+const GET_TICKETS_MAX: usize = 4096;
+/// About what one more request costs. Below this it is better to add to a request than to spread the load.
+const REQUEST_WORTH_BYTES: usize = 256 << 10;
+/// Two chunks, since a range of any length may straddle them.
+const SHORT_READ_BYTES_MAX: usize = 2 * checksum::CHUNK_BYTES as usize;
+
+pub struct Source {
+    pub bytes: u32,
+    pub datanodes: Vec<NodeName>,
+    pub permit: ReadPermit,
+}
+
+impl Source {
+    /// As much of the permit as bears on `span`.
+    fn permit_for(&self, span: &Range<u32>) -> ReadPermit {
+        let ReadPermit::Reader(tickets) = &self.permit else { return self.permit.clone() };
+        let meets = |range: &Range<u32>| range.start < span.end && span.start < range.end;
+        ReadPermit::Reader(tickets.iter().filter(|ticket| ticket.claim.ranges.iter().any(meets)).cloned().collect())
+    }
+}
+
+/// Not empty, and within a block that has a source.
+pub struct Want {
+    pub block: BlockId,
+    pub range: Range<u32>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Miss {
+    /// Every copy that we know of is corrupt or gone. The block may have been moved or freed since it was located.
+    NoGoodCopy,
+    /// Some copy may be good, but could not be had, for the reason given.
+    NotNow(String),
+}
+
+impl fmt::Display for Miss {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::NoGoodCopy => f.write_str("every copy is corrupt or missing"),
+            Self::NotNow(why) => f.write_str(why),
+        }
+    }
+}
+
+/// The bytes of each want, in parts. Each copy is tried at most once.
+pub async fn fetch(
+    cluster: &Cluster,
+    sources: &BTreeMap<BlockId, Source>,
+    wants: &[Want],
+) -> Result<Vec<Result<Vec<Bytes>, Miss>>> {
+    let names: Vec<NodeName> = sources.values().flat_map(|source| source.datanodes.iter().copied()).collect();
+    cluster.datanodes.learn(&names, cluster.deadline()).await?;
+    let spans = cover(sources, wants).into_iter().map(|want| {
+        let mut untried: Vec<_> =
+            sources[&want.block].datanodes.iter().filter_map(|&name| cluster.datanodes.peer(name)).collect();
+        let turn = cluster.host.random() as usize % untried.len().max(1);
+        untried.rotate_left(turn);
+        Span {
+            permit: sources[&want.block].permit_for(&want.range),
+            want,
+            untried,
+            calls_running: 0,
+            result: Err(Miss::NoGoodCopy),
+        }
+    });
+    let mut fetch = Fetch { spans: spans.collect(), gets: Vec::new(), calls: Race::new() };
+    fetch.run().await;
+    let spans = decompress(&cluster.codec, fetch.spans).await;
+    Ok(wants.iter().map(|want| cut_out(&spans, want)).collect())
+}
+
+/// A span, and its bytes as they were written.
+type Fetched = (Want, Result<Bytes, Miss>);
+
+async fn decompress(codec: &Codec, spans: Vec<Span>) -> Vec<Fetched> {
+    let stored = spans.iter().filter_map(|span| span.result.clone().ok()).collect();
+    let mut decompressed = codec.decompress(stored).await.into_iter();
+    let mut next = |_| decompressed.next().expect("one result for each span").ok_or(Miss::NoGoodCopy);
+    spans.into_iter().map(|span| (span.want, span.result.and_then(&mut next))).collect()
+}
+
+fn cut_out(spans: &[Fetched], Want { block, range }: &Want) -> Result<Vec<Bytes>, Miss> {
+    let first = spans.partition_point(|(span, _)| (span.block, span.range.end) <= (*block, range.start));
+    let within = |(span, _): &&Fetched| span.block == *block && span.range.start < range.end;
+    let parts = spans[first..].iter().take_while(within).map(|(span, data)| {
+        let Range { start, end } = span.range;
+        let cut = (range.start.max(start) - start) as usize..(range.end.min(end) - start) as usize;
+        data.as_ref().map(|data| data.slice(cut)).map_err(Miss::clone)
+    });
+    parts.collect()
+}
+
+/// The fewest spans of whole chunks that hold all the wants, in order.
+fn cover(sources: &BTreeMap<BlockId, Source>, wants: &[Want]) -> Vec<Want> {
+    let mut pieces = Vec::with_capacity(wants.len());
+    for &Want { block, ref range } in wants {
+        let Range { mut start, end } = checksum::whole_chunks(range.clone(), sources[&block].bytes);
+        while start < end {
+            let cut = end.min((start / SPAN_BYTES_MAX + 1) * SPAN_BYTES_MAX);
+            pieces.push(Want { block, range: start..cut });
+            start = cut;
+        }
+    }
+    pieces.sort_unstable_by_key(|piece| (piece.block, piece.range.start));
+    pieces.dedup_by(|next, span| {
+        let same_cell =
+            next.block == span.block && next.range.start / SPAN_BYTES_MAX == span.range.start / SPAN_BYTES_MAX;
+        let joins = same_cell && next.range.start <= span.range.end;
+        if joins {
+            span.range.end = span.range.end.max(next.range.end);
+        }
+        joins
+    });
+    pieces
+}
+
+struct Fetch {
+    spans: Vec<Span>,
+    gets: Vec<Get>,
+    /// Keyed by index into `gets`.
+    calls: Race<usize, Result<(Response, Bytes), CallFailure>>,
+}
+
+struct Span {
+    want: Want,
+    permit: ReadPermit,
+    untried: Vec<Arc<Peer>>,
+    calls_running: u32,
+    result: Result<StoredChunks, Miss>,
+}
+
+struct Get {
+    peer: Arc<Peer>,
+    /// Indexes into `spans`.
+    spans: Vec<usize>,
+    bytes: usize,
+    tickets: usize,
+    /// Whether its spans have already been asked for elsewhere.
+    stalled: bool,
+}
+
+impl Fetch {
+    async fn run(&mut self) {
+        self.ask_for(0..self.spans.len());
+        while self.spans.iter().any(|span| span.result.is_err() && span.calls_running > 0) {
+            let Some((get, progress)) = self.calls.next().await else { return };
+            let had_stalled = std::mem::replace(&mut self.gets[get].stalled, true);
+            if let Progress::Ended(answer) = progress {
+                self.take_answer(get, answer);
+            }
+            if !had_stalled {
+                self.ask_for(self.gets[get].spans.clone());
+            }
+        }
+    }
+
+    /// Asks for each of these spans that we still lack from its best untried copy.
+    fn ask_for(&mut self, spans: impl IntoIterator<Item = usize>) {
+        let first_new = self.gets.len();
+        // For each datanode, its newest request and the bytes asked of it in all.
+        let mut asked: BTreeMap<NodeName, (usize, usize)> = BTreeMap::new();
+        for index in spans {
+            let span = &mut self.spans[index];
+            let cost = |peer: &Arc<Peer>| {
+                let bytes = asked.get(&peer.name).map(|&(_, bytes)| bytes);
+                // A handshake costs both ends more than a short read does.
+                let first_request = || if peer.is_dialed(Lane::Read) { 1 } else { 3 };
+                let load =
+                    bytes.map_or_else(first_request, |bytes| bytes / REQUEST_WORTH_BYTES * 2) + peer.calls_in_flight();
+                (peer.is_suspect(), !peer.is_near, load)
+            };
+            let best =
+                (0..span.untried.len()).filter(|_| span.result.is_err()).min_by_key(|&at| cost(&span.untried[at]));
+            let Some(best) = best else { continue };
+            let (peer, bytes) = (span.untried.remove(best), span.want.range.len());
+            let (get, total) = asked.entry(peer.name).or_insert((usize::MAX, 0));
+            let tickets = if let ReadPermit::Reader(tickets) = &span.permit { tickets.len() } else { 1 };
+            let has_room = |get: &Get| {
+                get.tickets + tickets <= GET_TICKETS_MAX
+                    && get.bytes + bytes <= GET_BYTES_MAX as usize
+                    && get.spans.len() < GET_RANGES_MAX
+            };
+            if !self.gets.get(*get).is_some_and(has_room) {
+                *get = self.gets.len();
+                self.gets.push(Get { peer, spans: Vec::new(), bytes: 0, tickets: 0, stalled: false });
+            }
+            self.gets[*get].spans.push(index);
+            self.gets[*get].bytes += bytes;
+            self.gets[*get].tickets += tickets;
+            *total += bytes;
+            span.calls_running += 1;
+        }
+        for (key, get) in self.gets.iter().enumerate().skip(first_new) {
+            let ranges = get.spans.iter().map(|&index| {
+                let Span { want: Want { range, .. }, permit, .. } = &self.spans[index];
+                BlockRange { permit: permit.clone(), offset: range.start, bytes: range.len() as u32 }
+            });
+            let (request, peer) = (Request::Get(ranges.collect()), get.peer.clone());
+            let call = async move { peer.call(Lane::Read, &request, Bytes::new()).await };
+            match get.bytes {
+                ..=SHORT_READ_BYTES_MAX => self.calls.start(key, call, get.peer.clone().stalled_short_read()),
+                _ => self.calls.start(key, call, get.peer.clone().stalled(Lane::Read)),
+            }
+        }
+    }
+
+    fn take_answer(&mut self, get: usize, answer: Result<(Response, Bytes), CallFailure>) {
+        let Get { peer, spans, .. } = &self.gets[get];
+        let not_now = |why: &dyn fmt::Display| Err(Miss::NotNow(format!("datanode {}: {why}", peer.name)));
+        let (ranges, mut body) = match answer {
+            Ok((Response::Ranges { tables: ranges, .. }, body)) if ranges.len() == spans.len() => (Ok(ranges), body),
+            Ok(_) => (Err("its answer is malformed".to_owned()), Bytes::new()),
+            Err(failure) => (Err(failure.to_string()), Bytes::new()),
+        };
+        for (place, &index) in spans.iter().enumerate() {
+            let span = &mut self.spans[index];
+            let Want { block, range } = &span.want;
+            let result = match ranges.as_ref().map(|ranges| &ranges[place]) {
+                Ok(Ok(table)) => {
+                    let stored = body.split_to(checksum::stored_bytes(table).min(body.len()));
+                    StoredChunks::verified(*block, range.clone(), table.clone(), stored).ok_or_else(|| {
+                        tracing::warn!(%block, datanode = %peer.name, "a copy fails its checksum");
+                        Miss::NoGoodCopy
+                    })
+                }
+                Ok(Err(Refusal::NoCopy | Refusal::Corrupt)) => Err(Miss::NoGoodCopy),
+                Ok(Err(refusal)) => not_now(refusal),
+                Err(why) => not_now(why),
+            };
+            span.calls_running -= 1;
+            if result.is_ok() || matches!(span.result, Err(Miss::NoGoodCopy)) {
+                span.result = result;
+            }
+        }
+    }
+}

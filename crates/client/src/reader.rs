@@ -1,0 +1,125 @@
+//! Streaming a file of any length.
+//!
+//! The range is read as a row of windows, several at once, each located just before it is fetched. So no ticket
+//! grows old however slowly the caller reads. A small file costs no session; a larger one is read in a transaction,
+//! whose snapshot keeps its blocks from being freed.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::channel::oneshot;
+use pactfs_host::Task;
+use pactfs_types::{Error, Result};
+
+use crate::backend::Backend;
+use crate::cluster::unexpected;
+use crate::{FileRange, PinnedFile, read};
+
+const WINDOW_BYTES: u64 = 2 << 20;
+const WINDOWS_AHEAD_MAX: usize = 8;
+/// The most that is read in one go rather than by opening a transaction.
+const UNPINNED_BYTES_MAX: u64 = 8 << 20;
+
+/// The bytes of a range of one file, in order. Made by [`Files::reader`](crate::Files::reader).
+pub struct Reader {
+    backend: Backend,
+    /// What no window has been started for.
+    rest: FileRange,
+    windows: VecDeque<Window>,
+    /// Zero until the first window starts. It doubles with each full one, so a short file costs one request.
+    windows_ahead: usize,
+    ready: VecDeque<Bytes>,
+    failure: Option<Error>,
+    /// If set, no transaction is needed, and one answer locates many windows.
+    pinned: Option<Arc<PinnedFile>>,
+}
+
+struct Window {
+    bytes: u64,
+    parts: oneshot::Receiver<Result<Vec<Bytes>>>,
+    _reading: Task,
+}
+
+impl Reader {
+    pub(crate) fn new(backend: Backend, rest: FileRange) -> Self {
+        Self {
+            backend,
+            rest,
+            windows: VecDeque::new(),
+            windows_ahead: 0,
+            ready: VecDeque::new(),
+            failure: None,
+            pinned: None,
+        }
+    }
+
+    pub(crate) fn through(self, file: PinnedFile) -> Self {
+        let is_named = matches!(&self.backend, Backend::Cluster(outside) if outside.at.is_some());
+        Self { pinned: is_named.then(|| Arc::new(file)), ..self }
+    }
+
+    /// The next bytes, never empty, or `None` at the end. Dropping this future loses nothing.
+    pub async fn next(&mut self) -> Result<Option<Bytes>> {
+        while self.ready.is_empty() && self.failure.is_none() && !self.is_exhausted() {
+            self.failure = self.advance().await.err();
+        }
+        self.failure.clone().map_or_else(|| Ok(self.ready.pop_front()), Err)
+    }
+
+    fn is_exhausted(&self) -> bool {
+        self.windows_ahead > 0 && self.windows.is_empty()
+    }
+
+    async fn advance(&mut self) -> Result<()> {
+        let Some(window) = self.windows.front_mut() else { return self.start().await };
+        let parts = (&mut window.parts).await.map_err(|_| Error::unavailable("the process is ending"))??;
+        if parts.iter().map(|part| part.len() as u64).sum::<u64>() < window.bytes {
+            self.windows.clear();
+        } else {
+            self.windows.pop_front();
+            self.windows_ahead = (self.windows_ahead * 2).min(WINDOWS_AHEAD_MAX);
+            while self.windows.len() < self.windows_ahead && self.rest.length > 0 {
+                self.start_window();
+            }
+        }
+        self.ready.extend(parts);
+        Ok(())
+    }
+
+    async fn start(&mut self) -> Result<()> {
+        if let Backend::Cluster(outside) = &self.backend {
+            if let Some(mut read) =
+                read::unpinned(outside, std::slice::from_ref(&self.rest), UNPINNED_BYTES_MAX).await?
+            {
+                self.ready.extend(read.pop().ok_or_else(unexpected)??);
+                self.windows_ahead = 1;
+                return Ok(());
+            }
+            if self.pinned.is_none() {
+                self.backend = outside.begin().await?.files().0;
+            }
+        }
+        self.windows_ahead = 1;
+        self.start_window();
+        Ok(())
+    }
+
+    fn start_window(&mut self) {
+        // Windows end at multiples of their size, so that few blocks are fetched in two halves.
+        let bytes = self.rest.length.min(WINDOW_BYTES - self.rest.offset % WINDOW_BYTES);
+        let range = FileRange { length: bytes, ..self.rest.clone() };
+        self.rest.offset = self.rest.offset.saturating_add(bytes);
+        self.rest.length -= bytes;
+
+        let (done, parts) = oneshot::channel();
+        let (backend, pinned) = (self.backend.clone(), self.pinned.clone());
+        let reading = self.backend.host().spawn(async move {
+            _ = done.send(match pinned {
+                Some(file) => file.read(range.offset..range.offset.saturating_add(range.length)).await,
+                None => read::whole(&backend, &[range]).await.and_then(|mut read| read.pop().ok_or_else(unexpected)?),
+            });
+        });
+        self.windows.push_back(Window { bytes, parts, _reading: reading });
+    }
+}

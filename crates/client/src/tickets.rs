@@ -1,0 +1,92 @@
+//! One transaction's write tickets, fetched ahead in growing batches so that a stream seldom waits for one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_host::Instant;
+use pactfs_types::coordinator::{Request, Response};
+use pactfs_types::ticket::{Signed, TICKET_LIFE_MS, WriteTicket};
+use pactfs_types::{Result, TxnId};
+use parking_lot::Mutex;
+
+use crate::cluster::{Cluster, unexpected};
+
+const BATCH_MIN: u32 = 4;
+const BATCH_MAX: u32 = 64;
+/// Leaves a block most of its ticket's life to travel in.
+pub const AGE_MAX: Duration = Duration::from_millis(TICKET_LIFE_MS / 4);
+
+pub struct Tickets {
+    pub cluster: Arc<Cluster>,
+    txn: TxnId,
+    /// By block index and number of copies.
+    in_hand: Mutex<BTreeMap<(u32, u8), InHand>>,
+    /// Held while asking, so that blocks sealed together share a request.
+    next_batch: tokio::sync::Mutex<u32>,
+}
+
+struct InHand {
+    asked_at: Instant,
+    ticket: Signed<WriteTicket>,
+}
+
+impl Tickets {
+    pub fn new(cluster: Arc<Cluster>, txn: TxnId) -> Self {
+        Self { cluster, txn, in_hand: Mutex::default(), next_batch: tokio::sync::Mutex::new(BATCH_MIN) }
+    }
+
+    /// A ticket that is probably still good.
+    pub async fn get(&self, index: u32, copies: u8, deadline: Instant) -> Result<Signed<WriteTicket>> {
+        if let Some(ticket) = self.look_up(index, copies) {
+            return Ok(ticket);
+        }
+        let mut batch = self.next_batch.lock().await;
+        if let Some(ticket) = self.look_up(index, copies) {
+            return Ok(ticket);
+        }
+        // Batches are aligned, so it does not matter which of their blocks asks first.
+        let first = index - index % *batch;
+        let ticket = self.allocate(first, *batch, copies, deadline).await?.swap_remove((index - first) as usize);
+        *batch = (*batch * 2).min(BATCH_MAX);
+        Ok(ticket)
+    }
+
+    /// A new ticket, placed with what is now known of the datanodes.
+    pub async fn get_new(&self, index: u32, copies: u8, deadline: Instant) -> Result<Signed<WriteTicket>> {
+        Ok(self.allocate(index, 1, copies, deadline).await?.swap_remove(0))
+    }
+
+    pub fn forget(&self) {
+        self.in_hand.lock().clear();
+    }
+
+    fn look_up(&self, index: u32, copies: u8) -> Option<Signed<WriteTicket>> {
+        let (now, reign) = (self.cluster.host.now(), self.cluster.link.reign());
+        let in_hand = self.in_hand.lock();
+        let InHand { asked_at, ticket } = in_hand.get(&(index, copies))?;
+        (now - *asked_at < AGE_MAX && ticket.claim.validity.reign >= reign).then(|| ticket.clone())
+    }
+
+    async fn allocate(
+        &self,
+        first: u32,
+        count: u32,
+        copies: u8,
+        deadline: Instant,
+    ) -> Result<Vec<Signed<WriteTicket>>> {
+        let (cluster, asked_at) = (&self.cluster, self.cluster.host.now());
+        let (near, avoid) = (cluster.options.near.clone(), cluster.datanodes.suspects());
+        let request = Request::Allocate { txn: self.txn, first, count, copies, near, avoid };
+        let tickets = match cluster.ask_until(&request, deadline).await? {
+            Response::Tickets(tickets) if tickets.len() == count as usize => tickets,
+            _ => return Err(unexpected()),
+        };
+        let mut in_hand = self.in_hand.lock();
+        in_hand.retain(|_, earlier| asked_at - earlier.asked_at < AGE_MAX);
+        for ticket in &tickets {
+            in_hand.insert((ticket.claim.block.index, copies), InHand { asked_at, ticket: ticket.clone() });
+        }
+        Ok(tickets)
+    }
+}

@@ -1,0 +1,353 @@
+//! Storing one block: the client sends each copy itself, and collects the receipts.
+//!
+//! A block is *safe* with two receipts from datanodes that are apart. Until then we try everything: the ticket's
+//! spares, suspects, new tickets. The remaining copies go only to datanodes that look well, and if there are none
+//! the cluster makes them later.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use pactfs_host::Instant;
+use pactfs_net::{CallError, backoff};
+use pactfs_types::config::{COPIES_MAX, COPIES_MIN};
+use pactfs_types::datanode::{Put, ReadPermit, Refusal, Request, Response, SMALL_BLOCK_BYTES_MAX};
+use pactfs_types::ticket::{Receipt, Signed, WriteTicket};
+use pactfs_types::{BlockId, Error, NodeName, Result};
+
+use crate::cluster::unexpected;
+use crate::codec::StoredBlock;
+use crate::datanodes::{CallFailure, Lane, Peer};
+use crate::fetch::{Miss, Source, Want, fetch};
+use crate::race::{Progress, Race};
+use crate::read;
+use crate::tickets::Tickets;
+
+const PARTS_AT_ONCE: usize = 4;
+/// After this many tickets that led to full datanodes we stop hoping for room.
+const FULL_TICKETS_MAX: u32 = 6;
+/// After this many tickets any two receipts will do, and the coordinator, which knows more, judges them.
+const APART_TICKETS_MAX: u32 = 3;
+/// A full queue takes seconds to drain, and each try costs it a whole part to receive. So pauses are this much longer.
+const CROWDED_PAUSES: u32 = 20;
+
+type Stored = Result<Signed<Receipt>, CallFailure>;
+
+pub struct Upload {
+    tickets: Arc<Tickets>,
+    id: BlockId,
+    content: Arc<StoredBlock>,
+    copies: u8,
+    receipts: Vec<Signed<Receipt>>,
+    ticket: Option<Signed<WriteTicket>>,
+    tickets_used: u32,
+    /// The ticket's datanodes that have not been tried with it, in its order.
+    candidates: Vec<Arc<Peer>>,
+    puts: Race<NodeName, Stored>,
+    /// The running puts, and for each whether we still count on it.
+    running: BTreeMap<NodeName, bool>,
+    last_failure: Option<(NodeName, CallFailure)>,
+    /// Whether a datanode could not be reached.
+    has_lost_a_put: bool,
+}
+
+impl Upload {
+    /// `receipts` are for copies that exist already.
+    pub fn new(
+        tickets: Arc<Tickets>,
+        id: BlockId,
+        content: StoredBlock,
+        copies: u8,
+        receipts: Vec<Signed<Receipt>>,
+    ) -> Self {
+        Self {
+            tickets,
+            id,
+            content: Arc::new(content),
+            copies,
+            receipts,
+            ticket: None,
+            tickets_used: 0,
+            candidates: Vec::new(),
+            puts: Race::new(),
+            running: BTreeMap::new(),
+            last_failure: None,
+            has_lost_a_put: false,
+        }
+    }
+
+    /// In the order in which they came.
+    pub fn receipts(&self) -> &[Signed<Receipt>] {
+        &self.receipts
+    }
+
+    /// Returns when the block is safe and its other copies have had a short while to follow.
+    pub async fn until_settled(&mut self) -> Result<()> {
+        let cluster = self.tickets.cluster.clone();
+        let (host, mut patience) = (&cluster.host, cluster.patience());
+        let rounds = self.content.parts.len().div_ceil(PARTS_AT_ONCE) as u32;
+        // Small blocks have a lane of their own at the datanodes, and should not wait behind large ones here either.
+        let flight = match self.content.bytes {
+            ..=SMALL_BLOCK_BYTES_MAX => None,
+            // One that has waited half its time goes anyway, and so finds out for itself what is wrong.
+            bytes => host
+                .timeout(cluster.options.timeout / 2, cluster.upload_window.enter((bytes / rounds).into()))
+                .await
+                .ok(),
+        };
+        let started = host.now();
+        while self.ticket.is_none() || !self.is_safe() {
+            self.start_puts();
+            if self.counted_on() > 0 {
+                self.await_progress().await?;
+                continue;
+            }
+            if self.tickets_used > 0 {
+                let pause = patience.pause(self.pause());
+                tokio::select! {
+                    biased;
+                    progress = self.await_progress(), if !self.running.is_empty() => { progress?; continue }
+                    () = pause => {}
+                }
+                self.check_hope(patience.deadline)?;
+                cluster.datanodes.refresh(patience.deadline).await?;
+            }
+            self.take_ticket(patience.deadline).await?;
+        }
+        if let Some(flight) = flight {
+            flight.land((host.now() - started) / rounds);
+        }
+        // When the cluster is busy all copies are slow, and the last one no slower in proportion.
+        let grace = cluster.options.last_copies_grace;
+        self.start_puts();
+        if !self.is_finished() {
+            _ = host.timeout(((host.now() - started) / 2).clamp(grace, grace * 4), self.await_last_copies()).await;
+        }
+        Ok(())
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.receipts.len() >= self.copies.into() || self.counted_on() == 0
+    }
+
+    /// Waits for the last copies. A datanode that lags far behind the others is avoided for a while, or blocks
+    /// waiting for it would come to fill the upload budget.
+    pub async fn finish(&mut self) {
+        let cluster = self.tickets.cluster.clone();
+        if cluster.host.timeout(cluster.options.stuck_after, self.await_last_copies()).await.is_err() {
+            let lagging = self.running.keys().filter_map(|&name| cluster.datanodes.peer(name));
+            lagging.for_each(|peer| peer.suspect(&"it lags behind the other copies"));
+            self.await_last_copies().await;
+        }
+    }
+
+    async fn await_last_copies(&mut self) {
+        while !self.is_finished() && self.await_progress().await.is_ok() {
+            self.start_puts();
+        }
+    }
+
+    fn counted_on(&self) -> usize {
+        self.running.values().filter(|&&counted_on| counted_on).count()
+    }
+
+    fn is_safe(&self) -> bool {
+        let enough = self.receipts.len() >= COPIES_MIN.into();
+        enough && (self.tickets_used > APART_TICKETS_MAX || self.holders().any(|name| self.is_apart(name)))
+    }
+
+    fn holders(&self) -> impl Iterator<Item = NodeName> {
+        self.receipts.iter().map(|receipt| receipt.claim.datanode)
+    }
+
+    /// Whether a copy on `name` and one that we have would make the block safe.
+    fn is_apart(&self, name: NodeName) -> bool {
+        self.holders().any(|holder| self.tickets.cluster.datanodes.are_apart(holder, name))
+    }
+
+    /// How long to wait before the next ticket.
+    fn pause(&self) -> Duration {
+        let is_crowded = matches!(self.last_failure, Some((_, CallFailure::Refused(Refusal::Busy))));
+        backoff::pause(&self.tickets.cluster.host, self.tickets_used + 2) * if is_crowded { CROWDED_PAUSES } else { 1 }
+    }
+
+    fn check_hope(&self, deadline: Instant) -> Result<()> {
+        // A datanode that has not answered may have room.
+        let all_have_answered = self.running.is_empty() && !self.has_lost_a_put;
+        match &self.last_failure {
+            Some((_, CallFailure::Refused(Refusal::Full)))
+                if self.tickets_used >= FULL_TICKETS_MAX && all_have_answered =>
+            {
+                Err(Error::no_space("too few datanodes have room for two copies; remove files or add datanodes"))
+            }
+            _ if self.tickets.cluster.host.now() < deadline => Ok(()),
+            last => {
+                let why = last.as_ref().map_or("none answered".to_owned(), |(name, why)| format!("{name}: {why}"));
+                Err(Error::unavailable(format!("two datanodes could not be written to ({why}); see `pactfs status`")))
+            }
+        }
+    }
+
+    async fn take_ticket(&mut self, deadline: Instant) -> Result<()> {
+        let (datanodes, index) = (&self.tickets.cluster.datanodes, self.id.index);
+        let ticket = match self.tickets_used {
+            0 => self.tickets.get(index, self.copies, deadline).await?,
+            _ => self.tickets.get_new(index, self.copies, deadline).await?,
+        };
+        datanodes.learn(&ticket.claim.datanodes, deadline).await?;
+        let untried =
+            |name: &&NodeName| !self.running.contains_key(name) && self.holders().all(|holder| holder != **name);
+        self.candidates =
+            ticket.claim.datanodes.iter().filter(untried).filter_map(|&name| datanodes.peer(name)).collect();
+        self.ticket = Some(ticket);
+        self.tickets_used += 1;
+        Ok(())
+    }
+
+    fn start_puts(&mut self) {
+        let Some(ticket) = &self.ticket else { return };
+        loop {
+            let expected = self.receipts.len() + self.counted_on();
+            let needed = expected < COPIES_MIN.into() || (self.counted_on() == 0 && !self.is_safe());
+            if !needed && expected >= self.copies.into() {
+                return;
+            }
+            let crowds = |peer: &Peer| needed && !self.receipts.is_empty() && !self.is_apart(peer.name);
+            let ranked =
+                self.candidates.iter().enumerate().map(|(place, peer)| (peer.is_suspect(), crowds(peer), place));
+            let Some((_, _, place)) = ranked.min().filter(|&(suspect, ..)| needed || !suspect) else { return };
+            let peer = self.candidates.remove(place);
+            self.running.insert(peer.name, true);
+            self.puts.start(
+                peer.name,
+                put(peer.clone(), ticket.clone(), self.content.clone()),
+                peer.stalled(Lane::Write),
+            );
+        }
+    }
+
+    /// Safe to cancel.
+    async fn await_progress(&mut self) -> Result<()> {
+        let Some((name, progress)) = self.puts.next().await else { return Ok(()) };
+        let Progress::Ended(stored) = progress else {
+            self.running.insert(name, false);
+            return Ok(());
+        };
+        self.running.remove(&name);
+        match stored {
+            Ok(receipt) => self.receipts.push(receipt),
+            Err(CallFailure::Refused(Refusal::Revoked)) => {
+                return Err(Error::expired(format!("transaction {} has ended, and can store no more", self.id.txn)));
+            }
+            Err(failure) => {
+                if let CallFailure::Refused(Refusal::OldTicket) = failure {
+                    self.tickets.forget();
+                }
+                self.has_lost_a_put |= matches!(failure, CallFailure::Lost(_));
+                self.last_failure = Some((name, failure));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Sends one copy.
+async fn put(peer: Arc<Peer>, ticket: Signed<WriteTicket>, content: Arc<StoredBlock>) -> Stored {
+    let StoredBlock { ref parts, bytes: block_bytes, checksum: block_sum } = *content;
+    let put_part = |number: usize| {
+        let (offset, chunks) = (parts[number].range().start, parts[number].table().to_vec());
+        let request = Request::Put(Put { ticket: ticket.clone(), block_bytes, block_sum, offset, chunks });
+        let (peer, body) = (&peer, parts[number].body().clone());
+        async move { peer.call(Lane::Write, &request, body).await }
+    };
+    let mut answers = stream::iter(0..parts.len()).map(put_part).buffer_unordered(PARTS_AT_ONCE);
+    while let Some(answer) = answers.next().await {
+        if let (Response::Stored(receipt), _) = answer? {
+            let expected = (ticket.claim.block, peer.name, block_bytes, block_sum);
+            let Receipt { copy, datanode, bytes, checksum, .. } = receipt.claim;
+            let fits = (copy.block, datanode, bytes, checksum) == expected;
+            return if fits { Ok(receipt) } else { Err(CallFailure::Lost(CallError::Malformed)) };
+        }
+    }
+    // It took every part and yet lacks some: it restarted in between.
+    Err(CallFailure::Lost(CallError::Closed))
+}
+
+/// New receipts for a block whose `old` ones no longer count, because their datanodes restarted or left. Copies
+/// that are still there are signed again; others are made from `data`, or from what can be read back.
+pub async fn restore(
+    tickets: &Arc<Tickets>,
+    id: BlockId,
+    copies: u8,
+    old: &[Signed<Receipt>],
+    data: Option<Bytes>,
+) -> Result<Vec<Signed<Receipt>>> {
+    let cluster = &tickets.cluster;
+    let Receipt { bytes, checksum, .. } = old.first().ok_or_else(unexpected)?.claim;
+    let (deadline, mut tries) = (cluster.deadline(), 0);
+    let mut holders: Vec<NodeName> = old.iter().map(|receipt| receipt.claim.datanode).collect();
+    loop {
+        cluster.datanodes.refresh(deadline).await?;
+        if data.is_none() {
+            cluster.add_holders(id, &mut holders).await?;
+        }
+        let ticket = tickets.get_new(id.index, copies, deadline).await?;
+        let signed = sign_again(holders.iter().filter_map(|&name| cluster.datanodes.peer(name)), &ticket).await;
+        let any_new = signed.iter().any(|receipt| !old.contains(receipt));
+        if any_new && signed.len() >= COPIES_MIN.into() {
+            return Ok(signed);
+        }
+        let read_back = match data.clone() {
+            Some(data) => Ok(data),
+            None => {
+                let source = Source { bytes, datanodes: holders.clone(), permit: ReadPermit::Writer(ticket) };
+                let whole = [Want { block: id, range: 0..bytes }];
+                fetch(cluster, &[(id, source)].into(), &whole).await?.swap_remove(0).map(read::concatenate)
+            }
+        };
+        match read_back {
+            Ok(data) => {
+                let content = cluster.codec.compress(id, data).await;
+                // Compression repeats itself. Should it ever not, a block must still not get copies that differ.
+                if content.checksum != checksum {
+                    return Err(lost(id, &"it cannot be made again as it was"));
+                }
+                // If the datanodes stand by receipts that the coordinator will not count, only another copy helps.
+                let copies = copies.max(signed.len() as u8 + 1).min(COPIES_MAX);
+                let mut upload = Upload::new(tickets.clone(), id, content, copies, signed);
+                upload.until_settled().await?;
+                upload.finish().await;
+                return Ok(upload.receipts);
+            }
+            Err(Miss::NotNow(_)) if cluster.host.now() < deadline => tries += 1,
+            Err(miss) => return Err(lost(id, &miss)),
+        }
+        cluster.host.sleep(backoff::pause(&cluster.host, tries + 2)).await;
+    }
+}
+
+fn lost(block: BlockId, why: &dyn fmt::Display) -> Error {
+    Error::unavailable(format!("block {block} was lost before its commit ({why}); run the transaction again"))
+}
+
+async fn sign_again(holders: impl Iterator<Item = Arc<Peer>>, ticket: &Signed<WriteTicket>) -> Vec<Signed<Receipt>> {
+    let (mut calls, mut awaited, mut signed) = (Race::new(), Vec::new(), Vec::new());
+    for peer in holders {
+        let request = Request::SignAgain(ticket.clone());
+        awaited.push(peer.name);
+        let (name, stalled) = (peer.name, peer.clone().stalled(Lane::Read));
+        calls.start(name, async move { peer.call(Lane::Read, &request, Bytes::new()).await }, stalled);
+    }
+    while !awaited.is_empty()
+        && let Some((name, progress)) = calls.next().await
+    {
+        awaited.retain(|&other| other != name);
+        if let Progress::Ended(Ok((Response::Stored(receipt), _))) = progress {
+            signed.push(receipt);
+        }
+    }
+    signed
+}

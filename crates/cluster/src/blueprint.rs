@@ -1,0 +1,215 @@
+//! The administrator's record of a cluster, from which every other configuration file is made.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use pactfs_client::ClientConfig;
+use pactfs_net::Authority;
+use pactfs_types::config::{Address, Layout, NamenodeAddress, Roster};
+use pactfs_types::ticket::Key;
+use pactfs_types::{Identity, NodeName, Role};
+use serde::{Deserialize, Serialize};
+
+use crate::files::{read_toml, sync_folder, write_toml};
+use crate::{NodeConfig, Secrets, TimeoutsTable};
+
+const FILE: &str = "cluster.toml";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Blueprint {
+    /// Whether `cluster up` runs these nodes, on this machine.
+    #[serde(default)]
+    pub local: bool,
+    pub layout: Layout,
+    master_key: Key,
+    authority: Authority,
+    nodes: Vec<NodePlan>,
+    #[serde(default)]
+    timeouts: TimeoutsTable,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodePlan {
+    pub name: NodeName,
+    pub role: Role,
+    /// Datanodes and workers announce themselves, so only a local cluster notes theirs.
+    pub addr: Option<String>,
+    /// A namenode's second address, for other namenodes and arbiters.
+    pub peer_addr: Option<String>,
+    /// A local worker's tasks at once.
+    pub slots: Option<u32>,
+    /// What a local worker's tasks may reserve.
+    pub memory_bytes: Option<u64>,
+    /// The user ids under which a local worker runs its tasks.
+    pub task_accounts: Option<Range<u32>>,
+}
+
+impl Blueprint {
+    /// A cluster with fresh keys and no nodes yet.
+    pub fn new(layout: Layout) -> Result<Self> {
+        let (master_key, authority) = (Key(rand::random()), Authority::generate()?);
+        let (nodes, timeouts) = Default::default();
+        Ok(Self { local: false, layout: layout.check()?, master_key, authority, nodes, timeouts })
+    }
+
+    pub fn exists_in(dir: &Path) -> bool {
+        dir.join(FILE).exists()
+    }
+
+    pub fn load(dir: &Path) -> Result<Self> {
+        ensure!(
+            Self::exists_in(dir),
+            "{} holds no cluster; give the folder that `pactfs cluster up` or `pactfs init` was given",
+            dir.display()
+        );
+        read_toml(&dir.join(FILE))
+    }
+
+    pub fn client_file(dir: &Path) -> PathBuf {
+        dir.join("client.toml")
+    }
+
+    pub fn node_file(dir: &Path, name: NodeName) -> PathBuf {
+        dir.join(format!("nodes/{name}.toml"))
+    }
+
+    pub fn nodes(&self) -> &[NodePlan] {
+        &self.nodes
+    }
+
+    pub fn nodes_of(&self, role: Role) -> impl Iterator<Item = &NodePlan> {
+        self.nodes.iter().filter(move |node| node.role == role)
+    }
+
+    pub fn node(&self, name: &str) -> Result<&NodePlan> {
+        let found = self.nodes.iter().find(|node| *node.name == *name);
+        found.with_context(|| format!("this cluster has no node {name}; `pactfs cluster ps` lists them"))
+    }
+
+    /// Adds a node, named as in `dn7` unless `name` is given. A namenode's peer port is the one after `addr`'s.
+    pub fn add(&mut self, role: Role, name: Option<NodeName>, addr: Option<String>) -> Result<&mut NodePlan> {
+        let (prefix, needs_addr) = match role {
+            Role::Namenode => ("nn", true),
+            Role::Arbiter => ("arb", true),
+            Role::Scheduler => ("sched", true),
+            Role::Datanode => ("dn", false),
+            Role::Worker => ("worker", false),
+            Role::User | Role::Admin => bail!("a user is not a node; use `pactfs user add`"),
+        };
+        ensure!(addr.is_some() || !needs_addr, "others must be told where a {} is; give its address", role.name());
+        let numbers = self.nodes.iter().filter_map(|node| node.name.strip_prefix(prefix)?.parse::<u32>().ok());
+        let name = name.map_or_else(|| format!("{prefix}{}", u64::from(numbers.max().unwrap_or(0)) + 1).parse(), Ok)?;
+        ensure!(self.node(&name).is_err(), "this cluster already has a node {name}; choose another name");
+        let peer_addr = addr.as_deref().filter(|_| role == Role::Namenode).map(next_port).transpose()?;
+        for wanted in addr.iter().chain(&peer_addr) {
+            let holder =
+                self.nodes.iter().find(|node| node.addr.iter().chain(&node.peer_addr).any(|had| had == wanted));
+            if let Some(holder) = holder {
+                bail!("{wanted} is already {}'s; give {name} another port (a namenode takes two)", holder.name);
+            }
+        }
+        self.nodes.push(NodePlan { name, role, addr, peer_addr, slots: None, memory_bytes: None, task_accounts: None });
+        Ok(self.nodes.last_mut().expect("it was just added"))
+    }
+
+    pub fn remove(&mut self, name: &str) -> Result<NodePlan> {
+        let removed = self.node(name)?.clone();
+        self.nodes.retain(|node| node.name != removed.name);
+        Ok(removed)
+    }
+
+    pub fn roster(&self) -> Roster {
+        let addresses = |role| {
+            self.nodes_of(role).filter_map(|node| Some(Address { name: node.name, addr: node.addr.clone()? })).collect()
+        };
+        let namenode = |node: &NodePlan| {
+            Some(NamenodeAddress { name: node.name, addr: node.addr.clone()?, peer_addr: node.peer_addr.clone()? })
+        };
+        Roster {
+            namenodes: self.nodes_of(Role::Namenode).filter_map(namenode).collect(),
+            arbiters: addresses(Role::Arbiter),
+            schedulers: addresses(Role::Scheduler),
+        }
+    }
+
+    /// Writes every file. Certificates that were issued earlier stay good.
+    pub fn save(&self, dir: &Path) -> Result<()> {
+        ensure!(
+            self.nodes_of(Role::Namenode).count() >= 2,
+            "no commit is acknowledged by fewer than 2 namenodes; give at least 2, and 3 to ride out a failure"
+        );
+        self.timeouts.check().with_context(|| format!("cannot use {}", dir.join(FILE).display()))?;
+        let roster = self.roster();
+        for node in &self.nodes {
+            write_toml(&Self::node_file(dir, node.name), &self.config_of(node, &roster)?)?;
+        }
+        sync_folder(&dir.join("nodes"))?;
+        let credentials = self.authority.issue(&Identity::new(Role::Admin, "admin"))?;
+        let administrator = ClientConfig { roster, credentials, authority: Some(self.authority.clone()) };
+        write_toml(&Self::client_file(dir), &administrator)?;
+        sync_folder(dir)?;
+        // This comes last, so a crash in the first save leaves a folder that holds no cluster and can be used again.
+        write_toml(&dir.join(FILE), self)?;
+        sync_folder(dir)
+    }
+
+    fn config_of(&self, node: &NodePlan, roster: &Roster) -> Result<NodeConfig> {
+        let secrets = match node.role {
+            Role::Namenode => Some(Secrets::Namenode { master_key: self.master_key.clone() }),
+            Role::Datanode => Some(Secrets::Datanode {
+                ticket_key: self.master_key.for_tickets(),
+                receipt_key: self.master_key.for_receipts_of(node.name),
+            }),
+            _ => None,
+        };
+        let credentials = self.authority.issue(&Identity::new(node.role, &node.name))?;
+        Ok(NodeConfig {
+            name: node.name,
+            layout: self.layout,
+            roster: roster.clone(),
+            credentials,
+            secrets,
+            timeouts: self.timeouts.clone(),
+        })
+    }
+}
+
+fn next_port(addr: &str) -> Result<String> {
+    let next = addr.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse::<u16>().ok()?.checked_add(1)?)));
+    let (host, port) = next.with_context(|| format!("{addr:?} is not an address; write HOST:PORT"))?;
+    Ok(format!("{host}:{port}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_node_gets_only_the_keys_that_it_needs() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut blueprint = Blueprint::new(Layout::default()).unwrap();
+        let roles = [Role::Namenode, Role::Namenode, Role::Arbiter, Role::Datanode, Role::Scheduler, Role::Worker];
+        for (machine, role) in roles.into_iter().enumerate() {
+            blueprint.add(role, None, Some(format!("machine{machine}:7000"))).unwrap();
+        }
+        blueprint.save(dir.path()).unwrap();
+
+        let master_key = toml::Value::try_from(&blueprint.master_key).unwrap();
+        for node in Blueprint::load(dir.path()).unwrap().nodes() {
+            let file = Blueprint::node_file(dir.path(), node.name);
+            let text = std::fs::read_to_string(&file).unwrap();
+            assert_eq!(text.contains(master_key.as_str().unwrap()), node.role == Role::Namenode);
+            assert_eq!(text.matches("BEGIN PRIVATE KEY").count(), 1);
+            assert_eq!(NodeConfig::load(&file).unwrap().credentials.identity().unwrap().role, node.role);
+        }
+    }
+
+    #[test]
+    fn a_namenode_takes_two_ports() {
+        let mut blueprint = Blueprint::new(Layout::default()).unwrap();
+        blueprint.add(Role::Namenode, None, Some("a:7000".into())).unwrap();
+        assert!(blueprint.add(Role::Arbiter, None, Some("a:7001".into())).is_err());
+    }
+}

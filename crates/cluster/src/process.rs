@@ -1,0 +1,131 @@
+//! Processes that outlive the command that started them, and are found again through a file.
+//!
+//! A pid alone may have been reused, so the file also holds when the process started, and in which boot.
+
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, WaitOptions};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Process {
+    pid: Pid,
+    birth: String,
+}
+
+/// A process that has yet to say that it has started.
+pub struct Starting {
+    pub process: Process,
+    stdout: UnixStream,
+}
+
+impl Process {
+    /// Starts `command` in a session of its own, holding nothing of ours open, and notes it in `pid_file`.
+    pub fn spawn(mut command: Command, log: File, pid_file: &Path) -> io::Result<Starting> {
+        let (stdout, their_stdout) = UnixStream::pair()?;
+        command.stdin(Stdio::null()).stdout(OwnedFd::from(their_stdout)).stderr(log).current_dir("/");
+        // SAFETY: the closure makes two system calls, both safe between fork and exec, and touches no memory.
+        unsafe {
+            command.pre_exec(|| {
+                libc::syscall(libc::SYS_close_range, 3, libc::c_uint::MAX, libc::CLOSE_RANGE_CLOEXEC);
+                rustix::process::setsid().map(drop).map_err(io::Error::from)
+            })
+        };
+        let mut child = command.spawn()?;
+        let pid = Pid::from_child(&child);
+        let process = Process { pid, birth: birth_of(pid).unwrap_or_default() };
+        if let Err(error) = fs::write(pid_file, format!("{}\n{}\n", child.id(), process.birth)) {
+            // Nobody could find it again to stop it.
+            _ = child.kill();
+            _ = child.wait();
+            return Err(error);
+        }
+        Ok(Starting { process, stdout })
+    }
+
+    /// The process noted in `pid_file`, if it is still running.
+    pub fn find(pid_file: &Path) -> Option<Process> {
+        let text = fs::read_to_string(pid_file).ok()?;
+        let (pid, birth) = text.trim_end().split_once('\n')?;
+        let pid = Pid::from_raw(pid.parse().ok().filter(|&pid| pid > 0)?)?;
+        Some(Process { pid, birth: birth.to_owned() }).filter(Process::is_running)
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.pid.as_raw_nonzero().get().unsigned_abs()
+    }
+
+    pub fn is_running(&self) -> bool {
+        birth_of(self.pid).is_some_and(|birth| birth == self.birth)
+    }
+
+    pub fn signal(&self, signal: Signal) -> io::Result<()> {
+        match rustix::process::kill_process(self.pid, signal) {
+            Err(rustix::io::Errno::SRCH) => Ok(()),
+            sent => Ok(sent?),
+        }
+    }
+
+    /// Waits until the process has let go of its ports and its data folder.
+    pub fn wait_for_end(&self, deadline: Instant) -> io::Result<()> {
+        while self.is_running() {
+            if Instant::now() > deadline {
+                return Err(io::Error::other(format!("process {} does not end; is its disk stuck?", self.pid())));
+            }
+            std::thread::sleep(Duration::from_millis(2));
+        }
+        // If this program started it, as a test or a benchmark does, it would otherwise stay a zombie.
+        _ = rustix::process::waitpid(Some(self.pid), WaitOptions::NOHANG);
+        Ok(())
+    }
+}
+
+impl Starting {
+    /// Whether the process printed a line, as a node does once it is listening, before it ended or time ran out.
+    pub fn has_started(&self, patience: Duration) -> bool {
+        let read = || BufReader::new(&self.stdout).read_line(&mut String::new());
+        self.stdout.set_read_timeout(Some(patience)).and_then(|()| read()).is_ok_and(|bytes| bytes > 0)
+    }
+}
+
+/// What tells this process from all others that have had its pid. None if it has ended.
+fn birth_of(pid: Pid) -> Option<String> {
+    let stat = fs::read_to_string(format!("/proc/{}/stat", pid.as_raw_nonzero())).ok()?;
+    // proc(5) numbers the fields from 1, and the third follows the program's name.
+    let fields: Vec<&str> = stat.rsplit_once(')')?.1.split_whitespace().collect();
+    let (state, threads, start_ticks) = (*fields.first()?, *fields.get(20 - 3)?, fields.get(22 - 3)?);
+    // The first thread is a zombie while the others, which still hold the files, are on their way out.
+    let ended = matches!(state, "Z" | "X") && matches!(threads, "0" | "1");
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    (!ended).then(|| format!("{} {start_ticks}", boot.trim()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn neither_a_zombie_nor_a_stranger_with_the_same_pid_is_running() {
+        let dir = tempfile::tempdir().unwrap();
+        let (pid_file, stale_file) = (dir.path().join("pid"), dir.path().join("stale"));
+        let mut command = Command::new("sh");
+        command.args(["-c", "echo started; exec sleep 60"]);
+        let starting = Process::spawn(command, tempfile::tempfile().unwrap(), &pid_file).unwrap();
+        assert!(starting.has_started(Duration::from_secs(60)));
+        let process = Process::find(&pid_file).unwrap();
+
+        fs::write(&stale_file, format!("{}\n{}0\n", process.pid(), process.birth)).unwrap();
+        assert_eq!(Process::find(&stale_file), None);
+
+        process.signal(Signal::KILL).unwrap();
+        let zombie_left = rustix::process::WaitIdOptions::EXITED | rustix::process::WaitIdOptions::NOWAIT;
+        rustix::process::waitid(rustix::process::WaitId::Pid(process.pid), zombie_left).unwrap();
+        assert_eq!(Process::find(&pid_file), None);
+    }
+}

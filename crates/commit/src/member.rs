@@ -1,0 +1,251 @@
+//! A namenode's log and votes.
+//!
+//! Writes are pipelined, so there are two logs: `log` is what the disk will hold, and `stored` what it holds. Votes,
+//! replies to SEAL, and batches for the store all come from `stored`. If the disk fills, `log` falls back to it.
+//!
+//! Catch-up must not make a rank lie. It adds only decided batches, cuts only what a decided batch contradicts, and
+//! never raises the log epoch. If the result is not a prefix of that epoch's log, then a later view has been active,
+//! and every group holds a log that outranks this one.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pactfs_types::{NodeName, Position};
+
+use crate::acceptor::Acceptor;
+use crate::context::Context;
+use crate::log::Log;
+use crate::message::{DiskReport, Fitness, SealReply};
+use crate::pace::Peak;
+use crate::{Effect, Entry, Epoch, Mark, Message, Splice, Standing, Tail, View, Write};
+
+/// What a namenode finds on its disk. Its store has applied everything before `undecided`.
+#[derive(Clone, Debug, Default)]
+pub struct Stored {
+    pub promise: Epoch,
+    pub log_epoch: Epoch,
+    pub undecided: Tail,
+}
+
+pub struct Member {
+    log: Log,
+    stored: Log,
+    /// Not yet durable, and when each was begun.
+    writes: VecDeque<(Write, Duration)>,
+    write_time: Peak,
+    tried_disk_at: Duration,
+    /// The highest promise that is durable or among `writes`.
+    promise_written: Epoch,
+    /// The view that was installed on this incarnation as a member, for as long as `log` is a prefix of its log.
+    seat: Option<Seat>,
+    /// The proposer of our promise, and its log, until `writes` have drained and we can reply.
+    owes_reply: Option<(NodeName, Standing)>,
+    is_full: bool,
+    is_importing: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Seat {
+    epoch: Epoch,
+    coordinator: NodeName,
+    /// We vote no more, but what we did vote for may still be decided, and a coordinator must then read it.
+    has_voted_no: bool,
+}
+
+impl Member {
+    pub fn new(stored: Stored) -> Self {
+        let log = Log::new(stored.log_epoch, stored.undecided);
+        Self {
+            stored: log.clone(),
+            log,
+            writes: VecDeque::new(),
+            write_time: Peak::default(),
+            tried_disk_at: Duration::ZERO,
+            promise_written: stored.promise,
+            seat: None,
+            owes_reply: None,
+            is_full: false,
+            is_importing: false,
+        }
+    }
+
+    pub fn stored(&self) -> &Log {
+        &self.stored
+    }
+
+    pub fn fitness(&self) -> Fitness {
+        match (self.is_full, self.is_importing) {
+            (true, _) => Fitness::Full,
+            (_, true) => Fitness::Importing,
+            _ => Fitness::Fit,
+        }
+    }
+
+    pub fn report(&self, cx: &Context) -> DiskReport {
+        let busy_for = self.writes.front().map_or(Duration::ZERO, |(_, began)| cx.since(*began));
+        let write_time = self.write_time.get(cx).max(busy_for);
+        DiskReport { standing: self.stored.standing(), fitness: self.fitness(), busy_for, write_time }
+    }
+
+    /// Writes what the disk already holds, to see how long that takes.
+    pub fn try_disk(&mut self, cx: &mut Context) {
+        if self.writes.is_empty() && cx.since(self.tried_disk_at) >= cx.settings.lag_grace {
+            self.tried_disk_at = cx.now;
+            self.write(Write::Promise(self.promise_written), cx);
+        }
+    }
+
+    /// The coordinator that we would vote for.
+    pub fn follows(&self, promise: Epoch) -> Option<NodeName> {
+        self.seat_for(promise, promise).map(|seat| seat.coordinator)
+    }
+
+    /// We vote only as the incarnation on which the view was installed, and only until we seal for a later one.
+    fn seat_for(&self, epoch: Epoch, promise: Epoch) -> Option<Seat> {
+        self.seat.filter(|seat| seat.epoch == epoch && promise == epoch && !seat.has_voted_no)
+    }
+
+    pub fn prepare(&mut self, from: NodeName, position: Position, entry: Entry, promise: Epoch, cx: &mut Context) {
+        let epoch = entry.born;
+        if self.seat_for(epoch, promise).is_none() {
+            cx.send(from, Message::No { epoch });
+        } else if position == self.log.length().next() {
+            let tail = Tail { after: self.log.standing().last, entries: vec![entry] };
+            self.splice(Splice { log_epoch: epoch, tail, decided: self.log.decided() }, cx);
+        } else if position <= self.stored.length() {
+            self.vote(promise, cx);
+        } else if position > self.log.length() {
+            cx.send(from, Message::Gap { epoch });
+        }
+    }
+
+    fn vote(&self, promise: Epoch, cx: &mut Context) {
+        if let Some(Seat { epoch, coordinator, .. }) = self.seat_for(self.stored.log_epoch(), promise) {
+            cx.send(coordinator, Message::Yes { epoch, through: self.stored.length() });
+        }
+    }
+
+    pub fn commit(&mut self, epoch: Epoch, through: Position, cx: &mut Context) {
+        if self.seat.is_some_and(|seat| seat.epoch == epoch) && self.stored.log_epoch() == epoch {
+            self.decide(through, cx);
+        }
+    }
+
+    /// `through` must be decided in `stored`, and lie in what that shares with `log`.
+    fn decide(&mut self, through: Position, cx: &mut Context) {
+        let through = through.min(self.stored.length());
+        let apply = |position, batch: &Bytes| cx.effects.push(Effect::Apply { position, batch: batch.clone() });
+        self.stored.decide(through, cx.settings.recent_bytes, apply);
+        self.log.decide(through, 0, |_, _| {});
+    }
+
+    /// Replies once the promise that `acceptor` has just made, and every batch that we might vote for, is durable.
+    pub fn seal(&mut self, proposer: NodeName, theirs: Standing, acceptor: &Acceptor, cx: &mut Context) {
+        if acceptor.promise() > self.promise_written {
+            self.promise_written = acceptor.promise();
+            self.write(Write::Promise(acceptor.promise()), cx);
+        }
+        self.owes_reply = Some((proposer, theirs));
+        self.reply_to_seal(acceptor, cx);
+    }
+
+    fn reply_to_seal(&mut self, acceptor: &Acceptor, cx: &mut Context) {
+        let Some((proposer, theirs)) = self.owes_reply.take_if(|_| self.writes.is_empty()) else { return };
+        let disk = self.report(cx);
+        let tail = if disk.standing.rank() > theirs.rank() { self.stored.tail_for(&theirs) } else { None };
+        let reply = Box::new(SealReply { history: acceptor.history().clone(), disk: Some(disk), tail });
+        cx.send(proposer, Message::Sealed { epoch: acceptor.promise(), reply });
+    }
+
+    /// Begins to replace the log and log epoch in one write, or returns false if it cannot.
+    pub fn install(&mut self, view: &View, tail: &Tail, cx: &mut Context) -> bool {
+        let Some(tail) = self.log.missing_part(tail).filter(|_| self.fitness().can_write()) else {
+            return false;
+        };
+        self.seat = Some(Seat { epoch: view.epoch, coordinator: view.coordinator, has_voted_no: false });
+        self.splice(Splice { log_epoch: view.epoch, tail, decided: self.log.decided() }, cx);
+        true
+    }
+
+    fn splice(&mut self, splice: Splice, cx: &mut Context) {
+        self.log.splice(splice.log_epoch, &splice.tail);
+        self.log.decide(splice.decided, 0, |_, _| {});
+        self.write(Write::Splice(splice), cx);
+    }
+
+    fn write(&mut self, write: Write, cx: &mut Context) {
+        self.writes.push_back((write.clone(), cx.now));
+        cx.effects.push(Effect::Write(write));
+    }
+
+    pub fn written(&mut self, count: usize, acceptor: &Acceptor, cx: &mut Context) {
+        let log_epoch = self.stored.log_epoch();
+        for _ in 0..count {
+            let (write, began) = self.writes.pop_front().expect("only a write that was begun can end");
+            self.write_time.note(cx.since(began), cx);
+            if let Write::Splice(splice) = write {
+                self.stored.splice(splice.log_epoch, &splice.tail);
+                self.decide(splice.decided, cx);
+            }
+        }
+        match self.seat {
+            Some(Seat { epoch, coordinator, .. }) if epoch != log_epoch && epoch == self.stored.log_epoch() => {
+                cx.send(coordinator, Message::Accepted { epoch });
+            }
+            _ => self.vote(acceptor.promise(), cx),
+        }
+        self.reply_to_seal(acceptor, cx);
+    }
+
+    pub fn disk_full(&mut self, cx: &mut Context) {
+        self.is_full = true;
+        self.log = self.stored.clone();
+        if let Some(seat) = &mut self.seat {
+            seat.has_voted_no = true;
+            cx.send(seat.coordinator, Message::No { epoch: seat.epoch });
+        }
+        if std::mem::take(&mut self.writes).iter().any(|(write, _)| matches!(write, Write::Promise(_))) {
+            self.write(Write::Promise(self.promise_written), cx);
+        }
+    }
+
+    pub fn disk_freed(&mut self) {
+        self.is_full = false;
+    }
+
+    /// Catch-up takes one step at a time, each from a log that is at rest.
+    pub fn can_catch_up(&self) -> bool {
+        self.writes.is_empty() && self.fitness().can_write()
+    }
+
+    /// Adds batches that are known to be decided.
+    pub fn learn(&mut self, decided: &Tail, cx: &mut Context) {
+        let Some(tail) = self.log.missing_part(decided) else { return };
+        let decided = decided.last().position;
+        if tail.entries.is_empty() {
+            self.decide(decided, cx);
+        } else {
+            // They may be a later view's, and we must never repeat a yes for them in ours.
+            self.seat = None;
+            self.splice(Splice { log_epoch: self.log.log_epoch(), tail, decided }, cx);
+        }
+    }
+
+    pub fn begin_import(&mut self) {
+        self.seat = None;
+        self.is_importing = true;
+    }
+
+    /// The store now stands at `mark`, or with `None` is as it was. Batches that follow `mark` keep our votes.
+    pub fn end_import(&mut self, mark: Option<Mark>) {
+        self.is_importing = false;
+        let Some(mark) = mark else { return };
+        if self.stored.holds(mark) && mark.position >= self.stored.decided() {
+            self.stored.decide(mark.position, 0, |_, _| {});
+        } else {
+            self.stored = Log::new(self.stored.log_epoch(), Tail { after: mark, entries: Vec::new() });
+        }
+        self.log = self.stored.clone();
+    }
+}

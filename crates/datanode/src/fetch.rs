@@ -1,0 +1,179 @@
+//! Making a copy out of other datanodes' copies, for repair and for compaction.
+//!
+//! Each piece is tried at each of its holders in turn, so two copies that are rotten in different places can still
+//! yield a good one. Only a few pieces are in memory at a time, whatever the block's size.
+//!
+//! Repair passes chunks on as they are stored. Compaction cuts across them, so it decompresses and compresses anew.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes, BytesMut};
+use futures::{StreamExt, stream};
+use pactfs_compression::StoredChunks;
+use pactfs_host::{Host, Network};
+use pactfs_net::{Channel, backoff};
+use pactfs_types::config::BLOCK_BYTES_MAX;
+use pactfs_types::datanode::{BlockRange, Datanode, PART_BYTES, ReadPermit, Refusal, Request, Response};
+use pactfs_types::keeper::{Fetch, Source};
+use pactfs_types::{Role, checksum};
+use parking_lot::Mutex;
+
+use crate::store::{BlockStore, Part, Whole};
+
+const PIECES_IN_FLIGHT: usize = 4;
+const CHANNELS_MAX: usize = 64;
+
+pub struct Fetcher {
+    host: Host,
+    network: Arc<dyn Network>,
+    store: Arc<BlockStore>,
+    timeout: Duration,
+    channels: Mutex<BTreeMap<String, Channel<Datanode>>>,
+}
+
+/// At most a part's worth of one source.
+#[derive(Clone)]
+struct Piece {
+    source: usize,
+    range: Range<u32>,
+    zeros_after: u32,
+}
+
+impl Fetcher {
+    pub fn new(host: Host, network: Arc<dyn Network>, store: Arc<BlockStore>, timeout: Duration) -> Self {
+        Self { host, network, store, timeout, channels: Mutex::default() }
+    }
+
+    /// Returns once the copy is durable, or says why it was given up.
+    pub async fn fetch(&self, fetch: &Fetch) -> Result<(), String> {
+        if let Some(held) = self.store.held(fetch.block) {
+            return held.vouch().map(drop).map_err(|refusal| refusal.to_string());
+        }
+        let (whole, pieces) = plan(fetch).ok_or("the order's ranges lie outside their sources, or make no block")?;
+        // A fragmented file has thousands of pieces in one chunk, which is read once for those in a row.
+        let chunks_of = |piece: &Piece| (piece.source, checksum::whole_chunks(piece.range.clone(), u32::MAX));
+        let groups = Vec::from_iter(pieces.chunk_by(|a, b| chunks_of(a) == chunks_of(b)).map(<[_]>::to_vec));
+        let read = |group: Vec<Piece>| async move {
+            let chunks = self.read_anywhere(&fetch.sources[group[0].source], group[0].range.clone()).await;
+            chunks.map(|chunks| (chunks, group))
+        };
+        let mut groups = stream::iter(groups).map(read).buffered(PIECES_IN_FLIGHT);
+        let (mut offset, mut gathered) = (0, BytesMut::new());
+        while let Some(group) = groups.next().await {
+            let (chunks, pieces) = group?;
+            if fetch.checksum.is_some() {
+                if self.put(whole, &chunks).await? {
+                    return Ok(());
+                }
+                continue;
+            }
+            gathered = self.gather(gathered, chunks, pieces).await?;
+            while offset < whole.bytes && gathered.len() >= whole.part_bytes(offset) as usize {
+                let data = gathered.split_to(whole.part_bytes(offset) as usize).freeze();
+                let part = self.host.blocking(move || StoredChunks::compress(whole.block, offset, data)).await;
+                if self.put(whole, &part).await? {
+                    return Ok(());
+                }
+                offset += PART_BYTES;
+            }
+        }
+        Err("the sources were so slow that the first parts were thrown away".to_owned())
+    }
+
+    /// Stores a part, and says whether the copy is now whole. It outwaits a full queue, or the reading would be
+    /// wasted, and a busy disk could keep blocks short of copies for as long as it stayed busy.
+    async fn put(&self, whole: Whole, part: &StoredChunks) -> Result<bool, String> {
+        let part = Part::of(whole, part).map_err(|refusal| refusal.to_string())?;
+        let (deadline, mut failed) = (self.host.now() + self.timeout, 0);
+        loop {
+            match self.store.put(part.clone()).await {
+                Err(Refusal::Busy) if self.host.now() < deadline => failed += 1,
+                stored => return stored.map(|copy| copy.is_some()).map_err(|refusal| refusal.to_string()),
+            }
+            self.host.sleep(backoff::pause(&self.host, failed)).await;
+        }
+    }
+
+    /// Adds `pieces` of a block, out of the `chunks` that hold them.
+    async fn gather(
+        &self,
+        mut gathered: BytesMut,
+        chunks: StoredChunks,
+        pieces: Vec<Piece>,
+    ) -> Result<BytesMut, String> {
+        let is_quick = !chunks.is_compressed() || chunks.table().len() <= 2;
+        let add = move || {
+            let data = chunks.decompress().ok_or("the writer of a source stored chunks that do not decompress")?;
+            for Piece { range, zeros_after, .. } in pieces {
+                gathered.extend_from_slice(&data[(range.start - chunks.range().start) as usize..][..range.len()]);
+                gathered.put_bytes(0, zeros_after as usize);
+            }
+            Ok(gathered)
+        };
+        if is_quick { add() } else { self.host.blocking(add).await }
+    }
+
+    /// The whole chunks that hold `range`.
+    async fn read_anywhere(&self, source: &Source, range: Range<u32>) -> Result<StoredChunks, String> {
+        let mut why = "no datanode holds it".to_owned();
+        for addr in &source.addrs {
+            match self.read(addr, source, range.clone()).await {
+                Ok(chunks) => return Ok(chunks),
+                Err(failure) => why = format!("at {addr}: {failure}"),
+            }
+        }
+        Err(format!("cannot read block {}: {why}", source.ticket.claim.block))
+    }
+
+    async fn read(&self, addr: &str, source: &Source, range: Range<u32>) -> Result<StoredChunks, String> {
+        let chunks = checksum::whole_chunks(range, source.block_bytes);
+        let permit = ReadPermit::Reader(vec![source.ticket.clone()]);
+        let request = Request::Get(vec![BlockRange { permit, offset: chunks.start, bytes: chunks.end - chunks.start }]);
+        let answer = self.channel(addr).call_with_body(&request, Bytes::new(), self.timeout).await;
+        let (response, body) = answer.map_err(|error| error.to_string())?;
+        let table = match response {
+            Ok(Response::Ranges { tables: mut results, .. }) if results.len() == 1 => results.remove(0),
+            Ok(_) => return Err("the answer was not the range asked for".to_owned()),
+            Err(refusal) => Err(refusal),
+        };
+        let table = table.map_err(|refusal| refusal.to_string())?;
+        let verified = StoredChunks::verified(source.ticket.claim.block, chunks, table, body);
+        verified.ok_or_else(|| "the bytes do not match their sums".to_owned())
+    }
+
+    fn channel(&self, addr: &str) -> Channel<Datanode> {
+        let mut channels = self.channels.lock();
+        if channels.len() >= CHANNELS_MAX && !channels.contains_key(addr) {
+            channels.clear();
+        }
+        let dial = || Channel::new(&self.host, &self.network, addr, Role::Datanode);
+        channels.entry(addr.to_owned()).or_insert_with(dial).clone()
+    }
+}
+
+/// Cuts the ranges into pieces, none of which, but for its zeros, straddles two parts of the new block.
+fn plan(fetch: &Fetch) -> Option<(Whole, Vec<Piece>)> {
+    let (mut pieces, mut bytes) = (Vec::new(), 0);
+    for range in &fetch.ranges {
+        let source = range.source as usize;
+        let (mut start, end) = (range.offset, range.offset.checked_add(range.bytes)?);
+        let block_bytes = fetch.sources.get(source)?.block_bytes;
+        if end > block_bytes
+            || block_bytes > BLOCK_BYTES_MAX
+            || range.bytes.checked_add(range.zeros_after)? > BLOCK_BYTES_MAX - bytes
+        {
+            return None;
+        }
+        while start < end {
+            let length = (end - start).min(PART_BYTES - bytes % PART_BYTES);
+            let zeros_after = if start + length == end { range.zeros_after } else { 0 };
+            pieces.push(Piece { source, range: start..start + length, zeros_after });
+            start += length;
+            bytes += length + zeros_after;
+        }
+    }
+    (bytes > 0).then_some((Whole { block: fetch.block, bytes, checksum: fetch.checksum }, pieces))
+}

@@ -1,0 +1,138 @@
+//! Judges tickets.
+//!
+//! A datanode has no time of its own that it could compare with a ticket's. It keeps the last time that the
+//! coordinator vouched for, in orders or in an authentic ticket, and adds what its monotonic clock has counted since.
+//! That estimate may be wrong either way, and no promise rests on it: a write that is wrongly let in is garbage,
+//! because only a commit makes it visible, and one that is wrongly refused comes back with a new ticket.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use pactfs_host::Instant;
+use pactfs_types::datanode::{BlockRange, ReadPermit, Refusal};
+use pactfs_types::ticket::{Bearer, Key, Signed, TICKET_LIFE_MS, Validity, WriteTicket};
+use pactfs_types::{BlockId, NodeName, Reign, TxnId};
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+use rustc_hash::FxHashSet;
+
+use crate::redaction::Admitted;
+
+/// Twice as long as a ticket lives, for one may have been issued as its transaction was ending.
+const REVOCATION_LIFE: Duration = Duration::from_millis(2 * TICKET_LIFE_MS);
+
+pub struct Gate {
+    datanode: NodeName,
+    key: Key,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Until the first orders any ticket would look new, however old.
+    open: bool,
+    clock: Clock,
+    revoked: FxHashSet<TxnId>,
+    /// Oldest first.
+    revocations: VecDeque<(Instant, TxnId)>,
+}
+
+/// The clock of the latest reign heard of showed `read_ms` when ours showed `read_at`.
+#[derive(Default)]
+struct Clock {
+    reign: Reign,
+    read_ms: u64,
+    read_at: Instant,
+}
+
+impl Clock {
+    fn now_ms(&self, now: Instant) -> u64 {
+        self.read_ms.saturating_add((now - self.read_at).as_millis() as u64)
+    }
+}
+
+impl Gate {
+    pub fn new(datanode: NodeName, key: Key) -> Self {
+        Self { datanode, key, state: Mutex::default() }
+    }
+
+    pub fn reign(&self) -> Reign {
+        self.state.lock().clock.reign
+    }
+
+    /// Takes the time from orders. That may set it back, so a fast local clock cannot run away.
+    pub fn open(&self, reign: Reign, now_ms: u64, revoked: &[TxnId], now: Instant) {
+        let state = &mut *self.state.lock();
+        state.open = true;
+        if reign >= state.clock.reign {
+            state.clock = Clock { reign, read_ms: now_ms, read_at: now };
+        }
+        while let Some(&(since, txn)) = state.revocations.front()
+            && now - since > REVOCATION_LIFE
+        {
+            state.revocations.pop_front();
+            state.revoked.remove(&txn);
+        }
+        state.revocations.extend(revoked.iter().filter(|txn| state.revoked.insert(**txn)).map(|txn| (now, *txn)));
+    }
+
+    /// Refuses all tickets until the next orders.
+    pub fn close(&self) {
+        self.state.lock().open = false;
+    }
+
+    /// The block that `bearer` may store here.
+    pub fn admit_put(&self, ticket: &Signed<WriteTicket>, bearer: Bearer, now: Instant) -> Result<BlockId, Refusal> {
+        if !ticket.claim.datanodes.contains(&self.datanode) {
+            return Err(Refusal::BadTicket);
+        }
+        self.admit_owner(ticket, bearer, now)
+    }
+
+    /// The block that `bearer` is writing. A renewed ticket may name other datanodes than those that hold it.
+    pub fn admit_owner(&self, ticket: &Signed<WriteTicket>, bearer: Bearer, now: Instant) -> Result<BlockId, Refusal> {
+        let ticket = self.authentic(ticket, bearer)?;
+        let mut state = self.state.lock();
+        if state.revoked.contains(&ticket.block.txn) {
+            return Err(Refusal::Revoked);
+        }
+        state.admit(ticket.validity, now).map(|()| ticket.block)
+    }
+
+    /// What the coordinator once gave to `bearer`, whether or not it still holds.
+    pub fn authentic<'t>(&self, ticket: &'t Signed<WriteTicket>, bearer: Bearer) -> Result<&'t WriteTicket, Refusal> {
+        self.key.verify(ticket).filter(|ticket| ticket.bearer == bearer).ok_or(Refusal::BadTicket)
+    }
+
+    /// What `bearer` may see of a range that he asks for.
+    pub fn admit_read(&self, asked: &BlockRange, bearer: Bearer, now: Instant) -> Result<Admitted, Refusal> {
+        let range = asked.offset..asked.offset.saturating_add(asked.bytes);
+        let tickets = match &asked.permit {
+            ReadPermit::Reader(tickets) => tickets,
+            ReadPermit::Writer(ticket) => return Ok(Admitted::whole(self.admit_owner(ticket, bearer, now)?, range)),
+        };
+        let block = tickets.first().ok_or(Refusal::BadTicket)?.claim.block;
+        let mut readable = RangeSet::new();
+        for ticket in tickets {
+            let ticket = self.key.verify(ticket).filter(|ticket| (ticket.bearer, ticket.block) == (bearer, block));
+            let ticket = ticket.ok_or(Refusal::BadTicket)?;
+            self.state.lock().admit(ticket.validity, now)?;
+            readable.extend(ticket.ranges.iter().filter(|range| !range.is_empty()).cloned());
+        }
+        Admitted::only(block, range, &readable)
+    }
+}
+
+impl State {
+    fn admit(&mut self, Validity { reign, issued_ms }: Validity, now: Instant) -> Result<(), Refusal> {
+        if !self.open {
+            return Err(Refusal::NotReady);
+        }
+        // A new coordinator's clients need not wait until it has spoken to us: its ticket is word enough.
+        if (reign, issued_ms) > (self.clock.reign, self.clock.now_ms(now)) {
+            self.clock = Clock { reign, read_ms: issued_ms, read_at: now };
+        }
+        let fresh = reign == self.clock.reign && self.clock.now_ms(now) - issued_ms <= TICKET_LIFE_MS;
+        if fresh { Ok(()) } else { Err(Refusal::OldTicket) }
+    }
+}

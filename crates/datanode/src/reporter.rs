@@ -1,0 +1,199 @@
+//! The loop that reports to the coordinator and starts what it orders. It is the datanode's heartbeat, so it leaves
+//! all that may wait for a disk or a peer to other tasks.
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_host::{Disk, Host, Task};
+use pactfs_net::{CoordinatorLink, LinkError};
+use pactfs_types::coordinator::{Request, Response};
+use pactfs_types::keeper::{Check, Checked, Cue, Fetch, ITEMS_MAX, Location, News, Orders, Report};
+use pactfs_types::{BlockId, FilesystemId, Incarnation};
+use tokio::sync::mpsc;
+
+use crate::fetch::Fetcher;
+use crate::gate::Gate;
+use crate::outbox::{Findings, Outbox};
+use crate::store::BlockStore;
+use crate::{allegiance, scrub};
+
+/// After this long without an answer the report is written afresh.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The rest after a report that was refused, or answered by orders that we must ignore.
+const REFUSED_PAUSE: Duration = Duration::from_millis(500);
+
+/// All that the reporter works with.
+pub struct Reporter {
+    pub host: Host,
+    /// Runs what the coordinator orders, away from the heartbeat's thread.
+    pub work_host: Host,
+    pub disk: Arc<dyn Disk>,
+    pub link: CoordinatorLink,
+    pub gate: Arc<Gate>,
+    pub store: Arc<BlockStore>,
+    pub fetcher: Arc<Fetcher>,
+    pub location: Location,
+    pub incarnation: Incarnation,
+    pub filesystem: Option<FilesystemId>,
+}
+
+/// A reason to report at once.
+enum Event {
+    FetchEnded { block: BlockId, succeeded: bool },
+    CheckEnded(Checked, Findings),
+}
+
+struct Reporting {
+    node: Reporter,
+    outbox: Outbox,
+    cue: Option<Cue>,
+    fetches: BTreeMap<BlockId, Task>,
+    check: Option<(u64, Task)>,
+    events: mpsc::Sender<Event>,
+    /// The last thing that went wrong, which is logged only once.
+    trouble: Option<String>,
+}
+
+impl Reporter {
+    pub async fn run(self) {
+        let (events, mut inbox) = mpsc::channel(64);
+        let (host, store) = (self.host.clone(), self.store.clone());
+        let outbox = Outbox::new(store.clone());
+        let mut reporting =
+            Reporting { node: self, outbox, cue: None, fetches: BTreeMap::new(), check: None, events, trouble: None };
+        loop {
+            let pause = reporting.report().await;
+            tokio::select! {
+                biased;
+                Some(event) = inbox.recv() => reporting.note(event),
+                () = store.found_corrupt() => {}
+                () = host.sleep(pause) => {}
+            }
+            while let Ok(event) = inbox.try_recv() {
+                reporting.note(event);
+            }
+        }
+    }
+}
+
+impl Reporting {
+    /// Sends one report, obeys its answer, and returns how long to rest.
+    async fn report(&mut self) -> Duration {
+        let (node, news) = (&self.node, self.outbox.news());
+        let (overflowed, usage) = (news.has_more || news.deleted.len() == ITEMS_MAX, node.store.usage());
+        let report = Report {
+            cue: self.cue,
+            filesystem: node.filesystem,
+            incarnation: node.incarnation,
+            location: node.location.clone(),
+            used_bytes: usage.used_bytes,
+            uncompressed_bytes: usage.uncompressed_bytes,
+            free_bytes: usage.free_bytes,
+            load: usage.load,
+            vitals: node.store.meter.vitals(node.host.now()),
+            news: news.clone(),
+        };
+        let orders = match node.link.call(&Request::Report(Box::new(report)), node.host.now() + REPORT_TIMEOUT).await {
+            Ok((_, Response::Orders(orders))) => *orders,
+            Ok(_) => return self.complain("the coordinator's answer was not orders".to_owned()),
+            Err(LinkError::Failed(error)) => return self.stop_serving(error.to_string()),
+            Err(error) => return self.complain(error.to_string()),
+        };
+        if let Some(ours) = node.filesystem.filter(|ours| *ours != orders.filesystem) {
+            let theirs = orders.filesystem;
+            return self
+                .stop_serving(format!("this disk belongs to filesystem {ours}, and the namenodes hold {theirs}"));
+        }
+        if orders.cue.reign < node.gate.reign() {
+            return self.complain(format!("the coordinator of reign {} has been superseded", orders.cue.reign));
+        }
+        if self.cue.is_none_or(|cue| cue.reign != orders.cue.reign) || self.trouble.take().is_some() {
+            tracing::info!(reign = %orders.cue.reign, "reporting to the coordinator");
+        }
+        let pause = if orders.heard && !overflowed { orders.pause_ms } else { 0 };
+        self.obey(&news, orders).await;
+        Duration::from_millis(pause.into())
+    }
+
+    async fn obey(&mut self, news: &News, mut orders: Orders) {
+        let received = self.node.host.now();
+        self.swear(orders.filesystem).await;
+        self.cue = Some(orders.cue);
+        self.node.gate.open(orders.cue.reign, orders.now_ms, &orders.revoked, received);
+        if !orders.heard {
+            return self.outbox.unheard();
+        }
+        self.node.store.meter.set_sick(orders.is_sick);
+        // Before the verdicts, since its list may have been read before they were reached.
+        if let Some(check) = orders.check.take() {
+            self.start_check(check);
+        }
+        self.outbox.heard(news, &orders);
+        orders.fetch.into_iter().for_each(|fetch| self.start_fetch(fetch));
+    }
+
+    /// Unless the disk belongs to one already.
+    async fn swear(&mut self, filesystem: FilesystemId) {
+        let host = self.node.host.clone();
+        while self.node.filesystem.is_none() {
+            let disk = self.node.disk.clone();
+            match host.blocking(move || allegiance::swear(&*disk, filesystem)).await {
+                Ok(()) => self.node.filesystem = Some(filesystem),
+                Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+                    host.sleep(self.complain("the disk is too full to record its filesystem".to_owned())).await;
+                }
+                Err(error) => host.halt(&format!("the disk failed to record its filesystem: {error}")),
+            }
+        }
+    }
+
+    fn start_check(&mut self, check: Check) {
+        let (id, unlisted_bytes) = (check.id, self.outbox.find_unlisted(&check));
+        let (host, store, events) = (self.node.work_host.clone(), self.node.store.clone(), self.events.clone());
+        let checking = async move {
+            let findings = scrub::examine(&host, &store, check.listed, check.read).await;
+            let checked = Checked { id, corrupt_copies: findings.corrupt.len() as u64, unlisted_bytes };
+            _ = events.send(Event::CheckEnded(checked, findings)).await;
+        };
+        self.check = Some((id, self.node.work_host.spawn(checking)));
+    }
+
+    fn start_fetch(&mut self, fetch: Fetch) {
+        let (block, fetcher, events) = (fetch.block, self.node.fetcher.clone(), self.events.clone());
+        let fetching = async move {
+            let fetched = fetcher.fetch(&fetch).await.inspect_err(|why| tracing::info!(%block, why, "gave up a fetch"));
+            _ = events.send(Event::FetchEnded { block, succeeded: fetched.is_ok() }).await;
+        };
+        self.fetches.entry(block).or_insert_with(|| self.node.work_host.spawn(fetching));
+    }
+
+    fn note(&mut self, event: Event) {
+        match event {
+            Event::FetchEnded { block, succeeded } => {
+                self.fetches.remove(&block);
+                self.outbox.fetch_ended(block, succeeded);
+            }
+            Event::CheckEnded(checked, findings) => {
+                if self.check.take_if(|(id, _)| *id == checked.id).is_some() {
+                    self.outbox.check_ended(checked, findings);
+                }
+            }
+        }
+    }
+
+    /// Another filesystem reuses our block ids, so its tickets must get nothing from this disk.
+    fn stop_serving(&mut self, why: String) -> Duration {
+        self.node.gate.close();
+        self.complain(format!("{why}; serving nothing meanwhile"))
+    }
+
+    fn complain(&mut self, why: String) -> Duration {
+        if self.trouble.as_ref() != Some(&why) {
+            tracing::warn!(why, "cannot report to the coordinator");
+        }
+        self.trouble = Some(why);
+        REFUSED_PAUSE
+    }
+}

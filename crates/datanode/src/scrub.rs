@@ -1,0 +1,61 @@
+//! Reading copies to find rot: slowly and for ever in the background, or at once for a check.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use pactfs_host::Host;
+use pactfs_types::datanode::Refusal;
+use pactfs_types::{BlockId, CopyId, SessionId, TxnId};
+
+use crate::outbox::Findings;
+use crate::store::{BlockStore, Condition};
+
+/// What a small copy counts for against the rate, since it too costs a seek.
+const COPY_BYTES_MIN: u32 = 128 << 10;
+const CHECK_READS_MAX: usize = 4;
+const BUSY_PAUSE: Duration = Duration::from_millis(100);
+
+/// Verifies every copy, over and over. The store tells the reporter of those that fail.
+pub async fn scrub(host: Host, store: Arc<BlockStore>, bytes_per_s: u64, pause: Duration) {
+    // A pass takes weeks. Were the first always to start at the beginning, restarts could keep it from the end.
+    let mut after = store.last_block().map(|last| {
+        let session = SessionId(host.random() % last.txn.session.0.max(1));
+        BlockId { txn: TxnId { session, seq: 0 }, index: 0 }
+    });
+    loop {
+        host.sleep(pause).await;
+        for held in store.copies(after.take()) {
+            _ = store.verify(held.stored.copy).await;
+            let bytes = held.stored.bytes.max(COPY_BYTES_MIN);
+            host.sleep(Duration::from_secs_f64(f64::from(bytes) / bytes_per_s as f64)).await;
+        }
+    }
+}
+
+/// Finds which of `listed` the store lacks, and with `read`, which are corrupt.
+pub async fn examine(host: &Host, store: &Arc<BlockStore>, listed: Vec<CopyId>, read: bool) -> Findings {
+    let examine_one = |copy| async move {
+        loop {
+            let result = match store.condition(copy) {
+                None | Some(Condition::Doomed) => Err(Refusal::NoCopy),
+                Some(_) if read => store.verify(copy).await,
+                Some(_) => Ok(()),
+            };
+            if result != Err(Refusal::Busy) {
+                return (copy, result);
+            }
+            host.sleep(BUSY_PAUSE).await;
+        }
+    };
+    let mut results = stream::iter(listed).map(examine_one).buffered(CHECK_READS_MAX);
+    let mut findings = Findings::default();
+    while let Some((copy, result)) = results.next().await {
+        match result {
+            Ok(()) => {}
+            Err(Refusal::NoCopy) => findings.missing.push(copy),
+            Err(_) => findings.corrupt.push(copy),
+        }
+    }
+    findings
+}

@@ -1,0 +1,170 @@
+//! The store's memory of which blocks it holds. Nothing here waits for the disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+
+use pactfs_types::datanode::Refusal;
+use pactfs_types::keeper::StoredCopy;
+use pactfs_types::{BlockId, CopyId};
+
+use super::record::{Place, Record, Size};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Condition {
+    Good,
+    /// A read has failed. Its other chunks are still served, as they may be the last.
+    Corrupt,
+    /// It is about to be deleted, and counts as gone.
+    Doomed,
+}
+
+/// A copy that the store holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Held {
+    pub stored: StoredCopy,
+    pub condition: Condition,
+}
+
+/// What has happened in the store that the coordinator has yet to be told.
+#[derive(Debug, Default)]
+pub struct Events {
+    pub stored: Vec<CopyId>,
+    pub corrupt: Vec<CopyId>,
+}
+
+/// A [`Record`] without its block's id, since there may be a million.
+#[derive(Clone, Copy)]
+struct Entry {
+    nonce: u32,
+    checksum: u32,
+    place: Place,
+    condition: Condition,
+}
+
+impl Entry {
+    fn record(&self, block: BlockId) -> Record {
+        Record { copy: CopyId { block, nonce: self.nonce }, checksum: self.checksum, place: self.place }
+    }
+
+    fn held(&self, block: BlockId) -> Held {
+        Held { stored: self.record(block).stored(), condition: self.condition }
+    }
+}
+
+impl Record {
+    pub fn stored(&self) -> StoredCopy {
+        StoredCopy { copy: self.copy, bytes: self.place.size.bytes, checksum: self.checksum }
+    }
+}
+
+/// A block has one copy or one upload at most. A copy leaves only when it is durably forgotten, so the disk never
+/// has two slots for a block either.
+#[derive(Default)]
+pub struct Index {
+    copies: BTreeMap<BlockId, Entry>,
+    uploads: BTreeSet<BlockId>,
+    /// Doomed copies that no deletion has taken up yet.
+    pub doomed: Vec<Record>,
+    pub events: Events,
+    /// The footprints of all copies.
+    pub copies_bytes: u64,
+    /// The sizes of their blocks.
+    pub uncompressed_bytes: u64,
+    /// The footprints that uploads may have when they are whole.
+    pub uploads_bytes: u64,
+}
+
+impl Index {
+    pub fn get(&self, block: BlockId) -> Option<Held> {
+        self.copies.get(&block).map(|entry| entry.held(block))
+    }
+
+    pub fn readable(&self, block: BlockId) -> Option<Record> {
+        self.copies.get(&block).filter(|entry| entry.condition != Condition::Doomed).map(|entry| entry.record(block))
+    }
+
+    pub fn after(&self, after: Option<BlockId>) -> impl Iterator<Item = Held> {
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        self.copies.range((start, Bound::Unbounded)).map(|(block, entry)| entry.held(*block))
+    }
+
+    pub fn last_block(&self) -> Option<BlockId> {
+        self.copies.last_key_value().map(|(block, _)| *block)
+    }
+
+    pub fn uploads(&self) -> usize {
+        self.uploads.len()
+    }
+
+    pub fn insert(&mut self, Record { copy, checksum, place }: Record) {
+        let entry = Entry { nonce: copy.nonce, checksum, place, condition: Condition::Good };
+        self.copies_bytes += place.size.footprint();
+        self.uncompressed_bytes += u64::from(place.size.bytes);
+        // Only a disk that lost a synced write holds two. One of them stays unused until the other is deleted.
+        if let Some(twin) = self.copies.insert(copy.block, entry) {
+            self.uncount(twin.place.size);
+        }
+    }
+
+    /// Claims a block that the store does not hold.
+    pub fn begin_upload(&mut self, block: BlockId, size: Size) -> Result<(), Refusal> {
+        if !self.uploads.insert(block) {
+            return Err(other_content(block));
+        }
+        self.uploads_bytes += size.footprint();
+        Ok(())
+    }
+
+    pub fn end_upload(&mut self, block: BlockId, size: Size) {
+        assert!(self.uploads.remove(&block), "block {block} was not being uploaded");
+        self.uploads_bytes -= size.footprint();
+    }
+
+    /// Notes how a read of `copy` went. If it has been doomed meanwhile, the read may have met its hole.
+    pub fn judge(&mut self, copy: CopyId, intact: bool) -> Result<(), Refusal> {
+        let entry = self.undoomed(copy).ok_or(Refusal::NoCopy)?;
+        let condition = if intact { Condition::Good } else { Condition::Corrupt };
+        if std::mem::replace(&mut entry.condition, condition) == Condition::Good && !intact {
+            self.events.corrupt.push(copy);
+        }
+        if intact { Ok(()) } else { Err(Refusal::Corrupt) }
+    }
+
+    pub fn doom(&mut self, copy: CopyId) {
+        if let Some(entry) = self.undoomed(copy) {
+            entry.condition = Condition::Doomed;
+            let record = entry.record(copy.block);
+            self.doomed.push(record);
+        }
+    }
+
+    pub fn remove(&mut self, record: &Record) {
+        self.copies.remove(&record.copy.block).expect("a doomed copy stays until it is removed");
+        self.uncount(record.place.size);
+    }
+
+    fn uncount(&mut self, size: Size) {
+        self.copies_bytes -= size.footprint();
+        self.uncompressed_bytes -= u64::from(size.bytes);
+    }
+
+    fn undoomed(&mut self, copy: CopyId) -> Option<&mut Entry> {
+        let entry = self.copies.get_mut(&copy.block)?;
+        (entry.nonce == copy.nonce && entry.condition != Condition::Doomed).then_some(entry)
+    }
+}
+
+impl Held {
+    /// The copy, if the datanode may give its word for it.
+    pub fn vouch(self) -> Result<StoredCopy, Refusal> {
+        match self.condition {
+            Condition::Good => Ok(self.stored),
+            Condition::Corrupt => Err(Refusal::Corrupt),
+            Condition::Doomed => Err(Refusal::NoCopy),
+        }
+    }
+}
+
+pub fn other_content(block: BlockId) -> Refusal {
+    Refusal::Invalid(format!("block {block} has other content already, and a block is written only once"))
+}

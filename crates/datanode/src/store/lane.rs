@@ -1,0 +1,303 @@
+//! Group commit. A lane writes all the parts that have queued up, and then makes them durable together.
+//!
+//! All parts of a block go through one lane, and one thread at a time runs it. So a repeated part, the end of an
+//! upload and its abandonment never race, and nothing is ever written to a place that has been released.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use pactfs_host::{File, Instant};
+use pactfs_types::checksum::{self, CHUNK_BYTES, Chunk};
+use pactfs_types::datanode::{PART_BYTES, Refusal, SMALL_BLOCK_BYTES_MAX};
+use pactfs_types::keeper::StoredCopy;
+use pactfs_types::{BlockId, CopyId};
+use parking_lot::Mutex;
+
+use super::index::{Condition, other_content};
+use super::pace::Pace;
+use super::part::{Part, Whole, wrong_checksum};
+use super::record::{PAGE_BYTES, Place, Record, Size, pages_of};
+use super::segments::Segments;
+use super::{BlockStore, warn_if_unfreed};
+
+/// One for small blocks, so that their fsync does not wait for megabytes, and two for the rest, so that one can fill
+/// the page cache while the other waits for the disk.
+pub const LANES: usize = 3;
+/// Each holds the table of its block in memory: 16 KiB at most.
+const UPLOADS_MAX: usize = 4096;
+
+/// The copy, if the part's block is now whole and durable.
+pub type Outcome = Result<Option<StoredCopy>, Refusal>;
+
+#[derive(Default)]
+pub struct Lane {
+    queue: Mutex<Queue>,
+    /// Locked while a group is written.
+    uploads: Mutex<BTreeMap<BlockId, Upload>>,
+}
+
+#[derive(Default)]
+struct Queue {
+    parts: VecDeque<(Part, oneshot::Sender<Outcome>)>,
+    bytes: u64,
+    running: bool,
+    pace: Pace,
+    /// The blocks of the group that is being written, and when it was begun.
+    in_hand: Vec<BlockId>,
+    moved_at: Instant,
+    /// How many parts each block has in `parts` or in hand.
+    unwritten: BTreeMap<BlockId, u32>,
+}
+
+struct Upload {
+    whole: Whole,
+    place: Place,
+    file: Arc<dyn File>,
+    table: Vec<Chunk>,
+    pages_written: u16,
+    /// A bit for each part that has yet to come.
+    parts_missing: u64,
+    touched: Instant,
+    unflushed: bool,
+}
+
+enum Taken {
+    /// There is nothing to wait for.
+    Answer(Option<StoredCopy>),
+    /// The block is all written, and awaits the group's fsync.
+    Whole,
+}
+
+pub fn lane_of(&Whole { block, bytes, .. }: &Whole) -> usize {
+    let spread = block.txn.session.0 ^ block.txn.seq ^ u64::from(block.index);
+    if bytes <= SMALL_BLOCK_BYTES_MAX { 0 } else { 1 + spread as usize % (LANES - 1) }
+}
+
+impl Lane {
+    /// Queues a part, and says whether the caller must now [`Lane::run`] the lane.
+    pub fn submit(&self, part: Part, answer: oneshot::Sender<Outcome>, queue_bytes_max: u64) -> Result<bool, Refusal> {
+        let mut queue = self.queue.lock();
+        if queue.bytes >= queue_bytes_max {
+            return Err(Refusal::Busy);
+        }
+        queue.bytes += cost(&part);
+        *queue.unwritten.entry(part.whole.block).or_default() += 1;
+        queue.parts.push_back((part, answer));
+        Ok(!std::mem::replace(&mut queue.running, true))
+    }
+
+    pub fn queued(&self) -> usize {
+        self.queue.lock().parts.len()
+    }
+
+    /// When the last group was begun, if a part of `block` is in it or behind it.
+    pub fn moved_at(&self, block: BlockId) -> Option<Instant> {
+        let queue = self.queue.lock();
+        queue.unwritten.contains_key(&block).then_some(queue.moved_at)
+    }
+
+    /// Writes groups until the queue is empty.
+    pub fn run(&self, store: &BlockStore, lane: usize) {
+        while let Some(group) = self.next_group(store.host.now()) {
+            let bytes = group.iter().map(|(part, _)| cost(part)).sum();
+            store.meter.time(&store.host, bytes, || self.write_group(store, lane, group, bytes));
+        }
+    }
+
+    fn write_group(&self, store: &BlockStore, lane: usize, group: Vec<(Part, oneshot::Sender<Outcome>)>, bytes: u64) {
+        let mut writer = Writer { store, lane, uploads: &mut self.uploads.lock() };
+        let mut waiting = Vec::new();
+        for (part, answer) in group {
+            match if part.is_withdrawn() { Err(Refusal::Busy) } else { writer.take(&part) } {
+                Ok(Taken::Whole) => waiting.push((part.whole.block, answer)),
+                Ok(Taken::Answer(stored)) => _ = answer.send(Ok(stored)),
+                Err(refusal) => _ = answer.send(Err(refusal)),
+            }
+        }
+        let (began, will_sync) = (store.host.now(), writer.uploads.values().any(|upload| upload.unflushed));
+        writer.commit(waiting);
+        writer.flush_parts();
+        if will_sync {
+            self.queue.lock().pace.note(bytes, store.host.now() - began);
+        }
+    }
+
+    pub fn abandon_idle(&self, store: &BlockStore, lane: usize, idle_max: Duration) {
+        let mut writer = Writer { store, lane, uploads: &mut self.uploads.lock() };
+        let now = store.host.now();
+        let idle = writer.uploads.iter().filter(|(_, upload)| now - upload.touched > idle_max);
+        for block in idle.map(|(block, _)| *block).collect::<Vec<_>>() {
+            tracing::debug!(%block, "abandoned an upload");
+            writer.abandon(block);
+        }
+    }
+
+    fn next_group(&self, now: Instant) -> Option<Vec<(Part, oneshot::Sender<Outcome>)>> {
+        let queue = &mut *self.queue.lock();
+        for block in queue.in_hand.drain(..) {
+            let parts = queue.unwritten.get_mut(&block).expect("it was counted when it came");
+            *parts -= 1;
+            if *parts == 0 {
+                queue.unwritten.remove(&block);
+            }
+        }
+        queue.moved_at = now;
+        let (mut group, mut bytes) = (Vec::new(), 0);
+        while bytes < queue.pace.group_bytes()
+            && let Some((part, answer)) = queue.parts.pop_front()
+        {
+            bytes += cost(&part);
+            queue.in_hand.push(part.whole.block);
+            group.push((part, answer));
+        }
+        queue.bytes -= bytes;
+        queue.running = !group.is_empty();
+        queue.running.then_some(group)
+    }
+}
+
+fn cost(part: &Part) -> u64 {
+    u64::from(pages_of(part)) * PAGE_BYTES
+}
+
+struct Writer<'a> {
+    store: &'a BlockStore,
+    lane: usize,
+    uploads: &'a mut BTreeMap<BlockId, Upload>,
+}
+
+impl Writer<'_> {
+    fn take(&mut self, part: &Part) -> Result<Taken, Refusal> {
+        let block = part.whole.block;
+        if !self.uploads.contains_key(&block)
+            && let Some(stored) = self.begin(part)?
+        {
+            return Ok(Taken::Answer(Some(stored)));
+        }
+        let upload = self.uploads.get_mut(&block).expect("the upload has begun");
+        upload.touched = self.store.host.now();
+        if upload.is_new(part)?
+            && let Err(refusal) = upload.write(part, |error| self.store.refuse_write(error))
+        {
+            self.abandon(block);
+            return Err(refusal);
+        }
+        Ok(if upload.parts_missing == 0 { Taken::Whole } else { Taken::Answer(None) })
+    }
+
+    /// Begins an upload, unless the store has the block already.
+    fn begin(&mut self, part: &Part) -> Result<Option<StoredCopy>, Refusal> {
+        let (whole @ Whole { block, bytes, checksum }, size) = (part.whole, Size::to_hold(part));
+        let disk_free_bytes = self.store.disk_free_bytes();
+        let mut index = self.store.index.lock();
+        if let Some(held) = index.get(block) {
+            let same = held.stored.bytes == bytes && checksum.is_none_or(|checksum| checksum == held.stored.checksum);
+            return match held.condition {
+                Condition::Doomed => Err(Refusal::Busy),
+                _ if same => held.vouch().map(Some),
+                _ => Err(other_content(block)),
+            };
+        }
+        if size.footprint() > self.store.room(&index, disk_free_bytes) {
+            return Err(Refusal::Full);
+        }
+        if index.uploads() >= UPLOADS_MAX && bytes > PART_BYTES {
+            return Err(Refusal::Busy);
+        }
+        index.begin_upload(block, size)?;
+        drop(index);
+
+        let (place, file) = self.store.segments.reserve(self.lane, size).map_err(|error| {
+            self.store.index.lock().end_upload(block, size);
+            self.store.refuse_write(error)
+        })?;
+        let table = vec![Chunk::default(); bytes.div_ceil(CHUNK_BYTES) as usize];
+        let parts_missing = u64::MAX >> (u64::BITS - bytes.div_ceil(PART_BYTES));
+        let touched = self.store.host.now();
+        let upload = Upload { whole, place, file, table, pages_written: 0, parts_missing, touched, unflushed: false };
+        self.uploads.insert(block, upload);
+        Ok(None)
+    }
+
+    fn abandon(&mut self, block: BlockId) {
+        let upload = self.uploads.remove(&block).expect("only an upload is abandoned");
+        self.store.index.lock().end_upload(block, upload.place.size);
+        warn_if_unfreed(self.store.segments.release(&[upload.place]));
+    }
+
+    fn commit(&mut self, waiting: Vec<(BlockId, oneshot::Sender<Outcome>)>) {
+        let mut reserved = Vec::new();
+        let finish = |(block, _): &(BlockId, _)| {
+            let Upload { mut place, file, table, pages_written, .. } = self.uploads.remove(block)?;
+            reserved.push((*block, place.size));
+            place.size.pages = pages_written;
+            let copy = CopyId { block: *block, nonce: self.store.host.random() as u32 };
+            Some((Record { copy, checksum: checksum::block_sum(&table), place }, file))
+        };
+        let mut copies: Vec<_> = waiting.iter().filter_map(finish).collect();
+        copies.sort_unstable_by_key(|(record, _)| record.place);
+        // After a failed fsync nobody hears anything before the process halts.
+        self.store.or_halt("make copies durable", Segments::commit(&copies));
+
+        let mut index = self.store.index.lock();
+        reserved.into_iter().for_each(|(block, size)| index.end_upload(block, size));
+        for (record, _) in &copies {
+            index.insert(*record);
+            index.events.stored.push(record.copy);
+        }
+        let stored = |(block, answer)| (index.get(block).map(|held| held.stored), answer);
+        let answers: Vec<_> = waiting.into_iter().map(stored).collect();
+        drop(index);
+        answers.into_iter().for_each(|(stored, answer)| _ = answer.send(Ok(stored)));
+    }
+
+    /// No promise needs this. But left to pile up, the parts of big blocks reach the disk in one burst, and every
+    /// other fsync on it, a namenode's included, waits behind them.
+    fn flush_parts(&mut self) {
+        let mut flushed = None;
+        for upload in self.uploads.values_mut() {
+            if std::mem::take(&mut upload.unflushed)
+                && flushed.replace(upload.place.segment) != Some(upload.place.segment)
+            {
+                self.store.or_halt("write a part", upload.file.sync());
+            }
+        }
+    }
+}
+
+impl Upload {
+    /// Whether this part has yet to be written. A repeat must be the same as the first.
+    fn is_new(&self, part: &Part) -> Result<bool, Refusal> {
+        let missing = self.parts_missing & bit(part) != 0;
+        if part.whole == self.whole && (missing || self.table[first_chunk(part)..].starts_with(part.chunks.table())) {
+            Ok(missing)
+        } else {
+            Err(other_content(part.whole.block))
+        }
+    }
+
+    fn write(&mut self, part: &Part, refuse: impl Fn(io::Error) -> Refusal) -> Result<(), Refusal> {
+        self.place.write(&*self.file, part).map_err(refuse)?;
+        self.table[first_chunk(part)..][..part.chunks.table().len()].copy_from_slice(part.chunks.table());
+        self.pages_written += pages_of(part);
+        self.parts_missing &= !bit(part);
+        self.unflushed = true;
+        let is_wrong = |checksum| checksum != checksum::block_sum(&self.table);
+        if self.parts_missing == 0 && self.whole.checksum.is_some_and(is_wrong) {
+            return Err(wrong_checksum(self.whole.block));
+        }
+        Ok(())
+    }
+}
+
+fn bit(part: &Part) -> u64 {
+    const { assert!(pactfs_types::config::BLOCK_BYTES_MAX / PART_BYTES <= u64::BITS) };
+    1 << (part.offset() / PART_BYTES)
+}
+
+fn first_chunk(part: &Part) -> usize {
+    (part.offset() / CHUNK_BYTES) as usize
+}

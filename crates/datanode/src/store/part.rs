@@ -1,0 +1,77 @@
+//! A part of a block on its way in. Whoever has a [`Part`] knows that it fits its block and matches its sums.
+
+use bytes::Bytes;
+use pactfs_compression::StoredChunks;
+use pactfs_net::Caller;
+use pactfs_types::BlockId;
+use pactfs_types::checksum::{self, Chunk};
+use pactfs_types::config::BLOCK_BYTES_MAX;
+use pactfs_types::datanode::{PART_BYTES, Refusal};
+
+/// The block that a part belongs to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Whole {
+    pub block: BlockId,
+    pub bytes: u32,
+    /// Unknown only while compaction gathers a block.
+    pub checksum: Option<u32>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Part {
+    pub(super) whole: Whole,
+    pub(super) chunks: StoredChunks,
+    sender: Option<Caller>,
+}
+
+impl Part {
+    pub fn new(whole: Whole, offset: u32, table: Vec<Chunk>, body: Bytes) -> Result<Self, Refusal> {
+        let Whole { block, bytes, checksum } = whole;
+        if !(1..=BLOCK_BYTES_MAX).contains(&bytes) {
+            return Err(Refusal::Invalid(format!("a block has 1 to {BLOCK_BYTES_MAX} bytes, not {bytes}")));
+        }
+        if offset >= bytes || !offset.is_multiple_of(PART_BYTES) {
+            return Err(Refusal::Invalid(format!("no part of a block of {bytes} bytes starts at {offset}")));
+        }
+        let Some(chunks) = StoredChunks::verified(block, offset..offset + whole.part_bytes(offset), table, body) else {
+            return Err(Refusal::Invalid(format!("the part of block {block} does not match the sums sent with it")));
+        };
+        if !chunks.fills_range() {
+            return Err(Refusal::Invalid(format!("the part of block {block} has a chunk of the wrong length")));
+        }
+        if bytes <= PART_BYTES && checksum.is_some_and(|checksum| checksum != checksum::block_sum(chunks.table())) {
+            return Err(wrong_checksum(block));
+        }
+        Ok(Self { whole, chunks, sender: None })
+    }
+
+    /// As [`Part::new`], for chunks that are to be stored just as they are.
+    pub fn of(whole: Whole, chunks: &StoredChunks) -> Result<Self, Refusal> {
+        Self::new(whole, chunks.range().start, chunks.table().to_vec(), chunks.body().clone())
+    }
+
+    /// The part is then left unwritten if `sender` withdraws it in time. A sender that only hangs up may have committed
+    /// on two other copies, and this one would then have to be made by a repair.
+    pub fn sent_by(self, sender: Caller) -> Self {
+        Self { sender: Some(sender), ..self }
+    }
+
+    pub(super) fn is_withdrawn(&self) -> bool {
+        self.sender.as_ref().is_some_and(Caller::has_withdrawn)
+    }
+
+    pub(super) fn offset(&self) -> u32 {
+        self.chunks.range().start
+    }
+}
+
+impl Whole {
+    /// The size of the part at `offset`.
+    pub fn part_bytes(&self, offset: u32) -> u32 {
+        PART_BYTES.min(self.bytes - offset)
+    }
+}
+
+pub(super) fn wrong_checksum(block: BlockId) -> Refusal {
+    Refusal::Invalid(format!("the bytes of block {block} do not match its checksum"))
+}

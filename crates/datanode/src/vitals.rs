@@ -1,0 +1,112 @@
+//! What a datanode measures of its own speed, for the coordinator to compare with its peers'.
+//!
+//! Time in a queue is left out, since it says only that a datanode is popular. A datanode that has been found sick gets
+//! no writes to measure, so it makes its own.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use pactfs_host::{Disk, Host, Instant};
+use pactfs_types::keeper::Vitals;
+use parking_lot::Mutex;
+
+const HALF_LIFE: Duration = Duration::from_secs(1);
+/// A disk that has had nothing to write for this long is not reported on.
+const EVIDENCE_AGE_MAX: Duration = Duration::from_secs(5);
+/// Writing this much counts as much as one fsync.
+const UNIT_BYTES: usize = 1 << 20;
+const WAKE_EVERY: Duration = Duration::from_millis(250);
+const TRIAL_FILE: &str = "trial";
+
+/// An exponentially weighted mean of the time taken for each unit of work.
+#[derive(Default)]
+struct Mean {
+    seconds: f64,
+    units: f64,
+    at: Instant,
+}
+
+impl Mean {
+    fn add(&mut self, time: Duration, units: f64, now: Instant) {
+        let fade = 0.5f64.powf((now - self.at).div_duration_f64(HALF_LIFE));
+        *self = Self { seconds: self.seconds * fade + time.as_secs_f64(), units: self.units * fade + units, at: now };
+    }
+
+    fn get(&self, now: Instant) -> Option<Duration> {
+        let is_known = self.units > 0.0 && now - self.at < EVIDENCE_AGE_MAX;
+        is_known.then(|| Duration::from_secs_f64(self.seconds / self.units))
+    }
+}
+
+#[derive(Default)]
+pub struct Meter {
+    state: Mutex<State>,
+    is_sick: AtomicBool,
+}
+
+#[derive(Default)]
+struct State {
+    writing: Mean,
+    waking: Mean,
+    /// When each write that the disk has in hand was begun.
+    begun: Vec<Instant>,
+}
+
+impl Meter {
+    /// Times `write`, which gives the disk `bytes` and syncs them.
+    pub fn time(&self, host: &Host, bytes: u64, write: impl FnOnce()) {
+        let began = host.now();
+        self.state.lock().begun.push(began);
+        write();
+        let (mut state, now) = (self.state.lock(), host.now());
+        let ours = state.begun.iter().position(|at| *at == began).expect("it was added above");
+        state.begun.swap_remove(ours);
+        state.writing.add(now - began, 1.0 + bytes as f64 / UNIT_BYTES as f64, now);
+    }
+
+    pub fn vitals(&self, now: Instant) -> Vitals {
+        let state = self.state.lock();
+        Vitals {
+            write_time: state.writing.get(now),
+            busy_for: state.begun.iter().min().map_or(Duration::ZERO, |began| now - *began),
+            lateness: state.waking.get(now).unwrap_or_default(),
+        }
+    }
+
+    /// As the coordinator last said.
+    pub fn is_sick(&self) -> bool {
+        self.is_sick.load(Ordering::Relaxed)
+    }
+
+    pub fn set_sick(&self, is_sick: bool) {
+        self.is_sick.store(is_sick, Ordering::Relaxed);
+    }
+
+    /// Measures how late this process wakes. One long pause counts for no more than a short one.
+    pub async fn watch_waking(self: Arc<Self>, host: Host) {
+        loop {
+            // At random, or it could keep step with whatever holds the process up.
+            let pause = WAKE_EVERY / 2 + WAKE_EVERY * (host.random() % 64) as u32 / 64;
+            let due = host.now() + pause;
+            host.sleep(pause).await;
+            self.state.lock().waking.add((host.now() - due).min(WAKE_EVERY / 2), 1.0, host.now());
+        }
+    }
+
+    pub async fn try_disk_while_sick(self: Arc<Self>, host: Host, disk: Arc<dyn Disk>) {
+        loop {
+            host.sleep(2 * WAKE_EVERY).await;
+            if self.is_sick() {
+                let (meter, clock, disk) = (self.clone(), host.clone(), disk.clone());
+                host.blocking(move || meter.time(&clock, UNIT_BYTES as u64, || try_disk(&*disk))).await;
+            }
+        }
+    }
+}
+
+/// A full disk fails quickly, and is left to the store to report. A crash leaves a file that the next trial replaces.
+fn try_disk(disk: &dyn Disk) {
+    _ = disk.create(TRIAL_FILE).and_then(|file| file.write_at(0, &vec![1; UNIT_BYTES]).and_then(|()| file.sync()));
+    _ = disk.remove(TRIAL_FILE);
+}

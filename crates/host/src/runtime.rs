@@ -1,0 +1,154 @@
+//! Time, tasks and randomness.
+
+use std::ops::{Add, Sub};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use futures::future::{AbortHandle, Abortable, BoxFuture, Either, select};
+
+/// A reading of one process's monotonic clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Instant(pub Duration);
+
+impl Add<Duration> for Instant {
+    type Output = Self;
+
+    fn add(self, later: Duration) -> Self {
+        Self(self.0.saturating_add(later))
+    }
+}
+
+impl Sub for Instant {
+    type Output = Duration;
+
+    fn sub(self, earlier: Self) -> Duration {
+        self.0.saturating_sub(earlier.0)
+    }
+}
+
+/// What [`Host`] is built on: tokio, or the simulator.
+pub trait Runtime: Send + Sync + 'static {
+    fn now(&self) -> Instant;
+    /// Time since 1970. It may jump either way, so nothing but advisory times and retention may rest on it.
+    fn wall_clock(&self) -> Duration;
+    /// The processor time that this process has used, for those who watch it. A simulated one uses none.
+    fn cpu_time(&self) -> Duration {
+        Duration::ZERO
+    }
+    fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
+    /// See [`Host::vital`]. None if there is no such thread.
+    fn vital(&self) -> Option<Host> {
+        None
+    }
+    fn random(&self) -> u64;
+    /// Stops the process, because it cannot safely go on; as after a failed fsync.
+    fn halt(&self, why: &str) -> !;
+}
+
+#[derive(Clone)]
+pub struct Host(Arc<dyn Runtime>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TimedOut;
+
+/// A running task, which is cancelled when this is dropped.
+#[must_use = "dropping a task cancels it"]
+pub struct Task(AbortHandle);
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+impl Host {
+    pub fn new(runtime: Arc<dyn Runtime>) -> Self {
+        Self(runtime)
+    }
+
+    pub fn now(&self) -> Instant {
+        self.0.now()
+    }
+
+    /// See [`Runtime::wall_clock`].
+    pub fn wall_clock(&self) -> Duration {
+        self.0.wall_clock()
+    }
+
+    /// See [`Runtime::cpu_time`].
+    pub fn cpu_time(&self) -> Duration {
+        self.0.cpu_time()
+    }
+
+    /// A host whose tasks run on a thread that the whole process keeps for showing that it is alive. They must be brief.
+    pub fn vital(&self) -> Self {
+        self.0.vital().unwrap_or_else(|| self.clone())
+    }
+
+    pub fn random(&self) -> u64 {
+        self.0.random()
+    }
+
+    /// See [`Runtime::halt`].
+    pub fn halt(&self, why: &str) -> ! {
+        self.0.halt(why)
+    }
+
+    pub fn sleep(&self, time: Duration) -> BoxFuture<'static, ()> {
+        self.0.sleep_until(self.now() + time)
+    }
+
+    pub fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        self.0.sleep_until(deadline)
+    }
+
+    /// Sleeps in steps, and does not count the time by which each ends late. So a process that is short of processor time
+    /// waits the longer, and does not blame a peer whose answer it has merely not read yet.
+    pub async fn sleep_awake(&self, time: Duration) {
+        const STEPS: u32 = 8;
+        for _ in 0..STEPS {
+            self.sleep(time / STEPS).await;
+        }
+    }
+
+    /// If both are ready the result wins, so a process that was paused does not blame its peer.
+    pub async fn timeout<T>(&self, limit: Duration, future: impl Future<Output = T>) -> Result<T, TimedOut> {
+        match select(pin!(future), self.sleep(limit)).await {
+            Either::Left((result, _)) => Ok(result),
+            Either::Right(_) => Err(TimedOut),
+        }
+    }
+
+    /// Runs `future` for as long as the returned handle is kept.
+    pub fn spawn(&self, future: impl Future<Output = ()> + Send + 'static) -> Task {
+        let (handle, registration) = AbortHandle::new_pair();
+        self.detach(async move { _ = Abortable::new(future, registration).await });
+        Task(handle)
+    }
+
+    /// Runs `future` to its end.
+    pub fn detach(&self, future: impl Future<Output = ()> + Send + 'static) {
+        self.0.spawn(Box::pin(future));
+    }
+
+    /// Starts work that waits for a disk, or computes for long, where it delays no task. It is never cancelled.
+    pub fn blocking<T, F>(&self, work: F) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (done, result) = oneshot::channel();
+        self.0.spawn_blocking(Box::new(move || _ = done.send(work())));
+        async move {
+            match result.await {
+                Ok(result) => result,
+                // The work was dropped unrun: the process is ending.
+                Err(oneshot::Canceled) => std::future::pending().await,
+            }
+        }
+    }
+}

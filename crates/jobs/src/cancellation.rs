@@ -1,0 +1,34 @@
+//! Cancelling a job while no scheduler answers, by a transaction of the submitter's own.
+//!
+//! It leaves a mark in the job's folder, on which publication conflicts, and moves the records of wins out of every
+//! attempt's reach. The next scheduler to see the mark retires the job without planning it.
+
+use pactfs_client::Client;
+use pactfs_types::op::{Detail, Op};
+use pactfs_types::{Error, ErrorKind, Result};
+
+use crate::JobState;
+use crate::job::{CANCELLED, JobName, PUBLISHED, WINS_PREFIX};
+
+/// Returns `Cancelled`, or `Published` if that came first. `client` is the job's `user`, or an administrator.
+pub async fn cancel_without_scheduler(client: &Client, user: &str, name: &str) -> Result<JobState> {
+    let work = &JobName { user: user.to_owned(), name: name.to_owned() }.work();
+    let cancel = |txn: pactfs_client::Transaction| async move {
+        let entries = txn.list(work, Detail::Names).await.map_err(|error| match error.kind {
+            ErrorKind::NotFound => Error::not_found(format!("{user} has no job called {name:?} that has not ended")),
+            _ => error,
+        })?;
+        for (mark, state) in [(PUBLISHED, JobState::Published), (CANCELLED, JobState::Cancelled)] {
+            if entries.iter().any(|entry| entry.name == mark) {
+                return Ok(state);
+            }
+        }
+        let mark = work.join(CANCELLED)?;
+        let mut step = vec![Op::Mkdir { path: mark.clone(), parents: false, mode: Some(0o700) }];
+        for wins in entries.iter().filter(|entry| entry.name.starts_with(WINS_PREFIX)) {
+            step.push(Op::Rename { from: work.join(&wins.name)?, to: mark.join(&wins.name)?, replace: false });
+        }
+        txn.commit_with(step).await.map(|()| JobState::Cancelled)
+    };
+    client.transact(cancel).await
+}

@@ -1,0 +1,366 @@
+//! A job as the filesystem holds it. The scheduler keeps nothing on a disk of its own.
+//!
+//! ```text
+//! /.pactfs/jobs/
+//!     lease/TERM/               who schedules; a takeover renames it
+//!     named/USER:NAME/          note: the newest job of that name, running or ended
+//!         timeline/             pages of its attempts
+//!         work                  a link to its `work`, by which it can be cancelled with no scheduler
+//!         manifest              with `keep_going`: the list of its tasks
+//!         data-read             what the tasks of a published job read through `data`
+//!         kept/                 what was `active/ID`, while a failed job may be resumed
+//!     active/ID/                note: the `Job`, which only schedulers can read or change
+//!         mapping               if it has reduces: there for as long as maps may commit
+//!         seal                  takes its place: which run counts for each map, and which keys each reduce gets
+//!         work/                 the submitter's, and closed to other users
+//!             bundle            the files that the job ships
+//!             out/              $PACTFS_OUT
+//!             won-0/map-00017   made by the one attempt at that task that commits; note: its `Win`
+//!                               (the number is the job's generation; a map that changed nothing needs none: see `shuffle`)
+//!             by-TXID           if the job has `outputs`: a link whose text is the task that committed that transaction
+//!             published/        made by the transaction that renames `out`
+//!             cancelled/        made by a user who cancels the job with no scheduler
+//! ```
+//!
+//! A job runs for as long as `active/ID` exists. Every attempt writes below it, and so has read it: once the job has
+//! ended no attempt can commit, and since an id is never used again, none ever will. A job that is
+//! resumed goes on under a new id.
+
+use std::fmt;
+
+use bytes::Bytes;
+use pactfs_types::op::SYSTEM_FOLDER;
+use pactfs_types::{Error, FsPath, InodeId, Position, Result, TxnId, User, check_name, wire};
+use serde::{Deserialize, Serialize};
+
+use crate::Stage;
+use crate::shuffle::{Generation, RunId, RunSummary, Shuffle};
+use crate::spec::Spec;
+
+/// Begins the note of a [`Win`]. A job may outlive the program that began it, and a note of another format may well
+/// decode, to something else.
+const WIN_FORMAT: &[u8] = b"win 3";
+
+/// Names within a job's `work`.
+pub const PUBLISHED: &str = "published";
+pub const CANCELLED: &str = "cancelled";
+pub const WINS_PREFIX: &str = "won";
+
+/// One scheduler's unbroken hold on the lease. Each takeover yields a larger one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Term(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct JobId(pub Term, pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AttemptId(pub Term, pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TaskId {
+    pub stage: Stage,
+    pub index: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Job {
+    pub id: JobId,
+    /// The id that it was submitted under, by which users know it.
+    pub origin: JobId,
+    pub spec: Spec,
+    /// The submitter, with whose rights everything runs.
+    pub user: User,
+    /// The named snapshot that holds its input, which is made once nothing is `awaited`.
+    pub pin: String,
+    pub pinned_at: Option<Position>,
+    /// Those of its `after` that have not published.
+    pub awaited: Vec<Awaited>,
+    /// If it has been resumed: no attempt from before that has a later id.
+    pub resumed_after: Option<AttemptId>,
+    pub ships_files: bool,
+    pub submitted_ms: u64,
+    pub shuffle: Shuffle,
+    pub generation: Generation,
+}
+
+/// Another job of the same user.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Awaited {
+    pub name: String,
+    /// As in its status, since the name may pass to another job.
+    pub id: String,
+}
+
+/// Each user has names of their own.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct JobName {
+    pub user: String,
+    pub name: String,
+}
+
+/// What a task's committed attempt did. The submitter could forge one, but would mislead only their own job.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Win {
+    pub input_bytes: u64,
+    pub output_bytes: u64,
+    /// Of a map whose output goes to reduces.
+    pub run: Option<RunSummary>,
+    /// Of a reduce that committed while some runs were not in the filesystem, and changed nothing but its part: the one
+    /// generation in which it counts.
+    pub provisional: Option<Generation>,
+    pub data_read: DataRead,
+    /// It printed nothing, has no `outputs`, and left files in its working folder, which were thrown away.
+    pub left_files: bool,
+}
+
+/// The files that a task opened through `data`, and the links that it read there.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DataRead {
+    Files(Vec<(FsPath, InodeId)>),
+    /// Too many to record, so any change may have been to one of them.
+    TooMany,
+}
+
+impl Default for DataRead {
+    fn default() -> Self {
+        Self::Files(Vec::new())
+    }
+}
+
+impl Win {
+    pub fn to_note(&self) -> Bytes {
+        [WIN_FORMAT, &wire::encode(self)].concat().into()
+    }
+
+    /// A run that has a record is saved, whatever the note says.
+    pub fn from_note(note: &[u8]) -> Result<Self> {
+        note.strip_prefix(WIN_FORMAT).and_then(|win| wire::decode(win).ok()).map(Self::saved).ok_or_else(|| {
+            Error::corrupt(
+                "a task's record is unreadable, as when another version of pactfs wrote it; run the job again",
+            )
+        })
+    }
+
+    /// Whether the task has a "won" record.
+    pub fn is_recorded(&self) -> bool {
+        self.run.as_ref().is_none_or(|run| run.saved)
+    }
+
+    /// Whether its job, which is in this generation, has fallen back since it was made.
+    pub fn is_revoked(&self, generation: Generation) -> bool {
+        self.provisional.is_some_and(|own| own != generation)
+    }
+
+    /// Unless it has no run, or an empty one.
+    pub fn run_id(&self, map: u32) -> Option<RunId> {
+        let run = self.run.as_ref().filter(|_| self.output_bytes > 0)?;
+        Some(RunId { map, bytes: self.output_bytes, fingerprint: run.recipe.fingerprint })
+    }
+
+    pub fn saved(self) -> Self {
+        Self { run: self.run.map(|run| RunSummary { saved: true, ..run }), ..self }
+    }
+
+    /// For keeping in memory. What a recorded task read may be a long list, and its record has that.
+    pub fn abridged(&self) -> Self {
+        let data_read = if self.is_recorded() { DataRead::default() } else { self.data_read.clone() };
+        Self { run: self.run.clone(), data_read, ..*self }
+    }
+
+    pub fn without_sample(self) -> Self {
+        Self { run: self.run.map(|run| RunSummary { sample: Default::default(), ..run }), ..self }
+    }
+}
+
+pub fn leases() -> FsPath {
+    path(format_args!("lease"))
+}
+
+pub fn lease(term: Term) -> FsPath {
+    path(format_args!("lease/{}", term.0))
+}
+
+/// Made by a standby that cannot reach the holder, who removes it to show that it lives.
+pub fn challenge(term: Term) -> FsPath {
+    path(format_args!("lease/{}/challenge", term.0))
+}
+
+pub fn names() -> FsPath {
+    path(format_args!("named"))
+}
+
+pub fn active_jobs() -> FsPath {
+    path(format_args!("active"))
+}
+
+impl JobId {
+    pub fn folder(self) -> FsPath {
+        path(format_args!("active/{self}"))
+    }
+
+    pub fn mapping(self) -> FsPath {
+        path(format_args!("active/{self}/mapping"))
+    }
+
+    pub fn seal(self) -> FsPath {
+        path(format_args!("active/{self}/seal"))
+    }
+
+    pub fn work(self) -> FsPath {
+        path(format_args!("active/{self}/work"))
+    }
+
+    pub fn bundle(self) -> FsPath {
+        path(format_args!("active/{self}/work/bundle"))
+    }
+
+    pub fn out(self) -> FsPath {
+        path(format_args!("active/{self}/work/out"))
+    }
+
+    pub fn part(self, index: u32) -> FsPath {
+        path(format_args!("active/{self}/work/out/part-{index:05}"))
+    }
+
+    pub fn signature(self, txn: TxnId) -> FsPath {
+        path(format_args!("active/{self}/work/by-{txn}"))
+    }
+
+    pub fn published(self) -> FsPath {
+        path(format_args!("active/{self}/work/{PUBLISHED}"))
+    }
+
+    pub fn cancelled(self) -> FsPath {
+        path(format_args!("active/{self}/work/{CANCELLED}"))
+    }
+}
+
+impl JobName {
+    /// How the entries of [`names`] that belong to this user begin. No user's name holds a colon.
+    pub fn key_prefix(user: &str) -> String {
+        format!("{user}:")
+    }
+
+    pub fn record(&self) -> FsPath {
+        self.below("")
+    }
+
+    pub fn timeline(&self) -> FsPath {
+        self.below("/timeline")
+    }
+
+    pub fn work(&self) -> FsPath {
+        self.below("/work")
+    }
+
+    pub fn manifest(&self) -> FsPath {
+        self.below("/manifest")
+    }
+
+    pub fn data_read(&self) -> FsPath {
+        self.below("/data-read")
+    }
+
+    pub fn kept(&self) -> FsPath {
+        self.below("/kept")
+    }
+
+    pub fn not_found(&self) -> Error {
+        Error::not_found(format!("{} has no job called {:?}; see `pactfs job list`", self.user, self.name))
+    }
+
+    fn below(&self, rest: &str) -> FsPath {
+        let prefix = Self::key_prefix(&self.user);
+        let plain = format!("{prefix}{}", self.name);
+        // What is too long for a name in a path is hashed. No job's name holds a tab, so the two forms never meet.
+        let hashed = || format!("\t{:.32}", blake3::hash(plain.as_bytes()).to_hex().as_str());
+        let key = match check_name(&plain) {
+            Ok(()) => plain,
+            Err(_) => Some(prefix + &hashed()).filter(|key| check_name(key).is_ok()).unwrap_or_else(hashed),
+        };
+        path(format_args!("named/{key}{rest}"))
+    }
+}
+
+impl Job {
+    /// A job that ships nothing, waits for nothing and has no pin yet.
+    pub fn new(id: JobId, spec: Spec, user: User) -> Self {
+        // Work that is to be kept cannot rest on what workers hold.
+        let shuffle = if spec.reduce.is_some() && !spec.keep_going { Shuffle::Workers } else { Shuffle::Filesystem };
+        Self {
+            id,
+            origin: id,
+            spec,
+            user,
+            pin: String::new(),
+            pinned_at: None,
+            awaited: Vec::new(),
+            resumed_after: None,
+            ships_files: false,
+            submitted_ms: 0,
+            shuffle,
+            generation: Generation::default(),
+        }
+    }
+
+    pub fn name(&self) -> JobName {
+        JobName { user: self.user.name.clone(), name: self.spec.name.clone() }
+    }
+
+    pub fn wins(&self) -> FsPath {
+        path(format_args!("active/{}/work/{WINS_PREFIX}-{}", self.id, self.generation.0))
+    }
+
+    pub fn win(&self, TaskId { stage, index }: TaskId) -> FsPath {
+        path(format_args!("active/{}/work/{WINS_PREFIX}-{}/{stage}-{index:05}", self.id, self.generation.0))
+    }
+}
+
+impl TaskId {
+    pub fn map(index: u32) -> Self {
+        Self { stage: Stage::Map, index }
+    }
+
+    /// The task whose [`Job::win`] has this name.
+    pub fn of_win(name: &str) -> Option<Self> {
+        let (stage, index) = name.split_once('-')?;
+        let stage = Stage::ALL.into_iter().find(|known| known.to_string() == stage)?;
+        Some(Self { stage, index: index.parse().ok()? })
+    }
+}
+
+impl Stage {
+    pub(crate) const ALL: [Self; 3] = [Self::Setup, Self::Map, Self::Reduce];
+}
+
+impl fmt::Display for JobId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.0.0, self.1)
+    }
+}
+
+impl fmt::Display for AttemptId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.0.0, self.1)
+    }
+}
+
+fn path(below_root: fmt::Arguments) -> FsPath {
+    format!("/{SYSTEM_FOLDER}/jobs/{below_root}").parse().expect("made of plain words and numbers")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A record of another version may well decode, to something else.
+    #[test]
+    fn a_win_of_an_older_format_is_refused() {
+        let older = wire::encode(&Win { input_bytes: 1000, output_bytes: 300, ..Win::default() });
+        assert!(Win::from_note(&[b"win 2", &older[..]].concat()).is_err());
+        assert!(Win::from_note(&older).unwrap_err().message.contains("another version"));
+
+        let win: Win = wire::decode(&older).unwrap();
+        assert_eq!(Win::from_note(&win.to_note()).unwrap(), win);
+    }
+}

@@ -1,0 +1,236 @@
+//! A scheduler during its term: it joins the board, which decides, to the ledger, which makes it so.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::future::join_all;
+use pactfs_client::Client;
+use pactfs_host::{Host, Instant};
+use pactfs_net::Caller;
+use pactfs_types::{NodeName, Result, User};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::SetOnce;
+
+use super::board::{Board, Now, TICK};
+use super::budget::Budget;
+use super::ledger::Ledger;
+use super::lifecycle::Planned;
+use super::progress::{JobProgress, Phase};
+use super::{SchedulerConfig, lease};
+use crate::job::{JobId, Term};
+use crate::waypoint::waypoint;
+use crate::{AttemptOutcome, AttemptReport};
+
+/// Setbacks count against a task's attempts, and so are saved this soon.
+const SAVE_GAP: Duration = Duration::from_millis(500);
+/// The lines of attempts that committed decide nothing, and wait for up to this many such gaps.
+const ROUNDS_FOR_COMMITS: u32 = 10;
+/// A look at the lease that takes this long shows the filesystem stalled; tasks then get as long again to catch up.
+const STALL_MIN: Duration = Duration::from_millis(200);
+/// A scheduler that has not seen its lease for this long turns everybody away. The standby then challenges it, and
+/// workers look for a successor of which it cannot hear.
+const OUT_OF_TOUCH_MIN: Duration = Duration::from_secs(3);
+const PRUNING_GAP_MIN: Duration = Duration::from_secs(1);
+const PRUNING_GAP_MAX: Duration = Duration::from_secs(600);
+
+pub(super) struct Active {
+    pub name: NodeName,
+    pub host: Host,
+    pub ledger: Ledger,
+    /// The connection of each worker's last heartbeat.
+    pub lifelines: Mutex<FxHashMap<NodeName, Caller>>,
+    pub budget: Arc<Budget>,
+    pub planned: Mutex<FxHashMap<JobId, Planned>>,
+    /// Held while a job fails for another's failure, and while such jobs are resumed.
+    pub dependents: tokio::sync::Mutex<()>,
+    board: Mutex<Board>,
+    /// Each has a session, which costs a commit to open, so they are kept.
+    submitters: Mutex<FxHashMap<User, Client>>,
+    jobs_made: AtomicU64,
+    contact: Mutex<Contact>,
+    term_ended: Arc<SetOnce<()>>,
+}
+
+/// Dropping it ends the term.
+pub(super) struct TermGuard(Arc<SetOnce<()>>);
+
+impl Drop for TermGuard {
+    fn drop(&mut self) {
+        _ = self.0.set(());
+    }
+}
+
+/// With the filesystem.
+struct Contact {
+    lease_seen: Instant,
+    stall_ended: Instant,
+}
+
+impl Active {
+    /// Takes up the jobs that earlier schedulers left. The term lasts until the returned guard is dropped.
+    pub async fn begin(
+        host: &Host,
+        client: &Client,
+        config: &SchedulerConfig,
+        term: Term,
+    ) -> Result<(Arc<Self>, TermGuard)> {
+        let ledger = Ledger::new(host, client, term, config.resumable_for);
+        let mut inherited = ledger.active_jobs().await?;
+        // The oldest ask for room in the budget first.
+        inherited.sort_by_key(|job| job.id);
+        tracing::info!(term = term.0, jobs = inherited.len(), "now the active scheduler");
+        let term_guard = TermGuard(Arc::default());
+        let active = Arc::new(Self {
+            name: config.name,
+            host: host.clone(),
+            ledger,
+            lifelines: Mutex::default(),
+            board: Mutex::new(Board::new(term, now(host))),
+            submitters: Mutex::default(),
+            jobs_made: AtomicU64::new(0),
+            budget: Arc::default(),
+            planned: Mutex::default(),
+            dependents: Default::default(),
+            contact: Mutex::new(Contact { lease_seen: host.now(), stall_ended: host.now() }),
+            term_ended: term_guard.0.clone(),
+        });
+        inherited.into_iter().for_each(|job| active.admit(job));
+        Ok((active, term_guard))
+    }
+
+    /// Returns once another scheduler has the lease.
+    pub async fn serve_term(self: &Arc<Self>, lease_client: &Client, history: Duration) {
+        tokio::select! {
+            biased;
+            () = self.hold_lease(lease_client) => {}
+            () = self.tick() => {}
+            () = self.save_timelines() => {}
+            () = self.prune_history(history) => {}
+        }
+    }
+
+    /// Gives nothing if the term ends first.
+    pub async fn within_term<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            _ = self.term_ended.wait() => None,
+            result = work => Some(result),
+        }
+    }
+
+    pub fn spawn<F: Future<Output = ()> + Send + 'static>(self: &Arc<Self>, work: impl FnOnce(Arc<Self>) -> F) {
+        let (active, work) = (self.clone(), work(self.clone()));
+        self.host.detach(async move { _ = active.within_term(work).await });
+    }
+
+    pub fn read<T>(&self, look: impl FnOnce(&Board) -> T) -> T {
+        look(&self.board.lock())
+    }
+
+    pub fn step<T>(self: &Arc<Self>, change: impl FnOnce(&mut Board) -> T) -> T {
+        let mut board = self.board.lock();
+        let (result, chores) = board.step(now(&self.host), change);
+        let chores: Vec<_> =
+            chores.into_iter().filter_map(|(id, c)| Some((board.jobs.get(&id)?.job.clone(), c))).collect();
+        drop(board);
+        for (job, chore) in chores {
+            self.spawn(|active| active.do_chore(job, chore));
+        }
+        result
+    }
+
+    pub fn is_in_touch(&self) -> bool {
+        self.host.now() - self.contact.lock().lease_seen < OUT_OF_TOUCH_MIN
+    }
+
+    async fn hold_lease(&self, client: &Client) {
+        loop {
+            waypoint("checking-lease").await;
+            let asked = self.host.now();
+            match lease::check(client, self.ledger.term).await {
+                Ok(true) => {
+                    let (mut contact, now) = (self.contact.lock(), self.host.now());
+                    if now - contact.lease_seen >= OUT_OF_TOUCH_MIN {
+                        tracing::warn!(after = ?(now - contact.lease_seen), "in touch with the filesystem again");
+                    }
+                    contact.lease_seen = now;
+                    if now - asked > STALL_MIN {
+                        contact.stall_ended = now;
+                    }
+                }
+                Ok(false) => return,
+                Err(error) => tracing::warn!(%error, "cannot read the lease"),
+            }
+            self.host.sleep(lease::CHECK_GAP).await;
+        }
+    }
+
+    async fn tick(self: &Arc<Self>) {
+        loop {
+            self.host.sleep(TICK).await;
+            let flowing = {
+                let (contact, now) = (self.contact.lock(), self.host.now());
+                now - contact.lease_seen < lease::CHECK_GAP + STALL_MIN && now - contact.stall_ended > STALL_MIN
+            };
+            // Workers that are turned away are not lost; after an outage they enrol again with all their attempts.
+            if self.is_in_touch() {
+                self.step(|board| board.tick(flowing));
+            }
+        }
+    }
+
+    async fn save_timelines(self: &Arc<Self>) {
+        for round in (0..ROUNDS_FOR_COMMITS).rev().cycle() {
+            self.host.sleep(SAVE_GAP).await;
+            waypoint("saving-timelines").await;
+            let unsaved = self.read(|board| {
+                let is_urgent = |(_, report): &(_, AttemptReport)| report.outcome != AttemptOutcome::Committed;
+                // While a job is planned, its saved timeline is being read and added up.
+                let due = |job: &&JobProgress| {
+                    job.unsaved.iter().any(|line| round == 0 || is_urgent(line))
+                        && !matches!(job.phase, Phase::Planning | Phase::Ending)
+                };
+                Vec::from_iter(board.jobs.values().filter(due).map(|job| (job.job.clone(), job.unsaved.clone())))
+            });
+            let saves = unsaved.iter().map(|(job, unsaved)| async move {
+                if self.ledger.save(job, unsaved).await.is_ok() {
+                    self.step(|board| board.note_saved_lines(job, unsaved));
+                }
+            });
+            join_all(saves).await;
+        }
+    }
+
+    async fn prune_history(&self, history: Duration) {
+        loop {
+            // Read on both sides of the gap, so that a clock which leaps ahead cannot take a job that has just ended.
+            let before = self.host.wall_clock();
+            self.host.sleep(history.min(self.ledger.resumable_for).clamp(PRUNING_GAP_MIN, PRUNING_GAP_MAX)).await;
+            let now_ms = before.min(self.host.wall_clock()).as_millis() as u64;
+            if let Err(error) = self.ledger.prune(now_ms, history.as_millis() as u64).await {
+                tracing::warn!(%error, "cannot prune the history of jobs");
+            }
+        }
+    }
+
+    /// An id that no job has had, and a name for its pin.
+    pub fn new_job_id(&self) -> (JobId, String) {
+        let id = JobId(self.ledger.term, self.jobs_made.fetch_add(1, Ordering::Relaxed));
+        // The random part keeps users, who may name snapshots too, from taking the name first.
+        (id, format!("{}{id}-{:08x}", pactfs_types::op::JOB_SNAPSHOT_PREFIX, self.host.random() as u32))
+    }
+
+    pub fn submitter(&self, user: &User) -> Client {
+        self.submitters
+            .lock()
+            .entry(user.clone())
+            .or_insert_with(|| self.ledger.client.acting_for(user.clone()))
+            .clone()
+    }
+}
+
+pub(super) fn now(host: &Host) -> Now {
+    Now { instant: host.now(), wall_ms: host.wall_clock().as_millis() as u64 }
+}

@@ -1,0 +1,175 @@
+//! What workers say of their attempts, and what follows from each way of ending.
+
+use std::time::Duration;
+
+use pactfs_types::NodeName;
+
+use super::Board;
+use super::attempts::Fate;
+use crate::job::AttemptId;
+use crate::protocol::{Attempt, Ending, Order, Progress, Update, Verdict};
+use crate::scheduler::progress::{JobProgress, Phase};
+use crate::{AttemptOutcome, Interruption, Rival, Stage};
+
+/// Tasks that run for longer cannot end faster than the coordinator commits, and may spend long in uploading.
+const SHORT_TASK_MAX: Duration = Duration::from_secs(10);
+
+impl Board {
+    /// A report that has been overtaken is dropped. It could reopen an attempt that has ended, whose task would then wait
+    /// for it for ever.
+    pub fn note_report(&mut self, worker: NodeName, number: u64, updates: Vec<Update>) {
+        if number >= self.worker(worker).last_report {
+            self.worker(worker).last_report = number;
+            self.note_updates(worker, updates);
+        }
+    }
+
+    /// Takes one message of a worker's.
+    pub fn note_updates(&mut self, worker: NodeName, updates: Vec<Update>) {
+        self.trust(worker);
+        let ended = updates.iter().filter(|update| update.progress.is_final()).map(|update| update.attempt.id);
+        let known = std::mem::replace(&mut self.worker(worker).last_ended, ended.collect());
+        updates.into_iter().filter(|it| !known.contains(&it.attempt.id)).for_each(|it| self.update(worker, it));
+    }
+
+    fn update(&mut self, worker: NodeName, Update { attempt, progress }: Update) {
+        let Attempt { id, job, task, .. } = attempt;
+        if !self.live.contains_key(&id) {
+            self.remind(worker, job);
+            // After a takeover a job may be found finished before its last attempts are heard of.
+            let completes_timeline = self.awaits_workers()
+                && matches!(&progress, Progress::Ended(ending) if matches!(ending.verdict, Verdict::Committed(_)));
+            let wants = |job: &JobProgress| {
+                (job.phase != Phase::Ending || completes_timeline) && job.job.generation == attempt.generation
+            };
+            if self.jobs.get(&job).is_some_and(|job| wants(job) && job.may_have(task)) {
+                self.open(attempt, worker);
+            } else {
+                return self.worker(worker).order(Order::Stop(id));
+            }
+        }
+        let (now, live) = (self.now.instant, self.live.get_mut(&id).expect("just opened"));
+        if live.worker != worker || (live.attempt.job, live.attempt.task) != (job, task) {
+            return;
+        }
+        match progress {
+            Progress::Waiting => {}
+            Progress::Running { asleep, moved_bytes } => {
+                live.moved_bytes = moved_bytes;
+                if !std::mem::replace(&mut live.started, true) {
+                    live.since = now;
+                }
+                live.asleep_since = asleep.then(|| live.asleep_since.unwrap_or(now));
+            }
+            Progress::Committing => {
+                live.asleep_since = None;
+                if now - live.since < SHORT_TASK_MAX && !std::mem::replace(&mut live.crowds_coordinator, true) {
+                    self.congestion.note_committing();
+                }
+                self.note_exit(id);
+            }
+            Progress::Returned => {
+                self.withdraw(id);
+                self.worker(worker).note_return();
+            }
+            Progress::Ended(ending) => self.end(attempt, worker, &ending),
+        }
+        self.stop_needless(job, task);
+        self.change_job(job, |job| job.retry(task).or_else(|| job.advance()));
+    }
+
+    fn end(&mut self, Attempt { id, job, task, number, .. }: Attempt, worker: NodeName, ending: &Ending) {
+        let has_run = !ending.duration.is_zero();
+        let fate = match &ending.verdict {
+            Verdict::Committed(win) => match self.job(job).outcome_of(task, number, win) {
+                AttemptOutcome::Superseded => Fate::new(AttemptOutcome::Superseded, "another attempt won"),
+                outcome => Fate::new(outcome, ""),
+            },
+            Verdict::Recomputed(_) => Fate::new(AttemptOutcome::Recomputed, ""),
+            Verdict::Stopped if self.live[&id].called_off => {
+                Fate::new(AttemptOutcome::Superseded, "it stood in for an attempt whose worker spoke again")
+            }
+            Verdict::Stopped if !self.job(job).is_done(task) => {
+                Fate::interrupted(Interruption::Shuffle, "its input was lost")
+            }
+            Verdict::Beaten(_) | Verdict::Stopped => Fate::new(AttemptOutcome::Superseded, "another attempt won"),
+            Verdict::Failed(why) | Verdict::Clashed(why) => Fate::new(AttemptOutcome::Failed, why),
+            Verdict::OutOfMemory(why) => Fate::out_of_memory(why),
+            // If nobody knows who won, it was most likely a task of the same job that committed meanwhile.
+            Verdict::Conflicted(Rival::Unknown, why)
+                if self.jobs[&job].last_commit >= Some(self.live[&id].assigned) =>
+            {
+                Fate::conflicted(Rival::OwnJob, why)
+            }
+            Verdict::Conflicted(rival, why) => Fate::conflicted(*rival, why),
+            Verdict::Interrupted(why) if has_run && self.job(job).task(task).setbacks.brings_trouble_to(worker) => {
+                Fate::new(AttemptOutcome::Failed, why)
+            }
+            Verdict::CutShort(why) => Fate::interrupted(Interruption::Filesystem, why),
+            Verdict::Interrupted(why) => Fate::interrupted(Interruption::Worker, why),
+            Verdict::Mismatched(why) => Fate::interrupted(Interruption::Shuffle, why),
+            Verdict::Starved(starved) => Fate::interrupted(Interruption::Shuffle, &starved.to_string()),
+        };
+        self.learn_from(id, ending);
+        self.note_exit(id);
+        self.close(id, fate, Some(ending));
+        match &ending.verdict {
+            Verdict::Committed(win) | Verdict::Recomputed(win) => {
+                let (location, progress) = (self.worker(worker).location(), self.job(job));
+                let was_lost = task.stage == Stage::Map && progress.runs.is_lost(task.index);
+                progress.note_held_win(task, win, worker, &location);
+                if was_lost {
+                    let is_recomputation = matches!(ending.verdict, Verdict::Recomputed(_));
+                    self.change_job(job, |job| job.note_made_again(task.index, is_recomputation));
+                }
+            }
+            Verdict::Beaten(win) => self.job(job).note_win(task, win),
+            Verdict::Clashed(why) => self.change_job(job, |job| job.fail_task(task, why)),
+            Verdict::Mismatched(_) => self.change_job(job, |job| job.note_failed_recomputation(task.index)),
+            _ => {}
+        }
+    }
+
+    /// Notes what an ending says of the attempt's worker, of its stage's pace, and of the whole cluster's.
+    fn learn_from(&mut self, id: AttemptId, Ending { verdict, duration, usage, .. }: &Ending) {
+        let (now, workers, live) = (self.now.instant, self.fleet.workers.len(), &self.live[&id]);
+        let (task, name) = (live.attempt.task, live.worker);
+        let job = self.jobs.get_mut(&live.attempt.job).expect("a job outlasts its attempts");
+        let health = &mut self.fleet.workers.get_mut(&name).expect("a worker outlasts its attempts").health;
+        let size = job.size(task, usage.moved_bytes.max(live.moved_bytes));
+        let lateness = job.pace(task.stage).lateness(*duration, size);
+        let is_slow = lateness.map(|lateness| self.slowdown.accuses(lateness, *duration));
+        match verdict {
+            Verdict::Committed(_) | Verdict::Recomputed(_) => {
+                self.congestion.note_commit();
+                job.standings.note_commit(name);
+                job.last_commit = Some(now);
+                health.note_commit();
+                is_slow.into_iter().for_each(|is_slow| health.note_time(*duration, is_slow, now));
+                if health.sickness.is_none() {
+                    job.note_pace(task, *duration, usage.moved_bytes);
+                }
+                // One worker's many late attempts must not pass for everybody's.
+                if let Some(lateness) = lateness.filter(|_| !health.has_slow_streak()) {
+                    self.slowdown.note(lateness);
+                }
+            }
+            Verdict::Beaten(_) | Verdict::Stopped if is_slow == Some(true) && live.asleep_since.is_none() => {
+                health.note_time(*duration, true, now);
+            }
+            Verdict::Failed(_) => job.standings.note_failure(name, workers, now),
+            Verdict::CutShort(_) | Verdict::Interrupted(_) => {
+                job.standings.note_trouble(name, now);
+                health.note_trouble(&job.job.user.name, now);
+            }
+            _ => {}
+        }
+    }
+
+    fn note_exit(&mut self, id: AttemptId) {
+        if self.live[&id].needs_slot {
+            self.worker(self.live[&id].worker).note_exit();
+            self.release_slot(id);
+        }
+    }
+}

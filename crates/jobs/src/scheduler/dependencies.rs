@@ -1,0 +1,100 @@
+//! Dependencies between jobs: a job with `after` waits for others, fails with them, and is resumed with them.
+//!
+//! A job waits for ids, not names, and only for jobs that existed before it. So there can be no cycle.
+
+use std::sync::Arc;
+
+use futures::future::select_all;
+use pactfs_types::Result;
+
+use super::active::Active;
+use super::board::TICK;
+use super::ledger::persist;
+use crate::JobState;
+use crate::job::{Awaited, Job, JobName};
+use crate::waypoint::waypoint;
+
+impl Active {
+    /// Returns the job with its input pinned, or nothing if it has ended.
+    pub async fn await_predecessors(self: &Arc<Self>, mut job: Arc<Job>) -> Result<Option<Arc<Job>>> {
+        while !job.awaited.is_empty() {
+            let endings = job.awaited.iter().map(|awaited| Box::pin(self.await_ending(&job, awaited)));
+            let Some((state, index, _)) = self.unless_ended(job.id, select_all(endings)).await else { return Ok(None) };
+            if state? == Some(JobState::Published) {
+                let Some(now) = self.ledger.stop_awaiting(job.id, &job.awaited[index].id).await? else {
+                    return Ok(None);
+                };
+                job = Arc::new(now);
+                self.step(|board| board.jobs.get_mut(&job.id).map(|progress| progress.job = job.clone()));
+                continue;
+            }
+            // Either this sees that the other has been resumed, or `resume_dependents` sees that this has failed.
+            let _turn = self.dependents.lock().await;
+            if let Some(why) = persist(&self.host, || self.hindrance(&job)).await? {
+                waypoint("giving-up-waiting").await;
+                return self.retire(&job, JobState::Failed, Some(why)).await.map(|()| None);
+            }
+        }
+        Ok(Some(job))
+    }
+
+    /// Resumes each of a user's jobs that failed only by waiting, and that nothing hinders any more.
+    pub async fn resume_dependents(self: &Arc<Self>, user: &str) -> Result<()> {
+        let _turn = self.dependents.lock().await;
+        let mut unstarted = self.ledger.unstarted_jobs(user).await?;
+        // So each comes after all that it waits for.
+        unstarted.sort_by_key(|named| named.origin);
+        for named in unstarted {
+            if let Some(named) = self.settled(&named.name()).await?
+                && let Some(job) = self.ledger.kept_job(&named.name()).await?.filter(|job| !job.awaited.is_empty())
+                && self.hindrance(&job).await?.is_none()
+            {
+                self.revive(&named, job, named.nonce).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Why it is no use for this job to wait, if so.
+    pub async fn hindrance(&self, job: &Job) -> Result<Option<String>> {
+        for awaited in &job.awaited {
+            let fate = match self.recorded_state(job, awaited).await? {
+                Some(JobState::Failed) => "failed",
+                Some(JobState::Cancelled) => "was cancelled",
+                Some(JobState::Queued | JobState::Running | JobState::Published) => continue,
+                None => "has been forgotten",
+            };
+            return Ok(Some(format!("it waited for the job {}, which {fate}", awaited.name)));
+        }
+        Ok(None)
+    }
+
+    /// Gives nothing for a job that has been forgotten.
+    async fn await_ending(&self, job: &Job, awaited: &Awaited) -> Result<Option<JobState>> {
+        loop {
+            let running = self.read(|board| {
+                let other = board.named(&awaited.of(job)).filter(|other| other.job.origin.to_string() == awaited.id)?;
+                Some(other.verdict.subscribe())
+            });
+            // The channel closes when it has been retired.
+            if let Some(mut verdict) = running {
+                while verdict.changed().await.is_ok() {}
+            }
+            match persist(&self.host, || self.recorded_state(job, awaited)).await? {
+                Some(JobState::Queued | JobState::Running) => self.host.sleep(TICK).await,
+                ended => return Ok(ended),
+            }
+        }
+    }
+
+    async fn recorded_state(&self, job: &Job, awaited: &Awaited) -> Result<Option<JobState>> {
+        let named = self.ledger.named(&awaited.of(job)).await?;
+        Ok(named.and_then(|named| Some(named.jobs().find(|(_, status)| status.id == awaited.id)?.1.state)))
+    }
+}
+
+impl Awaited {
+    fn of(&self, waiting: &Job) -> JobName {
+        JobName { user: waiting.user.name.clone(), name: self.name.clone() }
+    }
+}

@@ -1,0 +1,298 @@
+//! The scheduler's transactions. `job.rs` shows what they act on.
+//!
+//! Each reads the lease, then looks at what has already been done, and only then writes. So each may be run again after
+//! an unknown outcome, by this scheduler or the next, and a crash between any two leaves a state that the next completes:
+//!
+//! | after | the filesystem holds | the next scheduler |
+//! |---|---|---|
+//! | `create` | the job, its name, and its pin unless it waits for others | waits, plans it, reads its wins, runs the rest |
+//! | `stop_awaiting` | the job with one less to wait for, and its pin after the last | likewise |
+//! | `resume` | a kept job under a new id, with a new pin | checks what has changed, resumes its dependents, runs the rest |
+//! | `seal` | which run counts for each map, and each reduce's keys | learns from workers where the runs are, and runs the reduces |
+//! | `fall_back` | the job in a new generation, unsealed, and wins that no longer count | revokes those, and runs the rest |
+//! | `publish` | the output, and `work/published` | retires it as published |
+//! | `retire` | the final status, the timeline, and any work that is kept | never sees it |
+//! | `prune` | nothing of it but its output | |
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use pactfs_client::{Client, Transaction};
+use pactfs_host::Host;
+use pactfs_types::op::{Answer, Detail, Entry, Kind, Listing, NOTE_BYTES_MAX, Op, Removal};
+use pactfs_types::{Error, ErrorKind, FsPath, Result, User, wire};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::provenance::Provenance;
+use super::registry::{Named, Remains};
+use crate::job::{self, AttemptId, Job, JobId, JobName, Term};
+use crate::waypoint::waypoint;
+use crate::{AttemptOutcome, AttemptReport, JobState, JobStatus};
+
+/// Begins each of the scheduler's records, since one of another form may well decode, to something else.
+const RECORD_FORMAT: &[u8] = b"jobs 2";
+const RETRY_GAP: Duration = Duration::from_millis(100);
+const PAGES_AT_ONCE: u32 = 16;
+/// Of a timeline. With the longest stderr that each can have, they fill half of a commit.
+const LINES_AT_ONCE: usize = 400;
+/// Of the lines that go with another commit, which may use the namenodes' reserve.
+const RIDING_BYTES_MAX: usize = 128 << 10;
+/// Of the stderr and reasons in a timeline that is read back. They only serve a failed job's message.
+const RECALLED_TEXT_BYTES_MAX: usize = 4 << 20;
+const RECALLED_REASON_CHARS_MIN: usize = 60;
+/// No user's name holds a colon.
+const CLERK: &str = "pactfs:jobs";
+
+type Line = (AttemptId, AttemptReport);
+pub(super) type Timeline = Vec<Line>;
+
+pub(super) struct Ledger {
+    pub host: Host,
+    pub client: Client,
+    /// For what grows at a user's will. It has an administrator's rights too, but is not a node, and so is refused when the
+    /// namenodes' disks are down to their reserve.
+    pub clerk: Client,
+    pub term: Term,
+    pub resumable_for: Duration,
+}
+
+/// Writing.
+impl Ledger {
+    pub fn new(host: &Host, client: &Client, term: Term, resumable_for: Duration) -> Self {
+        let clerk = client.acting_for(User { name: CLERK.to_owned(), groups: Vec::new(), superuser: true });
+        Self { host: host.clone(), client: client.clone(), clerk, term, resumable_for }
+    }
+
+    /// Ends a job as `status` says, unless it has been published, cancelled or retired, and returns how it did end.
+    /// Its pin goes in the same commit, and so does its folder, which is set aside if the job may be resumed.
+    pub async fn retire(&self, job: &Job, status: &JobStatus, unsaved: &Timeline) -> Result<Option<JobStatus>> {
+        let unsaved = self.save_excess(job, unsaved).await;
+        let (id, name) = (job.id, &job.name());
+        self.transact(&self.client, |txn| async move {
+            let looks = [
+                read_note(name.record()),
+                read_note(id.folder()),
+                stat(id.published()),
+                stat(id.work()),
+                stat(id.cancelled()),
+                stat(name.manifest()),
+            ];
+            let [named, job, published, work, cancelled, manifest] = self.look(&txn, looks).await?;
+            let named = named.map(note_in::<Named>).transpose()?;
+            let Some(mut named) = named.filter(|named| named.id == id) else { return Ok(None) };
+            let Some(job) = job.map(note_in::<Job>).transpose()? else { return Ok(Some(named.status)) };
+
+            let (state, remains) = match (published, status.state) {
+                (Some(Answer::Stat(mark)), _) if mark.kind == Kind::Dir => {
+                    (JobState::Published, provenance(&job, &txn.read_note(&id.published()).await?, work))
+                }
+                // The submitter has made it, and it may be a link to anything.
+                (Some(_), _) => (JobState::Published, Remains::Nothing),
+                _ if cancelled.is_some() => (JobState::Cancelled, Remains::Nothing),
+                (_, JobState::Failed) if !job.awaited.is_empty() => (JobState::Failed, Remains::Unstarted),
+                (_, JobState::Failed) if manifest.is_some() => (JobState::Failed, Remains::Work),
+                (_, state) => (state, Remains::Nothing),
+            };
+            named.end(JobStatus { state, ..status.clone() }, remains, self.resumable_for);
+            // It may have had no pin yet, or an administrator may have deleted that.
+            _ = txn.run_steps(vec![vec![Op::DeleteSnapshot { name: job.pin }]]).await?;
+            let mut step = pages(&name.timeline(), unsaved)?;
+            step.push(Op::WriteNote { path: name.record(), note: encode(&named) });
+            step.push(match named.keeps_folder() {
+                true => Op::Rename { from: id.folder(), to: name.kept(), replace: false },
+                false => Op::Remove { path: id.folder(), what: Removal::Tree },
+            });
+            waypoint("retiring").await;
+            txn.commit_with(step).await?;
+            waypoint("retired").await;
+            Ok(Some(named.status))
+        })
+        .await
+    }
+
+    /// Adds to a running job's timeline. Lines for which the namenodes have no room are dropped, or they would pile up here.
+    pub async fn save(&self, job: &Job, unsaved: &[Line]) -> Result<()> {
+        for lines in unsaved.chunks(LINES_AT_ONCE) {
+            let mut step = vec![stat(job::lease(self.term)), stat(job.id.folder())];
+            step.extend(pages(&job.name().timeline(), lines)?);
+            match self.clerk.run(step).await {
+                Err(error) if error.kind == ErrorKind::NoSpace => {
+                    tracing::warn!(job = job.spec.name, %error, "leaving attempts out of a job's logs");
+                }
+                saved => _ = saved?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns as much of `unsaved` as can ride with another commit, having saved the rest.
+    pub async fn save_excess<'a>(&self, job: &Job, unsaved: &'a [Line]) -> &'a [Line] {
+        let (excess, rest) = unsaved.split_at(unsaved.len() - count_within(RIDING_BYTES_MAX, unsaved.iter().rev()));
+        // It fails if the job or the term has ended, which that other commit will find too.
+        _ = persist(&self.host, || self.save(job, excess)).await;
+        rest
+    }
+
+    /// Runs `work` until it commits or is refused for good.
+    pub async fn transact<T, F>(&self, client: &Client, work: impl Fn(Transaction) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        persist(&self.host, || client.transact(&work)).await
+    }
+
+    /// Reads the lease, and answers each of `looks`: with nothing if its path is absent.
+    pub async fn look<const N: usize>(&self, txn: &Transaction, looks: [Op; N]) -> Result<[Option<Answer>; N]> {
+        let steps = std::iter::once(stat(job::lease(self.term))).chain(looks).map(|op| vec![op]);
+        let mut answers = txn.run_steps(steps.collect()).await?.into_iter().map(|result| match result {
+            Ok(mut answers) => Ok(answers.pop()),
+            Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(error),
+        });
+        if answers.next().transpose()?.flatten().is_none() {
+            // Our callers try again until the end of the term, which is about to be noticed, drops them.
+            return Err(Error::unavailable("this scheduler has been deposed"));
+        }
+        answers.collect::<Result<Vec<_>>>()?.try_into().map_err(|_| Error::unavailable("an answer is missing"))
+    }
+}
+
+/// Reading.
+impl Ledger {
+    pub async fn active_jobs(&self) -> Result<Vec<Job>> {
+        let entries = self.client.list(&job::active_jobs(), Detail::StatsAndNotes).await?;
+        let readable = |entry: &Entry| {
+            note_of(entry).inspect_err(|error| tracing::error!(job = entry.name, %error, "passing over a job")).ok()
+        };
+        Ok(entries.iter().filter_map(readable).collect())
+    }
+
+    /// How the job has ended, if it has though it is not retired.
+    pub async fn marked_ending(&self, id: JobId) -> Result<Option<JobState>> {
+        let marks = self.client.run_steps(vec![vec![stat(id.published())], vec![stat(id.cancelled())]]).await?;
+        let mut endings = [JobState::Published, JobState::Cancelled].into_iter().zip(marks);
+        Ok(endings.find(|(_, mark)| mark.is_ok()).map(|(state, _)| state))
+    }
+
+    /// Some of a job's saved timeline, and where to go on from.
+    pub async fn timeline(&self, name: &JobName, after: Option<String>) -> Result<(Timeline, Option<String>)> {
+        let (entries, next_after) = self.list(name.timeline(), after, PAGES_AT_ONCE).await?;
+        let pages: Vec<Timeline> = entries.iter().map(note_of).collect::<Result<_>>()?;
+        Ok((pages.concat(), next_after))
+    }
+
+    /// All of a job's saved timeline, but for most of what attempts printed, which could fill the memory.
+    pub async fn whole_timeline(&self, name: &JobName) -> Result<Timeline> {
+        let (mut timeline, mut after, mut text_bytes) = (Vec::new(), None, 0);
+        loop {
+            let (mut page, next_after) = self.timeline(name, after).await?;
+            for (_, AttemptReport { outcome, stderr, reason, .. }) in &mut page {
+                let is_full = text_bytes > RECALLED_TEXT_BYTES_MAX;
+                if is_full {
+                    *reason = reason.chars().take(RECALLED_REASON_CHARS_MIN).collect();
+                }
+                if is_full || *outcome != AttemptOutcome::Failed {
+                    *stderr = String::new();
+                }
+                text_bytes += stderr.len() + reason.len();
+            }
+            timeline.extend(page);
+            after = next_after;
+            if after.is_none() {
+                return Ok(timeline);
+            }
+        }
+    }
+
+    /// One page of a folder, and where to go on from.
+    pub async fn list(&self, path: FsPath, after: Option<String>, limit: u32) -> Result<(Vec<Entry>, Option<String>)> {
+        match self.client.run(vec![Op::List { path, after, limit, detail: Detail::StatsAndNotes }]).await?.pop() {
+            Some(Answer::Listing(Listing { entries, more })) => {
+                let next_after = entries.last().filter(|_| more).map(|last| last.name.clone());
+                Ok((entries, next_after))
+            }
+            _ => Err(Error::unavailable("an answer is missing")),
+        }
+    }
+}
+
+/// Publication is the last change to the names in `work`, so that folder's version is the position of its commit.
+fn provenance(job: &Job, mark: &[u8], work: Option<Answer>) -> Remains {
+    match (decode(mark), job.pinned_at, work) {
+        (Ok(publication), Some(pinned_at), Some(Answer::Stat(work))) => {
+            Remains::Published(Provenance { publication, pinned_at, published_at: work.changed })
+        }
+        _ => Remains::Nothing,
+    }
+}
+
+/// Repeats `work` through outages, however long, so that no job fails from a fault.
+pub(super) async fn persist<T, F: Future<Output = Result<T>>>(host: &Host, work: impl Fn() -> F) -> Result<T> {
+    loop {
+        match work().await {
+            Err(error) if error.kind.ends_transaction() && error.kind != ErrorKind::NoSpace => {
+                tracing::debug!(%error, "trying again");
+            }
+            settled => return settled,
+        }
+        host.sleep(RETRY_GAP).await;
+    }
+}
+
+/// The operations that save `timeline` below `name`. A page is named by what it holds, so saving it twice does no harm.
+pub(super) fn pages(name: &FsPath, mut timeline: &[Line]) -> Result<Vec<Op>> {
+    let mut step = Vec::new();
+    while let Some((first, _)) = timeline.first() {
+        let (page, rest) = timeline.split_at(count_within(NOTE_BYTES_MAX, timeline.iter()).max(1));
+        let note = encode(page);
+        let path = name.join(&format!("{first}-{:.16}", blake3::hash(&note).to_hex().as_str()))?;
+        step.extend([Op::Mkdir { path: path.clone(), parents: true, mode: Some(0o700) }, Op::WriteNote { path, note }]);
+        timeline = rest;
+    }
+    Ok(step)
+}
+
+/// How many of the first `lines` fit in so many bytes.
+fn count_within<'a>(bytes_max: usize, lines: impl Iterator<Item = &'a Line>) -> usize {
+    let mut bytes = 0;
+    let fits = |(_, report): &&Line| {
+        bytes += report.about_bytes();
+        bytes < bytes_max
+    };
+    lines.take_while(fits).count()
+}
+
+pub(super) fn stat(path: FsPath) -> Op {
+    Op::Stat { path, follow: false }
+}
+
+pub(super) fn read_note(path: FsPath) -> Op {
+    Op::ReadNote { path }
+}
+
+pub(super) fn folder(path: FsPath, mode: u16) -> Op {
+    Op::Mkdir { path, parents: false, mode: Some(mode) }
+}
+
+pub(super) fn note_in<T: DeserializeOwned>(answer: Answer) -> Result<T> {
+    decode(bytes_in(&answer))
+}
+
+fn bytes_in(answer: &Answer) -> &[u8] {
+    if let Answer::Note(note) = answer { note } else { &[] }
+}
+
+pub(super) fn note_of<T: DeserializeOwned>(entry: &Entry) -> Result<T> {
+    decode(entry.note.as_deref().unwrap_or_default())
+}
+
+pub(super) fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    [RECORD_FORMAT, &wire::encode(value)].concat().into()
+}
+
+pub(super) fn decode<T: DeserializeOwned>(note: &[u8]) -> Result<T> {
+    note.strip_prefix(RECORD_FORMAT).and_then(|value| wire::decode(value).ok()).ok_or_else(|| {
+        Error::corrupt("a record of the job system is unreadable, as when another version of pactfs wrote it")
+    })
+}

@@ -1,0 +1,251 @@
+//! A job's life on the scheduler: it waits for others, is planned, has its chores done, and is retired.
+//!
+//! A scheduler that inherits a job takes it through the same steps, and each step finds what was done before.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use pactfs_types::op::Detail;
+use pactfs_types::{Error, Result};
+
+use super::active::{Active, now};
+use super::board::{Board, TICK};
+use super::budget::Reservation;
+use super::inputs::Found;
+use super::ledger::persist;
+use super::plan::{MapTask, Planner};
+use super::progress::{Chore, JobProgress};
+use super::provenance::{self, InputDigest, Manifest};
+use crate::job::{Job, JobId, TaskId, Win};
+use crate::waypoint::waypoint;
+use crate::{JobState, JobStatus, Stage};
+
+const WAIT_FOR_LINES_MAX: Duration = Duration::from_secs(2);
+const ROOM_LOOK_GAP: Duration = Duration::from_secs(2);
+
+/// What is held for a job from its planning to its end.
+pub(super) struct Planned {
+    inputs: InputDigest,
+    _room: Reservation,
+}
+
+impl Active {
+    pub fn admit(self: &Arc<Self>, job: Job) {
+        let job = Arc::new(job);
+        self.step(|board| board.admit(job.clone()));
+        let has_past = job.id.0 != self.ledger.term || job.resumed_after.is_some();
+        self.start_preparing(job, has_past);
+    }
+
+    /// Gives nothing if the job ends first.
+    pub async fn unless_ended<T>(&self, id: JobId, wait: impl Future<Output = T>) -> Option<T> {
+        let mut verdict = self.read(|board| Some(board.jobs.get(&id)?.verdict.subscribe()))?;
+        tokio::select! {
+            biased;
+            _ = verdict.wait_for(Option::is_some) => None,
+            result = wait => Some(result),
+        }
+    }
+
+    fn start_preparing(self: &Arc<Self>, job: Arc<Job>, has_past: bool) {
+        self.spawn(|active| async move {
+            let prepared = async {
+                let ending = async || if has_past { active.ledger.marked_ending(job.id).await } else { Ok(None) };
+                if persist(&active.host, ending).await? == Some(JobState::Cancelled) {
+                    return active.retire(&job, JobState::Cancelled, None).await;
+                }
+                let Some(job) = active.await_predecessors(job.clone()).await? else { return Ok(()) };
+                persist(&active.host, || active.prepare(&job, has_past)).await
+            };
+            if let Err(error) = prepared.await {
+                let verb = if job.resumed_after.is_some() && job.awaited.is_empty() { "resume" } else { "plan" };
+                _ = active.retire(&job, JobState::Failed, Some(format!("cannot {verb} the job: {error}"))).await;
+            }
+        });
+    }
+
+    async fn prepare(self: &Arc<Self>, job: &Job, has_past: bool) -> Result<()> {
+        self.planned.lock().remove(&job.id);
+        let Some((inputs, maps, room)) = self.plan(job).await? else { return Ok(()) };
+        let (mut wins, mut seal, mut timeline) = (Vec::new(), None, Vec::new());
+        // A job's past is not in its reservation, so only a few of one user's are in memory at once.
+        let _turn = if has_past { Some(self.budget.reserve(&job.user.name).await) } else { None };
+        if has_past {
+            wins = self.ledger.standing_wins(&self.submitter(&job.user), job, maps.len() as u32).await?;
+            seal = self.ledger.seal_of(job).await?;
+            timeline = self.ledger.whole_timeline(&job.name()).await?;
+        }
+        if job.spec.keep_going {
+            self.renew_manifest(job, &inputs, &maps, &wins).await?;
+        }
+        if seal.as_ref().is_some_and(|seal| seal.wins.len() != maps.len()) {
+            return Err(Error::corrupt("its input makes other maps than those that have run"));
+        }
+        if job.resumed_after.is_some() {
+            waypoint("resuming-dependents").await;
+            self.resume_dependents(&job.user.name).await?;
+        }
+        let planned = Planned { inputs: provenance::digest(&inputs), _room: room };
+        self.step(|board| {
+            if board.jobs.contains_key(&job.id) {
+                self.planned.lock().insert(job.id, planned);
+            }
+            board.change_job(job.id, |job| job.install_plan(maps, wins, seal, timeline));
+        });
+        Ok(())
+    }
+
+    /// Waits for room in the budget, however long, and gives nothing if the job ends meanwhile.
+    async fn plan(self: &Arc<Self>, job: &Job) -> Result<Option<(Found, Vec<MapTask>, Reservation)>> {
+        let submitter = &self.submitter(&job.user);
+        loop {
+            let mut room = self.budget.reserve(&job.user.name).await;
+            let files = submitter.at(&job.pin);
+            let mut planner = Planner { host: &self.host, submitter, files, spec: &job.spec, room: &mut room };
+            let planned = async {
+                let inputs = planner.find_inputs().await?;
+                let mut maps = planner.cut(&inputs).await?;
+                planner.find_hosts(&mut maps).await.map(|()| (inputs, maps))
+            };
+            let planned = planned.await;
+            room.end_planning();
+            let lacks_room = room.was_turned_down();
+            self.step(|board| board.jobs.get_mut(&job.id).map(|job| job.lacks_room = lacks_room));
+            if !lacks_room {
+                return planned.map(|(inputs, maps)| Some((inputs, maps, room)));
+            }
+            if self.unless_ended(job.id, room.wait_for_room()).await.is_none() {
+                return Ok(None);
+            }
+        }
+    }
+
+    /// Stores the list of tasks before any of them runs. If the job has been resumed, it first checks that what the
+    /// finished tasks did on the old snapshot is what they would do on the new one.
+    async fn renew_manifest(&self, job: &Job, inputs: &Found, maps: &[MapTask], wins: &[(TaskId, Win)]) -> Result<()> {
+        let path = job.name().manifest();
+        let new = Manifest::new(job.id, job.pinned_at.expect("planned at its pin"), inputs, maps);
+        match self.ledger.load::<Manifest>(&path).await? {
+            Some(old) if old.job == job.id => return Ok(()),
+            Some(old) => {
+                let submitter = self.submitter(&job.user);
+                let mut difference = old.compare_tasks(&new);
+                // A snapshot cannot tell when a file changed that has been removed since, so the present is asked too.
+                for files in [submitter.at(&job.pin), submitter.files()] {
+                    if difference.is_none() {
+                        difference = old.compare_reads(&files, wins).await?;
+                    }
+                }
+                if let Some(difference) = difference {
+                    return Err(Error::invalid(difference));
+                }
+            }
+            None => {}
+        }
+        waypoint("storing-manifest").await;
+        self.ledger.store(job, &path, &new).await
+    }
+
+    pub async fn do_chore(self: Arc<Self>, job: Arc<Job>, chore: Chore) {
+        let (state, error) = match chore {
+            Chore::Seal(wins) => match self.ledger.seal(&job, &wins).await {
+                Ok(Some(seal)) => return self.step(|board| board.change_job(job.id, |job| job.install_seal(seal))),
+                Ok(None) => (JobState::Cancelled, None),
+                Err(error) => (JobState::Failed, Some(format!("cannot record the maps' output: {error}"))),
+            },
+            Chore::FallBack(map) => match self.fall_back(&job, map).await {
+                Ok(()) => return,
+                Err(error) => (JobState::Failed, Some(format!("cannot make good the output of map {map}: {error}"))),
+            },
+            Chore::Fail(why) => (JobState::Failed, Some(why)),
+            Chore::Publish => match self.await_workers_lines(&job).then(|()| self.publish(&job)).await {
+                Ok(state) => (state, None),
+                Err(error) => (JobState::Failed, Some(format!("cannot publish: {error}"))),
+            },
+        };
+        if let Err(error) = self.retire(&job, state, error).await {
+            tracing::error!(job = job.spec.name, %error, "cannot retire a job");
+        }
+    }
+
+    /// A job that is found finished at a takeover would otherwise end before workers could hand in its timeline.
+    async fn await_workers_lines(&self, job: &Job) {
+        let deadline = self.host.now() + WAIT_FOR_LINES_MAX;
+        while job.id.0 != self.ledger.term && self.host.now() < deadline && self.read(Board::awaits_workers) {
+            self.host.sleep(TICK).await;
+        }
+    }
+
+    /// Returns how the job ends.
+    async fn publish(self: &Arc<Self>, job: &Job) -> Result<JobState> {
+        let facts = |job: &JobProgress| (job.has_read_data, job.tasks_done_of(Stage::Map).1);
+        let (read_data, maps) = self.read(|board| board.jobs.get(&job.id).map(facts)).unwrap_or_default();
+        let Some(inputs) = self.planned.lock().get(&job.id).map(|planned| planned.inputs) else {
+            return Ok(JobState::Cancelled);
+        };
+        let submitter = self.submitter(&job.user);
+        if read_data {
+            let keep = async || {
+                let mut wins = self.ledger.standing_wins(&submitter, job, maps).await?;
+                let sealed = self.ledger.seal_of(job).await?.into_iter().flat_map(|seal| seal.wins);
+                wins.extend((0..).map(TaskId::map).zip(sealed));
+                let read = provenance::data_read_by(&wins);
+                self.ledger.store(job, &job.name().data_read(), &read).await
+            };
+            // Without it, nobody can join the job later. That is no reason to fail it.
+            _ = persist(&self.host, keep).await;
+        }
+        loop {
+            match self.ledger.publish(&submitter, job, inputs, read_data).await {
+                // All of its work would be thrown away. If it is cancelled meanwhile, the next try finds that out.
+                Err(error) if error.is_namenodes_full() => self.host.sleep(ROOM_LOOK_GAP).await,
+                published => return published,
+            }
+        }
+    }
+
+    /// The commonest mistake in a first job is to write results to the working folder, which is thrown away.
+    async fn warn_of_lost_files(self: &Arc<Self>, job: &Job) -> Option<String> {
+        self.read(|board| board.jobs.get(&job.id).filter(|job| job.has_left_files).map(drop))?;
+        let listing = self.submitter(&job.user).list_page(&job.spec.output, None, Detail::Names).await.ok()?;
+        let warning = "the output is empty, and the files that tasks left in their working folders were thrown away; \
+                       to publish them, name them in the stage's `outputs`, as in outputs = [\"*.bam\"]";
+        listing.entries.is_empty().then(|| warning.to_owned())
+    }
+
+    async fn fall_back(self: &Arc<Self>, job: &Job, map: u32) -> Result<()> {
+        tracing::warn!(job = job.spec.name, map, "a lost run cannot be recomputed; redoing the reduces that read it");
+        let Some(unsaved) = self.step(|board| board.halt(job.id).map(|job| job.unsaved.clone())) else { return Ok(()) };
+        if let Some(job) = self.ledger.fall_back(job, map, &unsaved).await?.map(Arc::new)
+            && self.step(|board| board.readmit(job.clone()))
+        {
+            self.start_preparing(job, true);
+        }
+        Ok(())
+    }
+
+    /// Ends a job in `state`, unless it has ended otherwise, and tells those who wait for it.
+    pub async fn retire(self: &Arc<Self>, job: &Job, state: JobState, error: Option<String>) -> Result<()> {
+        let halted = self.step(|board| board.halt(job.id).map(|job| (job.status(), job.unsaved.clone())));
+        let Some((status, unsaved)) = halted else { return Ok(()) };
+        let status = JobStatus { state, error, ended_ms: Some(now(&self.host).wall_ms), queued_for: None, ..status };
+        let warning = if state == JobState::Published { self.warn_of_lost_files(job).await } else { None };
+        let status = JobStatus { warning, ..status };
+        let announce = |board: &Board, status: JobStatus| board.jobs.get(&job.id)?.verdict.send_replace(Some(status));
+        if state == JobState::Published {
+            // That is durable already, and the rest is tidying up.
+            self.read(|board| announce(board, status.clone()));
+        }
+        let verdict = self.ledger.retire(job, &status, &unsaved).await?;
+        self.step(|board| {
+            if let Some(verdict) = verdict {
+                tracing::info!(job = job.spec.name, state = %verdict.state, "a job has ended");
+                announce(board, verdict);
+            }
+            board.remove(job.id);
+            self.planned.lock().remove(&job.id);
+        });
+        Ok(())
+    }
+}

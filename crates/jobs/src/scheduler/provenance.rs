@@ -1,0 +1,189 @@
+//! Staleness checks: whether what a job's tasks read, and what it published, is still as it was.
+//!
+//! Files are compared by version, never by time. A file is unchanged since a position if its path names the same inode,
+//! and no later batch has changed that. So a job need keep only inodes and one position, and no snapshot is pinned on
+//! behalf of a job that has ended.
+//!
+//! Each check returns the first difference that it finds, in words that name the path.
+
+use std::collections::BTreeSet;
+
+use pactfs_client::Files;
+use pactfs_types::op::{Answer, Detail, Kind, Op};
+use pactfs_types::{ErrorKind, FsPath, InodeId, Position, Result, wire};
+use serde::{Deserialize, Serialize};
+
+use super::inputs::Found;
+use super::plan::{MapTask, Part};
+use crate::Stage;
+use crate::job::{DataRead, JobId, TaskId, Win};
+
+const STATS_AT_ONCE: usize = 256;
+
+pub(super) type Difference = Option<String>;
+
+/// Of the paths and inodes of a job's input files.
+pub(super) type InputDigest = [u8; 32];
+
+/// What the transaction that publishes a job knows of it.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Publication {
+    /// As in its spec.
+    pub input: Vec<FsPath>,
+    pub digest: InputDigest,
+    /// Whether any task read a file through `data`.
+    pub read_data: bool,
+    pub output: InodeId,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Provenance {
+    pub publication: Publication,
+    pub pinned_at: Position,
+    pub published_at: Position,
+}
+
+/// The list of a job's map tasks, file by file. It is stored for a job that may be resumed.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Manifest {
+    pub job: JobId,
+    pinned_at: Position,
+    files: Vec<InputFile>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct InputFile {
+    path: FsPath,
+    inode: InodeId,
+    tasks: u32,
+    /// A hash of its tasks' lines, if they have any.
+    lines: u64,
+}
+
+pub(super) fn digest(inputs: &Found) -> InputDigest {
+    let mut hasher = blake3::Hasher::new();
+    inputs.iter().for_each(|(path, file)| _ = hasher.update(&wire::encode(&(path, file.inode))));
+    hasher.finalize().into()
+}
+
+/// All that these tasks read through `data`.
+pub(super) fn data_read_by(wins: &[(TaskId, Win)]) -> DataRead {
+    let mut all = BTreeSet::new();
+    for (_, win) in wins {
+        let DataRead::Files(files) = &win.data_read else { return DataRead::TooMany };
+        all.extend(files);
+    }
+    DataRead::Files(all.into_iter().cloned().collect())
+}
+
+impl Provenance {
+    pub fn compare_inputs(&self, inputs: &Found) -> Difference {
+        match inputs.iter().find(|(_, file)| file.changed > self.pinned_at) {
+            Some((path, _)) => Some(format!("its input {path} has changed")),
+            None if digest(inputs) == self.publication.digest => None,
+            None => Some("files have been added to its input, removed from it or replaced".to_owned()),
+        }
+    }
+
+    pub async fn compare_output(&self, files: &Files, output: &FsPath) -> Result<Difference> {
+        let changed = |path: &FsPath| Ok(Some(format!("its output {path} has changed")));
+        match files.lstat(output).await {
+            Err(error) if error.kind.ends_transaction() => return Err(error),
+            Err(_) => return Ok(Some(format!("its output {output} is gone"))),
+            Ok(top) if top.inode != self.publication.output => {
+                return Ok(Some(format!("its output {output} has been replaced")));
+            }
+            Ok(top) if top.changed > self.published_at => return changed(output),
+            Ok(_) => {}
+        }
+        let mut unlisted = vec![(output.clone(), None)];
+        while let Some((folder, after)) = unlisted.pop() {
+            let page = match files.list_page(&folder, after, Detail::Stats).await {
+                // Tasks may leave folders that even their owner cannot list.
+                Err(error) if error.kind == ErrorKind::Denied => continue,
+                page => page?,
+            };
+            unlisted
+                .extend(page.entries.last().filter(|_| page.more).map(|it| (folder.clone(), Some(it.name.clone()))));
+            for entry in page.entries {
+                let path = folder.join(&entry.name)?;
+                if entry.stat.is_some_and(|stat| stat.changed > self.published_at) {
+                    return changed(&path);
+                }
+                unlisted.extend((entry.kind == Kind::Dir).then_some((path, None)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Manifest {
+    pub fn new(job: JobId, pinned_at: Position, inputs: &Found, maps: &[MapTask]) -> Self {
+        let files = maps.chunk_by(|a, b| a.path == b.path).map(|tasks| {
+            let lines = tasks.iter().fold(0, |hash, task| match &task.part {
+                Part::Line(line) => xxhash_rust::xxh3::xxh3_64_with_seed(line, hash),
+                Part::Name | Part::Split(_) => hash,
+            });
+            let path = tasks[0].path.clone();
+            InputFile { inode: inputs[&path].inode, path, tasks: tasks.len() as u32, lines }
+        });
+        Self { job, pinned_at, files: files.collect() }
+    }
+
+    /// Whether a task of the same number has the same input in both.
+    pub fn compare_tasks(&self, newer: &Self) -> Difference {
+        let lacks = |manifest: &Self, file: &InputFile| {
+            manifest.files.binary_search_by_key(&&file.path, |it| &it.path).is_err()
+        };
+        let what = if let Some(file) = self.files.iter().find(|file| lacks(newer, file)) {
+            format!("{} has left its input", file.path)
+        } else if let Some(file) = newer.files.iter().find(|file| lacks(self, file)) {
+            format!("{} is new in its input", file.path)
+        } else {
+            let differs = |(old, new): &(&InputFile, &InputFile)| (old.tasks, old.lines) != (new.tasks, new.lines);
+            format!("{} makes other tasks than it did", self.files.iter().zip(&newer.files).find(differs)?.0.path)
+        };
+        Some(format!("the list of its tasks has changed, as {what}"))
+    }
+
+    /// Whether `files` shows all that the finished tasks read as they saw it.
+    pub async fn compare_reads(&self, files: &Files, wins: &[(TaskId, Win)]) -> Result<Difference> {
+        let maps =
+            BTreeSet::from_iter(wins.iter().filter(|(task, _)| task.stage == Stage::Map).map(|(it, _)| it.index));
+        let (mut read, mut first) = (Vec::new(), 0);
+        for file in &self.files {
+            read.extend(maps.range(first..first + file.tasks).next().map(|_| (file.path.clone(), file.inode)));
+            first += file.tasks;
+        }
+        match first_changed(files, &read, true, self.pinned_at).await? {
+            Some(path) => Ok(Some(format!("{path} has changed, and is the input of a finished task"))),
+            None => compare_data(files, &data_read_by(wins), self.pinned_at).await,
+        }
+    }
+}
+
+pub(super) async fn compare_data(files: &Files, read: &DataRead, since: Position) -> Result<Difference> {
+    let DataRead::Files(read) = read else {
+        return Ok(Some("there is no full record of the files that its tasks read through `data`".to_owned()));
+    };
+    let changed = first_changed(files, read, false, since).await?;
+    Ok(changed.map(|path| format!("{path} has changed, which a finished task read through `data`")))
+}
+
+async fn first_changed<'a>(
+    files: &Files,
+    read: &'a [(FsPath, InodeId)],
+    follow: bool,
+    since: Position,
+) -> Result<Option<&'a FsPath>> {
+    for batch in read.chunks(STATS_AT_ONCE) {
+        let steps = batch.iter().map(|(path, _)| vec![Op::Stat { path: path.clone(), follow }]);
+        for ((path, inode), answers) in batch.iter().zip(files.run_steps(steps.collect()).await?) {
+            match answers.as_deref() {
+                Ok([Answer::Stat(stat)]) if stat.inode == *inode && stat.changed <= since => {}
+                _ => return Ok(Some(path)),
+            }
+        }
+    }
+    Ok(None)
+}

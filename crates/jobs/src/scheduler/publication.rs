@@ -1,0 +1,109 @@
+//! Publication: one transaction, with the submitter's rights, that renames a job's output into place.
+
+use pactfs_client::{Client, Files};
+use pactfs_types::op::{Answer, AttributeChange, Kind, Op, Removal, Stat};
+use pactfs_types::{Error, Result};
+
+use super::inputs::is_absence;
+use super::ledger::{Ledger, encode, folder, stat};
+use super::provenance::{InputDigest, Publication};
+use crate::JobState;
+use crate::job::Job;
+use crate::spec::Spec;
+use crate::waypoint::waypoint;
+
+const SET_GROUP_ID: u16 = 0o2000;
+
+/// The group that a set-group-id folder would have given to the output, had that been made in place.
+pub(super) struct OutputGroup(pub String);
+
+impl OutputGroup {
+    /// Of the unpublished output, which passes the group on to what tasks make in it.
+    pub const MODE: u16 = 0o755 | SET_GROUP_ID;
+}
+
+impl Ledger {
+    /// Returns how the job ends: published, or cancelled if that came first.
+    pub async fn publish(
+        &self,
+        submitter: &Client,
+        job: &Job,
+        inputs: InputDigest,
+        read_data: bool,
+    ) -> Result<JobState> {
+        self.transact(submitter, |txn| async move {
+            let (id, output) = (job.id, &job.spec.output);
+            let looks = [id.work(), id.published(), id.cancelled(), id.out(), output.clone()].map(stat);
+            let (out, is_occupied) = match self.look(&txn, looks).await? {
+                [_, Some(_), ..] => return Ok(JobState::Published),
+                [None, ..] | [_, _, Some(_), ..] => return Ok(JobState::Cancelled),
+                [.., Some(Answer::Stat(out)), occupant] => (out, occupant.is_some()),
+                _ => return Err(Error::not_found("a task has removed $PACTFS_OUT")),
+            };
+            let mut step = make_way(&job.spec, is_occupied)?;
+            step.push(Op::Rename { from: id.out(), to: output.clone(), replace: false });
+            if let Some(old) = if is_occupied { occupant(&txn, &job.spec).await? } else { None } {
+                let (mode, group) = (Some(folder_mode(&old)), Some(old.group));
+                let change = AttributeChange { mode, group, ..Default::default() };
+                step.push(Op::SetAttributes { path: output.clone(), change });
+            }
+            step.push(folder(id.published(), 0o700));
+            let note =
+                encode(&Publication { input: job.spec.input.clone(), digest: inputs, read_data, output: out.inode });
+            step.push(Op::WriteNote { path: id.published(), note });
+            waypoint("publishing").await;
+            txn.commit_with(step).await?;
+            waypoint("published").await;
+            Ok(JobState::Published)
+        })
+        .await
+    }
+}
+
+/// Tries out, in a transaction that it never commits, whether `submitter` could publish the output now.
+pub(super) async fn rehearse(submitter: &Client, spec: &Spec) -> Result<Option<OutputGroup>> {
+    let txn = submitter.begin().await?;
+    let is_occupied = txn.exists(&spec.output).await?;
+    let old = if is_occupied { occupant(&txn, spec).await? } else { None };
+    let mut step = make_way(spec, is_occupied)?;
+    step.extend([folder(spec.output.clone(), 0o755), stat(spec.output.clone())]);
+    let Some(Answer::Stat(new)) = txn.run(step).await?.pop() else {
+        return Err(Error::unavailable("an answer is missing"));
+    };
+    Ok(match old {
+        // Only an administrator, as the scheduler is, can give it a group that the submitter is not in.
+        Some(old) if old.group != new.group || (old.mode | new.mode) & SET_GROUP_ID != 0 => {
+            Some(OutputGroup(old.group))
+        }
+        None if new.mode & SET_GROUP_ID != 0 => Some(OutputGroup(new.group)),
+        _ => None,
+    })
+}
+
+fn make_way(spec: &Spec, occupied: bool) -> Result<Vec<Op>> {
+    let path = spec.output.clone();
+    match (occupied, spec.replace) {
+        (true, true) => Ok(vec![Op::Remove { path, what: Removal::Tree }]),
+        (true, false) => Err(Error::exists(format!("the output {path} exists; remove it, or set `replace = true`"))),
+        (false, _) => Ok(vec![Op::Mkdir { path: path.parent().expect("never the root"), parents: true, mode: None }]),
+    }
+}
+
+/// What is at the output's path. A link has no mode of its own, so its target stands for it. But anyone can link to
+/// anything, so the target's group is not taken over, and the link's group gets no more than others do.
+async fn occupant(files: &Files, spec: &Spec) -> Result<Option<Stat>> {
+    let own = files.lstat(&spec.output).await?;
+    match files.stat(&spec.output).await {
+        Ok(target) if target.group == own.group => Ok(Some(target)),
+        Ok(target) => {
+            Ok(Some(Stat { mode: target.mode & 0o707 | (target.mode & 0o7) << 3, group: own.group, ..target }))
+        }
+        Err(error) if is_absence(&error) => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+/// Whoever could read a file that is replaced may enter the folder that replaces it.
+fn folder_mode(old: &Stat) -> u16 {
+    if old.kind == Kind::Dir { old.mode } else { old.mode & 0o666 | (old.mode & 0o444) >> 2 }
+}

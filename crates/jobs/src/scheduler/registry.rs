@@ -1,0 +1,334 @@
+//! Job names: the scheduler's transactions that give a name to a job, move it on, and forget it.
+//!
+//! A name belongs to one user, and its record outlives the job. Whoever wants to change a record first reads it and
+//! decides at leisure. The transaction is then a compare-and-swap, which does nothing if the record has another job.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use pactfs_client::Transaction;
+use pactfs_types::config::COPIES_MIN;
+use pactfs_types::op::{Answer, AttributeChange, IfExists, Op, Removal, WriteAt};
+use pactfs_types::{Error, ErrorKind, FsPath, Result};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::ledger::{Ledger, decode, encode, folder, note_in, note_of, read_note, stat};
+use super::provenance::Provenance;
+use super::publication::OutputGroup;
+use super::sealing::open_for_maps;
+use crate::job::{self, AttemptId, Job, JobId, JobName};
+use crate::waypoint::{barrier, waypoint};
+use crate::{JobState, JobStatus};
+
+const NAMES_AT_ONCE: u32 = 512;
+/// So many of a name's former jobs are remembered, for those who still wait for them.
+const FORMER_JOBS_MAX: usize = 8;
+const FORMER_ERROR_CHARS_MAX: usize = 2000;
+
+/// The record of a name.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Named {
+    pub id: JobId,
+    pub origin: JobId,
+    /// Of the spec and the shipped files.
+    pub digest: [u8; 32],
+    /// Of the request that made or last resumed the job.
+    pub nonce: u64,
+    /// As at submission, until the job is retired.
+    pub status: JobStatus,
+    pub remains: Remains,
+    /// The nonce and final status of the jobs that had the name before, the latest first.
+    pub former: Vec<(u64, JobStatus)>,
+}
+
+/// What is kept of a job that has ended, beside its status and timeline.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Remains {
+    Nothing,
+    Published(Provenance),
+    /// Its folder, with the work of its finished tasks.
+    Work,
+    /// Its folder. It never ran, because a job that it waited for did not publish.
+    Unstarted,
+}
+
+impl Named {
+    pub fn new(id: JobId, digest: [u8; 32], nonce: u64, status: JobStatus, holder: Option<Self>) -> Self {
+        let mut former = holder.map_or(Vec::new(), |holder| {
+            let error = holder.status.error.as_ref().map(|error| error.chars().take(FORMER_ERROR_CHARS_MAX).collect());
+            [vec![(holder.nonce, JobStatus { error, kept_until_ms: None, ..holder.status })], holder.former].concat()
+        });
+        former.truncate(FORMER_JOBS_MAX);
+        Self { id, origin: id, digest, nonce, status, remains: Remains::Nothing, former }
+    }
+
+    pub fn end(&mut self, status: JobStatus, remains: Remains, resumable_for: Duration) {
+        let JobStatus { state, ended_ms, .. } = status;
+        let error = status.error.clone().filter(|_| state == JobState::Failed);
+        // A job that ends before it is planned, as when resuming it is refused, is as far as it was.
+        let counts = if status.tasks == 0 { self.status.clone() } else { status };
+        self.remains = remains;
+        let until_ms = ended_ms.map(|ended_ms| ended_ms.saturating_add(resumable_for.as_millis() as u64));
+        let kept_until_ms = counts.kept_until_ms.or(until_ms).filter(|_| self.keeps_folder());
+        self.status = JobStatus { state, ended_ms, error, kept_until_ms, queued_for: None, ..counts };
+    }
+
+    pub fn name(&self) -> JobName {
+        JobName { user: self.status.user.clone(), name: self.status.name.clone() }
+    }
+
+    pub fn keeps_folder(&self) -> bool {
+        matches!(self.remains, Remains::Work | Remains::Unstarted)
+    }
+
+    /// Each job that has had the name, with its nonce.
+    pub fn jobs(&self) -> impl Iterator<Item = (u64, &JobStatus)> {
+        [(self.nonce, &self.status)].into_iter().chain(self.former.iter().map(|(nonce, status)| (*nonce, status)))
+    }
+}
+
+/// What a new job's folder is made of.
+pub(super) struct Contents {
+    pub bundle: Bytes,
+    pub output_group: Option<OutputGroup>,
+}
+
+/// Writing.
+impl Ledger {
+    /// Makes the job, unless its name has passed from `holder` to another.
+    pub async fn create(
+        &self,
+        job: &Job,
+        named: &Named,
+        holder: Option<JobId>,
+        with: &Contents,
+    ) -> Result<Option<Job>> {
+        let name = &job.name();
+        self.transact(&self.clerk, |txn| async move {
+            let looks = [read_note(name.record()), read_note(job.id.folder())];
+            match self.look(&txn, looks).await? {
+                [_, Some(made)] => return note_in(made).map(Some),
+                [record, None] if id_in(record.as_ref())? != holder => return Ok(None),
+                _ => {}
+            }
+            let (job, pinning) = pin_unless_waiting(&txn, job.clone())?;
+            let mut change = txn.change().await?;
+            change.extend(holder.map(|_| Op::Remove { path: name.record(), what: Removal::Tree }));
+            change.extend(pinning);
+            change.extend([
+                folder(name.record(), 0o711),
+                Op::WriteNote { path: name.record(), note: encode(named) },
+                folder(name.timeline(), 0o700),
+                Op::Symlink { target: job.id.work().to_string(), path: name.work() },
+            ]);
+            change.extend(make_folder(&job, with.output_group.as_ref()));
+            if job.ships_files {
+                change.push(Op::Create { path: job.id.bundle(), if_exists: IfExists::Refuse, mode: Some(0o444) });
+                change.write(&job.id.bundle(), WriteAt::Offset(0), with.bundle.clone()).await?;
+            }
+            barrier("submitting").await;
+            change.commit().await?;
+            waypoint("submitted").await;
+            Ok(Some(job))
+        })
+        .await
+    }
+
+    /// The job whose folder a name keeps.
+    pub async fn kept_job(&self, name: &JobName) -> Result<Option<Job>> {
+        absent_as_none(self.client.read_note(&name.kept()).await)?.map(|note| decode(&note)).transpose()
+    }
+
+    /// Makes the kept folder of `failed` that of `job`, unless it is no longer kept. Attempts from before the failure
+    /// know the folder only by its old id, so none of them can commit.
+    pub async fn resume(&self, failed: &Named, job: &Job, nonce: u64) -> Result<Option<Job>> {
+        let name = &job.name();
+        self.transact(&self.client, |txn| async move {
+            let notes = [name.record(), job.id.folder()].map(read_note);
+            let mut named = match self.look(&txn, notes).await? {
+                [_, Some(resumed)] => return note_in(resumed).map(Some),
+                [Some(named), None] => note_in::<Named>(named)?,
+                [None, None] => return Ok(None),
+            };
+            if named.id != failed.id || !named.keeps_folder() {
+                return Ok(None);
+            }
+            (named.id, named.nonce, named.remains) = (job.id, nonce, Remains::Nothing);
+            named.status = JobStatus { state: JobState::Queued, ended_ms: None, error: None, ..named.status };
+            let (job, pinning) = pin_unless_waiting(&txn, job.clone())?;
+            let mut step = vec![
+                Op::Rename { from: name.kept(), to: job.id.folder(), replace: false },
+                Op::WriteNote { path: job.id.folder(), note: encode(&job) },
+                Op::WriteNote { path: name.record(), note: encode(&named) },
+                Op::Remove { path: name.work(), what: Removal::File },
+                Op::Symlink { target: job.id.work().to_string(), path: name.work() },
+            ];
+            step.extend(pinning);
+            barrier("resuming").await;
+            txn.commit_with(step).await?;
+            waypoint("resumed").await;
+            Ok(Some(job))
+        })
+        .await
+    }
+
+    /// Records that the job need no longer wait for the one with the id `published`, and pins its input if that was the
+    /// last. Returns the job as it then is, if it has not ended.
+    pub async fn stop_awaiting(&self, id: JobId, published: &str) -> Result<Option<Job>> {
+        self.transact(&self.client, |txn| async move {
+            let [Some(note)] = self.look(&txn, [read_note(id.folder())]).await? else { return Ok(None) };
+            let mut job = note_in::<Job>(note)?;
+            if job.pinned_at.is_some() {
+                return Ok(Some(job));
+            }
+            job.awaited.retain(|awaited| awaited.id != published);
+            let (job, pinning) = pin_unless_waiting(&txn, job)?;
+            let step = pinning.into_iter().chain([Op::WriteNote { path: id.folder(), note: encode(&job) }]);
+            waypoint("starting").await;
+            txn.commit_with(step.collect()).await.map(|()| Some(job))
+        })
+        .await
+    }
+
+    /// Removes the folder that is kept of `failed`, if it still is, and leaves the job in `state`.
+    pub async fn discard_kept(&self, failed: &Named, state: JobState) -> Result<()> {
+        let name = &failed.name();
+        self.transact(&self.client, |txn| async move {
+            let [named] = self.look(&txn, [read_note(name.record())]).await?;
+            let named = named.map(note_in::<Named>).transpose()?;
+            let Some(mut named) = named.filter(|it| it.id == failed.id && it.keeps_folder()) else { return Ok(()) };
+            (named.remains, named.status.state, named.status.kept_until_ms) = (Remains::Nothing, state, None);
+            let record = Op::WriteNote { path: name.record(), note: encode(&named) };
+            txn.commit_with(vec![Op::Remove { path: name.kept(), what: Removal::Tree }, record]).await
+        })
+        .await
+    }
+
+    /// Discards the work whose time is up, and removes all trace of the jobs that ended `history_ms` ago.
+    pub async fn prune(&self, now_ms: u64, history_ms: u64) -> Result<()> {
+        let mut after = None;
+        loop {
+            let (names, next_after) = self.names(after).await?;
+            for named in names {
+                let Some(ended_ms) = named.status.ended_ms else { continue };
+                match named.status.kept_until_ms {
+                    Some(until_ms) if until_ms < now_ms => self.discard_kept(&named, JobState::Failed).await?,
+                    None if ended_ms.saturating_add(history_ms) < now_ms => self.forget(&named).await?,
+                    _ => {}
+                }
+            }
+            after = next_after;
+            if after.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn forget(&self, ended: &Named) -> Result<()> {
+        let record = &ended.name().record();
+        self.transact(&self.client, |txn| async move {
+            let [named] = self.look(&txn, [read_note(record.clone())]).await?;
+            if id_in(named.as_ref())? == Some(ended.id) {
+                txn.commit_with(vec![Op::Remove { path: record.clone(), what: Removal::Tree }]).await?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Writes a file below the name of a job, if the job has not ended.
+    pub async fn store(&self, job: &Job, path: &FsPath, value: &impl Serialize) -> Result<()> {
+        let content = &encode(value);
+        self.transact(&self.client, |txn| async move {
+            let [Some(_)] = self.look(&txn, [stat(job.id.folder())]).await? else { return Ok(()) };
+            let mut change = txn.change().await?;
+            change.push(Op::Create { path: path.clone(), if_exists: IfExists::Truncate, mode: Some(0o600) });
+            change.write(path, WriteAt::Offset(0), content.clone()).await?;
+            change.commit().await
+        })
+        .await
+    }
+}
+
+/// Reading.
+impl Ledger {
+    pub async fn named(&self, name: &JobName) -> Result<Option<Named>> {
+        absent_as_none(self.client.read_note(&name.record()).await)?.map(|note| decode(&note)).transpose()
+    }
+
+    /// Some of the records, each user's together, and where to go on from.
+    pub async fn names(&self, after: Option<String>) -> Result<(Vec<Named>, Option<String>)> {
+        let (entries, next_after) = self.list(job::names(), after, NAMES_AT_ONCE).await?;
+        // One that another version wrote must not hide the rest.
+        Ok((entries.iter().filter_map(|entry| note_of(entry).ok()).collect(), next_after))
+    }
+
+    /// Those of a user's jobs that failed only by waiting for another, and can be resumed.
+    pub async fn unstarted_jobs(&self, user: &str) -> Result<Vec<Named>> {
+        let (prefix, mut unstarted) = (JobName::key_prefix(user), Vec::new());
+        let mut after = Some(prefix.clone());
+        while after.as_ref().is_some_and(|key| key.starts_with(&prefix)) {
+            let (names, next_after) = self.names(after).await?;
+            unstarted.extend(names.into_iter().filter(|it| it.status.user == user && it.remains == Remains::Unstarted));
+            after = next_after;
+        }
+        Ok(unstarted)
+    }
+
+    /// What [`Self::store`] wrote there, if anything.
+    pub async fn load<T: DeserializeOwned>(&self, path: &FsPath) -> Result<Option<T>> {
+        absent_as_none(self.client.read(path).await)?.map(|content| decode(&content)).transpose()
+    }
+}
+
+impl Job {
+    /// This job as it goes on after a failure. `last_attempt` is the latest id that any attempt can have had.
+    pub(super) fn resumed_as(self, id: JobId, pin: String, last_attempt: AttemptId) -> Self {
+        Self { id, pin, pinned_at: None, resumed_after: Some(last_attempt), ..self }
+    }
+}
+
+/// The job, and what fixes its input as `txn` sees it, unless that must wait for other jobs.
+fn pin_unless_waiting(txn: &Transaction, mut job: Job) -> Result<(Job, Option<Op>)> {
+    if !job.awaited.is_empty() {
+        return Ok((job, None));
+    }
+    job.pinned_at = Some(txn.snapshot().ok_or_else(|| Error::unavailable("a transaction has no snapshot"))?);
+    let pinning = Op::PinInput { name: job.pin.clone(), user: job.user.name.clone() };
+    Ok((job, Some(pinning)))
+}
+
+fn make_folder(job: &Job, output_group: Option<&OutputGroup>) -> Vec<Op> {
+    let (owner, group) = (Some(job.user.name.clone()), Some(job.user.primary_group().to_owned()));
+    let submitters = AttributeChange { owner, group, ..Default::default() };
+    let out = match output_group {
+        Some(OutputGroup(group)) => {
+            AttributeChange { group: Some(group.clone()), mode: Some(OutputGroup::MODE), ..submitters.clone() }
+        }
+        None => submitters.clone(),
+    };
+    let mut step = vec![
+        folder(job.id.folder(), 0o711),
+        Op::WriteNote { path: job.id.folder(), note: encode(job) },
+        folder(job.id.work(), 0o700),
+        Op::SetAttributes { path: job.id.work(), change: submitters.clone() },
+        folder(job.id.out(), 0o755),
+        Op::SetAttributes { path: job.id.out(), change: out },
+        folder(job.wins(), 0o700),
+        Op::SetAttributes { path: job.wins(), change: AttributeChange { copies: Some(COPIES_MIN), ..submitters } },
+    ];
+    step.extend(job.spec.reduce.as_ref().map(|_| open_for_maps(job)));
+    step
+}
+
+fn id_in(record: Option<&Answer>) -> Result<Option<JobId>> {
+    record.map(|note| note_in::<Named>(note.clone()).map(|named| named.id)).transpose()
+}
+
+fn absent_as_none<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}

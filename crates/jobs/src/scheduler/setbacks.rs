@@ -1,0 +1,184 @@
+//! The retry policy: what a task's earlier attempts mean for its next one, and when there is to be none.
+//!
+//! | an attempt | the next one | the task fails after |
+//! |---|---|---|
+//! | failed | goes to another worker, with twice the memory if it ran out | `max_attempts` |
+//! | met trouble on its worker | goes to another worker. Trouble that follows a task is its own failure | |
+//! | lost its worker | keeps to the same three workers, since it may be what kills them | 10, or if none comes back |
+//! | lost a conflict to a writer outside its job | | 20 |
+//! | lost a conflict within its job | waits for the job's budget of conflicts: see `progress::queue` | never |
+//! | was interrupted in any way | waits ever longer | 100, which takes an hour or more |
+//!
+//! All of it is worked out from the job's timeline, so a scheduler's successor knows it too.
+
+use std::time::Duration;
+
+use pactfs_types::NodeName;
+
+use crate::job::AttemptId;
+use crate::{AttemptOutcome, AttemptReport, Interruption, Rival};
+
+/// Trouble counts as a failure once the task has met it this often on other workers, or this often in all.
+const TROUBLES_ELSEWHERE_EXCUSED: usize = 2;
+const TROUBLES_EXCUSED: usize = 16;
+/// How many different workers may die or freeze under one task.
+pub(super) const WORKERS_RISKED_MAX: usize = 3;
+/// From this many lost workers on, a task is suspected of killing them.
+const LOSSES_SUSPICIOUS: usize = 2;
+const LOSSES_MAX: usize = 10;
+/// When several workers die together, this keeps a task from being sent from one to the next before that is known.
+const WAIT_AFTER_LOSSES: Duration = Duration::from_secs(1);
+const OUTSIDE_CONFLICTS_MAX: usize = 20;
+const INTERRUPTIONS_MAX: usize = 100;
+const INTERRUPTIONS_WITHOUT_WAIT: usize = 5;
+/// The wait grows with the square of the count, so it is always short beside the time that the trouble has lasted.
+const WAIT_STEP: Duration = Duration::from_millis(15);
+/// A task that had no limit may have been killed for others' use of memory, so its own peak is no guide.
+const MEMORY_AFTER_KILL_MIN: u64 = 1 << 30;
+
+/// Since the task last committed.
+#[derive(Default)]
+pub(super) struct Setbacks {
+    list: Vec<Setback>,
+    /// What it has been found to need.
+    pub memory_bytes: u64,
+}
+
+struct Setback {
+    attempt: AttemptId,
+    worker: NodeName,
+    kind: Kind,
+    /// Kept only for the last of each kind. It reads on from "the attempt".
+    reason: String,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Failure,
+    Trouble,
+    WorkerLost,
+    OutsideConflict,
+    Other,
+}
+
+impl Setbacks {
+    pub fn note(&mut self, attempt: AttemptId, report: &AttemptReport) {
+        // A worker that was given up may speak again, and tell what really became of its attempt.
+        self.list.retain(|earlier| earlier.attempt != attempt);
+        let kind = match (report.outcome, report.cause, report.rival) {
+            (AttemptOutcome::Committed | AttemptOutcome::Recomputed, ..) => return self.list = Vec::new(),
+            (AttemptOutcome::Running | AttemptOutcome::Superseded, ..) | (.., Some(Rival::OwnJob)) => return,
+            (AttemptOutcome::Failed, ..) => Kind::Failure,
+            (_, Some(Interruption::Worker), _) => Kind::Trouble,
+            (_, Some(Interruption::WorkerLost), _) => Kind::WorkerLost,
+            (.., Some(Rival::Outsider)) => Kind::OutsideConflict,
+            _ => Kind::Other,
+        };
+        if report.cause == Some(Interruption::Memory) {
+            let doubled = match report.memory_bytes {
+                0 => report.peak_memory_bytes.saturating_mul(2).max(MEMORY_AFTER_KILL_MIN),
+                allowed => allowed.saturating_mul(2),
+            };
+            self.memory_bytes = self.memory_bytes.max(doubled);
+        }
+        self.list.iter_mut().filter(|earlier| earlier.kind == kind).for_each(|earlier| earlier.reason = String::new());
+        let reason = match last_lines(&report.stderr) {
+            stderr if kind == Kind::Failure && !stderr.is_empty() => {
+                format!("{}; its stderr ended:\n{stderr}", report.reason)
+            }
+            _ => report.reason.clone(),
+        };
+        self.list.push(Setback { attempt, worker: report.worker, kind, reason });
+    }
+
+    /// For a task that has been given up, since a job may keep going through very many.
+    pub fn forget_reasons(&mut self) {
+        self.list.iter_mut().for_each(|setback| setback.reason = String::new());
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.list.is_empty()
+    }
+
+    /// Why the task is to get no more attempts, reading on from its name.
+    pub fn final_verdict(&self, failures_max: u32) -> Option<String> {
+        let reached = |kind, limit: usize| self.of(kind).nth(limit - 1).and(self.of(kind).last());
+        if let Some(Setback { reason, .. }) = reached(Kind::Failure, failures_max as usize) {
+            let times = if failures_max == 1 { "once".to_owned() } else { format!("{failures_max} times") };
+            return Some(format!("failed {times}; the last attempt {reason}"));
+        }
+        if let Some(Setback { reason, .. }) = reached(Kind::OutsideConflict, OUTSIDE_CONFLICTS_MAX) {
+            return Some(format!(
+                "lost {OUTSIDE_CONFLICTS_MAX} conflicts to writers outside its job; the last attempt {reason}. If it only \
+                 reads there, set `data = true` and read through $PACTFS_DATA, which never conflicts; and leave its \
+                 results in its working folder, named in `outputs`"
+            ));
+        }
+        if reached(Kind::WorkerLost, LOSSES_MAX).is_some() {
+            return Some(self.verdict_on_lost_workers());
+        }
+        let last = self.list.last().filter(|_| self.interruptions() >= INTERRUPTIONS_MAX)?;
+        Some(format!("was interrupted {INTERRUPTIONS_MAX} times; the last attempt {}", last.reason))
+    }
+
+    pub fn verdict_on_lost_workers(&self) -> String {
+        let names = Vec::from_iter(self.lost_workers().iter().map(NodeName::to_string)).join(", ");
+        format!(
+            "was running on each of {names} when that worker died or froze, {} times in all, and may be the cause. See \
+             their logs; if it exhausts their memory, set `memory`",
+            self.of(Kind::WorkerLost).count()
+        )
+    }
+
+    /// How long after the last attempt's end the next may start.
+    pub fn backoff(&self) -> Duration {
+        let excess = self.interruptions().saturating_sub(INTERRUPTIONS_WITHOUT_WAIT) as u32;
+        match self.list.last().map(|last| last.kind) {
+            Some(Kind::WorkerLost) if self.may_kill_workers() => WAIT_AFTER_LOSSES,
+            Some(Kind::Trouble | Kind::Other) => WAIT_STEP * excess * excess,
+            _ => Duration::ZERO,
+        }
+    }
+
+    /// Whether it has failed or met trouble there.
+    pub fn shuns(&self, worker: NodeName) -> bool {
+        self.list.iter().any(|it| it.worker == worker && matches!(it.kind, Kind::Failure | Kind::Trouble))
+    }
+
+    pub fn shuns_any(&self) -> bool {
+        self.list.iter().any(|setback| self.shuns(setback.worker))
+    }
+
+    /// Whether further trouble on this worker is the task's own doing.
+    pub fn brings_trouble_to(&self, worker: NodeName) -> bool {
+        let elsewhere = self.of(Kind::Trouble).filter(|trouble| trouble.worker != worker).count();
+        let has_failed = self.of(Kind::Failure).next().is_some();
+        elsewhere >= if has_failed { 1 } else { TROUBLES_ELSEWHERE_EXCUSED }
+            || self.of(Kind::Trouble).count() >= TROUBLES_EXCUSED
+    }
+
+    pub fn may_kill_workers(&self) -> bool {
+        self.of(Kind::WorkerLost).count() >= LOSSES_SUSPICIOUS
+    }
+
+    /// Each once.
+    pub fn lost_workers(&self) -> Vec<NodeName> {
+        let mut workers = Vec::from_iter(self.of(Kind::WorkerLost).map(|loss| loss.worker));
+        workers.sort_unstable();
+        workers.dedup();
+        workers
+    }
+
+    fn interruptions(&self) -> usize {
+        self.list.len() - self.of(Kind::Failure).count()
+    }
+
+    fn of(&self, kind: Kind) -> impl Iterator<Item = &Setback> {
+        self.list.iter().filter(move |setback| setback.kind == kind)
+    }
+}
+
+fn last_lines(text: &str) -> &str {
+    let text = text.trim_end();
+    text.rmatch_indices('\n').nth(19).map_or(text, |(newline, _)| &text[newline + 1..])
+}

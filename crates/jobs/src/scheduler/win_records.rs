@@ -1,0 +1,94 @@
+//! Reading a job's "won" records in bounded memory, a page at a time.
+//!
+//! The records and their folder belong to the submitter, who can forge, link or replace them. That may spoil their own job,
+//! but must neither fill the scheduler's memory nor lead it to what they cannot read themselves.
+
+use pactfs_client::Files;
+use pactfs_types::op::{Answer, Detail, Entry, Kind, Listing, Op, PAGE_MAX};
+use pactfs_types::{Error, FsPath, InodeId, Result, wire};
+use rustc_hash::FxHashSet;
+
+use super::ledger::stat;
+use crate::Stage;
+use crate::job::{DataRead, Job, TaskId, Win};
+
+/// Of the paths that a job's tasks have read through `data`, each counted once. Beyond it, the job has read too many.
+const PATHS_BYTES_MAX: usize = 64 << 20;
+/// What a path takes in memory beside its text.
+const PATH_OVERHEAD_BYTES: usize = 96;
+/// Samples of keys beyond this are left out, which can only make a sort's parts less even.
+const SAMPLES_BYTES_MAX: usize = 64 << 20;
+
+/// The wins of a job that has this many maps. A file that several have read is listed only by the first.
+///
+/// A record that cannot be read is an error, since its attempt has committed.
+pub(super) async fn read_wins(files: &Files, job: &Job, maps: u32) -> Result<Vec<(TaskId, Win)>> {
+    let (mut wins, mut kept, mut after) = (Vec::new(), Kept::default(), None);
+    loop {
+        let Listing { entries, more } = read_page(files, &job.wins(), after).await?;
+        for entry in &entries {
+            if let Some(task) = task_of(entry, job, maps) {
+                let win = Win::from_note(entry.note.as_deref().unwrap_or_default())?;
+                wins.push((task, if win.is_revoked(job.generation) { win.abridged() } else { kept.trim(win) }));
+            }
+        }
+        after = entries.last().filter(|_| more).map(|last| last.name.clone());
+        if after.is_none() {
+            return Ok(wins);
+        }
+    }
+}
+
+async fn read_page(files: &Files, folder: &FsPath, after: Option<String>) -> Result<Listing> {
+    let list = Op::List { path: folder.clone(), after, limit: PAGE_MAX, detail: Detail::StatsAndNotes };
+    let mut answers = files.run_steps(vec![vec![stat(folder.clone())], vec![list]]).await?.into_iter();
+    let mut next = || answers.next().transpose().map(|step| step?.pop());
+    if !matches!(next()?, Some(Answer::Stat(found)) if found.kind == Kind::Dir) {
+        return Err(Error::not_a_directory(format!("{folder} is not a folder")));
+    }
+    let Some(Answer::Listing(page)) = next()? else { return Err(Error::unavailable("an answer is missing")) };
+    Ok(page)
+}
+
+/// Each task has one name, so there are no more wins than tasks.
+fn task_of(entry: &Entry, job: &Job, maps: u32) -> Option<TaskId> {
+    let task = TaskId::of_win(&entry.name)?;
+    let tasks = match task.stage {
+        Stage::Setup => job.spec.setup.is_some().into(),
+        Stage::Map => maps,
+        Stage::Reduce => job.spec.reduce.as_ref().map_or(0, |reduce| reduce.tasks),
+    };
+    (task.index < tasks && job.win(task).name() == Some(&entry.name)).then_some(task)
+}
+
+/// How much of the large parts of records is in memory so far.
+#[derive(Default)]
+struct Kept {
+    /// Hashes of the files.
+    files: FxHashSet<u128>,
+    path_bytes: usize,
+    sample_bytes: usize,
+}
+
+impl Kept {
+    fn trim(&mut self, mut win: Win) -> Win {
+        if let DataRead::Files(files) = std::mem::take(&mut win.data_read) {
+            win.data_read = self.new_among(files).map_or(DataRead::TooMany, DataRead::Files);
+        } else {
+            win.data_read = DataRead::TooMany;
+        }
+        self.sample_bytes += win.run.as_ref().map_or(0, |run| run.sample.bytes());
+        if self.sample_bytes > SAMPLES_BYTES_MAX { win.without_sample() } else { win }
+    }
+
+    /// Gives nothing once there are too many.
+    fn new_among(&mut self, mut files: Vec<(FsPath, InodeId)>) -> Option<Vec<(FsPath, InodeId)>> {
+        if self.path_bytes > PATHS_BYTES_MAX {
+            return None;
+        }
+        files.retain(|file| self.files.insert(xxhash_rust::xxh3::xxh3_128(&wire::encode(file))));
+        files.shrink_to_fit();
+        self.path_bytes += files.iter().map(|(path, _)| path.as_str().len() + PATH_OVERHEAD_BYTES).sum::<usize>();
+        Some(files)
+    }
+}

@@ -1,0 +1,202 @@
+//! One shelved run: in memory while the worker's budget lasts, and otherwise in a file.
+//!
+//! Files are never synced, and a worker that starts removes them all. Their checksums stay in memory.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use pactfs_records::{Error, RunIndex, Sorter};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use xxhash_rust::xxh3::Xxh3Default;
+
+use super::routes::RunId;
+
+/// What one checksum covers. A reduce often wants less than this of a run.
+const PAGE_BYTES: usize = 8 << 10;
+/// A larger run goes straight to the filesystem, since a shelved one is held whole before it is uploaded.
+const SHELVED_BYTES_MAX: u64 = 128 << 20;
+/// Shelves leave a tenth of the disk to tasks, or this much if that is less.
+const RESERVE_BYTES_MAX: u64 = 16 << 30;
+
+/// Where a worker has room for runs.
+pub(super) struct Room {
+    /// A permit for each byte.
+    memory: Arc<Semaphore>,
+    folder: PathBuf,
+    files_made: AtomicU64,
+}
+
+/// Dropping it frees its room, which may block.
+pub struct Run {
+    pub fingerprint: u64,
+    pub index: RunIndex,
+    place: Place,
+}
+
+enum Place {
+    Memory { content: Bytes, _budget: OwnedSemaphorePermit },
+    File(RunFile),
+}
+
+/// Opened for each read, so that a shelf costs no descriptors.
+struct RunFile {
+    path: PathBuf,
+    page_sums: Vec<u32>,
+}
+
+impl Room {
+    pub fn clear(folder: PathBuf, memory_bytes: usize) -> io::Result<Self> {
+        _ = fs::remove_dir_all(&folder);
+        DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
+        Ok(Self { memory: Arc::new(Semaphore::new(memory_bytes)), folder, files_made: AtomicU64::new(0) })
+    }
+
+    /// Gives the sorter back if there is no room. It blocks.
+    pub fn stow(&self, sorter: Sorter) -> pactfs_records::Result<Result<Run, Box<Sorter>>> {
+        // The sorter may add a last newline.
+        let bytes_max = sorter.bytes() + 1;
+        if bytes_max > SHELVED_BYTES_MAX {
+            return Ok(Err(Box::new(sorter)));
+        }
+        if let Ok(budget) = self.memory.clone().try_acquire_many_owned(bytes_max as u32) {
+            let mut content = Vec::with_capacity(budget.num_permits());
+            let index = sorter.finish(&mut content)?;
+            let fingerprint = xxhash_rust::xxh3::xxh3_64(&content);
+            let place = Place::Memory { content: content.into(), _budget: budget };
+            return Ok(Ok(Run { fingerprint, index, place }));
+        }
+        if !self.disk_has_room(bytes_max) {
+            return Ok(Err(Box::new(sorter)));
+        }
+        let path = self.folder.join(self.files_made.fetch_add(1, Ordering::Relaxed).to_string());
+        let file = File::create(&path).map_err(Error::Scratch)?;
+        let made = RunFile { path, page_sums: Vec::new() };
+        let mut writer = FileWriter { file, made, bytes: 0, fingerprint: Xxh3Default::new() };
+        let index = sorter.finish(&mut writer)?;
+        Ok(Ok(Run { fingerprint: writer.fingerprint.digest(), index, place: Place::File(writer.made) }))
+    }
+
+    fn disk_has_room(&self, bytes: u64) -> bool {
+        rustix::fs::statvfs(&self.folder).is_ok_and(|disk| {
+            disk.f_bavail * disk.f_frsize >= bytes + (disk.f_blocks * disk.f_frsize / 10).min(RESERVE_BYTES_MAX)
+        })
+    }
+}
+
+impl Run {
+    pub fn id(&self, map: u32) -> RunId {
+        RunId { map, bytes: self.bytes(), fingerprint: self.fingerprint }
+    }
+
+    pub(super) fn bytes(&self) -> u64 {
+        self.index.run_bytes()
+    }
+
+    pub(super) fn is_in_memory(&self) -> bool {
+        matches!(self.place, Place::Memory { .. })
+    }
+
+    /// It blocks, unless the run is in memory.
+    pub(super) fn read(&self, Range { start, end }: Range<u64>) -> io::Result<Bytes> {
+        if start > end || end > self.bytes() {
+            return Err(io::Error::other(format!("a run of {} bytes has no bytes {start} to {end}", self.bytes())));
+        }
+        let (start, end) = (start as usize, end as usize);
+        match &self.place {
+            Place::Memory { content, .. } => Ok(content.slice(start..end)),
+            Place::File(RunFile { path, page_sums }) => {
+                let from = start / PAGE_BYTES * PAGE_BYTES;
+                let mut pages = vec![0; end.next_multiple_of(PAGE_BYTES).min(self.bytes() as usize) - from];
+                File::open(path)?.read_exact_at(&mut pages, from as u64)?;
+                let mut sums = pages.chunks(PAGE_BYTES).zip(&page_sums[from / PAGE_BYTES..]);
+                if sums.any(|(page, &sum)| crc32fast::hash(page) != sum) {
+                    return Err(io::Error::other(format!("{} fails its checksum", path.display())));
+                }
+                // Copied, or a reduce would hold a page of memory for each of its thousands of tiny pieces.
+                Ok(Bytes::copy_from_slice(&pages[start - from..end - from]))
+            }
+        }
+    }
+}
+
+impl Drop for RunFile {
+    fn drop(&mut self) {
+        _ = fs::remove_file(&self.path);
+    }
+}
+
+struct FileWriter {
+    file: File,
+    made: RunFile,
+    bytes: u64,
+    fingerprint: Xxh3Default,
+}
+
+impl Write for FileWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write_all(bytes)?;
+        self.fingerprint.update(bytes);
+        let mut rest = bytes;
+        while !rest.is_empty() {
+            let (sums, filled) = (&mut self.made.page_sums, self.bytes as usize % PAGE_BYTES);
+            let (piece, later) = rest.split_at(rest.len().min(PAGE_BYTES - filled));
+            let mut sum = crc32fast::Hasher::new_with_initial(sums.pop_if(|_| filled > 0).unwrap_or(0));
+            sum.update(piece);
+            sums.push(sum.finalize());
+            (self.bytes, rest) = (self.bytes + piece.len() as u64, later);
+        }
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pactfs_records::{Budget, Partitioning};
+
+    use super::*;
+
+    const RUN_BYTES: u64 = 7 * 30_000;
+
+    fn stow(room: &Room) -> Run {
+        let budget = Budget { memory_bytes: 1 << 20, scratch: room.folder.clone() };
+        let mut sorter = Sorter::new(Partitioning::WHOLE, budget);
+        (0..RUN_BYTES / 7).for_each(|line| sorter.push(format!("{line:06}\n").as_bytes()).unwrap());
+        room.stow(sorter).unwrap().ok().expect("there is room")
+    }
+
+    #[test]
+    fn a_run_that_does_not_fit_in_memory_reads_the_same_from_its_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let room = Room::clear(folder.path().into(), RUN_BYTES as usize + 1).unwrap();
+        let (first, second) = (stow(&room), stow(&room));
+        assert!(first.is_in_memory() && !second.is_in_memory());
+        assert_eq!(first.fingerprint, second.fingerprint);
+        for range in [0..RUN_BYTES, 0..0, 8191..8193, 65_000..140_000, RUN_BYTES - 1..RUN_BYTES] {
+            assert_eq!(first.read(range.clone()).unwrap(), second.read(range).unwrap());
+        }
+        assert!(first.read(0..RUN_BYTES + 1).is_err());
+
+        drop((first, second));
+        assert!(stow(&room).is_in_memory());
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn a_damaged_page_is_an_error() {
+        let folder = tempfile::tempdir().unwrap();
+        let run = stow(&Room::clear(folder.path().into(), 0).unwrap());
+        File::options().write(true).open(folder.path().join("0")).unwrap().write_all_at(b"!", 9000).unwrap();
+        assert!(run.read(0..8192).is_ok());
+        assert!(run.read(8999..9001).is_err());
+    }
+}

@@ -1,0 +1,196 @@
+//! How an attempt whose commands have succeeded comes to count: by committing its transaction with its task's "won" record
+//! or, for a map that changed nothing, by shelving its run. [`crate::shuffle`] says why that is enough.
+
+use std::sync::Arc;
+
+use pactfs_client::{Staged, Transaction};
+use pactfs_records::{RunIndex, Sorter};
+use pactfs_types::op::{IfExists, Op, WriteAt};
+use pactfs_types::{FsPath, TaskLabel, wire};
+
+use super::{Attempt, Printed, Ran};
+use crate::Stage;
+use crate::job::Win;
+use crate::protocol::{Input, Verdict};
+use crate::shuffle::{self, Recipe, Run, RunSummary, StoredRun, UNSAVED_WORK_MAX};
+use crate::waypoint::waypoint;
+use crate::worker::outputs::{Outputs, refuse_links_into};
+use crate::worker::premises::AttemptFolder;
+use crate::worker::setback::{Fallible, Setback};
+use crate::worker::streams::on_thread;
+use crate::worker::working_folder::WorkingFolder;
+
+/// A map that has read more names than this through `data` commits the list itself, so that a seal stays small.
+const SEALED_READS_BYTES_MAX: usize = 1 << 10;
+
+impl Attempt {
+    pub(super) async fn commit(&self, ran: Ran) -> Fallible<Win> {
+        let Ran { txn, used_txn, input_bytes, printed, data_read, output_bytes, mut last_ops, folder } = ran;
+        let (attempt, mut win) =
+            (self.assignment.attempt, Win { input_bytes, output_bytes, data_read, ..Win::default() });
+        match printed {
+            Printed::ForReduces(sorter) => return self.commit_run(txn, used_txn, win, sorter, last_ops).await,
+            Printed::Part(staged) if staged.bytes > 0 => {
+                let part = attempt.job.part(attempt.task.index);
+                win.output_bytes += staged.bytes;
+                last_ops.splice(..0, [create(part.clone()), staged.write_op(&part, WriteAt::Offset(0))]);
+            }
+            Printed::Part(_) | Printed::Nothing => win.left_files = self.has_left_files(folder.as_ref()).await,
+        }
+        if attempt.task.stage == Stage::Reduce && !self.routes()?.all_saved {
+            if used_txn {
+                // What it changed cannot be taken back, so neither may the runs that it read.
+                self.shop.depot.have_all_saved(&self.job.job).await.map_err(Setback::Starved)?;
+            } else {
+                win.provisional = Some(attempt.generation);
+            }
+        }
+        self.commit_record(txn, &win, last_ops).await.map(|()| win)
+    }
+
+    /// Of a map whose output goes to reduces. Its run stays on this worker whether or not it is saved, if there is room.
+    async fn commit_run(
+        &self,
+        txn: Transaction,
+        used_txn: bool,
+        win: Win,
+        sorter: Sorter,
+        mut ops: Vec<Op>,
+    ) -> Fallible<Win> {
+        let must_save = used_txn
+            || self.assignment.run.save
+            || self.elapsed() > UNSAVED_WORK_MAX
+            || wire::encode(&win.data_read).len() > SEALED_READS_BYTES_MAX;
+        let number = self.assignment.attempt.number;
+        let (content, win, shelved): (Staged, _, _) = match self.stow(sorter).await? {
+            Ok(run) => {
+                let win = self.with_run(win, Recipe { attempt: number, fingerprint: run.fingerprint }, &run.index);
+                if !must_save {
+                    waypoint("task-committing").await;
+                    self.shelve(&win, run);
+                    waypoint("task-committed").await;
+                    return Ok(win);
+                }
+                (shuffle::store(&self.shop.host, &txn, &run).await?, win.saved(), Some(run))
+            }
+            Err(sorter) => {
+                let files = txn.files();
+                let stored = on_thread(move |runtime| shuffle::sort_and_store(runtime, &files, *sorter)).await?;
+                let StoredRun { content, fingerprint, index } = stored;
+                (content, self.with_run(win, Recipe { attempt: number, fingerprint }, &index).saved(), None)
+            }
+        };
+        // Sealing takes this marker away, having chosen another attempt's run.
+        ops.push(Op::Stat { path: self.job.job.id.mapping(), follow: false });
+        ops.push(content.write_op(&self.win_path(), WriteAt::Offset(0)));
+        self.commit_record(txn, &win, ops).await?;
+        shelved.into_iter().for_each(|run| self.shelve(&win, run));
+        Ok(win)
+    }
+
+    async fn commit_record(&self, txn: Transaction, win: &Win, ops: Vec<Op>) -> Fallible<()> {
+        let (attempt, record) = (self.assignment.attempt, self.win_path());
+        // Whichever attempt comes second finds this name taken, or conflicts on having seen it free.
+        let mut step = vec![create(record.clone())];
+        step.extend(ops);
+        step.push(Op::WriteNote { path: record, note: win.to_note() });
+        let (job_id, job) = (attempt.job.to_string(), self.job.job.spec.name.clone());
+        step.push(Op::Label(TaskLabel { job_id, job, task: format!("{} {}", attempt.task.stage, attempt.task.index) }));
+        waypoint("task-committing").await;
+        txn.commit_with(step).await?;
+        waypoint("task-committed").await;
+        Ok(())
+    }
+
+    /// Runs a map that the seal names, for its run alone. Whatever it does in its transaction is dropped.
+    pub(super) async fn recompute(&self, wanted: Recipe) -> Fallible<Verdict> {
+        // Its holder may have saved it at the last moment.
+        if let Some(win) = self.find_win().await? {
+            return Ok(Verdict::Beaten(win));
+        }
+        let failed = |why: &str| Setback::Failed(why.to_owned());
+        let Ran { used_txn, input_bytes, printed, data_read, .. } = self.run_task(wanted.attempt).await?;
+        let Printed::ForReduces(sorter) = printed else { return Err(failed("has no reduces to print for")) };
+        let run = self.stow(sorter).await?.map_err(|_| failed("found no room for its output"))?;
+        let (recipe, id) =
+            (Recipe { fingerprint: run.fingerprint, ..wanted }, run.id(self.assignment.attempt.task.index));
+        // Another run may count once the job has fallen back, but not without the changes that came with it.
+        if recipe != wanted && used_txn {
+            return Err(failed("printed something other than the attempt that won"));
+        }
+        let win = self.with_run(Win { input_bytes, data_read, ..Win::default() }, recipe, &run.index);
+        self.shelve(&win, run);
+        if recipe != wanted || !self.assignment.run.save {
+            return Ok(Verdict::Recomputed(win));
+        }
+        let saved = self.shop.depot.save(&self.job.job, id).await;
+        saved
+            .map(|()| Verdict::Recomputed(win.saved()))
+            .map_err(|why| failed(&format!("could not save its output: {why}")))
+    }
+
+    fn with_run(&self, win: Win, recipe: Recipe, index: &RunIndex) -> Win {
+        let reduces = self.job.job.spec.reduce.as_ref().map_or(1, |reduce| reduce.tasks);
+        let sample = index.sample(self.assignment.attempt.task.index, self.assignment.run.maps, reduces);
+        Win { output_bytes: index.run_bytes(), run: Some(RunSummary { recipe, saved: false, sample }), ..win }
+    }
+
+    async fn stow(&self, sorter: Sorter) -> Fallible<Result<Arc<Run>, Box<Sorter>>> {
+        let depot = self.shop.depot.clone();
+        Ok(self.shop.host.blocking(move || depot.stow(sorter)).await?.map(Arc::new))
+    }
+
+    fn shelve(&self, win: &Win, run: Arc<Run>) {
+        self.shop.depot.shelve(self.job.job.id, self.assignment.attempt.task.index, win, run);
+    }
+
+    pub(super) async fn commit_with_outputs(&self, mut ran: Ran) -> Fallible<Win> {
+        let (attempt, host) = (self.assignment.attempt, &self.shop.host);
+        let mut outputs = Outputs::new(&self.job.client, attempt.job, self.task_name());
+        if matches!(&ran.printed, Printed::Part(staged) if staged.bytes > 0) {
+            outputs.include(attempt.job.part(attempt.task.index));
+        }
+        ran.last_ops.push(outputs.signature(&ran.txn));
+        let wanted = self.job.job.spec.outputs(attempt.task.stage).to_vec();
+        let committed = async {
+            if let Some((processes, folder)) = self.shop.runner.processes().zip(ran.folder.as_ref())
+                && !wanted.is_empty()
+            {
+                let (path, account) = (folder.folder.path.clone(), folder.account);
+                let find = move || WorkingFolder::open(&path, account).and_then(|it| Ok((it.find(&wanted)?, it)));
+                let ((entries, folder), bytes_max) =
+                    (host.blocking(find).await?, processes.premises.limits.scratch_bytes);
+                refuse_links_into(processes.premises.folder(), &entries)?;
+                ran.output_bytes = outputs.store(host, &ran.txn, folder, entries, bytes_max).await?;
+                ran.used_txn = true;
+            }
+            self.commit(ran).await
+        };
+        match committed.await {
+            Err(setback) => Err(outputs.explain(setback).await),
+            won => won,
+        }
+    }
+
+    /// Whether it has no `outputs`, and made files in its working folder all the same.
+    async fn has_left_files(&self, folder: Option<&AttemptFolder>) -> bool {
+        let has_no_outputs = self.job.job.spec.outputs(self.assignment.attempt.task.stage).is_empty();
+        let Some(job_folder) = self.job.folder.get().filter(|_| has_no_outputs).cloned() else { return false };
+        let Some(path) = folder.map(|folder| folder.folder.path.clone()) else { return false };
+        self.shop.host.blocking(move || job_folder.has_made_files(&path)).await
+    }
+
+    fn task_name(&self) -> String {
+        let task = self.assignment.attempt.task;
+        let input = match &self.assignment.input {
+            Input::File { path, .. } => format!(" ({:.200})", path.as_str()),
+            Input::Line { line, .. } => format!(" ({:.200})", String::from_utf8_lossy(line)),
+            Input::Nothing | Input::Shuffle => String::new(),
+        };
+        format!("{} task {}{input}", task.stage, task.index)
+    }
+}
+
+fn create(path: FsPath) -> Op {
+    Op::Create { path, if_exists: IfExists::Refuse, mode: None }
+}

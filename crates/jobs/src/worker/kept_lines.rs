@@ -1,0 +1,52 @@
+//! The worker's backup of timelines: its attempts' lines that the scheduler has not saved yet.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+
+use crate::job::{AttemptId, JobId};
+use crate::protocol::{Backup, KeptLine};
+
+/// Beyond this the oldest are dropped. All of them travel in one enrolment.
+const BYTES_MAX: usize = 2 << 20;
+
+#[derive(Default)]
+pub(super) struct KeptLines(Mutex<Kept>);
+
+#[derive(Default)]
+struct Kept {
+    lines: BTreeMap<AttemptId, KeptLine>,
+    bytes: usize,
+}
+
+impl KeptLines {
+    pub fn update(&self, backup: Backup) {
+        let mut kept = self.0.lock();
+        for line in backup.keep {
+            kept.remove(line.id);
+            kept.bytes += line.report.about_bytes();
+            kept.lines.insert(line.id, line);
+        }
+        backup.drop.into_iter().for_each(|id| kept.remove(id));
+        while let Some(&oldest) = kept.lines.keys().next().filter(|_| kept.bytes > BYTES_MAX) {
+            kept.remove(oldest);
+        }
+    }
+
+    /// A job's last lines are saved as it ends.
+    pub fn forget(&self, job: JobId) {
+        let mut kept = self.0.lock();
+        let ended = Vec::from_iter(kept.lines.values().filter(|line| line.job == job).map(|line| line.id));
+        ended.into_iter().for_each(|id| kept.remove(id));
+    }
+
+    pub fn all(&self) -> Vec<KeptLine> {
+        self.0.lock().lines.values().cloned().collect()
+    }
+}
+
+impl Kept {
+    fn remove(&mut self, id: AttemptId) {
+        self.bytes -= self.lines.remove(&id).map_or(0, |line| line.report.about_bytes());
+    }
+}

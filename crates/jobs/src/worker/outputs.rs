@@ -1,0 +1,194 @@
+//! Staging out: the files that a stage's `outputs` name are written to `$PACTFS_OUT` in the attempt's transaction.
+//!
+//! They cannot conflict with other tasks' outputs. Folders are made as by `mkdir -p`, which merges at commit, and are
+//! never looked at in the transaction. Files and links are made under names that must be free, so the only way to lose
+//! is for another task to have left the same name. That is a *clash*, which no retry can mend.
+//!
+//! A file's id names the transaction that made it, and each attempt [signs](crate::job::JobId::signature) its
+//! transaction with its task's name. So a clash can name the other task at the cost of one look.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use pactfs_client::{Files, Staged, Stager, Transaction};
+use pactfs_host::Host;
+use pactfs_types::op::{Answer, AttributeChange, IfExists, Kind, Op, Stat, WriteAt};
+use pactfs_types::{ErrorKind, FsPath};
+use tokio::sync::Mutex;
+
+use super::meter::mib;
+use super::setback::{Fallible, Setback};
+use super::working_folder::{Entries, Entry, WorkingFolder, permissions};
+use crate::job::JobId;
+use crate::waypoint::waypoint;
+
+const FILES_AT_ONCE: usize = 8;
+const CHUNK_BYTES: u64 = 4 << 20;
+const ENTRIES_PER_REQUEST: usize = 512;
+
+/// What one attempt puts in its job's output.
+pub(super) struct Outputs<'a> {
+    /// With the submitter's rights, and outside the attempt's transaction.
+    outside: &'a Files,
+    job: JobId,
+    /// As messages name it.
+    task: String,
+    /// Each path, and whether it is a folder.
+    paths: Vec<(FsPath, bool)>,
+}
+
+impl<'a> Outputs<'a> {
+    pub fn new(outside: &'a Files, job: JobId, task: String) -> Self {
+        Self { outside, job, task, paths: Vec::new() }
+    }
+
+    /// For a file that the caller writes itself.
+    pub fn include(&mut self, file: FsPath) {
+        self.paths.push((file, false));
+    }
+
+    /// It must be part of the commit.
+    pub fn signature(&self, txn: &Transaction) -> Op {
+        Op::Symlink { target: self.task.clone(), path: self.job.signature(txn.id()) }
+    }
+
+    /// Returns how many bytes it stored.
+    pub async fn store(
+        &mut self,
+        host: &Host,
+        txn: &Transaction,
+        folder: WorkingFolder,
+        entries: Entries,
+        bytes_max: u64,
+    ) -> Fallible<u64> {
+        let sizes = entries.values().map(|entry| if let Entry::File { bytes } = entry { *bytes } else { 0 });
+        // A sparse file takes no scratch space, and could keep us sending zeros for ever.
+        let bytes = sizes.fold(0, u64::saturating_add);
+        if bytes > bytes_max {
+            let why = format!("left {} of outputs, and its worker's --task-scratch is {}", mib(bytes), mib(bytes_max));
+            return Err(Setback::Failed(why));
+        }
+        waypoint("storing-outputs").await;
+        let (large_files, folder, mut placed) = (&Mutex::new(()), Arc::new(folder), Vec::new());
+        for (name, entry) in entries {
+            let path = self.job.out().join(&name)?;
+            self.paths.push((path.clone(), matches!(entry, Entry::Folder { .. })));
+            placed.push((name, path, entry));
+        }
+        let stored = stream::iter(placed).map(|(name, path, entry)| {
+            let folder = folder.clone();
+            async move {
+                // A large file holds a whole block in memory, and its own blocks already upload side by side.
+                let is_large = matches!(entry, Entry::File { bytes } if bytes > CHUNK_BYTES);
+                let _turn = if is_large { Some(large_files.lock().await) } else { None };
+                store_entry(host, txn, folder, name, path, entry).await
+            }
+        });
+        let ops: Vec<Vec<Op>> = stored.buffered(FILES_AT_ONCE).try_collect().await?;
+        for some in ops.chunks(ENTRIES_PER_REQUEST) {
+            txn.run(some.concat()).await?;
+        }
+        // `mkdir -p` follows a link that another task has left. One that comes after this look is a conflict.
+        self.check(|is_folder| is_folder).await.map(|()| bytes)
+    }
+
+    /// Gives the clash that lies behind `setback`, if there is one.
+    pub async fn explain(&self, setback: Setback) -> Setback {
+        match setback {
+            Setback::Failed(..) | Setback::Conflicted(..) => self.check(|_| true).await.err().unwrap_or(setback),
+            _ => setback,
+        }
+    }
+
+    /// Fails if another task has committed something that is in the way.
+    async fn check(&self, is_wanted: impl Fn(bool) -> bool) -> Fallible<()> {
+        let wanted: Vec<_> = self.paths.iter().filter(|(_, is_folder)| is_wanted(*is_folder)).collect();
+        for some in wanted.chunks(ENTRIES_PER_REQUEST) {
+            let looks = some.iter().map(|(path, _)| vec![Op::Stat { path: path.clone(), follow: false }]);
+            for ((path, is_folder), found) in some.iter().zip(self.outside.run_steps(looks.collect()).await?) {
+                if let Ok([Answer::Stat(found)]) = found.as_deref()
+                    && !(*is_folder && found.kind == Kind::Dir)
+                {
+                    self.check_maker(path, found).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn check_maker(&self, path: &FsPath, found: &Stat) -> Fallible<()> {
+        let other = match self.outside.lstat(&self.job.signature(found.inode.txn)).await {
+            Err(error) if error.kind == ErrorKind::NotFound => None,
+            signature => signature?.target,
+        };
+        if other.as_ref() == Some(&self.task) {
+            return Err(Setback::Failed("found the outputs of another attempt at its task".to_owned()));
+        }
+        let (name, other) =
+            (path.below(&self.job.out()).unwrap_or_default(), other.as_deref().unwrap_or("another task"));
+        Err(Setback::Clashed(format!(
+            "left {name} in the output, and so did {other}; give each task's files names of their own, \
+             for instance with $PACTFS_TASK"
+        )))
+    }
+}
+
+/// A link to `$PWD/x` or `$PACTFS_DATA/x` looks right to its task, and the job would publish it in place of the bytes.
+pub(super) fn refuse_links_into(workers_folder: &Path, entries: &Entries) -> Fallible<()> {
+    let is_local =
+        |entry: &Entry| matches!(entry, Entry::Link { target } if Path::new(target).starts_with(workers_folder));
+    let Some((name, _)) = entries.iter().find(|(_, entry)| is_local(entry)) else { return Ok(()) };
+    Err(Setback::Failed(format!(
+        "left {name:.200} as a link into its working folder or $PACTFS_DATA, which would lead nowhere once published; \
+         copy the file, or link to it by a relative path or by its path in pactfs"
+    )))
+}
+
+/// Uploads a file's bytes, and returns the operations that make the entry.
+async fn store_entry(
+    host: &Host,
+    txn: &Transaction,
+    folder: Arc<WorkingFolder>,
+    name: String,
+    path: FsPath,
+    entry: Entry,
+) -> Fallible<Vec<Op>> {
+    Ok(match entry {
+        // Other tasks must be able to add to it.
+        Entry::Folder { mode } => vec![Op::Mkdir { path, parents: true, mode: Some(mode | 0o700) }],
+        Entry::Link { target } => vec![Op::Symlink { target, path }],
+        Entry::File { bytes } => {
+            let (file, metadata) = host.blocking(move || folder.open_file(&name)).await?;
+            let staged = upload(host, file.take(bytes), txn.stager(None)).await?;
+            if staged.bytes != bytes || metadata.len() != bytes {
+                let name = path.name().unwrap_or_default();
+                return Err(Setback::Failed(format!("left {name}, which something went on changing")));
+            }
+            let mtime_ns = metadata.mtime().saturating_mul(1_000_000_000).saturating_add(metadata.mtime_nsec());
+            let change =
+                AttributeChange { mode: Some(permissions(&metadata)), mtime_ns: Some(mtime_ns), ..Default::default() };
+            let create = Op::Create { path: path.clone(), if_exists: IfExists::Refuse, mode: None };
+            let write = (bytes > 0).then(|| staged.write_op(&path, WriteAt::Offset(0)));
+            [create].into_iter().chain(write).chain([Op::SetAttributes { path, change }]).collect()
+        }
+    })
+}
+
+async fn upload(host: &Host, mut file: io::Take<File>, mut stager: Stager) -> Fallible<Staged> {
+    loop {
+        let read = move || {
+            let mut chunk = Vec::with_capacity(file.limit().min(CHUNK_BYTES) as usize);
+            file.by_ref().take(CHUNK_BYTES).read_to_end(&mut chunk).map(|_| (file, chunk))
+        };
+        let chunk;
+        (file, chunk) = host.blocking(read).await?;
+        if (chunk.len() as u64) < CHUNK_BYTES {
+            return Ok(stager.finish_with(chunk.into()).await?);
+        }
+        stager.write(chunk.into()).await?;
+    }
+}

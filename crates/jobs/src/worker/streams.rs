@@ -1,0 +1,230 @@
+//! A command's stdin, stdout and stderr.
+//!
+//! Splitting, sorting and merging are blocking code that may wait on a pipe for hours, so each gets a thread of its own:
+//! in a bounded pool, the feeders of commands that cannot start would leave no thread to drain those that have.
+
+use std::collections::VecDeque;
+use std::io::{self, PipeReader, PipeWriter, Read, Write};
+use std::ops::Range;
+use std::os::fd::OwnedFd;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use pactfs_client::{Files, Reader, Staged, Stager};
+use pactfs_records::{Budget, Partitioning, ReadAt, Sorter, Split};
+use pactfs_types::{Error, FsPath};
+use parking_lot::Mutex;
+use tokio::io::AsyncReadExt;
+use tokio::net::unix::pipe::Receiver;
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::oneshot;
+
+use super::meter::mib;
+use super::setback::{Fallible, Setback};
+use super::timeout::Wait;
+
+/// Four times the default, for a quarter of the context switches. With more, a few dozen slots would pass the kernel's
+/// limit for an unprivileged user, after which every new pipe, the tasks' own included, is tiny.
+const PIPE_BYTES: usize = 256 << 10;
+/// Threads are reused, since a new one starts with no memory of its own and must fault all of it in.
+const THREAD_IDLE_MAX: Duration = Duration::from_secs(1);
+const STDERR_BYTES_MAX: usize = 8 << 10;
+/// A split's last record usually ends this soon after it, so that much is fetched along with it.
+const OVERHANG_BYTES: u64 = 4 << 10;
+
+pub(super) fn wide_pipe() -> io::Result<(PipeReader, PipeWriter)> {
+    let (reader, writer) = io::pipe()?;
+    // If this is refused the pipe still works.
+    _ = rustix::pipe::fcntl_setpipe_size(&writer, PIPE_BYTES);
+    Ok((reader, writer))
+}
+
+/// Starts `work` at once. It runs to its end even if the result is dropped, which a closed pipe soon brings about.
+pub(super) fn on_thread<T: Send + 'static>(
+    work: impl FnOnce(&Handle) -> pactfs_records::Result<T> + Send + 'static,
+) -> BoxFuture<'static, Fallible<T>> {
+    static THREADS: LazyLock<Runtime> = LazyLock::new(|| {
+        let mut pool = Builder::new_current_thread();
+        pool.thread_name("records").max_blocking_threads(u32::MAX as usize).thread_keep_alive(THREAD_IDLE_MAX);
+        pool.build().expect("a runtime without drivers needs nothing of the system")
+    });
+    let runtime = Handle::current();
+    let result = THREADS.spawn_blocking(move || work(&runtime));
+    async move { Ok(result.await.map_err(|_| Setback::Interrupted("a thread of the worker panicked".to_owned()))??) }
+        .boxed()
+}
+
+/// A command's stdin, and whatever fills it.
+pub(super) struct Feed {
+    pub stdin: OwnedFd,
+    /// Gives the number of bytes fed.
+    pub feeding: BoxFuture<'static, Fallible<u64>>,
+}
+
+impl Feed {
+    pub fn nothing() -> io::Result<Self> {
+        Ok(Self { stdin: std::fs::File::open("/dev/null")?.into(), feeding: async { Ok(0) }.boxed() })
+    }
+
+    /// Returns once `produce` has its first bytes, or has ended, so that a command never holds a slot to wait for them.
+    pub async fn start(
+        produce: impl FnOnce(&Handle, &mut dyn Write) -> pactfs_records::Result<()> + Send + 'static,
+    ) -> io::Result<Self> {
+        let ((stdin, pipe), (first_bytes, flowing)) = (wide_pipe()?, oneshot::channel());
+        let feeding = on_thread(move |runtime| {
+            let mut writer = FeedWriter { pipe, first_bytes: Some(first_bytes), bytes: 0 };
+            match produce(runtime, &mut writer) {
+                // A command need not read all of its input.
+                Err(pactfs_records::Error::Write(why)) if why.kind() == io::ErrorKind::BrokenPipe => Ok(writer.bytes),
+                produced => produced.map(|()| writer.bytes),
+            }
+        });
+        _ = flowing.await;
+        Ok(Self { stdin: stdin.into(), feeding })
+    }
+}
+
+struct FeedWriter {
+    pipe: PipeWriter,
+    /// Signals by being dropped.
+    first_bytes: Option<oneshot::Sender<()>>,
+    bytes: u64,
+}
+
+impl Write for FeedWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.first_bytes = None;
+        self.pipe.write(bytes).inspect(|&written| self.bytes += written as u64)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// A map's input file, streamed from its split's start.
+pub(super) struct SplitSource<'a> {
+    runtime: &'a Handle,
+    files: &'a Files,
+    path: &'a FsPath,
+    expected_end: u64,
+    reader: Option<Reader>,
+    /// Fetched and unread, from `offset` on.
+    ready: Bytes,
+    offset: u64,
+}
+
+impl<'a> SplitSource<'a> {
+    pub fn new(runtime: &'a Handle, files: &'a Files, path: &'a FsPath, split: Split) -> Self {
+        let expected_end = split.end + OVERHANG_BYTES;
+        Self { runtime, files, path, expected_end, reader: None, ready: Bytes::new(), offset: split.start }
+    }
+
+    async fn fetch(&mut self, wanted: u64) -> pactfs_types::Result<Bytes> {
+        if let Some(reader) = &mut self.reader
+            && let Some(bytes) = reader.next().await?
+        {
+            return Ok(bytes);
+        }
+        let length = self.expected_end.saturating_sub(self.offset).max(wanted);
+        let first = self.reader.insert(self.files.pinned_file(self.path).reader(self.offset, length)).next().await?;
+        first.ok_or_else(|| Error::corrupt(format!("{} is shorter than when it was planned", self.path)))
+    }
+}
+
+impl ReadAt for SplitSource<'_> {
+    fn read_exact_at(&mut self, offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
+        let range = offset..offset + buffer.len() as u64;
+        self.copy_to(range, &mut buffer).map_err(|error| match error {
+            pactfs_records::Error::Read(error) => error,
+            other => io::Error::other(other),
+        })
+    }
+
+    fn copy_to(&mut self, range: Range<u64>, out: &mut dyn Write) -> pactfs_records::Result<()> {
+        if range.start != self.offset {
+            (self.offset, self.reader, self.ready) = (range.start, None, Bytes::new());
+        }
+        while self.offset < range.end {
+            let wanted = range.end - self.offset;
+            if self.ready.is_empty() {
+                let fetched = self.runtime.block_on(self.fetch(wanted));
+                self.ready = fetched.map_err(|error| pactfs_records::Error::Read(io::Error::other(error)))?;
+            }
+            let piece = self.ready.split_to(wanted.min(self.ready.len() as u64) as usize);
+            self.offset += piece.len() as u64;
+            out.write_all(&piece).map_err(pactfs_records::Error::Write)?;
+        }
+        Ok(())
+    }
+}
+
+/// Stores a command's stdout as it comes.
+pub(super) async fn store_all(stdout: PipeReader, mut stager: Stager, storing: &Wait) -> Fallible<Staged> {
+    let (mut stdout, mut buffer) = (Receiver::from_owned_fd(stdout.into())?, BytesMut::new());
+    loop {
+        buffer.reserve(PIPE_BYTES.min(4096 + buffer.len()));
+        if stdout.read_buf(&mut buffer).await? == 0 {
+            return Ok(storing.during(stager.finish_with(buffer.freeze())).await?);
+        }
+        if buffer.len() >= PIPE_BYTES {
+            storing.during(stager.write(buffer.split().freeze())).await?;
+            buffer.reserve(PIPE_BYTES);
+        }
+    }
+}
+
+/// Takes a command's stdout for sorting. What does not fit in memory goes to the disk that all of the worker's tasks share.
+pub(super) async fn sort_all(
+    stdout: PipeReader,
+    partitioning: Partitioning,
+    budget: Budget,
+    scratch_bytes: u64,
+) -> Fallible<Sorter> {
+    let bytes_max = scratch_bytes.saturating_add(budget.memory_bytes as u64);
+    let (mut sorter, mut stdout) = (Sorter::new(partitioning, budget), Read::take(stdout, bytes_max));
+    let sorter = on_thread(move |_| sorter.read_from(&mut stdout).map(|()| sorter)).await?;
+    if sorter.bytes() == bytes_max {
+        let why = format!("printed more than its worker can sort, whose --task-scratch is {}", mib(scratch_bytes));
+        return Err(Setback::Failed(why));
+    }
+    Ok(sorter)
+}
+
+/// The end of what an attempt's commands wrote to stderr.
+#[derive(Default)]
+pub(super) struct StderrTail(Mutex<Tail>);
+
+#[derive(Default)]
+struct Tail {
+    bytes: VecDeque<u8>,
+    /// Those that have been dropped too.
+    lines: u64,
+}
+
+impl StderrTail {
+    pub async fn follow(&self, stderr: PipeReader) -> Fallible<()> {
+        let (mut stderr, mut buffer) = (Receiver::from_owned_fd(stderr.into())?, Vec::with_capacity(STDERR_BYTES_MAX));
+        while stderr.read_buf(&mut buffer).await? > 0 {
+            let Tail { bytes: tail, lines } = &mut *self.0.lock();
+            *lines += buffer.iter().filter(|&&byte| byte == b'\n').count() as u64;
+            tail.extend(buffer.drain(..));
+            let excess = tail.len().saturating_sub(STDERR_BYTES_MAX);
+            tail.drain(..excess);
+        }
+        Ok(())
+    }
+
+    pub fn lines(&self) -> u64 {
+        self.0.lock().lines
+    }
+
+    /// With the number of lines by then.
+    pub fn text(&self) -> (String, u64) {
+        let mut tail = self.0.lock();
+        (String::from_utf8_lossy(tail.bytes.make_contiguous()).into_owned(), tail.lines)
+    }
+}

@@ -1,0 +1,162 @@
+//! The copies that datanodes have been told to make, and the limits that leave room for users.
+//!
+//! Limits are per fetching datanode, so the whole cluster repairs faster the larger it is. Sources are drawn at
+//! random, and so share the reading about as evenly as they share the blocks.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pactfs_host::Instant;
+use pactfs_types::keeper::{Fetch, ITEMS_MAX, Source};
+use pactfs_types::ticket::{Bearer, ReadTicket, Validity};
+use pactfs_types::{BlockId, Identity, NodeName, Role};
+use rand::Rng;
+use rand::seq::SliceRandom;
+use smallvec::SmallVec;
+
+use crate::Config;
+use crate::registry::{Datanode, Presence, Registry};
+use crate::shared::Shared;
+
+#[derive(Default)]
+pub struct Fetches {
+    intakes: BTreeMap<NodeName, Intake>,
+    /// The datanodes that are fetching each block.
+    targets: BTreeMap<BlockId, SmallVec<[NodeName; 2]>>,
+    /// Blocks whose fetch failed, and when to try again.
+    resting: BTreeMap<BlockId, Instant>,
+}
+
+/// One datanode's fetches.
+#[derive(Default)]
+struct Intake {
+    running: BTreeMap<BlockId, Running>,
+    running_bytes: u64,
+    /// Those of them that wait for its next report.
+    unsent: Vec<Fetch>,
+    /// When all that it was ever given would be done, at the rate allowed.
+    paid_until: Instant,
+}
+
+struct Running {
+    bytes: u32,
+    deadline: Instant,
+    /// The datanode that a rebalance is taking the block from.
+    relieving: Option<NodeName>,
+}
+
+impl Fetches {
+    /// A datanode that has not reported yet has none, for its first report is off cue and abandons its fetches.
+    pub fn has_room(&self, target: &Datanode, now: Instant, config: &Config) -> bool {
+        // It may be the only place that there is for a copy.
+        let fetches_max = if target.sickness().is_some() { 1 } else { config.fetches_max as usize };
+        target.presence == Presence::Reporting
+            && self.intakes.get(&target.name).is_none_or(|intake| {
+                intake.running.len() < ITEMS_MAX.min(fetches_max)
+                    && intake.running_bytes < config.fetching_bytes_max
+                    && intake.paid_until <= now + config.heartbeat
+            })
+    }
+
+    pub fn is_busy(&self, target: NodeName) -> bool {
+        self.intakes.get(&target).is_some_and(|intake| !intake.running.is_empty())
+    }
+
+    pub fn is_resting(&self, block: BlockId) -> bool {
+        self.resting.contains_key(&block)
+    }
+
+    pub fn targets(&self, block: BlockId) -> &[NodeName] {
+        self.targets.get(&block).map_or(&[], |targets| targets)
+    }
+
+    pub fn relieving(&self, block: BlockId, target: NodeName) -> Option<NodeName> {
+        self.intakes.get(&target)?.running.get(&block)?.relieving
+    }
+
+    pub fn any_relieving(&self) -> bool {
+        self.intakes.values().flat_map(|intake| intake.running.values()).any(|running| running.relieving.is_some())
+    }
+
+    /// `target` is not fetching that block already.
+    pub fn start(
+        &mut self,
+        target: NodeName,
+        fetch: Fetch,
+        relieving: Option<NodeName>,
+        now: Instant,
+        config: &Config,
+    ) {
+        let bytes = fetch.ranges.iter().map(|range| range.bytes).sum();
+        let intake = self.intakes.entry(target).or_default();
+        intake.running.insert(fetch.block, Running { bytes, deadline: now + config.fetch_timeout, relieving });
+        intake.running_bytes += u64::from(bytes);
+        let cost = Duration::from_secs_f64(f64::from(bytes) / config.fetch_bytes_per_second as f64);
+        intake.paid_until = intake.paid_until.max(now) + cost;
+        self.targets.entry(fetch.block).or_default().push(target);
+        intake.unsent.push(fetch);
+    }
+
+    pub fn take_orders(&mut self, target: NodeName) -> Vec<Fetch> {
+        self.intakes.get_mut(&target).map(|intake| std::mem::take(&mut intake.unsent)).unwrap_or_default()
+    }
+
+    /// Returns whether there was such a fetch.
+    pub fn end(&mut self, block: BlockId, target: NodeName) -> bool {
+        let Some(intake) = self.intakes.get_mut(&target) else { return false };
+        let Some(running) = intake.running.remove(&block) else { return false };
+        intake.running_bytes -= u64::from(running.bytes);
+        intake.unsent.retain(|fetch| fetch.block != block);
+        let targets = self.targets.get_mut(&block).expect("each running fetch is indexed by its block");
+        targets.retain(|other| *other != target);
+        if targets.is_empty() {
+            self.targets.remove(&block);
+        }
+        true
+    }
+
+    pub fn fail(&mut self, block: BlockId, target: NodeName, retry: Instant) {
+        if self.end(block, target) {
+            tracing::debug!(datanode = %target, %block, "a fetch failed");
+            self.resting.insert(block, retry);
+        }
+    }
+
+    /// One that goes on all the same makes a surplus copy at worst.
+    pub fn abandon_all_on(&mut self, target: NodeName) {
+        let blocks: Vec<_> =
+            self.intakes.get(&target).iter().flat_map(|intake| intake.running.keys().copied()).collect();
+        blocks.into_iter().for_each(|block| _ = self.end(block, target));
+    }
+
+    /// Gives up the fetches that are overdue or on datanodes that are down, and ends the rests that are over.
+    pub fn expire(&mut self, registry: &Registry, now: Instant) {
+        let mut expired = Vec::new();
+        for (&target, intake) in &self.intakes {
+            let is_live = registry.is(target, |datanode| datanode.is_live());
+            let overdue = intake.running.iter().filter(|(_, running)| !is_live || running.deadline <= now);
+            expired.extend(overdue.map(|(&block, _)| (block, target)));
+        }
+        expired.into_iter().for_each(|(block, target)| _ = self.end(block, target));
+        self.resting.retain(|_, retry| *retry > now);
+    }
+}
+
+/// The addresses of the live datanodes among `holders`, in random order but for the sick, who come last.
+pub fn addresses(registry: &Registry, holders: &[NodeName], rng: &mut impl Rng) -> Vec<String> {
+    let live = holders.iter().filter_map(|&name| registry.get(name)).filter(|datanode| datanode.is_live());
+    let mut live = Vec::from_iter(live);
+    live.shuffle(rng);
+    live.sort_by_key(|datanode| datanode.sickness().is_some());
+    live.iter().map(|datanode| datanode.row.location.addr.clone()).collect()
+}
+
+impl Shared {
+    /// Lets `target` read a block from any of `addrs`.
+    pub fn source(&self, target: NodeName, block: BlockId, block_bytes: u32, addrs: Vec<String>) -> Source {
+        let bearer = Bearer::of(&Identity::new(Role::Datanode, &target));
+        let validity = Validity { reign: self.reign, issued_ms: self.coordinator.now_ms() };
+        let ranges = std::iter::once(0..block_bytes).collect();
+        Source { ticket: self.ticket_key.sign(ReadTicket { block, ranges, bearer, validity }), block_bytes, addrs }
+    }
+}

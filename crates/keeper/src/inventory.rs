@@ -1,0 +1,119 @@
+//! Comparing each datanode's disk with the rows, a slice at a time.
+//!
+//! The keeper sends what the rows list and the datanode answers with the differences, not the other way round. A list
+//! from the datanode would be older than the rows that it met, and a copy committed in between would look lost. A list
+//! from the rows names only copies that were stored before it was read, so one that is absent really is lost; and an
+//! unlisted one is not condemned, only put forward for a verdict.
+//!
+//! A pass runs flat out after a datanode starts or comes back, and for fsck. Otherwise it creeps.
+
+use std::sync::Arc;
+
+use pactfs_host::Instant;
+use pactfs_types::coordinator::Refusal;
+use pactfs_types::keeper::{Check, Checked, ITEMS_MAX};
+use pactfs_types::{BlockId, NodeName};
+
+use crate::shared::Shared;
+
+/// After a power cut every datanode wants slices flat out, from rows that are not in memory. They must leave the disk
+/// and the threads to commits.
+pub const SLICE_READERS: usize = 2;
+
+#[derive(Default)]
+pub struct Inventory {
+    /// How far the pass has got.
+    after: Option<BlockId>,
+    /// The slice that the datanode is checking.
+    slice: Option<Slice>,
+    /// When a creeping pass orders its next slice.
+    due: Instant,
+    /// Whether this pass reads every copy, as fsck asks.
+    pub reading: bool,
+    /// What reading has found.
+    pub tally: Tally,
+}
+
+struct Slice {
+    id: u64,
+    through: Option<BlockId>,
+    copies: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Tally {
+    pub copies_read: u64,
+    pub corrupt_copies: u64,
+    pub unlisted_bytes: u64,
+}
+
+impl Inventory {
+    pub fn abandon_slice(&mut self) {
+        self.slice = None;
+    }
+
+    pub fn start_over(&mut self) {
+        (self.after, self.slice) = (None, None);
+    }
+
+    pub fn start_reading(&mut self) {
+        self.start_over();
+        (self.reading, self.tally) = (true, Tally::default());
+    }
+
+    /// Returns whether that ended a pass.
+    fn advance(&mut self, checked: Checked) -> bool {
+        let Some(slice) = self.slice.take_if(|slice| slice.id == checked.id) else { return false };
+        if self.reading {
+            self.tally.copies_read += slice.copies;
+            self.tally.corrupt_copies += checked.corrupt_copies.min(slice.copies);
+            self.tally.unlisted_bytes = self.tally.unlisted_bytes.saturating_add(checked.unlisted_bytes);
+        }
+        self.after = slice.through;
+        self.reading &= slice.through.is_some();
+        slice.through.is_none()
+    }
+}
+
+impl Shared {
+    /// A datanode whose slice cannot be read soon is answered without one, and has another chance at its next report.
+    pub async fn next_check(self: &Arc<Self>, name: NodeName) -> Option<Check> {
+        let after = self.due_slice(name)?;
+        let _reading = self.host.timeout(self.config.tick, self.slice_readers.acquire()).await.ok()?;
+        let (shared, page) = (self.clone(), self.config.page.min(ITEMS_MAX));
+        let listed: Vec<_> =
+            self.host.blocking(move || shared.view().copies_on(name, after).take(page).collect()).await;
+        let through = listed.get(page - 1).map(|copy| copy.block);
+
+        let mut inventories = self.inventories.lock();
+        // Meanwhile fsck may have started the pass over.
+        let inventory = inventories.get_mut(&name).filter(|inventory| inventory.after == after)?;
+        // The answer to an earlier coordinator's check may still be on its way, and must not pass for this one's.
+        let id = self.host.random();
+        inventory.slice = Some(Slice { id, through, copies: listed.len() as u64 });
+        inventory.due = self.host.now() + self.config.inventory_gap;
+        Some(Check { id, after, through, listed, read: inventory.reading })
+    }
+
+    /// Where the datanode's next slice starts, if it is time for one.
+    fn due_slice(&self, name: NodeName) -> Option<Option<BlockId>> {
+        let (now, gap) = (self.host.now(), self.config.inventory_gap);
+        let inventoried = self.registry.read().is(name, |datanode| datanode.row.inventoried);
+        let mut inventories = self.inventories.lock();
+        // Staggered, so that a new coordinator does not start on all datanodes at once.
+        let stagger = || gap.mul_f64(f64::from(self.host.random() as u16) / f64::from(u16::MAX));
+        let inventory = inventories.entry(name).or_insert_with(|| Inventory { due: now + stagger(), ..<_>::default() });
+        let is_due = !inventoried || inventory.reading || now >= inventory.due;
+        (is_due && inventory.slice.is_none()).then_some(inventory.after)
+    }
+
+    /// Called once what the check found missing is out of the rows.
+    pub async fn note_checked(self: &Arc<Self>, name: NodeName, checked: Checked) -> Result<(), Refusal> {
+        let pass_ended = self.inventories.lock().get_mut(&name).is_some_and(|inventory| inventory.advance(checked));
+        if !pass_ended || self.registry.read().is(name, |datanode| datanode.row.inventoried) {
+            return Ok(());
+        }
+        self.sequence(move |shared, draft| shared.registry.write().edit_row(draft, name, |row| row.inventoried = true))
+            .await
+    }
+}

@@ -1,0 +1,108 @@
+//! The writes to one file since its last commit.
+//!
+//! Their bytes go to datanodes as one stream, in the order of writing, so scattered small writes fill blocks as well
+//! as a sequential one. Only the commit names the file, which may be renamed until then; and as that is the first
+//! request of its transaction, the coordinator runs it again itself after a conflict. Dropping a draft, or a crash,
+//! leaves the file as it was.
+
+use bytes::Bytes;
+use pactfs_client::{Change, Files, Stager};
+use pactfs_types::op::{AttributeChange, Op, Piece, WriteAt};
+use pactfs_types::{ErrorKind, FsPath, InodeId, Result};
+
+use crate::attributes::now_ns;
+
+/// These keep a commit well within the metadata that one transaction may change, even with the smallest blocks.
+const EDITS_MAX: usize = 4096;
+const BYTES_MAX: u64 = 1 << 30;
+
+pub struct Draft {
+    change: Change,
+    stager: Stager,
+    edits: Vec<Edit>,
+    bytes: u64,
+    pub mtime_ns: i64,
+}
+
+enum Edit {
+    /// Of the next bytes of the stream.
+    Write {
+        at: WriteAt,
+        bytes: u64,
+    },
+    Truncate(u64),
+}
+
+impl Draft {
+    pub async fn begin(files: &Files) -> Result<Self> {
+        let change = files.change().await?;
+        Ok(Self { stager: change.stager(None), change, edits: Vec::new(), bytes: 0, mtime_ns: now_ns() })
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.edits.len() >= EDITS_MAX || self.bytes >= BYTES_MAX
+    }
+
+    /// The size that it would give a file of this size. Others may change that for as long as the draft lasts.
+    pub fn size_over(&self, committed: u64) -> u64 {
+        self.edits.iter().fold(committed, |size, edit| match *edit {
+            Edit::Write { at: WriteAt::Offset(offset), bytes } => size.max(offset + bytes),
+            Edit::Write { at: WriteAt::End, bytes } => size + bytes,
+            Edit::Truncate(size) => size,
+        })
+    }
+
+    /// After an error the draft must be dropped.
+    pub async fn write(&mut self, at: WriteAt, data: Bytes) -> Result<()> {
+        let added = data.len() as u64;
+        let follows = |earlier: WriteAt, bytes: u64| match earlier {
+            WriteAt::Offset(offset) => at == WriteAt::Offset(offset + bytes),
+            WriteAt::End => at == WriteAt::End,
+        };
+        match self.edits.last_mut() {
+            Some(Edit::Write { at: earlier, bytes }) if follows(*earlier, *bytes) => *bytes += added,
+            _ => self.edits.push(Edit::Write { at, bytes: added }),
+        }
+        (self.bytes, self.mtime_ns) = (self.bytes + added, now_ns());
+        self.stager.write(data).await
+    }
+
+    pub fn truncate(&mut self, size: u64) {
+        self.edits.push(Edit::Truncate(size));
+        self.mtime_ns = now_ns();
+    }
+
+    /// Commits, or adds to the transaction that the draft was begun in.
+    pub async fn apply(mut self, files: &Files, path: &FsPath, inode: InodeId) -> Result<()> {
+        let mut stream = self.stager.finish().await?.pieces;
+        stream.reverse();
+        let expect = Op::Expect { path: path.clone(), inode };
+        self.change.push(expect.clone());
+        self.change.extend(self.edits.into_iter().map(|edit| match edit {
+            Edit::Write { at, bytes } => Op::Write { path: path.clone(), at, pieces: take(&mut stream, bytes) },
+            Edit::Truncate(size) => Op::Truncate { path: path.clone(), size },
+        }));
+        // Otherwise all that one transaction writes has the same time, and `make` cannot tell what came first.
+        let change = AttributeChange { mtime_ns: Some(self.mtime_ns), ..AttributeChange::default() };
+        self.change.push(Op::SetAttributes { path: path.clone(), change });
+        match self.change.apply().await {
+            // A refusal loses its reason in a failover, and the usual one is that the file has gone.
+            Err(error) if error.kind == ErrorKind::Conflict => files.run(vec![expect]).await.and(Err(error)),
+            result => result,
+        }
+    }
+}
+
+/// Takes the first `bytes` off a stream whose pieces are in reverse order.
+fn take(stream: &mut Vec<Piece>, mut bytes: u64) -> Vec<Piece> {
+    let mut taken = Vec::new();
+    while bytes > 0 {
+        let next = stream.last_mut().expect("every write's bytes were staged");
+        let part = Piece { bytes: bytes.min(next.bytes.into()) as u32, ..*next };
+        (next.offset, next.bytes) = (next.offset + part.bytes, next.bytes - part.bytes);
+        stream.pop_if(|next| next.bytes == 0);
+        bytes -= u64::from(part.bytes);
+        taken.push(part);
+    }
+    taken
+}

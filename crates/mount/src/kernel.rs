@@ -1,0 +1,491 @@
+//! FUSE's requests but for reads and writes, each a task of its own, so that one that waits for the cluster holds up no other.
+//!
+//! The kernel caches no name, so whatever is reached by a path is as the last commit left it. Where others can change
+//! a file it caches no stat either, since of two in flight it keeps the one that is answered first, which may be the
+//! older. And there reads and writes go past its pages, which would split an append and pad a growing file.
+//!
+//! In a transaction it caches a file's pages until the file is opened again or its stat changes. Locks are then left
+//! to it. Either way they reach as far as this mount.
+
+use std::ffi::OsStr;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::asynchronous::{
+    AsyncFilesystem, AttrResponse, DirEntList, DirEntListBuilder, EntryResponse, LockResponse, OpenResponse,
+    RequestContext, Result, StatfsResponse,
+};
+use fuser::{
+    AccessFlags, Errno, FileHandle, FopenFlags, Forget, Generation, INodeNo, InitFlags, KernelConfig, LockOwner,
+    LockType, Mode, OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr,
+};
+use nix::libc::{O_ACCMODE, O_EXCL, O_RDONLY, O_TRUNC, O_WRONLY};
+use pactfs_types::coordinator::{Request, Response};
+use pactfs_types::op::{AttributeChange, IfExists, Kind, Op, Removal, Stat};
+use pactfs_types::{FsPath, NAME_BYTES_MAX, keeper};
+
+use crate::Scope;
+use crate::attributes::{Accounts, TRANSFER_BYTES, now_ns};
+use crate::fault::{self, Fault};
+use crate::file::{Access, Opening, STAT_TIME};
+use crate::listings::Listings;
+use crate::locks::{Family, Lock};
+use crate::nodes::{Name, Node, usual_number};
+use crate::page_cache::PageCache;
+use crate::read_ahead::KERNEL_AHEAD_BYTES;
+use crate::reservations::Reservations;
+use crate::transfers::Transfers;
+use crate::tree::Tree;
+
+const BACKGROUND_REQUESTS_MAX: u16 = 64;
+const STATFS_UNIT_BYTES: u64 = 4096;
+/// A participant cannot ask how full the cluster is, and programs refuse to start on a disk that seems full.
+const NOMINAL_BYTES: u64 = 1 << 50;
+
+pub struct Kernel {
+    tree: Arc<Tree>,
+    page_cache: Arc<PageCache>,
+    accounts: Accounts,
+    reservations: Arc<Reservations>,
+    pub transfers: Arc<Transfers>,
+    listings: Listings,
+}
+
+impl Kernel {
+    pub fn new(tree: Arc<Tree>, page_cache: Arc<PageCache>) -> Self {
+        let accounts = Accounts::new(!tree.is_transaction());
+        Self {
+            transfers: Arc::new(Transfers::new(tree.clone(), page_cache.clone())),
+            tree,
+            page_cache,
+            accounts,
+            reservations: Arc::default(),
+            listings: Listings::default(),
+        }
+    }
+
+    fn entry(&self, (node, stat): (Arc<Node>, Stat)) -> EntryResponse {
+        self.entry_of(&node, &stat)
+    }
+
+    fn entry_of(&self, node: &Node, stat: &Stat) -> EntryResponse {
+        EntryResponse::new(self.stat_time(), Duration::ZERO, self.accounts.attributes(node.number, stat), Generation(0))
+    }
+
+    fn attributes(&self, ino: INodeNo, mut stat: Stat) -> AttrResponse {
+        stat.links = stat.links.saturating_sub(self.tree.nodes.lock().hidden.contains_key(&ino).into());
+        // Programs take this for the inode's number, which must be the same by each of its nodes.
+        AttrResponse::new(self.stat_time(), self.accounts.attributes(usual_number(stat.inode), &stat))
+    }
+
+    fn stat_time(&self) -> Duration {
+        if self.tree.is_transaction() { STAT_TIME } else { Duration::ZERO }
+    }
+
+    /// The stat to show `thread`, which has the node's old size if that may not grow.
+    async fn show(&self, node: &Node, stat: Stat, thread: u32) -> Stat {
+        if self.tree.is_transaction() {
+            return stat;
+        }
+        Stat { size: self.page_cache.grow(node, &stat, thread).await, ..stat }
+    }
+
+    /// Finds a node that can show all of the file.
+    async fn look_up(&self, name: &Name, thread: u32) -> fault::Result<(Arc<Node>, Stat)> {
+        loop {
+            let (node, stat) = self.reservations.look_up(&self.tree, thread, name).await?;
+            if !node.pages.is_best_left(stat.size) && self.show(&node, stat.clone(), thread).await == stat {
+                return Ok((node, stat));
+            }
+            self.tree.nodes.lock().retire(node.number);
+            self.tree.give_back(&node, Fault::STALE)?;
+        }
+    }
+
+    /// For `chmod`, `link` and the like.
+    async fn change(
+        &self,
+        node: &Node,
+        thread: u32,
+        change: impl Future<Output = fault::Result<Stat>>,
+    ) -> fault::Result<Stat> {
+        if self.tree.is_transaction() { change.await } else { self.page_cache.change(node, thread, change).await }
+    }
+
+    /// Also gives the file's stat.
+    async fn open_node(&self, node: &Arc<Node>, opening: Opening, thread: u32) -> fault::Result<(OpenResponse, Stat)> {
+        let (Opening { access, truncates, is_first_try, .. }, is_transaction) = (&opening, self.tree.is_transaction());
+        let (access, truncates, mut flags) = (*access, *truncates, FopenFlags::empty());
+        // A flush also tells us to release a process's locks.
+        flags.set(FopenFlags::FOPEN_NOFLUSH, !access.write && is_transaction);
+        flags.set(FopenFlags::FOPEN_DIRECT_IO, !is_transaction);
+        let seen = self.tree.lock(node).await?.shown();
+        if !is_transaction && let Err(fault) = node.pages.add_handle(access, &seen, *is_first_try) {
+            self.reservations.expect_retry(&self.tree, thread, true);
+            return Err(fault);
+        }
+        let opened = async {
+            let state = &mut *self.tree.lock(node).await?;
+            Ok::<_, Fault>((state.shown(), self.tree.open(node, state, opening).await?, state.shown()))
+        };
+        let (told, file, stat) = opened.await.inspect_err(|_| {
+            if !is_transaction {
+                node.pages.remove_handle(access);
+            }
+        })?;
+        if is_transaction && told != stat {
+            // Or the new bytes would be cut to the old size.
+            self.page_cache.doubt_stat(node);
+        }
+        if truncates {
+            node.pages.note_forcing(thread);
+        }
+        Ok((OpenResponse::new(self.transfers.add(file), flags), self.show(node, stat, thread).await))
+    }
+
+    /// Opens what has a name. Fails as existing if that is no file.
+    async fn open_name(
+        &self,
+        name: &Name,
+        flags: OpenFlags,
+        thread: u32,
+    ) -> fault::Result<(EntryResponse, OpenResponse)> {
+        loop {
+            let (node, stat) = self.look_up(name, thread).await?;
+            let opened = match stat.kind {
+                Kind::File => self.open_node(&node, opening(flags), thread).await,
+                Kind::Dir | Kind::Symlink => Err(Fault(Errno::EEXIST)),
+            };
+            match opened {
+                Ok((opened, stat)) => return Ok((self.entry((node, stat)), opened)),
+                Err(fault) => self.tree.give_back(&node, fault)?,
+            }
+        }
+    }
+
+    async fn set_lock(&self, request: &RequestContext, lock: Lock, non_blocking: bool) -> Result<()> {
+        let file = self.transfers.file(lock.handle)?.node.inode;
+        match non_blocking {
+            true => self.transfers.locks.try_set(file, &lock).then_some(()).ok_or(Errno::EAGAIN),
+            false if self.transfers.locks.try_set(file, &lock) => Ok(()),
+            false => request.interruptible(self.transfers.locks.set(file, &lock)).await,
+        }
+    }
+}
+
+fn opening(flags: OpenFlags) -> Opening {
+    let (mode, truncates) = (flags.0 & O_ACCMODE, flags.0 & O_TRUNC != 0);
+    let access = Access { read: mode != O_WRONLY, write: mode != O_RDONLY || truncates };
+    Opening { access, truncates, ..Opening::default() }
+}
+
+impl AsyncFilesystem for Kernel {
+    async fn init(&self, config: &mut KernelConfig) -> io::Result<()> {
+        // A kernel that refuses any of these is only slower, or slower to notice changes to an open file.
+        for wish in [InitFlags::FUSE_ATOMIC_O_TRUNC, InitFlags::FUSE_AUTO_INVAL_DATA, InitFlags::FUSE_PARALLEL_DIROPS] {
+            _ = config.add_capabilities(wish);
+        }
+        // Before Linux 6.6 this is refused, and so is a shared mapping of a file that is read past the page cache.
+        _ = config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+        if !self.tree.is_transaction() {
+            _ = config.add_capabilities(InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS);
+        } else {
+            _ = config.set_max_readahead(KERNEL_AHEAD_BYTES);
+        }
+        _ = config.set_max_write(TRANSFER_BYTES);
+        _ = config.set_max_background(BACKGROUND_REQUESTS_MAX);
+        Ok(())
+    }
+
+    async fn lookup(&self, request: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<EntryResponse> {
+        Ok(self.entry(self.look_up(&Name::new(parent, name)?, request.pid()).await?))
+    }
+
+    async fn forget(&self, forgets: &[Forget]) {
+        let mut nodes = self.tree.nodes.lock();
+        forgets.iter().for_each(|forget| nodes.forget(forget.ino(), forget.nlookup()));
+    }
+
+    async fn getattr(&self, request: &RequestContext, ino: INodeNo, _: Option<FileHandle>) -> Result<AttrResponse> {
+        let node = self.tree.node(ino)?;
+        let mut state = self.tree.lock(&node).await?;
+        let stat = self.tree.refresh(&node, &mut state).await.map(|()| state.shown())?;
+        drop(state);
+        Ok(self.attributes(ino, self.show(&node, stat, request.pid()).await))
+    }
+
+    async fn setattr(
+        &self,
+        request: &RequestContext,
+        ino: INodeNo,
+        asked: SetAttr,
+        handle: Option<FileHandle>,
+        _: bool,
+    ) -> Result<AttrResponse> {
+        let node = self.tree.node(ino)?;
+        let set = self.tree.set_attributes(&node, &asked, handle.is_some(), &self.accounts);
+        let set = match asked.size {
+            Some(_) => set.await.inspect(|_| node.pages.note_forcing(request.pid())),
+            None => self.change(&node, request.pid(), set).await,
+        };
+        match set {
+            Ok(stat) => Ok(self.attributes(ino, stat)),
+            Err(Fault(Errno::EACCES)) if asked.size.is_none() => Err(Errno::EPERM),
+            Err(fault) => Err(fault.into()),
+        }
+    }
+
+    async fn access(&self, _: &RequestContext, ino: INodeNo, mask: AccessFlags) -> Result<()> {
+        let node = self.tree.node(ino)?;
+        let state = self.tree.lock(&node).await?;
+        let stat = state.shown();
+        if stat.kind != Kind::File {
+            return Ok(());
+        }
+        if mask.contains(AccessFlags::X_OK) && stat.mode & 0o111 == 0 {
+            return Err(Errno::EACCES);
+        }
+        match (mask.contains(AccessFlags::R_OK), mask.contains(AccessFlags::W_OK)) {
+            (false, false) => Ok(()),
+            (read, write) => Ok(self.tree.check_access(&node, &state, Access { read, write }).await?),
+        }
+    }
+
+    async fn readlink(&self, _: &RequestContext, ino: INodeNo) -> Result<PathBuf> {
+        Ok(self.tree.read_link(&*self.tree.node(ino)?).await?.into())
+    }
+
+    async fn mkdir(
+        &self,
+        _: &RequestContext,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _: Mode,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+    ) -> Result<EntryResponse> {
+        let mkdir = |path: &FsPath| Ok(vec![Op::Mkdir { path: path.clone(), parents: false, mode: Some(mode.bits()) }]);
+        Ok(self.entry(self.tree.make(&Name::new(parent, name)?, mkdir).await?))
+    }
+
+    async fn symlink(
+        &self,
+        _: &RequestContext,
+        parent: INodeNo,
+        name: &OsStr,
+        target: &Path,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+    ) -> Result<EntryResponse> {
+        let target = target.to_str().ok_or(Errno::EILSEQ)?.to_owned();
+        let symlink = |path: &FsPath| Ok(vec![Op::Symlink { target, path: path.clone() }]);
+        Ok(self.entry(self.tree.make(&Name::new(parent, name)?, symlink).await?))
+    }
+
+    async fn link(
+        &self,
+        request: &RequestContext,
+        ino: INodeNo,
+        parent: INodeNo,
+        name: &OsStr,
+    ) -> Result<EntryResponse> {
+        let node = self.tree.node(ino)?;
+        if self.tree.lock(&node).await?.shown().kind != Kind::File {
+            return Err(Errno::EPERM);
+        }
+        let link = self.tree.link(&node, Name::new(parent, name)?);
+        Ok(self.entry_of(&node, &self.change(&node, request.pid(), link).await?))
+    }
+
+    async fn create(
+        &self,
+        request: &RequestContext,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _: Mode,
+        flags: OpenFlags,
+        _: bool,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+    ) -> Result<(EntryResponse, OpenResponse)> {
+        let name = Name::new(parent, name)?;
+        let create = |path: &FsPath| {
+            let change = AttributeChange { mtime_ns: Some(now_ns()), ..AttributeChange::default() };
+            let create = Op::Create { path: path.clone(), if_exists: IfExists::Refuse, mode: Some(mode.bits()) };
+            Ok(vec![create, Op::SetAttributes { path: path.clone(), change }])
+        };
+        loop {
+            match self.tree.make(&name, create).await {
+                Ok((node, _)) => {
+                    match self
+                        .open_node(&node, Opening { is_new: true, truncates: false, ..opening(flags) }, request.pid())
+                        .await
+                    {
+                        Ok((opened, stat)) => return Ok((self.entry((node, stat)), opened)),
+                        Err(fault) => self.tree.give_back(&node, fault)?,
+                    }
+                }
+                // Another mount made it first.
+                Err(Fault(Errno::EEXIST)) if flags.0 & O_EXCL == 0 => {
+                    match self.open_name(&name, flags, request.pid()).await {
+                        Err(Fault(Errno::ENOENT)) => {}
+                        // It is no file. This has the kernel look again, and deal with what it finds.
+                        Err(Fault(Errno::EEXIST)) => return Err(Errno::ESTALE),
+                        opened => return Ok(opened?),
+                    }
+                }
+                Err(fault) => return Err(fault.into()),
+            }
+        }
+    }
+
+    async fn unlink(&self, _: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
+        Ok(self.tree.remove(&Name::new(parent, name)?, Removal::File).await?)
+    }
+
+    async fn rmdir(&self, _: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
+        Ok(self.tree.remove(&Name::new(parent, name)?, Removal::EmptyFolder).await?)
+    }
+
+    async fn rename(
+        &self,
+        _: &RequestContext,
+        parent: INodeNo,
+        name: &OsStr,
+        new_parent: INodeNo,
+        new_name: &OsStr,
+        flags: RenameFlags,
+        _: Option<Owner>,
+    ) -> Result<()> {
+        if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
+            return Err(Errno::EINVAL);
+        }
+        Ok(self.tree.rename(&Name::new(parent, name)?, Name::new(new_parent, new_name)?, flags.is_empty()).await?)
+    }
+
+    async fn open(&self, request: &RequestContext, ino: INodeNo, flags: OpenFlags, _: bool) -> Result<OpenResponse> {
+        let node = self.tree.node(ino)?;
+        let (thread, is_first_try) = (request.pid(), !self.reservations.is_retrying(request.pid()));
+        let reservation = self.reservations.claim(thread, &node);
+        let opening = Opening { is_reserved: reservation.is_some(), is_first_try, ..opening(flags) };
+        let opened = self.open_node(&node, opening, thread).await;
+        if matches!(opened, Err(Fault::STALE)) && !self.reservations.is_retrying(thread) {
+            self.reservations.expect_retry(&self.tree, thread, false);
+        }
+        Ok(opened?.0)
+    }
+
+    async fn flush(&self, _: &RequestContext, _: INodeNo, handle: FileHandle, owner: LockOwner) -> Result<()> {
+        let file = self.transfers.file(handle)?;
+        let synced = if file.access.write { self.tree.sync(&file).await } else { Ok(()) };
+        self.transfers.locks.release(file.node.inode, |lock| lock.owner == owner);
+        Ok(synced?)
+    }
+
+    async fn getlk(
+        &self,
+        _: &RequestContext,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        start: u64,
+        end: u64,
+        kind: LockType,
+    ) -> Result<Option<LockResponse>> {
+        let asked = Lock { family: Family::Fcntl, owner, handle, process: 0, kind, bytes: start..=end };
+        let obstacle = self.transfers.locks.obstacle(self.transfers.file(handle)?.node.inode, &asked);
+        Ok(obstacle.map(|lock| LockResponse::new(*lock.bytes.start(), *lock.bytes.end(), lock.kind, lock.process)))
+    }
+
+    async fn setlk(
+        &self,
+        request: &RequestContext,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        start: u64,
+        end: u64,
+        kind: LockType,
+        process: u32,
+        non_blocking: bool,
+    ) -> Result<()> {
+        let lock = Lock { family: Family::Fcntl, owner, handle, process, kind, bytes: start..=end };
+        self.set_lock(request, lock, non_blocking).await
+    }
+
+    async fn flock(
+        &self,
+        request: &RequestContext,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        kind: LockType,
+        process: u32,
+        non_blocking: bool,
+    ) -> Result<()> {
+        let lock = Lock { family: Family::Flock, owner, handle, process, kind, bytes: 0..=u64::MAX };
+        let file = self.transfers.file(handle)?.node.inode;
+        if !self.transfers.locks.try_set(file, &lock) {
+            // As on a disk, or two who both wanted more than their shared locks would wait for each other.
+            self.transfers.locks.try_set(file, &Lock { kind: LockType::Unlock, ..lock.clone() });
+        }
+        self.set_lock(request, lock, non_blocking).await
+    }
+
+    async fn fsync(&self, _: &RequestContext, _: INodeNo, handle: FileHandle, _: bool) -> Result<()> {
+        Ok(self.tree.sync(&*self.transfers.file(handle)?).await?)
+    }
+
+    async fn release(&self, _: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool) -> Result<()> {
+        let file = self.transfers.remove(handle)?;
+        self.tree.release(&file).await;
+        Ok(())
+    }
+
+    /// Programs open folders just to sync or enter them, so this must not read the listing.
+    async fn opendir(&self, _: &RequestContext, _: INodeNo, _: OpenFlags) -> Result<OpenResponse> {
+        Ok(OpenResponse::new(FileHandle(self.tree.tick()), FopenFlags::empty()))
+    }
+
+    async fn readdir(
+        &self,
+        _: &RequestContext,
+        ino: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        mut reply: DirEntListBuilder,
+    ) -> Result<DirEntList> {
+        self.listings.read(&self.tree, ino, handle, offset, &mut reply).await?;
+        Ok(reply.build())
+    }
+
+    async fn releasedir(&self, _: INodeNo, handle: FileHandle, _: OpenFlags) -> Result<()> {
+        self.listings.close(handle);
+        Ok(())
+    }
+
+    async fn statfs(&self, _: &RequestContext, _: INodeNo) -> Result<StatfsResponse> {
+        let (used_bytes, free_bytes, files) = match &self.tree.scope {
+            Scope::Transaction(_) => (0, NOMINAL_BYTES, 0),
+            Scope::Everyday(client) => {
+                let answers =
+                    tokio::try_join!(client.request(&Request::Keeper(keeper::Request::Space)), client.layout());
+                let (Response::Keeper(keeper::Response::Space(space)), layout) = answers.map_err(Fault::from)? else {
+                    return Err(Errno::EIO);
+                };
+                let copies = u64::from(layout.copies);
+                (space.used_bytes / copies, space.free_bytes / copies, space.files)
+            }
+        };
+        let (used, free) = (used_bytes / STATFS_UNIT_BYTES, free_bytes / STATFS_UNIT_BYTES);
+        let mut space = StatfsResponse::default();
+        (space.blocks, space.bfree, space.bavail) = (used + free, free, free);
+        (space.files, space.ffree) = (files + free, free);
+        (space.bsize, space.frsize, space.namelen) = (TRANSFER_BYTES, STATFS_UNIT_BYTES as u32, NAME_BYTES_MAX as u32);
+        Ok(space)
+    }
+}

@@ -1,0 +1,50 @@
+//! The filesystem as a folder, through FUSE. docs/mount.md says what programs may expect of it.
+//!
+//! One implementation serves both [`Scope`]s, since a `Files` is either a client or a transaction. The kernel names
+//! files by number and the cluster by path, so every step begins with an `Op::Expect` that its path still leads to the
+//! file that is meant. What we remember of names can therefore be out of date, but never misdirect a change.
+//!
+//! | module | owns |
+//! |---|---|
+//! | `session`, `isolation`, `janitor` | mounting, and leaving nothing mounted |
+//! | `dispatch` | which thread answers a request |
+//! | `kernel`, `transfers`, `listings` | FUSE's requests, handles, and what the kernel may cache |
+//! | `page_cache`, `locks` | what the kernel holds of a file that grows, and the locks that its nodes share |
+//! | `tree`, `nodes` | names, and the numbers by which the kernel knows them |
+//! | `file`, `draft`, `read_ahead` | open files: what they read, and what they have yet to commit |
+//! | `reservations` | opening a file that others keep replacing |
+//! | `data` | a second, read-only filesystem, which a worker serves to its tasks |
+//! | `attributes`, `fault` | stats, owners and errors as POSIX has them |
+
+mod attributes;
+mod data;
+mod dispatch;
+mod draft;
+mod fault;
+mod file;
+mod isolation;
+mod janitor;
+mod kernel;
+mod listings;
+mod locks;
+mod nodes;
+mod page_cache;
+mod read_ahead;
+mod reservations;
+mod session;
+mod transfers;
+mod tree;
+
+use pactfs_client::{Client, Files};
+
+pub use crate::data::{DataMount, DataView};
+pub use crate::isolation::isolate_mounts;
+pub use crate::session::Mount;
+
+/// What a mount shows.
+pub enum Scope {
+    /// The filesystem as it is. Each change of names commits at once, and a file's writes when it is closed.
+    Everyday(Client),
+    /// The filesystem as one transaction sees it. Committing that is up to its owner.
+    Transaction(Files),
+}

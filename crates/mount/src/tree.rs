@@ -1,0 +1,329 @@
+//! Names: looking them up, listing, making, moving and removing them. None is cached, so each is a request.
+//!
+//! Nothing here reads a folder's listing unless a program does. That is why transactions that make different files in
+//! one folder do not conflict: a folder's stat holds nothing that they change, but for its time.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use fuser::{Errno, INodeNo};
+use pactfs_client::Files;
+use pactfs_types::op::{Answer, Detail, Listing, Op, PAGE_MAX, Removal, Stat, Step, StepResult};
+use pactfs_types::{ErrorKind, FsPath};
+use parking_lot::Mutex;
+use tokio::sync::{MutexGuard, RwLock};
+
+use crate::Scope;
+use crate::fault::{Fault, Result};
+use crate::file::State;
+use crate::nodes::{Name, Node, Nodes, join};
+use crate::read_ahead::Budget;
+
+/// A transaction has no second one in which to keep a file that is removed while open, so it renames the file to
+/// this and a number. Such names are removed before it commits.
+pub const HIDDEN_PREFIX: &str = ".pactfs-removed-";
+
+const STICKY_AND_OPEN: u16 = 0o1002;
+
+pub struct Tree {
+    pub scope: Scope,
+    pub files: Files,
+    pub nodes: Mutex<Nodes>,
+    /// Held for reading while a path from `nodes` is in use, and for writing while the cluster and `nodes` disagree
+    /// because we are moving or removing a name.
+    pub names: RwLock<()>,
+    pub read_ahead_budget: Budget,
+    ticks: AtomicU64,
+    has_ended: AtomicBool,
+    first_failure: Mutex<Option<String>>,
+}
+
+/// A name that is about to go, and the file that it leads to.
+struct Doomed<'a> {
+    node: &'a Node,
+    state: MutexGuard<'a, State>,
+    /// Whether an open file would be out of reach without it.
+    is_needed: bool,
+}
+
+impl Tree {
+    pub async fn new(scope: Scope) -> pactfs_types::Result<Self> {
+        let files = match &scope {
+            Scope::Everyday(client) => client.files(),
+            Scope::Transaction(files) => files.clone(),
+        };
+        Ok(Self {
+            nodes: Mutex::new(Nodes::new(files.stat(&FsPath::root()).await?)),
+            scope,
+            files,
+            names: RwLock::default(),
+            read_ahead_budget: Budget::default(),
+            ticks: AtomicU64::new(1),
+            has_ended: AtomicBool::new(false),
+            first_failure: Mutex::default(),
+        })
+    }
+
+    pub fn is_transaction(&self) -> bool {
+        matches!(self.scope, Scope::Transaction(_))
+    }
+
+    /// A count that orders this mount's events.
+    pub fn tick(&self) -> u64 {
+        self.ticks.fetch_add(1, Ordering::SeqCst)
+    }
+
+    pub fn node(&self, number: INodeNo) -> Result<Arc<Node>> {
+        self.nodes.lock().get(number)
+    }
+
+    /// Fails once the mount has ended, so that no write is accepted after the last one was settled.
+    pub async fn lock<'a>(&self, node: &'a Node) -> Result<MutexGuard<'a, State>> {
+        let state = node.state.lock().await;
+        if self.has_ended.load(Ordering::SeqCst) { Err(Fault(Errno::ENOTCONN)) } else { Ok(state) }
+    }
+
+    /// For something that a program was told had been done.
+    pub fn note_failure(&self, verb: &str, node: &Node, Fault(errno): Fault) {
+        let path = self.nodes.lock().path(node.number).map_or("a removed file".to_owned(), |path| path.to_string());
+        let failure = format!("could not {verb} {path}: {}", std::io::Error::from_raw_os_error(errno.code()));
+        tracing::warn!("{failure}");
+        self.first_failure.lock().get_or_insert(failure);
+    }
+
+    /// Closes every file. Gives the first failure that a transaction has ever had, since programs may ignore what
+    /// close(2) says, and otherwise the first of those just now.
+    pub async fn end(&self) -> Option<String> {
+        if !self.is_transaction() {
+            self.first_failure.lock().take();
+        }
+        self.has_ended.store(true, Ordering::SeqCst);
+        let nodes = self.nodes.lock().all();
+        for node in nodes {
+            self.close(&node, &mut *node.state.lock().await).await;
+        }
+        self.first_failure.lock().take()
+    }
+
+    /// Tells of what has a name, as it is or later. The kernel must be told too, or the node forgotten.
+    pub async fn look_up(&self, name: &Name, is_private: bool) -> Result<(Arc<Node>, Stat)> {
+        loop {
+            let (node, stat) = self.run_at(name, is_private, |_| Ok(Step::new())).await?;
+            match self.show(&node, stat).await {
+                Ok(shown) => return Ok((node, shown)),
+                Err(fault) => self.give_back(&node, fault)?,
+            }
+        }
+    }
+
+    /// Runs the operations that `ops` makes of a name's path, and tells of what they put there, as `look_up` does.
+    pub async fn make(&self, name: &Name, ops: impl FnOnce(&FsPath) -> Result<Step>) -> Result<(Arc<Node>, Stat)> {
+        let (node, stat) = self.run_at(name, false, ops).await?;
+        let shown = self.show(&node, stat.clone()).await;
+        // They have committed, whatever has happened since.
+        Ok((node, shown.unwrap_or(stat)))
+    }
+
+    async fn run_at(
+        &self,
+        name: &Name,
+        is_private: bool,
+        ops: impl FnOnce(&FsPath) -> Result<Step>,
+    ) -> Result<(Arc<Node>, Stat)> {
+        let _names = self.names.read().await;
+        let mut step = Step::new();
+        let path = self.locate(name, &mut step)?;
+        step.extend(ops(&path)?.into_iter().chain([stat_op(&path)]));
+        let stat = last_stat(self.files.run(step).await?)?;
+        Ok((self.nodes.lock().remember(name.clone(), stat.clone(), is_private), stat))
+    }
+
+    async fn show(&self, node: &Node, stat: Stat) -> Result<Stat> {
+        let state = &mut *self.lock(node).await?;
+        self.catch_up(node, state, stat).await?;
+        node.pages.note_size(state.shown().size);
+        Ok(state.shown())
+    }
+
+    /// Undoes a lookup that the kernel will not hear of. Succeeds if the file has only gone, so that another is due.
+    pub fn give_back(&self, node: &Node, fault: Fault) -> Result<()> {
+        self.nodes.lock().forget(node.number, 1);
+        if fault == Fault::STALE { Ok(()) } else { Err(fault) }
+    }
+
+    pub async fn link(&self, node: &Node, name: Name) -> Result<Stat> {
+        self.settle(node, &mut *self.lock(node).await?).await?;
+        let link = |path: &FsPath| {
+            let mut step = Step::new();
+            let target = self.expect(node.number, &mut step)?;
+            step.push(Op::Link { target, path: path.clone() });
+            Ok(step)
+        };
+        Ok(self.make(&name, link).await?.1)
+    }
+
+    pub async fn read_link(&self, node: &Node) -> Result<String> {
+        let target = self.lock(node).await?.shown().target.ok_or(Fault(Errno::EINVAL))?;
+        let (path, folder) = {
+            let nodes = self.nodes.lock();
+            (nodes.path(node.number)?, nodes.get(nodes.folder_of(node.number))?)
+        };
+        // Only there is it worth a request, which in a transaction also reads the target.
+        let is_shared = self.lock(&folder).await?.shown().mode & STICKY_AND_OPEN == STICKY_AND_OPEN;
+        if is_shared && shows_planting(self.files.run_steps(planting_probes(&path)).await?) {
+            return Err(Fault(Errno::EACCES));
+        }
+        Ok(target)
+    }
+
+    pub async fn list(&self, folder: INodeNo, after: Option<String>) -> Result<Listing> {
+        let _names = self.names.read().await;
+        let mut step = Step::new();
+        let path = self.expect(folder, &mut step)?;
+        step.push(Op::List { path, after, limit: PAGE_MAX, detail: Detail::Names });
+        match self.files.run(step).await.map_err(Fault::of_known_file)?.pop() {
+            Some(Answer::Listing(listing)) => Ok(listing),
+            _ => Err(Fault::IO),
+        }
+    }
+
+    pub async fn remove(&self, name: &Name, what: Removal) -> Result<()> {
+        let node = self.node_at(name).await?;
+        let mut doomed = self.doom(node.as_deref()).await?;
+        let _names = self.names.write().await;
+        let mut step = Step::new();
+        let path = self.locate(name, &mut step)?;
+        let hidden = self.hide(doomed.as_ref(), name, &path, &mut step)?;
+        if hidden.iter().all(|(number, _)| Some(*number) != node.as_ref().map(|node| node.number)) {
+            step.push(Op::Remove { path: path.clone(), what });
+        }
+        self.run_removal(doomed.as_mut(), &path, step).await?;
+        self.note_removal(doomed.as_mut(), name, hidden);
+        Ok(())
+    }
+
+    pub async fn rename(&self, old: &Name, new: Name, replace: bool) -> Result<()> {
+        let (moved, replaced) = tokio::try_join!(self.node_at(old), self.node_at(&new))?;
+        // Whoever renames a file into place means its bytes to be there first.
+        if let Some(moved) = &moved {
+            self.settle(moved, &mut *self.lock(moved).await?).await?;
+        }
+        let mut doomed = self.doom(replaced.as_deref().filter(|_| replace)).await?;
+        let _names = self.names.write().await;
+        let mut step = Step::new();
+        let (from, to) = (self.locate(old, &mut step)?, self.locate(&new, &mut step)?);
+        let hidden = self.hide(doomed.as_ref(), &new, &to, &mut step)?;
+        step.push(Op::Rename { from, to: to.clone(), replace });
+        self.run_removal(doomed.as_mut(), &to, step).await?;
+        self.note_removal(doomed.as_mut(), &new, hidden);
+        if let Some(moved) = moved {
+            self.nodes.lock().rename(moved.number, old, Some(new));
+        }
+        Ok(())
+    }
+
+    /// Readies a file for the loss of a name.
+    async fn doom<'a>(&self, node: Option<&'a Node>) -> Result<Option<Doomed<'a>>> {
+        let Some(node) = node else { return Ok(None) };
+        let mut state = self.lock(node).await?;
+        // Its writers hear of a failure, which is no reason to keep the name.
+        _ = self.settle(node, &mut state).await;
+        let is_open = state.handles > 0 && self.renew_version(node, &mut state).await.is_ok();
+        let is_needed = is_open && (self.is_transaction() || state.shown().links == 1);
+        Ok(Some(Doomed { node, state, is_needed }))
+    }
+
+    /// In a transaction, adds the renames that keep open files in reach: the doomed file itself, or those hidden in
+    /// a doomed folder. Gives their new names.
+    fn hide(
+        &self,
+        doomed: Option<&Doomed>,
+        name: &Name,
+        path: &FsPath,
+        step: &mut Step,
+    ) -> Result<Vec<(INodeNo, Name)>> {
+        let Some(doomed) = doomed.filter(|_| self.is_transaction()) else { return Ok(Vec::new()) };
+        let nodes = self.nodes.lock();
+        let within = nodes.hidden.iter().filter(|(_, hidden)| hidden.folder == doomed.node.number);
+        let within = within.map(|(&number, hidden)| join(path, &hidden.name).map(|from| (number, from)));
+        let is_exposed = doomed.is_needed && !nodes.hidden.contains_key(&doomed.node.number);
+        let renames = within.chain(is_exposed.then(|| Ok((doomed.node.number, path.clone())))).map(|file| {
+            let (number, from) = file?;
+            let hidden = Name { folder: name.folder, name: format!("{HIDDEN_PREFIX}{}", number.0) };
+            step.push(Op::Rename { from, to: join(&nodes.path(name.folder)?, &hidden.name)?, replace: false });
+            Ok((number, hidden))
+        });
+        renames.collect()
+    }
+
+    /// Runs a step that takes `path` from its file. Another mount may link or move that file up to the very commit, and
+    /// writes to a file that lives on must not be kept private: so it is the commit that says whether it has died.
+    async fn run_removal(&self, doomed: Option<&mut Doomed<'_>>, path: &FsPath, step: Step) -> Result<()> {
+        if let Some(doomed) = doomed.filter(|doomed| doomed.is_needed && !self.is_transaction()) {
+            let is_same = Op::Expect { path: path.clone(), inode: doomed.state.shown().inode };
+            let fatal = [is_same, Op::ExpectLastLink { path: path.clone() }].into_iter().chain(step.clone()).collect();
+            match self.files.run(fatal).await {
+                Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Exists) => {
+                    doomed.is_needed = false;
+                }
+                result => return Ok(result.map(drop)?),
+            }
+        }
+        Ok(self.files.run(step).await.map(drop)?)
+    }
+
+    fn note_removal(&self, doomed: Option<&mut Doomed>, name: &Name, hidden: Vec<(INodeNo, Name)>) {
+        let Some(doomed) = doomed else { return };
+        let mut nodes = self.nodes.lock();
+        nodes.rename(doomed.node.number, name, None);
+        nodes.hidden.extend(hidden);
+        doomed.state.is_private |= doomed.is_needed && !self.is_transaction();
+    }
+
+    async fn node_at(&self, name: &Name) -> Result<Option<Arc<Node>>> {
+        let _names = self.names.read().await;
+        let path = self.locate(name, &mut Step::new())?;
+        match self.files.lstat(&path).await.map_err(Fault::from) {
+            Ok(stat) => Ok(self.nodes.lock().found_in(name.folder, &stat)),
+            Err(Fault(Errno::ENOENT)) => Ok(None),
+            Err(fault) => Err(fault),
+        }
+    }
+
+    /// A name's path. Adds to `step` the check that its folder is the one that the kernel means.
+    fn locate(&self, name: &Name, step: &mut Step) -> Result<FsPath> {
+        join(&self.expect(name.folder, step)?, &name.name)
+    }
+
+    fn expect(&self, number: INodeNo, step: &mut Step) -> Result<FsPath> {
+        let nodes = self.nodes.lock();
+        let path = nodes.path(number)?;
+        step.push(Op::Expect { path: path.clone(), inode: nodes.inode(number)? });
+        Ok(path)
+    }
+}
+
+pub fn stat_op(path: &FsPath) -> Op {
+    Op::Stat { path: path.clone(), follow: false }
+}
+
+/// The kernel follows links itself, so it must not be shown one that the cluster would refuse to follow: a stranger's, in
+/// a folder where anybody can plant one. These steps' results tell [`shows_planting`].
+pub fn planting_probes(link: &FsPath) -> Vec<Step> {
+    vec![
+        vec![stat_op(&link.parent().unwrap_or_else(FsPath::root))],
+        vec![Op::Stat { path: link.clone(), follow: true }],
+    ]
+}
+
+pub fn shows_planting(mut results: Vec<StepResult>) -> bool {
+    let is_refused = matches!(results.pop(), Some(Err(error)) if error.kind == ErrorKind::Denied);
+    let folder = results.pop().and_then(|answers| last_stat(answers.ok()?).ok());
+    is_refused && folder.is_none_or(|folder| folder.mode & STICKY_AND_OPEN == STICKY_AND_OPEN)
+}
+
+pub fn last_stat(answers: Vec<Answer>) -> Result<Stat> {
+    let mut stats =
+        answers.into_iter().filter_map(|answer| if let Answer::Stat(stat) = answer { Some(stat) } else { None });
+    stats.next_back().ok_or(Fault::IO)
+}

@@ -1,0 +1,81 @@
+//! Early validation: telling a client which of its open transactions could no longer commit.
+//!
+//! A task may run for hours after something that it read has changed. So clients ask about such transactions every
+//! second, and we check their reads against what is decided, on another thread. Commits do nothing for this, however
+//! many transactions are open. Only a transaction that looks stale goes to the sequencer, once, to have that confirmed.
+//!
+//! The answer is advice. The transaction stays open until its client aborts it, so a lost answer does no harm.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use pactfs_namespace::{Draft, Lookout};
+use pactfs_types::coordinator::{Prognosis, Refusal, Response, Watch};
+use pactfs_types::{Error, Identity, SessionId, TxnId};
+use tokio::sync::OwnedMutexGuard;
+
+use crate::coordinator::Coordinator;
+use crate::execute::Progress;
+
+impl Coordinator {
+    pub(crate) async fn check_reads(
+        self: &Arc<Self>,
+        peer: &Identity,
+        session: SessionId,
+        mut watched: Vec<(u64, Watch)>,
+    ) -> Result<Response, Refusal> {
+        let Some(session) = self.sessions.get_own(session, peer)? else { return Ok(Response::Prognoses(Vec::new())) };
+        watched.truncate(self.config.user_transactions_max);
+        let admitted = self.sessions.admit_long_request(&session.user).await;
+        let lookout = self.pipeline.lookout.clone();
+        let find_suspects = move || {
+            let suspects = watched.into_iter().filter_map(|(seq, watch)| {
+                let open = session.txn(seq)?;
+                // One that is serving a request is left for the next time.
+                let mut progress = open.progress.clone().try_lock_owned().ok()?;
+                progress.is_suspect(watch, &lookout).then_some((open.id, progress))
+            });
+            suspects.collect::<Vec<_>>()
+        };
+        let suspects = self.host.blocking(find_suspects).await;
+        drop(admitted);
+        let prognoses = try_join_all(suspects.into_iter().map(|(txn, progress)| self.prognosis(txn, progress))).await?;
+        Ok(Response::Prognoses(prognoses.into_iter().flatten().collect()))
+    }
+
+    async fn prognosis(
+        self: &Arc<Self>,
+        txn: TxnId,
+        mut progress: OwnedMutexGuard<Progress>,
+    ) -> Result<Option<(u64, Prognosis)>, Refusal> {
+        if progress.next == 0 {
+            return Ok(Some((txn.seq, Prognosis::NeedsReplay)));
+        }
+        if progress.doomed.is_none() {
+            let confirm = move |this: &Self, draft: &mut Draft| (this.confirm_loss(txn, &progress, draft), progress);
+            let conflict;
+            (conflict, progress) = self.change(confirm).await?;
+            progress.doomed = conflict;
+        }
+        Ok(progress.doomed.clone().map(|conflict| (txn.seq, Prognosis::Doomed(conflict))))
+    }
+
+    fn confirm_loss(&self, txn: TxnId, progress: &Progress, draft: &Draft) -> Option<Error> {
+        let transaction = progress.transaction.as_ref()?;
+        let conflict = transaction.conflict(draft)?;
+        self.turns.note_loss(txn, &progress.losses, transaction, draft);
+        self.commits.lock().conflicts += 1;
+        Some(conflict)
+    }
+}
+
+impl Progress {
+    fn is_suspect(&mut self, watch: Watch, lookout: &Lookout) -> bool {
+        match &mut self.transaction {
+            // One that only reads never conflicts.
+            Some(transaction) if watch == Watch::OnceWritten && !transaction.has_writes() => false,
+            Some(transaction) => self.doomed.is_some() || transaction.looks_stale(lookout),
+            None => self.next == 0,
+        }
+    }
+}

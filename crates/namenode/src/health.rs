@@ -1,0 +1,47 @@
+//! Answers to operators that speak for the name-replicas as well as for the keeper.
+
+use std::time::Duration;
+
+use pactfs_types::Identity;
+use pactfs_types::coordinator::{Refusal, Status};
+use pactfs_types::keeper::{Request, Response, Survey};
+
+use crate::{Node, ledger};
+
+/// `status` must answer just when things are broken, and its caller moves on after a second.
+const CONFIRMATION_TIME_MAX: Duration = Duration::from_millis(500);
+
+impl Node {
+    /// A coordinator that has been replaced without knowing it would say that all is well.
+    pub(crate) async fn confirmed_status(&self) -> Status {
+        let Some(coordinator) = self.coordinator() else { return self.status() };
+        let confirmation = self.host.timeout(CONFIRMATION_TIME_MAX, coordinator.leadership.confirm()).await;
+        let mut status = self.status();
+        status.is_confirmed = matches!(confirmation, Ok(Ok(()))) && status.reign == coordinator.leadership.reign();
+        if !status.is_confirmed {
+            status.under_replicated_blocks = None;
+            status.advice.push(format!("{} could not confirm that it is still the coordinator.", self.name));
+        }
+        status
+    }
+
+    /// Extends the keeper's survey of the datanodes to the namenodes and arbiters.
+    pub(crate) async fn survey(&self, peer: &Identity, so_far: Option<Survey>) -> Result<Response, Refusal> {
+        let coordinator = self.coordinator().ok_or(Refusal::NotCoordinator)?;
+        let blocks = coordinator.keeper.serve(peer, Request::Survey { only: None, so_far }).await?;
+        if matches!(blocks, Response::Done) {
+            // A member stays in the view for a moment after losing its disk, but only a sound one can vote on a new batch.
+            coordinator.change(|this, draft| ledger::set_served_time(draft, this.served_time())).await?;
+        }
+        // This is told first, since it may need the operator, and blocks mostly mend themselves.
+        let Some(hazard) = self.hazard_to_metadata() else { return Ok(blocks) };
+        let so_far = if let Response::Surveying { so_far, .. } = blocks { so_far } else { None };
+        Ok(Response::Surveying { hazard, so_far })
+    }
+
+    fn hazard_to_metadata(&self) -> Option<String> {
+        let replica = self.replica.status();
+        let unsteady = (!replica.is_steady).then(|| "the view has only just changed".to_owned());
+        replica.advice.into_iter().next().or(unsteady)
+    }
+}

@@ -1,0 +1,361 @@
+//! Sessions and their open transactions, as the coordinator holds them in memory.
+//!
+//! A session's marks, and whether it has ended, mirror its row. They change only inside the sequencer, together with
+//! the row, so a commit can consult them there without decoding a list of thousands.
+//!
+//! The pins of an open session are always intact, whichever coordinator granted them: see [`crate::pins`].
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use pactfs_host::Instant;
+use pactfs_namespace::Draft;
+use pactfs_types::coordinator::{Grant, Held, OpenTransaction, Outcome, Refusal, Renewal, Response};
+use pactfs_types::ticket::{Bearer, Signed};
+use pactfs_types::{Error, Identity, Position, SessionId, TxnId, User};
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::coordinator::{Coordinator, rights_of};
+use crate::execute::Progress;
+use crate::ledger::{self, Marks, SessionRow};
+use crate::pins::{Inheritance, Pin};
+
+/// Each takes a thread, and may build tens of MiB. A user's further ones wait.
+const LONG_REQUESTS_MAX: usize = 8;
+
+#[derive(Default)]
+pub(crate) struct Sessions {
+    open: RwLock<BTreeMap<SessionId, Arc<Session>>>,
+    usage: Mutex<FxHashMap<String, Arc<Usage>>>,
+}
+
+/// What one user holds, in all sessions.
+struct Usage {
+    sessions: AtomicUsize,
+    transactions: AtomicUsize,
+    bytes: AtomicUsize,
+    long_requests: Arc<Semaphore>,
+}
+
+impl Default for Usage {
+    fn default() -> Self {
+        let (sessions, transactions, bytes) = Default::default();
+        Self { sessions, transactions, bytes, long_requests: Arc::new(Semaphore::new(LONG_REQUESTS_MAX)) }
+    }
+}
+
+pub(crate) struct Session {
+    pub id: SessionId,
+    pub user: Arc<User>,
+    opener: Bearer,
+    usage: Arc<Usage>,
+    state: Mutex<State>,
+}
+
+struct State {
+    marks: Marks,
+    ended: bool,
+    /// Counted in rounds of upkeep, so time that the coordinator itself spent paused is not held against the client.
+    silence: Duration,
+    /// Held until the client has told this reign of every snapshot that an earlier one gave it.
+    inheritance: Option<Arc<Inheritance>>,
+    txns: FxHashMap<u64, Arc<OpenTxn>>,
+}
+
+pub(crate) struct OpenTxn {
+    pub id: TxnId,
+    pub session: Arc<Session>,
+    begun: Instant,
+    /// Its share of its user's `Usage::bytes`.
+    bytes: AtomicUsize,
+    pub snapshot: Mutex<Granted>,
+    /// Held while a request is served, so that its repeat waits and then finds the answer.
+    pub progress: Arc<tokio::sync::Mutex<Progress>>,
+}
+
+/// A snapshot, as the client is told of it and as we keep it.
+pub(crate) struct Granted {
+    pub grant: Signed<Grant>,
+    pub pin: Pin,
+}
+
+impl Sessions {
+    pub fn add(&self, id: SessionId, row: SessionRow, inheritance: Option<Arc<Inheritance>>) {
+        let usage = self.usage_of(&row.user);
+        usage.sessions.fetch_add(1, Ordering::Relaxed);
+        let state =
+            State { marks: row.marks, ended: false, silence: Duration::ZERO, inheritance, txns: FxHashMap::default() };
+        let session = Session { id, user: Arc::new(row.user), opener: row.opener, usage, state: Mutex::new(state) };
+        self.open.write().insert(id, Arc::new(session));
+    }
+
+    pub fn get(&self, id: SessionId) -> Option<Arc<Session>> {
+        self.open.read().get(&id).cloned()
+    }
+
+    /// The session, if it is open. Only whoever opened it may use it.
+    pub fn get_own(&self, id: SessionId, peer: &Identity) -> Result<Option<Arc<Session>>, Error> {
+        match self.get(id) {
+            Some(session) if session.opener != Bearer::of(peer) => {
+                Err(Error::denied(format!("session {id} is not {}'s", peer.name)))
+            }
+            // Any request shows that its client is alive, even if its renewals are held up.
+            session => Ok(session.inspect(|session| session.state.lock().silence = Duration::ZERO)),
+        }
+    }
+
+    pub fn all(&self) -> Vec<Arc<Session>> {
+        self.open.read().values().cloned().collect()
+    }
+
+    pub fn open_transactions(&self) -> usize {
+        self.usage.lock().values().map(|usage| usage.transactions.load(Ordering::Relaxed)).sum()
+    }
+
+    /// Of any transaction that may still commit, or `newest` if there is none.
+    pub fn oldest_snapshot(&self, newest: Position) -> Position {
+        let oldest_of = |session: &Arc<Session>| {
+            let state = session.state.lock();
+            let unknown = state.inheritance.as_ref().map(|_| Position(0));
+            let grants = state.txns.values().map(|open| open.snapshot.lock().grant.claim.clone());
+            grants.filter(|grant| !grant.read_only).map(|grant| grant.snapshot).chain(unknown).min()
+        };
+        self.all().iter().filter_map(oldest_of).fold(newest, Position::min)
+    }
+
+    pub async fn admit_long_request(&self, user: &User) -> OwnedSemaphorePermit {
+        self.usage_of(user).long_requests.clone().acquire_owned().await.expect("never closed")
+    }
+
+    fn usage_of(&self, user: &User) -> Arc<Usage> {
+        self.usage.lock().entry(user.name.clone()).or_default().clone()
+    }
+}
+
+impl Drop for Sessions {
+    /// Transactions and their sessions refer to each other.
+    fn drop(&mut self) {
+        self.open.get_mut().values().for_each(|session| session.state.lock().txns.clear());
+    }
+}
+
+impl Session {
+    pub fn txn(&self, seq: u64) -> Option<Arc<OpenTxn>> {
+        self.state.lock().txns.get(&seq).cloned()
+    }
+
+    /// Whether the transaction may commit, unless it has an outcome.
+    pub fn allows(&self, seq: u64) -> bool {
+        let state = self.state.lock();
+        !state.ended && state.marks.allow(seq)
+    }
+
+    pub fn transactions(&self) -> usize {
+        self.state.lock().txns.len()
+    }
+
+    pub fn transactions_of_user(&self) -> usize {
+        self.usage.transactions.load(Ordering::Relaxed)
+    }
+
+    /// Takes in a transaction on the snapshot that it has just been given, unless a repeat of the request came first.
+    pub fn begin(self: &Arc<Self>, snapshot: Granted, now: Instant) -> Option<Arc<OpenTxn>> {
+        let (mut state, seq) = (self.state.lock(), snapshot.grant.claim.txn.seq);
+        let allowed = !state.ended && state.marks.allow(seq);
+        allowed.then(|| state.txns.entry(seq).or_insert_with(|| OpenTxn::new(self, snapshot, now)).clone())
+    }
+
+    /// The transaction that holds `grant`, taken in anew if an earlier reign gave that.
+    pub fn resume(self: &Arc<Self>, grant: &Signed<Grant>, coordinator: &Coordinator) -> Option<Arc<OpenTxn>> {
+        let (mut state, txn) = (self.state.lock(), grant.claim.txn);
+        if let Some(open) = state.txns.get(&txn.seq).filter(|open| open.snapshot.lock().grant == *grant) {
+            return Some(open.clone());
+        }
+        let resumable = state.inheritance.is_some() && state.marks.allow(txn.seq) && !coordinator.has_outcome(txn);
+        let claim = coordinator.config.key.verify(grant).filter(|_| resumable)?;
+        let snapshot = Granted { pin: coordinator.pins.share(claim.snapshot)?, grant: grant.clone() };
+        // This displaces any that a stale copy of the first request began here on another snapshot.
+        let open = OpenTxn::new(self, snapshot, coordinator.host.now());
+        state.txns.insert(txn.seq, open.clone());
+        Some(open)
+    }
+
+    /// Adds to the time for which the client has been silent, and returns the sum.
+    pub fn add_silence(&self, time: Duration) -> Duration {
+        let mut state = self.state.lock();
+        state.silence += time;
+        state.silence
+    }
+
+    pub fn release(&self, seq: u64) {
+        self.state.lock().txns.remove(&seq);
+    }
+
+    /// Lets the outcomes below `seq` be forgotten, if all those transactions have ended.
+    pub fn forget_below(&self, draft: &mut Draft, seq: u64) -> bool {
+        let mut state = self.state.lock();
+        let all_ended = seq <= state.marks.oldest_allowed();
+        if all_ended && seq > state.marks.forgotten_below {
+            state.marks.forgotten_below = seq;
+            self.write_row(draft, &state.marks);
+        }
+        all_ended
+    }
+
+    fn write_row(&self, draft: &mut Draft, marks: &Marks) {
+        let row = SessionRow { opener: self.opener, user: (*self.user).clone(), marks: marks.clone() };
+        ledger::put_session(draft, self.id, &row);
+    }
+}
+
+impl OpenTxn {
+    fn new(session: &Arc<Session>, snapshot: Granted, begun: Instant) -> Arc<Self> {
+        session.usage.transactions.fetch_add(1, Ordering::Relaxed);
+        let (id, session) = (snapshot.grant.claim.txn, session.clone());
+        Arc::new(Self {
+            id,
+            session,
+            begun,
+            bytes: AtomicUsize::new(0),
+            snapshot: Mutex::new(snapshot),
+            progress: Arc::default(),
+        })
+    }
+
+    /// Notes how much memory it holds now. False if it has grown, and its user is then over `user_bytes_max`.
+    pub fn hold(&self, bytes: usize, user_bytes_max: usize) -> bool {
+        let (before, total) = (self.bytes.swap(bytes, Ordering::Relaxed), &self.session.usage.bytes);
+        total.fetch_add(bytes, Ordering::Relaxed);
+        total.fetch_sub(before, Ordering::Relaxed) - before <= user_bytes_max || bytes <= before
+    }
+
+    pub fn grant(&self) -> Signed<Grant> {
+        self.snapshot.lock().grant.clone()
+    }
+}
+
+impl Drop for OpenTxn {
+    fn drop(&mut self) {
+        self.session.usage.transactions.fetch_sub(1, Ordering::Relaxed);
+        self.session.usage.bytes.fetch_sub(*self.bytes.get_mut(), Ordering::Relaxed);
+    }
+}
+
+impl Coordinator {
+    pub(crate) async fn open_session(
+        self: &Arc<Self>,
+        peer: &Identity,
+        as_user: Option<User>,
+    ) -> Result<Response, Refusal> {
+        let row = SessionRow { opener: Bearer::of(peer), user: rights_of(peer, as_user)?, marks: Marks::default() };
+        if self.sessions.usage_of(&row.user).sessions.load(Ordering::Relaxed) >= self.config.user_transactions_max {
+            return Err(Refusal::Busy(format!("{} has too many clients connected", row.user.name)));
+        }
+        let id = self.change(move |this, draft| {
+            let id = ledger::new_session_id(draft);
+            ledger::put_session(draft, id, &row);
+            this.sessions.add(id, row, None);
+            id
+        });
+        Ok(Response::Session { id: id.await?, layout: self.config.layout })
+    }
+
+    pub(crate) async fn renew(self: &Arc<Self>, peer: &Identity, renewal: Renewal) -> Result<Response, Refusal> {
+        let expired = Error::expired(format!("session {} has expired, and its transactions with it", renewal.session));
+        let Some(session) = self.sessions.get_own(renewal.session, peer)? else {
+            // Its end may still be on its way to the members.
+            self.change(|_, _| ()).await?;
+            return Err(expired.into());
+        };
+        if renewal.open.len() > 4 * self.config.user_transactions_max {
+            return Err(Refusal::Busy(format!("{} has too many transactions open", session.user.name)));
+        }
+
+        // An older renewal may lack snapshots that an earlier reign gave after it was drawn up.
+        let mut complete = renewal.reign == self.leadership.reign();
+        for (seq, held) in &renewal.open {
+            match held {
+                Held::Snapshot(grant) if grant.claim.txn == (TxnId { session: session.id, seq: *seq }) => {
+                    session.resume(grant, self);
+                }
+                Held::Awaited => complete = false,
+                Held::Nothing | Held::Snapshot(_) => {}
+            }
+        }
+        let open: Vec<u64> = renewal.open.iter().map(|&(seq, _)| seq).collect();
+        let renewed = self.change(move |this, draft| this.narrow(draft, &session, renewal.next_seq, open, complete));
+        let (aborted, abandoned) = renewed.await?.ok_or(expired)?;
+        abandoned.into_iter().for_each(|txn| self.announce_end(txn, Outcome::Aborted));
+        Ok(Response::Ended(aborted))
+    }
+
+    /// Ends the transactions that a renewal leaves out. Returns those of `open` that have been aborted, and those
+    /// that this ended; or nothing, if the session has ended.
+    fn narrow(
+        &self,
+        draft: &mut Draft,
+        session: &Session,
+        next_seq: u64,
+        mut open: Vec<u64>,
+        complete: bool,
+    ) -> Option<(Vec<u64>, Vec<TxnId>)> {
+        let mut state = session.state.lock();
+        if state.ended {
+            return None;
+        }
+        let txn = |seq| TxnId { session: session.id, seq };
+        let marks = state.marks.narrowed(next_seq, &open);
+        let mut abandoned = Vec::new();
+        for &seq in state.txns.keys().chain(&state.marks.still_open).filter(|&&seq| !marks.allow(seq)) {
+            // The marks alone would end it, but the bit restarts the time for which its outcome is kept.
+            if ledger::recorded(draft.view(), txn(seq)).is_none() {
+                ledger::record(draft, txn(seq), false, self.served_time());
+                abandoned.push(txn(seq));
+            }
+        }
+        if marks != state.marks {
+            session.write_row(draft, &marks);
+        }
+        state.txns.retain(|&seq, _| marks.allow(seq));
+        state.marks = marks;
+        // Only now: whatever this lets be pruned comes after the row that ends the transactions which could see it.
+        state.inheritance.take_if(|_| complete);
+        open.retain(|&seq| {
+            !state.txns.contains_key(&seq) && ledger::recorded(draft.view(), txn(seq)) == Some(Outcome::Aborted)
+        });
+        Some((open, abandoned))
+    }
+
+    /// Ends a session, and with it all its transactions.
+    pub(crate) async fn end_session(self: Arc<Self>, id: SessionId) -> Result<(), Refusal> {
+        let ended = self.change(move |this, draft| {
+            let Some(session) = this.sessions.open.write().remove(&id) else { return Vec::new() };
+            let mut state = session.state.lock();
+            ledger::end_session(draft, id, state.marks.forgotten_below, this.served_time());
+            session.usage.sessions.fetch_sub(1, Ordering::Relaxed);
+            (state.ended, state.inheritance) = (true, None);
+            state.txns.drain().map(|(_, open)| open.id).collect()
+        });
+        ended.await?.into_iter().for_each(|txn| self.announce_end(txn, Outcome::Aborted));
+        Ok(())
+    }
+
+    pub(crate) fn transactions_seen_by(&self, user: &User) -> Vec<OpenTransaction> {
+        let now = self.host.now();
+        let mut seen = Vec::new();
+        for session in self.sessions.all().iter().filter(|session| user.superuser || session.user.name == user.name) {
+            seen.extend(session.state.lock().txns.values().map(|open| OpenTransaction {
+                txn: open.id,
+                user: session.user.name.clone(),
+                snapshot: open.snapshot.lock().grant.claim.snapshot,
+                age_ms: (now - open.begun).as_millis() as u64,
+            }));
+        }
+        seen.sort_unstable_by_key(|open| open.txn);
+        seen
+    }
+}

@@ -1,0 +1,176 @@
+//! Turns, for work that keeps losing on a hot row.
+//!
+//! A transaction of several requests wins only if what it read stays unchanged while its client thinks. So when a
+//! client runs the same work yet again, the rows that it lost on are reserved from before its snapshot until it ends,
+//! and commits that would change them wait outside the sequencer. Nobody else waits, and no reader does.
+//!
+//! That is waiting for a client, so it is bounded: a turn lasts [`Config::turn_max`](crate::Config::turn_max) at most,
+//! the commits that it held back go before the next, and rows rest for as long again after one that ran out.
+//!
+//! Anybody can lose on purpose. So a turn holds back other users only on rows that its holder could write anyway, and
+//! turns on one user's files never queue behind those on another's.
+//!
+//! Validation knows nothing of turns, so no answer depends on them. They are forgotten at a failover.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use futures::channel::oneshot;
+use pactfs_namespace::{Contested, Draft, Transaction};
+use pactfs_replica::Deposed;
+use pactfs_types::{TxnId, User};
+use parking_lot::Mutex;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use tokio::sync::{Semaphore, watch};
+
+use crate::coordinator::Coordinator;
+use crate::sessions::OpenTxn;
+
+const LOSSES_BEFORE_TURN: u32 = 3;
+/// The most rows that one turn reserves.
+const ROWS_MAX: usize = 16;
+/// How many recent losers are remembered.
+const LOSERS_MAX: usize = 16_384;
+/// For the rows of each owner. Those who want the same rows share a queue, which has one turn at a time.
+const QUEUES: usize = 16;
+/// Every commit must look at them all.
+const TURNS_MAX: usize = 4 * QUEUES;
+
+type Queue = Arc<tokio::sync::Mutex<()>>;
+/// Each with its owner, if the loser may write it too.
+type Rows = BTreeMap<Contested, Option<String>>;
+
+#[derive(Default)]
+pub(crate) struct Turns {
+    losers: Mutex<Losers>,
+    queues: Mutex<FxHashMap<String, [Queue; QUEUES]>>,
+    reservations: Mutex<Vec<Reservation>>,
+}
+
+/// How one piece of work has fared, over the transactions that have tried it.
+#[derive(Clone, Default)]
+pub(crate) struct Losses {
+    count: u32,
+    rows: Rows,
+}
+
+#[derive(Default)]
+struct Losers {
+    losses: FxHashMap<TxnId, Losses>,
+    oldest_first: VecDeque<TxnId>,
+}
+
+struct Reservation {
+    holder: TxnId,
+    user: Arc<User>,
+    rows: Rows,
+    /// Has no permits, and is closed when the turn ends, which wakes its waiters in the order that they came.
+    barrier: Arc<Semaphore>,
+    /// Has a receiver for each [`HeldBack`].
+    places: watch::Sender<()>,
+}
+
+/// Dropping this ends the turn.
+pub(crate) struct Turn {
+    _held: oneshot::Sender<()>,
+}
+
+/// A commit's place behind a turn. The next in that queue begins only when this is dropped.
+pub(crate) struct HeldBack {
+    barrier: Arc<Semaphore>,
+    _place: watch::Receiver<()>,
+}
+
+impl HeldBack {
+    pub async fn turn_is_over(&mut self) {
+        _ = self.barrier.acquire().await;
+    }
+}
+
+impl Turns {
+    /// Remembers that `txn`, which came after `earlier` losses, has lost again.
+    pub fn note_loss(&self, txn: TxnId, earlier: &Losses, transaction: &Transaction, draft: &Draft) {
+        let with_owner = |row| {
+            let owner = transaction.owner_if_writable(&row, draft);
+            (row, owner)
+        };
+        let rows = transaction.contested(draft, ROWS_MAX).into_iter().map(with_owner);
+        let rows = rows.chain(earlier.rows.clone()).take(ROWS_MAX).collect();
+        let Losers { losses, oldest_first } = &mut *self.losers.lock();
+        if oldest_first.len() == LOSERS_MAX {
+            losses.remove(&oldest_first.pop_front().expect("it is full"));
+        }
+        oldest_first.push_back(txn);
+        losses.insert(txn, Losses { count: earlier.count + 1, rows });
+    }
+
+    /// Hands the record of `lost` on to the one transaction that retries it.
+    pub fn take_losses(&self, lost: TxnId) -> Losses {
+        self.losers.lock().losses.remove(&lost).unwrap_or_default()
+    }
+
+    /// Whether this commit would spoil somebody's turn. One that has a turn itself is never held back.
+    pub fn hold_back(&self, transaction: &Transaction) -> Option<HeldBack> {
+        let reservations = self.reservations.lock();
+        if reservations.iter().any(|reserved| reserved.holder == transaction.id()) {
+            return None;
+        }
+        let spoilt = reservations.iter().find(|reserved| {
+            let is_own = reserved.user.name == transaction.user().name;
+            reserved.rows.iter().any(|(row, owner)| (is_own || owner.is_some()) && transaction.changes(row))
+        })?;
+        Some(HeldBack { barrier: spoilt.barrier.clone(), _place: spoilt.places.subscribe() })
+    }
+
+    /// False if there are too many turns already.
+    fn reserve(&self, reservation: Reservation) -> bool {
+        let mut reservations = self.reservations.lock();
+        let has_room = reservations.len() < TURNS_MAX;
+        reservations.extend(has_room.then_some(reservation));
+        has_room
+    }
+
+    fn queue_for(&self, rows: &Rows, user: &User) -> Option<Queue> {
+        let (row, owner) = rows.iter().min_by_key(|(_, owner)| owner.is_none())?;
+        let mut queues = self.queues.lock();
+        let queues = queues.entry(owner.as_ref().unwrap_or(&user.name).clone()).or_default();
+        Some(queues[FxBuildHasher.hash_one(row) as usize % QUEUES].clone())
+    }
+}
+
+impl Coordinator {
+    /// Gives `holder` a turn, if its `losses` have earned one and the queue is not too slow. A snapshot taken after
+    /// this returns has the last change that the reserved rows will get during it.
+    pub(crate) async fn take_turn(
+        self: &Arc<Self>,
+        holder: &OpenTxn,
+        losses: &mut Losses,
+    ) -> Result<Option<Turn>, Deposed> {
+        let (holder, user, turn_max) = (holder.id, holder.session.user.clone(), self.config.turn_max);
+        let queue = (losses.count >= LOSSES_BEFORE_TURN).then(|| self.turns.queue_for(&losses.rows, &user));
+        let Some(queue) = queue.flatten() else { return Ok(None) };
+        let Ok(head_of_queue) = self.host.timeout(turn_max, queue.lock_owned()).await else { return Ok(None) };
+        let (barrier, places, rows) = (Arc::new(Semaphore::new(0)), watch::Sender::new(()), losses.rows.clone());
+        let reservation = Reservation { holder, user, rows, barrier: barrier.clone(), places: places.clone() };
+        if !self.turns.reserve(reservation) {
+            return Ok(None);
+        }
+        // Work that is too slow for a turn has to earn each one anew.
+        losses.count = 0;
+
+        let (this, (held, ended)) = (self.clone(), oneshot::channel());
+        self.host.detach(async move {
+            let ran_out = this.host.timeout(turn_max, ended).await.is_err();
+            this.turns.reservations.lock().retain(|reserved| !Arc::ptr_eq(&reserved.barrier, &barrier));
+            barrier.close();
+            places.closed().await;
+            if ran_out {
+                this.host.sleep(turn_max).await;
+            }
+            drop(head_of_queue);
+        });
+        self.pipeline.submit(|_| ()).await?;
+        Ok(Some(Turn { _held: held }))
+    }
+}

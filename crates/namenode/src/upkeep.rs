@@ -1,0 +1,82 @@
+//! What the coordinator does unasked. Each round is bounded, and goes through the sequencer like any commit.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use pactfs_host::Task;
+use pactfs_namespace::View;
+use pactfs_replica::Deposed;
+
+use crate::coordinator::Coordinator;
+use crate::ledger::{self, Forgetting, ServedTime};
+
+/// Into how many rounds a lease, and the keeping of an outcome, are divided.
+const LEASE_ROUNDS: u32 = 40;
+const RETENTION_ROUNDS: u32 = 360;
+
+impl Coordinator {
+    pub(crate) fn start_upkeep(self: &Arc<Self>) -> Vec<Task> {
+        let until_deposed = |upkeep: pactfs_host::BoxFuture<'static, Result<(), Deposed>>| {
+            self.host.spawn(async move { _ = upkeep.await })
+        };
+        vec![
+            until_deposed(Box::pin(self.clone().prune_forever())),
+            until_deposed(Box::pin(self.clone().do_chores_forever())),
+            until_deposed(Box::pin(self.clone().forget_outcomes_forever())),
+            until_deposed(Box::pin(self.clone().expire_snapshots_forever())),
+            self.host.spawn(self.reserve.clone().measure_forever()),
+            self.host.spawn(self.clone().expire_sessions_forever()),
+        ]
+    }
+
+    async fn expire_sessions_forever(self: Arc<Self>) {
+        let round = self.config.lease / LEASE_ROUNDS;
+        loop {
+            self.host.sleep(round).await;
+            // Clients are not to blame for time in which no renewal could have been taken, or in which all calls were late.
+            if self.check_writable().is_err() || self.keeper.are_reports_late() {
+                continue;
+            }
+            let silent =
+                self.sessions.all().into_iter().filter(|session| session.add_silence(round) > self.config.lease);
+            join_all(silent.map(|session| {
+                // An `OpenSession` that was answered late, and so repeated, leaves one that was never used.
+                let (user, transactions) = (&session.user.name, session.transactions());
+                tracing::info!(session = %session.id, user, transactions, "session expired");
+                self.clone().end_session(session.id)
+            }))
+            .await;
+        }
+    }
+
+    /// Takes removed trees apart, and passes changes of a file's copies on to its blocks.
+    async fn do_chores_forever(self: Arc<Self>) -> Result<(), Deposed> {
+        loop {
+            self.host.sleep(self.config.upkeep_pause).await;
+            while View::newest(&self.store).counters().has_chores()
+                && let Some(rows) = self.reserve.admit_upkeep(self.config.upkeep_rows)
+            {
+                self.pipeline.submit(move |draft| draft.do_chores(rows)).await?;
+            }
+        }
+    }
+
+    async fn forget_outcomes_forever(self: Arc<Self>) -> Result<(), Deposed> {
+        let retention = self.config.outcome_retention;
+        let (mut pass, mut pause) = (Forgetting::default(), retention / RETENTION_ROUNDS);
+        loop {
+            self.host.sleep(pause).await;
+            let this = self.clone();
+            let round = self.pipeline.submit(move |draft| {
+                let now = this.served_time();
+                ledger::set_served_time(draft, now);
+                let cutoff = ServedTime(now.0.saturating_sub(retention.as_millis() as u64));
+                pass.advance(draft, cutoff, this.config.upkeep_rows, |draft, session, seq| {
+                    Some(this.sessions.get(session)?.forget_below(draft, seq))
+                })
+            });
+            pass = round.await?;
+            pause = if pass.is_midway() { self.config.upkeep_pause } else { retention / RETENTION_ROUNDS };
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Checks that the rows agree with each other: a paged one for a live cluster, and an exhaustive one for tests.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+
+use pactfs_store::Store;
+use pactfs_types::op::Kind;
+use pactfs_types::{BlockId, InodeId, Position};
+
+use crate::blocks::held_key;
+use crate::chores::Chore;
+use crate::extents::{Extent, ExtentRow};
+use crate::key::{Key, Table};
+use crate::rows::{Counters, Entry, Inode, NAMED_PINS, is_size_key};
+use crate::view::{View, decode};
+
+/// A file, and the end of one of its extents.
+pub type ExtentCursor = (InodeId, u64);
+
+/// One page of a walk over every file's extents.
+#[derive(Clone, Debug, Default)]
+pub struct ExtentAudit {
+    /// Extents whose block has no row, is too short for them, or does not count them.
+    pub dangling: Vec<(InodeId, Extent)>,
+    /// Where to go on, unless the walk is done.
+    pub next: Option<ExtentCursor>,
+}
+
+impl<'a> View<'a> {
+    /// The block of every extent that this view can see.
+    pub fn blocks_in_use(self) -> impl Iterator<Item = BlockId> + 'a {
+        self.scan::<ExtentRow>(Key::new(Table::Extent).all()).map(|(_, row)| row.extent.block)
+    }
+
+    /// Checks up to `limit` extents against their blocks. Commits may go on meanwhile.
+    pub fn audit_extents(self, after: Option<ExtentCursor>, limit: usize) -> ExtentAudit {
+        let mut audit = ExtentAudit::default();
+        for (seen, (key, row)) in (1..=limit).zip(self.rows(Key::new(Table::Extent).all_after(after))) {
+            let (cursor, extent) = (key.parts().take::<ExtentCursor>(), decode::<ExtentRow>(&row.value).extent);
+            let is_sound =
+                |block: crate::Block| block.live_references() > 0 && extent.block_offset + extent.bytes <= block.bytes;
+            // An extent that was removed since the scan fetched it has rightly let go of its block.
+            if !self.block(extent.block).is_some_and(is_sound)
+                && self.row(&key).is_some_and(|now| now.written == row.written)
+            {
+                audit.dangling.push((cursor.0, extent));
+            }
+            audit.next = (seen == limit).then_some(cursor);
+        }
+        audit
+    }
+}
+
+/// Works out every count, index and total afresh, and says where the store's differ. It holds them all in memory, and
+/// no batch may be applied meanwhile.
+pub fn recount(store: &Store) -> Result<(), String> {
+    let view = View::newest(store);
+    let mut totals = Counters { named_pins: view.named_pins().count() as u64, ..Counters::default() };
+    recount_inodes(view, &mut totals)?;
+    check_folders(view)?;
+    recount_blocks(store, &mut totals)?;
+    let Counters { chores_done, chores_queued, .. } = view.counters();
+    agree("chores", rows_in(view, Table::Chore).count() as u64, chores_queued - chores_done)?;
+    agree("counters", Counters { chores_done, chores_queued, ..totals }, view.counters())
+}
+
+fn agree<T: PartialEq + Debug>(what: &str, counted: T, stored: T) -> Result<(), String> {
+    if counted == stored { Ok(()) } else { Err(format!("{what}: counted {counted:?}, but the rows say {stored:?}")) }
+}
+
+fn rows_in(view: View<'_>, table: Table) -> impl Iterator<Item = Key> {
+    view.rows(Key::new(table).all()).map(|(key, _)| key)
+}
+
+fn recount_inodes(view: View<'_>, totals: &mut Counters) -> Result<(), String> {
+    let mut links: BTreeMap<InodeId, u64> = BTreeMap::from([(InodeId::ROOT, 1)]);
+    for (_, entry) in view.scan::<Entry>(Key::new(Table::Entry).all()) {
+        let count = links.entry(entry.inode).or_default();
+        totals.files += u64::from(*count == 0 && entry.kind == Kind::File);
+        *count += 1;
+    }
+    for (&inode, &count) in &links {
+        agree(&format!("links of {inode}"), count, view.activity(inode).links)?;
+    }
+    for (_, chore) in view.scan(Key::new(Table::Chore).all()) {
+        if let Chore::DismantleFolder { folder: inode, .. } | Chore::DismantleFile { file: inode, .. } = chore {
+            agree(&format!("links of discarded {inode}"), links.insert(inode, 0), None)?;
+        }
+    }
+    if view.filesystem().is_some() {
+        let inodes = rows_in(view, Table::Inode).filter(|key| !is_size_key(key)).map(|key| key.parts().take());
+        agree("inodes", links.keys().copied().collect::<Vec<InodeId>>(), inodes.collect())?;
+    }
+    for table in [Table::Entry, Table::Inode, Table::Extent, Table::Note, Table::Activity, Table::Removers] {
+        for inode in rows_in(view, table).map(|key| key.parts().take()).filter(|&inode| inode != NAMED_PINS) {
+            agree(&format!("{table:?} row's inode {inode} exists"), true, view.row(&Inode::key(inode)).is_some())?;
+        }
+    }
+    Ok(())
+}
+
+fn check_folders(view: View<'_>) -> Result<(), String> {
+    for (key, entry) in view.scan::<Entry>(Key::new(Table::Entry).all()).filter(|(_, entry)| entry.kind == Kind::Dir) {
+        let (id, holder) = (entry.inode, key.parts().take());
+        let (removers, parent) = view.removers(id).ok_or_else(|| format!("folder {id} has no parent"))?;
+        agree(&format!("parent of {id}"), holder, parent)?;
+        let are_covered = view.removers(parent).is_none_or(|(above, _)| above.are_among(&removers));
+        agree(&format!("whoever may remove {parent} may remove {id}"), true, are_covered)?;
+    }
+    Ok(())
+}
+
+fn recount_blocks(store: &Store, totals: &mut Counters) -> Result<(), String> {
+    let view = View::newest(store);
+    // Live references, their bytes, the most copies that they want, and superseded references.
+    let mut counts: BTreeMap<BlockId, (u64, u64, u8, u64)> = BTreeMap::new();
+    let mut previous = (InodeId::ROOT, 0);
+    for (key, ExtentRow { extent, copies, .. }) in view.scan(Key::new(Table::Extent).all()) {
+        let (file, end) = key.parts().take();
+        let fits =
+            previous <= (file, extent.offset) && extent.bytes > 0 && end == extent.end() && end <= view.size(file);
+        agree(&format!("{extent:?} fits in {file}"), true, fits)?;
+        previous = (file, end);
+        let (live, bytes, wanted, _) = counts.entry(extent.block).or_default();
+        (*live, *bytes, *wanted) = (*live + 1, *bytes + u64::from(extent.bytes), copies.max(*wanted));
+    }
+    for version in store.superseded(None, Position::NEWEST, usize::MAX) {
+        if Key::from_bytes(&version.key).is_in(Table::Extent) {
+            counts.entry(decode::<ExtentRow>(&version.value).extent.block).or_default().3 += 1;
+        }
+    }
+    let mut index = Vec::new();
+    for (id, block) in view.blocks(None) {
+        let live = block.live_references();
+        let stored = (live, block.live_bytes(), if live > 0 { block.wanted } else { 0 }, block.superseded_references());
+        agree(&format!("references to {id}"), counts.remove(&id), Some(stored))?;
+        totals.blocks += 1;
+        totals.under_replicated_blocks += u64::from(block.is_short());
+        *(if live > 0 { &mut totals.live_bytes } else { &mut totals.pinned_bytes }) += u64::from(block.bytes);
+        index.extend(block.uneven_key(id));
+        for &(datanode, nonce) in &block.copies {
+            agree(&format!("copy of {id} on {datanode}"), Some(nonce), view.get(&held_key(datanode, id)))?;
+            let doomed = view.is_doomed(datanode, pactfs_types::CopyId { block: id, nonce });
+            agree(&format!("listed copy of {id} on {datanode} is doomed"), false, doomed)?;
+            index.push(held_key(datanode, id));
+        }
+    }
+    agree("a block that is referred to but has no row", counts.keys().next(), None)?;
+    totals.doomed_bytes = view.scan::<u32>(Key::new(Table::Doomed).all()).map(|(_, bytes)| u64::from(bytes)).sum();
+    index.sort_unstable();
+    let stored = [Table::Held, Table::Short, Table::Surplus].into_iter().flat_map(|table| rows_in(view, table));
+    agree("indexes of blocks", index, stored.collect())
+}

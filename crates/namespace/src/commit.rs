@@ -1,0 +1,217 @@
+//! Committing a transaction into the open batch: validate, work out its edits against the newest rows, and write.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use pactfs_types::config::{BLOCK_BYTES_MIN, COPIES_MIN};
+use pactfs_types::op::Kind;
+use pactfs_types::{BlockId, Error, InodeId, Result, TxnId};
+
+use crate::blocks::{NewBlock, References};
+use crate::chores::Chore;
+use crate::extents::{ExtentRow, StoredExtent};
+use crate::fates::Fate;
+use crate::key::{Key, Table};
+use crate::rows::{Activity, Entry, Inode, add, size_key};
+use crate::sequencer::Draft;
+use crate::transaction::{Content, Merge, Patch, Touch, Transaction};
+
+/// The most that one commit adds to [`Draft::bytes`]. A batch must be sealed while it has room for this much.
+pub const COMMIT_BYTES_MAX: usize = 24 << 20;
+/// A file is queued for compaction each time it gains this many fragments.
+const FRAGMENTS_MAX: u32 = 32;
+/// The most extents that one commit may overwrite or truncate away. Every other commit waits for that work.
+const EXTENTS_REPLACED_MAX: usize = 200_000;
+
+/// A transaction's own blocks, by index.
+type NewBlocks<'b> = BTreeMap<u32, &'b NewBlock>;
+
+/// A file's edits, worked out against its newest rows.
+struct FileChange<'t> {
+    old_size: u64,
+    patch: Cow<'t, Patch>,
+    /// The ranges whose old bytes go, and the extents that meet them.
+    holes: Vec<Range<u64>>,
+    replaced: Vec<StoredExtent>,
+}
+
+pub(crate) fn too_large(txn: TxnId) -> String {
+    format!(
+        "transaction {txn} changes more than {} MiB of metadata, as about 60,000 small files do; split the work into \
+         several transactions, such as one `put -r` or `cp -r` for each subfolder, and for all to appear at once, \
+         gather them under another name and `mv` that into place",
+        COMMIT_BYTES_MAX >> 20
+    )
+}
+
+impl Draft {
+    /// Commits a transaction, unless something that it read has changed. If this fails the batch is as it was.
+    ///
+    /// `blocks` must include those that [`Transaction::blocks_named`] lists; the copies of any that turn out unused
+    /// are doomed. The caller has checked their receipts, and that the transaction is open and has never committed.
+    pub fn commit(&mut self, transaction: &Transaction, blocks: &[NewBlock]) -> Result<()> {
+        let merge = if transaction.has_writes() { transaction.validate(self)? } else { Merge::default() };
+        self.check_last_links(transaction)?;
+        let blocks: NewBlocks<'_> = blocks.iter().map(|block| (block.index, block)).collect();
+        let mut files = BTreeMap::new();
+        let mut allowance = EXTENTS_REPLACED_MAX;
+        for (file, content) in transaction.contents() {
+            let change = self.prepare_file(transaction, file, content, allowance)?;
+            self.check_blocks(transaction, &change.patch, &blocks)?;
+            allowance -= change.replaced.len();
+            files.insert(file, change);
+        }
+        let pins = self.pin_changes(transaction)?;
+        let keeps_fates = !self.audience.is_empty() || !pins.made.is_empty();
+
+        let apply = |draft: &mut Self| {
+            draft.apply(transaction, &merge, &files, &blocks);
+            if keeps_fates {
+                transaction.fates(&merge).for_each(|(inode, fate)| draft.set(Fate::key(inode), &fate));
+            }
+        };
+        if !self.change_within(COMMIT_BYTES_MAX, apply) {
+            return Err(Error::no_space(too_large(transaction.id())));
+        }
+        self.note_author(transaction, &merge);
+        self.note_pin_changes(pins);
+        Ok(())
+    }
+
+    fn apply(
+        &mut self,
+        transaction: &Transaction,
+        merge: &Merge,
+        files: &BTreeMap<InodeId, FileChange<'_>>,
+        blocks: &NewBlocks<'_>,
+    ) {
+        for (key, value) in transaction.rows(merge) {
+            self.write(key, value);
+        }
+        transaction.regraded(merge).for_each(|(folder, before)| self.narrow_removers(folder, before));
+        let mut references = References::default();
+        for block in blocks.values() {
+            references.admit(BlockId { txn: transaction.id(), index: block.index }, block);
+        }
+        for (inode, touch) in transaction.touches(merge) {
+            let fragments = files.get(&inode).map_or(0, |change| self.apply_file(inode, change, &mut references));
+            self.merge_activity(inode, &touch, fragments, transaction.made(inode));
+        }
+        for file in self.settle(references) {
+            self.queue_fragmented(file);
+        }
+    }
+
+    fn note_author(&mut self, transaction: &Transaction, merge: &Merge) {
+        let writer = Arc::new(transaction.writer());
+        // Nobody can have read the rows of a new inode. But a rival's merge may meet a name in a new folder.
+        let is_new = |key: &Key| key.is_in(Table::Inode) && transaction.made(key.parts().take());
+        let rows = transaction.rows(merge).map(|(key, _)| key).filter(|key| !is_new(key));
+        let changed = transaction.touches(merge).filter(|(inode, touch)| touch.changed && !transaction.made(*inode));
+        rows.chain(changed.map(|(inode, _)| Activity::key(inode))).for_each(|key| self.authors.note(&key, &writer));
+    }
+
+    fn prepare_file<'t>(
+        &self,
+        transaction: &Transaction,
+        file: InodeId,
+        content: &'t Content,
+        allowance: usize,
+    ) -> Result<FileChange<'t>> {
+        let id = transaction.id();
+        let old_size = if transaction.made(file) { 0 } else { self.view().size(file) };
+        let patch = content.patch_over(old_size).map_err(|_| {
+            Error::conflict(format!("a file grew too large for what transaction {id} appends; nothing was changed"))
+        })?;
+        let holes = patch.hides(old_size);
+        let mut replaced: Vec<StoredExtent> = Vec::new();
+        for stored in holes.iter().flat_map(|hole| self.newest_extents(file, hole.clone())) {
+            if replaced.last().is_none_or(|last| last.row != stored.row) {
+                replaced.push(stored);
+            }
+            if replaced.len() > allowance {
+                return Err(Error::no_space(format!(
+                    "transaction {id} overwrites or truncates more than {EXTENTS_REPLACED_MAX} extents; \
+                     remove the file instead, or change it in several transactions"
+                )));
+            }
+        }
+        Ok(FileChange { old_size, patch, holes, replaced })
+    }
+
+    fn check_last_links(&self, transaction: &Transaction) -> Result<()> {
+        let mut doomed = transaction.writes.touches.iter().filter(|(_, touch)| touch.expects_no_links);
+        if doomed.any(|(&inode, touch)| add(self.view().activity(inode).links, touch.links) > 0) {
+            let id = transaction.id();
+            return Err(Error::exists(format!("a file that transaction {id} removes has another link")));
+        }
+        Ok(())
+    }
+
+    /// No extent may point at bytes that are not stored.
+    fn check_blocks(&self, transaction: &Transaction, patch: &Patch, blocks: &NewBlocks<'_>) -> Result<()> {
+        for extent in patch.extents() {
+            let block = extent.block;
+            if block.txn != transaction.id() {
+                // A clone. Its pin has kept the block, but data must not rest on that alone.
+                self.view().block(block).ok_or_else(|| transaction.snapshot_lost())?;
+                continue;
+            }
+            match blocks.get(&block.index) {
+                Some(new) if new.copies.len() >= COPIES_MIN.into() => {
+                    if extent.block_offset + extent.bytes > new.bytes {
+                        return Err(Error::invalid(format!("a write names bytes past the end of block {block}")));
+                    }
+                }
+                _ => return Err(Error::invalid(format!("block {block} lacks receipts from {COPIES_MIN} datanodes"))),
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns how many fragments it made.
+    fn apply_file(&mut self, file: InodeId, change: &FileChange<'_>, references: &mut References) -> u32 {
+        let FileChange { old_size, patch, holes, replaced } = change;
+        let mut fragments = self.punch(file, replaced, holes, references);
+        let inode: Inode = self.view().get(&Inode::key(file)).expect("validation found a path to the file");
+        for extent in patch.extents() {
+            self.add_extent(file, ExtentRow { extent, copies: inode.copies, version: self.position() }, references);
+            fragments += u32::from(extent.bytes < BLOCK_BYTES_MIN);
+        }
+        match patch.size_over(*old_size) {
+            size if size == *old_size => {}
+            0 => self.remove(size_key(file)),
+            size => self.set(size_key(file), &size),
+        }
+        fragments
+    }
+
+    fn merge_activity(&mut self, inode: InodeId, touch: &Touch, fragments: u32, is_new: bool) {
+        self.counters.files += u64::from(is_new && touch.kind == Kind::File);
+        // A change to a folder's names replaces all that its row holds, so the hottest rows are never read.
+        let replaced = is_new || (touch.kind == Kind::Dir && touch.changed);
+        let mut activity = if replaced { Activity::default() } else { self.view().activity(inode) };
+        activity.links = add(activity.links, touch.links);
+        if activity.links == 0 {
+            return self.discard(Entry { inode, kind: touch.kind });
+        }
+        // Nobody can have read what this batch makes, so it needs no record of when it changed.
+        if touch.changed && !is_new {
+            (activity.changed, activity.mtime_ns) = (self.position(), Some(self.now_ns));
+        }
+        activity.mtime_ns = touch.mtime_ns.or(activity.mtime_ns);
+        activity.fragments += fragments;
+        if activity.fragments >= FRAGMENTS_MAX {
+            activity.fragments = 0;
+            self.queue_fragmented(inode);
+        }
+        if touch.recopy && !is_new {
+            self.queue_chore(&Chore::Recopy { file: inode, offset: 0 });
+        }
+        if !is_new || activity.links > 1 || activity.mtime_ns.is_some() {
+            self.set(Activity::key(inode), &activity);
+        }
+    }
+}

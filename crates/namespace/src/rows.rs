@@ -1,0 +1,167 @@
+//! What the filesystem's own rows hold. [`Table`] lists their keys.
+//!
+//! Whatever a transaction can read is in a versioned row, split so finely that reading one thing never depends on
+//! another: a file's size is not in its inode, and a folder has no row that lists its names.
+
+use std::ops::Range;
+
+use pactfs_types::op::{Kind, NamedSnapshot};
+use pactfs_types::{FilesystemId, InodeId, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::key::{Key, Table};
+use crate::view::View;
+
+pub(crate) const SET_GROUP_ID: u16 = 0o2000;
+
+/// Stands for the list of named snapshots, so that reading it is validated as a folder's listing is.
+pub(crate) const NAMED_PINS: InodeId = InodeId { index: 1, ..InodeId::ROOT };
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub inode: InodeId,
+    pub kind: Kind,
+}
+
+impl Entry {
+    pub fn key(folder: InodeId, name: &str) -> Key {
+        Key::new(Table::Entry).with(folder).with_name(name)
+    }
+
+    /// The folder in which `key` is a name, if it is one.
+    pub fn folder(key: &Key) -> Option<InodeId> {
+        key.is_in(Table::Entry).then(|| key.parts().take())
+    }
+
+    pub fn name(key: &Key) -> &str {
+        key.parts().skip::<InodeId>().name()
+    }
+
+    /// The keys of a folder's entries.
+    pub fn after(folder: InodeId, name: Option<&str>) -> Range<Key> {
+        let all = Key::new(Table::Entry).with(folder).all();
+        name.map_or(all.start, |name| Self::key(folder, name).successor())..all.end
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Inode {
+    pub kind: Kind,
+    pub mode: u16,
+    pub owner: String,
+    pub group: String,
+    pub copies: u8,
+    pub target: Option<String>,
+    pub created_ns: i64,
+    /// Of a folder other than the root: the folder that holds it, or held it last.
+    pub parent: Option<InodeId>,
+}
+
+impl Inode {
+    pub fn key(inode: InodeId) -> Key {
+        Key::new(Table::Inode).with(inode)
+    }
+
+    /// Whether what is made in this folder inherits the same as in `other`.
+    pub fn bequeaths_as(&self, other: &Self) -> bool {
+        (self.copies, self.group_passed_on()) == (other.copies, other.group_passed_on())
+    }
+
+    pub fn group_passed_on(&self) -> Option<&str> {
+        (self.mode & SET_GROUP_ID != 0).then_some(&self.group)
+    }
+}
+
+/// Next to the inode's, so that one read from the disk brings both rows.
+pub(crate) fn size_key(file: InodeId) -> Key {
+    Inode::key(file).with(0u8)
+}
+
+pub(crate) fn is_size_key(key: &Key) -> bool {
+    key.is_in(Table::Inode) && !key.parts().skip::<InodeId>().is_empty()
+}
+
+pub(crate) fn note_key(inode: InodeId) -> Key {
+    Key::new(Table::Note).with(inode)
+}
+
+pub(crate) fn named_pin_key(name: &str) -> Key {
+    Key::new(Table::NamedPin).with_name(name)
+}
+
+/// The fields of an inode that many commits change at once. No row means the default, so that most files, which are
+/// written once by the transaction that makes them, never have one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Activity {
+    /// The last batch that changed a folder's names or a file's bytes, if any did since it was made.
+    pub changed: Position,
+    /// `None` means when it was made.
+    pub mtime_ns: Option<i64>,
+    /// The entries that name it, those in removed trees that are not yet taken apart included.
+    pub links: u64,
+    /// Small or cut extents made since the file was last queued for compaction.
+    pub fragments: u32,
+}
+
+impl Default for Activity {
+    fn default() -> Self {
+        Self { changed: Position(0), mtime_ns: None, links: 1, fragments: 0 }
+    }
+}
+
+impl Activity {
+    pub fn key(inode: InodeId) -> Key {
+        Key::new(Table::Activity).with(inode)
+    }
+}
+
+/// Totals, kept in memory by the sequencer and written once for each batch that changes them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Those in a removed tree count until it is taken apart.
+    pub files: u64,
+    pub named_pins: u64,
+    pub blocks: u64,
+    /// Of blocks that the newest version of some file uses, each counted once whatever its copies.
+    pub live_bytes: u64,
+    /// Of blocks that only superseded versions use, counted likewise.
+    pub pinned_bytes: u64,
+    /// Of copies that their datanodes have yet to delete.
+    pub doomed_bytes: u64,
+    pub under_replicated_blocks: u64,
+    /// The queue of chores holds the numbers from `chores_done` up to `chores_queued`.
+    pub chores_done: u64,
+    pub chores_queued: u64,
+}
+
+pub(crate) fn add(count: u64, change: i64) -> u64 {
+    count.checked_add_signed(change).expect("no count goes below zero")
+}
+
+impl<'a> View<'a> {
+    /// `None` until the store is formatted.
+    pub fn filesystem(self) -> Option<FilesystemId> {
+        self.get(&Key::new(Table::Filesystem))
+    }
+
+    /// As of the last sealed batch.
+    pub fn counters(self) -> Counters {
+        self.get(&Key::new(Table::Counters)).unwrap_or_default()
+    }
+
+    pub fn named_pin(self, name: &str) -> Option<NamedSnapshot> {
+        self.get(&named_pin_key(name))
+    }
+
+    pub fn named_pins(self) -> impl Iterator<Item = NamedSnapshot> + 'a {
+        self.scan(Key::new(Table::NamedPin).all()).map(|(_, pin)| pin)
+    }
+
+    pub(crate) fn size(self, file: InodeId) -> u64 {
+        self.get(&size_key(file)).unwrap_or(0)
+    }
+
+    pub(crate) fn activity(self, inode: InodeId) -> Activity {
+        self.get(&Activity::key(inode)).unwrap_or_default()
+    }
+}

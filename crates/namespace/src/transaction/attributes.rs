@@ -1,0 +1,147 @@
+//! The operations on what is kept about files rather than in them: attributes, notes and named snapshots.
+
+use bytes::Bytes;
+use pactfs_types::batch::RowValue;
+use pactfs_types::config::check_copies;
+use pactfs_types::op::{AttributeChange, Kind, NOTE_BYTES_MAX, NamedSnapshot};
+use pactfs_types::{Error, FsPath, InodeId, Result, check_name};
+
+use super::Transaction;
+use super::resolve::{Place, READ, WRITE, Walk};
+use crate::removers::Removers;
+use crate::rows::{Entry, Inode, NAMED_PINS, named_pin_key, note_key};
+
+/// A snapshot keeps everybody's deleted data on the disks, so an ordinary user's lasts a week.
+const USERS_SNAPSHOT_MS: u64 = 7 * 24 * 3600 * 1000;
+const SNAPSHOTS_SUBJECT: &str = "the named snapshots";
+
+pub(super) fn check_mode(mode: u16) -> Result<u16> {
+    if mode <= 0o7777 { Ok(mode) } else { Err(Error::invalid(format!("{mode:o} is not a mode; the highest is 7777"))) }
+}
+
+impl Transaction {
+    pub(super) fn set_attributes(&mut self, path: &FsPath, change: &AttributeChange) -> Result<()> {
+        change.mode.map(check_mode).transpose()?;
+        change.copies.map(check_copies).transpose()?;
+        [&change.owner, &change.group].into_iter().flatten().try_for_each(|name| check_name(name))?;
+        let place = self.resolve(path, Walk::ThroughLinks)?;
+        let id = place.found()?.inode;
+        let old = self.read_inode(id)?;
+        let new = Inode {
+            mode: change.mode.unwrap_or(old.mode),
+            owner: change.owner.as_ref().unwrap_or(&old.owner).clone(),
+            group: change.group.as_ref().unwrap_or(&old.group).clone(),
+            copies: change.copies.unwrap_or(old.copies),
+            ..old.clone()
+        };
+        let gives_away = new.owner != old.owner || (new.group != old.group && !self.user.is_in(&new.group));
+        if gives_away && !self.user.superuser {
+            return Err(Error::denied(format!("only an administrator may give {path} to another user or group")));
+        }
+        if new != old && !self.owns(&old) {
+            return Err(Error::denied(format!("only its owner, {}, may change the attributes of {path}", old.owner)));
+        }
+        // Or others could be led to put files there, which a scheduler will remove with an administrator's rights.
+        if new.mode != old.mode && !self.user.superuser && self.is_top_of_jobs_folder(&place)? {
+            return Err(Error::denied(format!("{path} is a job's own folder, and stays closed to other users")));
+        }
+        let entry = Entry { inode: id, kind: old.kind };
+        if change.mtime_ns.is_some() {
+            self.require_owner_or_writer(&old, path)?;
+            self.writes.touch(entry).mtime_ns = change.mtime_ns;
+        }
+        if new.copies != old.copies && old.kind == Kind::File {
+            self.writes.touch(entry).recopy = true;
+        }
+        // Everyone who uses a path through this inode has read it, so it is not rewritten for nothing.
+        if new != old {
+            self.put(Inode::key(id), &new);
+        }
+        if old.kind == Kind::Dir && Removers::of(&new) != Removers::of(&old) {
+            self.regrade(id, Some(Removers::of(&old)), &place.ancestors);
+        }
+        Ok(())
+    }
+
+    /// Whether `place` leads to something of the user's that pactfs keeps in a folder of its own.
+    fn is_top_of_jobs_folder(&mut self, place: &Place<'_>) -> Result<bool> {
+        if !self.is_below_system_folder(place) {
+            return Ok(false);
+        }
+        // A path that ends in a link to `.` has the folder itself as its last ancestor.
+        let above = &place.ancestors[1..place.ancestors.len() - usize::from(place.name.is_none())];
+        for &folder in above {
+            if self.read_inode(folder)?.owner == self.user.name {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn require_owner_or_writer(&self, inode: &Inode, path: &FsPath) -> Result<()> {
+        if self.owns(inode) { Ok(()) } else { self.require(inode, WRITE, path) }
+    }
+
+    pub(super) fn read_note(&mut self, path: &FsPath) -> Result<Bytes> {
+        let (id, inode) = self.open(path, Walk::ThroughLinks)?;
+        self.require(&inode, READ, path)?;
+        self.require_still(id, READ, path)?;
+        Ok(self.note_of(id))
+    }
+
+    pub(super) fn note_of(&mut self, inode: InodeId) -> Bytes {
+        Bytes::copy_from_slice(&self.read_bytes(note_key(inode)).unwrap_or_default())
+    }
+
+    pub(super) fn write_note(&mut self, path: &FsPath, note: &Bytes) -> Result<()> {
+        if note.len() > NOTE_BYTES_MAX {
+            return Err(Error::invalid(format!("a note has {} bytes; the most is {NOTE_BYTES_MAX}", note.len())));
+        }
+        let (id, inode) = self.open(path, Walk::ThroughLinks)?;
+        self.require_owner_or_writer(&inode, path)?;
+        self.writes.put(note_key(id), (!note.is_empty()).then(|| RowValue::from_slice(note)));
+        Ok(())
+    }
+
+    pub(super) fn list_snapshots(&mut self) -> Vec<NamedSnapshot> {
+        self.reads.about(SNAPSHOTS_SUBJECT);
+        self.reads.listing(NAMED_PINS);
+        self.view().named_pins().collect()
+    }
+
+    pub(super) fn create_snapshot(&mut self, name: &str, only_for: Option<&String>) -> Result<()> {
+        if only_for.is_some() && !self.user.superuser {
+            return Err(Error::denied("only a scheduler may pin a job's input"));
+        }
+        if name.starts_with(pactfs_types::op::JOB_SNAPSHOT_PREFIX) && !self.user.superuser {
+            return Err(Error::denied(format!("the name {name} is kept for a job's snapshot; choose another")));
+        }
+        only_for.map(|user| check_name(user)).transpose()?;
+        if self.read_snapshot(name)?.is_some() {
+            return Err(Error::exists(format!("a snapshot named {name} exists already")));
+        }
+        let (owner, created_ms) = (self.user.name.clone(), u64::try_from(self.now_ns / 1_000_000).unwrap_or(0));
+        let expires_ms = (!self.user.superuser).then_some(created_ms + USERS_SNAPSHOT_MS);
+        let (position, only_for) = (self.snapshot(), only_for.cloned());
+        let pin = NamedSnapshot { name: name.to_owned(), position, owner, created_ms, expires_ms, only_for };
+        self.put(named_pin_key(name), &pin);
+        self.writes.changed(NAMED_PINS, Kind::Dir);
+        Ok(())
+    }
+
+    pub(super) fn delete_snapshot(&mut self, name: &str) -> Result<()> {
+        let pin = self.read_snapshot(name)?.ok_or_else(|| Error::not_found(format!("no snapshot is named {name}")))?;
+        if pin.owner != self.user.name && !self.user.superuser {
+            return Err(Error::denied(format!("only {} or an administrator may delete snapshot {name}", pin.owner)));
+        }
+        self.delete(named_pin_key(name));
+        self.writes.changed(NAMED_PINS, Kind::Dir);
+        Ok(())
+    }
+
+    fn read_snapshot(&mut self, name: &str) -> Result<Option<NamedSnapshot>> {
+        check_name(name)?;
+        self.reads.about(SNAPSHOTS_SUBJECT);
+        Ok(self.read(named_pin_key(name)))
+    }
+}

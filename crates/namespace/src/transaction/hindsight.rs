@@ -1,0 +1,85 @@
+//! Holding the reader of a named snapshot to today's permissions as well as to that day's.
+//!
+//! Otherwise a snapshot would keep a file open to everybody who could once read it. Each name on a path must therefore
+//! still be within the user's reach, wherever it has been moved, and each inode must still allow what is asked of it. For
+//! what has been removed, the moment before counts as now. [`Fate`]s record what the newest rows no longer show.
+//!
+//! A transaction on a named snapshot cannot write, so these reads of the newest rows need no validation.
+
+use pactfs_types::{Error, FsPath, InodeId, Result};
+
+use super::Transaction;
+use super::resolve::{NAMES_FOLLOWED_MAX, READ, SEARCH};
+use crate::fates::Fate;
+use crate::key::Key;
+use crate::rows::{Entry, Inode};
+
+impl Transaction {
+    /// Makes this refuse whatever has been closed to its user since its snapshot.
+    #[must_use]
+    pub fn with_hindsight(self, hindsight: bool) -> Self {
+        Self { hindsight, ..self }
+    }
+
+    /// Checks an inode's own permissions.
+    pub(super) fn require_still(&self, id: InodeId, access: u16, path: &FsPath) -> Result<()> {
+        if !self.hindsight {
+            return Ok(());
+        }
+        self.judge(id, self.last_row(id).map(|inode| self.may(&inode, access)), path)
+    }
+
+    /// Checks the folders that lead to `entry`, which the snapshot has under `name` in a folder that has been checked.
+    pub(super) fn require_still_in_reach(&mut self, name: &Key, entry: Entry, path: &FsPath) -> Result<()> {
+        if !self.hindsight || self.snapshot.newest().get(name) == Some(entry) {
+            return Ok(());
+        }
+        let in_reach = self.is_in_reach(entry.inode)?;
+        self.judge(entry.inode, in_reach, path)
+    }
+
+    /// Both checks, for an entry of a listing.
+    pub(super) fn may_still_read(&mut self, folder: InodeId, name: &str, entry: Entry, path: &FsPath) -> bool {
+        self.require_still(entry.inode, READ, path).is_ok()
+            && self.require_still_in_reach(&Entry::key(folder, name), entry, path).is_ok()
+    }
+
+    /// Climbs from where an inode is now to the root, or to the top of the tree that it was removed with.
+    fn is_in_reach(&mut self, mut id: InodeId) -> Result<Option<bool>> {
+        for _ in 0..NAMES_FOLLOWED_MAX {
+            self.spend(1)?;
+            let now = self.snapshot.newest();
+            let folder = match now.get(&Fate::key(id)) {
+                Some(Fate::Removed(way) | Fate::Dismantled(way, _)) => {
+                    return Ok(Some(way.gates.iter().all(|gate| self.may(gate, SEARCH))));
+                }
+                Some(Fate::Named(folder)) => Some(folder),
+                None if id == InodeId::ROOT => return Ok(Some(true)),
+                None => now.get::<Inode>(&Inode::key(id)).and_then(|inode| inode.parent),
+            };
+            match folder.and_then(|folder| Some((folder, self.last_row(folder)?))) {
+                Some((folder, inode)) if self.may(&inode, SEARCH) => id = folder,
+                Some(_) => return Ok(Some(false)),
+                None => break,
+            }
+        }
+        Ok(None)
+    }
+
+    fn last_row(&self, id: InodeId) -> Option<Inode> {
+        let now = self.snapshot.newest();
+        now.get(&Inode::key(id)).or_else(|| match now.get(&Fate::key(id))? {
+            Fate::Dismantled(_, inode) => Some(inode),
+            Fate::Named(_) | Fate::Removed(_) => None,
+        })
+    }
+
+    /// Nothing is known of what was removed while the snapshot was being made. Then only its owner may have it.
+    fn judge(&self, id: InodeId, allowed: Option<bool>, path: &FsPath) -> Result<()> {
+        let owned_it = || self.view().get(&Inode::key(id)).is_some_and(|then| self.owns(&then));
+        if allowed.unwrap_or_else(owned_it) {
+            return Ok(());
+        }
+        Err(Error::denied(format!("{path} has been closed to {} since the snapshot was made", self.user.name)))
+    }
+}

@@ -1,0 +1,98 @@
+//! The operations that describe what is there: stats and listings.
+
+use pactfs_types::op::{self, Answer, Detail, Kind, Listing, PAGE_MAX, Stat};
+use pactfs_types::{Error, FsPath, InodeId, NAME_BYTES_MAX, Result};
+
+use super::Transaction;
+use super::resolve::{READ, SEARCH, Walk, is_system_folder, not_a_folder};
+use crate::rows::{Activity, Entry, Inode};
+
+/// A page of a listing ends early once it has grown to this, as notes and long targets can make it.
+const PAGE_BYTES_MAX: usize = 4 << 20;
+
+impl Transaction {
+    pub(super) fn stat(&mut self, path: &FsPath, follow: bool) -> Result<Stat> {
+        let (id, inode) = self.open(path, if follow { Walk::ThroughLinks } else { Walk::ToName })?;
+        Ok(self.describe(id, inode))
+    }
+
+    pub(super) fn describe(&mut self, id: InodeId, inode: Inode) -> Stat {
+        let Inode { kind, mode, owner, group, copies, target, created_ns, .. } = inode;
+        let size = if kind == Kind::File { self.read_size(id) } else { target.as_ref().map_or(0, String::len) as u64 };
+        let activity = if self.made(id) { Activity::default() } else { self.view().activity(id) };
+        let touch = self.writes.touches.get(&id);
+        let own_mtime_ns = touch.and_then(|touch| touch.mtime_ns.or(touch.changed.then_some(self.now_ns)));
+        let mtime_ns = own_mtime_ns.or(activity.mtime_ns).unwrap_or(created_ns);
+        // The count is the newest, not the snapshot's, and a path has just led here.
+        let links =
+            activity.links.saturating_add_signed(touch.map_or(0, |touch| touch.links)).clamp(1, u32::MAX.into());
+        let (links, changed) = (links as u32, activity.changed);
+        Stat { inode: id, kind, size, mode, owner, group, copies, target, mtime_ns, links, changed }
+    }
+
+    pub(super) fn list(&mut self, path: &FsPath, after: Option<&str>, limit: u32, detail: Detail) -> Result<Listing> {
+        if limit == 0 || after.is_some_and(|name| name.len() > NAME_BYTES_MAX) {
+            return Err(Error::invalid(format!("a listing of {path} asks for no names, or for those after no name")));
+        }
+        let (folder, inode) = self.open(path, Walk::ThroughLinks)?;
+        if inode.kind != Kind::Dir {
+            return Err(not_a_folder(path));
+        }
+        let access = if detail == Detail::Names { READ } else { READ | SEARCH };
+        self.require(&inode, access, path)?;
+        self.require_still(folder, access, path)?;
+        let limit = limit.min(PAGE_MAX) as usize;
+        let mut listing = Listing { entries: Vec::new(), more: false };
+        let mut bytes = 0;
+        for (name, entry) in self.entries(folder, after, limit + 1) {
+            if listing.entries.len() == limit || bytes > PAGE_BYTES_MAX {
+                listing.more = true;
+                break;
+            }
+            let mut listed = op::Entry { name, kind: entry.kind, inode: entry.inode, stat: None, note: None };
+            if detail != Detail::Names {
+                let inode = self.read_inode(entry.inode)?;
+                if detail == Detail::StatsAndNotes
+                    && self.may(&inode, READ)
+                    && self.may_still_read(folder, &listed.name, entry, path)
+                {
+                    listed.note = Some(self.note_of(entry.inode));
+                }
+                listed.stat = Some(self.describe(entry.inode, inode));
+            }
+            bytes += entry_bytes(&listed);
+            listing.entries.push(listed);
+        }
+        Ok(listing)
+    }
+
+    /// Reading any part of a folder reads all of its listing, which keeps the check at commit to one row.
+    pub(super) fn entries(&mut self, folder: InodeId, after: Option<&str>, limit: usize) -> Vec<(String, Entry)> {
+        if !self.made(folder) {
+            self.reads.listing(folder);
+        }
+        let entries = self.view().scan(Entry::after(folder, after));
+        let named = entries.map(|(key, entry)| (Entry::name(&key).to_owned(), entry));
+        named.filter(|(name, _)| !is_system_folder(folder, name)).take(limit).collect()
+    }
+}
+
+/// Roughly what an answer takes on the wire.
+pub fn answer_bytes(answer: &Answer) -> usize {
+    match answer {
+        Answer::Done => 1,
+        Answer::Stat(stat) => stat_bytes(stat),
+        Answer::Listing(listing) => listing.entries.iter().map(entry_bytes).sum(),
+        Answer::Located(located) => located.extents.len() * 36 + located.blocks.len() * 160,
+        Answer::Note(note) => note.len(),
+        Answer::Snapshots(pins) => pins.iter().map(|pin| 24 + pin.name.len() + pin.owner.len()).sum(),
+    }
+}
+
+fn stat_bytes(stat: &Stat) -> usize {
+    48 + stat.owner.len() + stat.group.len() + stat.target.as_ref().map_or(0, String::len)
+}
+
+fn entry_bytes(entry: &op::Entry) -> usize {
+    24 + entry.name.len() + entry.stat.as_ref().map_or(0, stat_bytes) + entry.note.as_ref().map_or(0, |note| note.len())
+}

@@ -1,0 +1,339 @@
+//! The operations that make, move and remove names. All but a clone write a few rows, whatever lies below the name.
+
+use pactfs_types::op::{IfExists, Kind, Removal};
+use pactfs_types::{Error, ErrorKind, FsPath, InodeId, NAME_BYTES_MAX, PATH_BYTES_MAX, Result};
+
+use super::attributes::check_mode;
+use super::content::Edit;
+use super::resolve::{Place, READ, SEARCH, WRITE, Walk, is_a_folder, not_a_folder};
+use super::{FIRST_INODE_INDEX, Transaction};
+use crate::fates::{Fate, Way};
+use crate::removers::Removers;
+use crate::rows::{Entry, Inode, SET_GROUP_ID, note_key};
+
+const CLONE_PAGE_ENTRIES: usize = 1024;
+
+impl Transaction {
+    pub(super) fn mkdir(&mut self, path: &FsPath, parents: bool, mode: Option<u16>) -> Result<()> {
+        let place = self.resolve(path, if parents { Walk::MakingFolders } else { Walk::ToName })?;
+        match place.entry {
+            Some(Entry { kind: Kind::Dir, .. }) if parents => Ok(()),
+            _ if parents => self.make_parent(&place, mode).map(drop),
+            _ => self.make_at(&place, Kind::Dir, mode, None).map(drop),
+        }
+    }
+
+    /// Makes a folder for `mkdir -p`.
+    pub(super) fn make_parent(&mut self, place: &Place<'_>, mode: Option<u16>) -> Result<InodeId> {
+        let folder = self.make_at(place, Kind::Dir, mode, None)?;
+        // One that keeps its own maker out gives answers that a rival's might not.
+        let is_open = mode.is_none_or(|mode| mode & 0o700 == 0o700);
+        if let Some(name) = place.name.as_deref().filter(|_| place.is_first_look && is_open) {
+            self.parents.made(folder, Entry::key(place.folder_id(), name));
+        }
+        Ok(folder)
+    }
+
+    pub(super) fn create(&mut self, path: &FsPath, if_exists: IfExists, mode: Option<u16>) -> Result<()> {
+        let place =
+            self.resolve(path, if if_exists == IfExists::Refuse { Walk::ToName } else { Walk::ThroughLinks })?;
+        match (place.entry, if_exists) {
+            (None, IfExists::Overwrite) => {
+                self.expected = Some(self.make_at(&place, Kind::File, mode, None)?);
+                Ok(())
+            }
+            (None, _) | (_, IfExists::Refuse) => self.make_at(&place, Kind::File, mode, None).map(drop),
+            (Some(Entry { kind: Kind::Dir, .. }), _) => Err(is_a_folder(path)),
+            (Some(_), IfExists::Keep) => Ok(()),
+            (Some(Entry { inode: file, .. }), IfExists::Truncate) => {
+                let inode = self.read_inode(file)?;
+                self.require(&inode, WRITE, path)?;
+                self.edit(file, Edit::Truncate(0), path)
+            }
+            (Some(Entry { inode: file, .. }), IfExists::Overwrite) => self.overwrite(file, &place, mode),
+        }
+    }
+
+    fn overwrite(&mut self, file: InodeId, place: &Place<'_>, mode: Option<u16>) -> Result<()> {
+        let (inode, path) = (self.read_inode(file)?, place.path);
+        let mode = mode.map(check_mode).transpose()?;
+        // A write-protected file can be put a second time.
+        if !(self.owns(&inode) && mode.is_some_and(|mode| mode & 0o200 == 0)) {
+            self.require(&inode, WRITE, path)?;
+        }
+        // Another's file is readable by its owner, who is at best in our group, and may be anybody if it was planted.
+        let planted = if self.may_be_planted(&inode, place) { 0o004 } else { 0 };
+        let readers = if self.owns(&inode) { planted } else { planted | 0o040 | (inode.mode & 0o004) };
+        if mode.is_some_and(|mode| readers & !mode != 0) {
+            return Err(Error::denied(format!(
+                "{path} is {}'s, and would show a private file to others; remove it, or choose another name",
+                inode.owner
+            )));
+        }
+        if let Some(mode) = mode.filter(|&mode| mode != inode.mode && self.owns(&inode)) {
+            self.put(Inode::key(file), &Inode { mode, ..inode });
+        }
+        self.expected = Some(file);
+        self.edit(file, Edit::Truncate(0), path)
+    }
+
+    pub(super) fn symlink(&mut self, target: &str, path: &FsPath) -> Result<()> {
+        let too_long = target.len() > PATH_BYTES_MAX || target.split('/').any(|name| name.len() > NAME_BYTES_MAX);
+        if target.is_empty() || too_long || target.contains('\0') {
+            return Err(Error::invalid(format!(
+                "the target given for {path} is empty, too long, or holds a zero byte"
+            )));
+        }
+        let place = self.resolve(path, Walk::ToName)?;
+        self.make_at(&place, Kind::Symlink, None, Some(target.to_owned())).map(drop)
+    }
+
+    pub(super) fn link(&mut self, target: &FsPath, path: &FsPath) -> Result<()> {
+        let (file, inode) = self.open(target, Walk::ThroughLinks)?;
+        if inode.kind == Kind::Dir {
+            return Err(is_a_folder(target));
+        }
+        // As Linux's protected hard links: otherwise anyone could keep another's file from ever being freed.
+        if !self.owns(&inode) {
+            self.require(&inode, READ | WRITE, target)?;
+        }
+        let place = self.resolve(path, Walk::ToName)?;
+        place.check_vacant()?;
+        let name = self.require_rename(&place)?;
+        let entry = Entry { inode: file, kind: inode.kind };
+        self.writes.touch(entry).links += 1;
+        self.settle_in(entry, &place, target)?;
+        self.set_name(place.folder_id(), name, Some(entry));
+        Ok(())
+    }
+
+    pub(super) fn rename(&mut self, from: &FsPath, to: &FsPath, replace: bool) -> Result<()> {
+        let source = self.resolve(from, Walk::ToName)?;
+        let moved = source.found()?;
+        let old_name = self.require_rename(&source)?;
+        let target = self.resolve(to, Walk::ToName)?;
+        if !replace {
+            target.check_vacant()?;
+        }
+        let new_name = self.require_rename(&target)?;
+        if target.ancestors.contains(&moved.inode) {
+            return Err(Error::invalid(format!("{from} cannot be moved into itself, as {to}")));
+        }
+        if let Some(replaced) = target.entry {
+            match (moved.kind == Kind::Dir, replaced.kind == Kind::Dir) {
+                _ if replaced == moved => return Ok(()),
+                (true, true) => self.check_empty(replaced.inode, to)?,
+                (true, false) => return Err(not_a_folder(to)),
+                (false, true) => return Err(is_a_folder(to)),
+                (false, false) => {}
+            }
+            self.release(replaced, &target)?;
+        }
+        // A scheduler will remove what is in a job's folder with an administrator's rights, so this is a removal too.
+        if moved.kind == Kind::Dir && self.is_below_system_folder(&target) && !self.is_below_system_folder(&source) {
+            self.require_emptying(moved.inode, from).map_err(|error| match error.kind {
+                ErrorKind::Denied => Error::denied(format!(
+                    "only a tree that you could remove may be moved into a job's folder; copy it instead. {}",
+                    error.message
+                )),
+                _ => error,
+            })?;
+        }
+        if moved.kind != Kind::Dir || source.folder_id() != target.folder_id() {
+            self.settle_in(moved, &target, from)?;
+        }
+        self.set_name(source.folder_id(), old_name, None);
+        self.set_name(target.folder_id(), new_name, Some(moved));
+        Ok(())
+    }
+
+    /// Records where something that existed, at `from`, has been given a name.
+    fn settle_in(&mut self, Entry { inode: id, kind }: Entry, place: &Place<'_>, from: &FsPath) -> Result<()> {
+        if kind == Kind::Dir {
+            let inode = self.read_inode(id)?;
+            // As on Linux, where this rewrites the folder's `..`.
+            self.require(&inode, WRITE, from)?;
+            self.put(Inode::key(id), &Inode { parent: Some(place.folder_id()), ..inode });
+            self.regrade(id, None, &place.ancestors);
+        } else if !self.made(id) {
+            self.writes.meet(id, Fate::Named(place.folder_id()));
+        }
+        Ok(())
+    }
+
+    pub(super) fn remove(&mut self, path: &FsPath, what: Removal) -> Result<()> {
+        let place = self.resolve(path, Walk::ToName)?;
+        let entry = place.found()?;
+        let name = self.require_rename(&place)?;
+        match (entry.kind, what) {
+            (Kind::Dir, Removal::File) => return Err(is_a_folder(path)),
+            (Kind::Dir, Removal::Tree) => self.require_emptying(entry.inode, path)?,
+            (Kind::Dir, _) => self.check_empty(entry.inode, path)?,
+            (_, Removal::EmptyFolder) => return Err(not_a_folder(path)),
+            _ => {}
+        }
+        self.release(entry, &place)?;
+        self.set_name(place.folder_id(), name, None);
+        Ok(())
+    }
+
+    pub(super) fn expect_last_link(&mut self, path: &FsPath) -> Result<()> {
+        let entry = self.resolve(path, Walk::ToName)?.found()?;
+        self.writes.touch(entry).expects_no_links = true;
+        Ok(())
+    }
+
+    fn check_empty(&mut self, folder: InodeId, path: &FsPath) -> Result<()> {
+        match self.entries(folder, None, 1).is_empty() {
+            true => Ok(()),
+            false => Err(Error::not_empty(format!("{path} is not empty"))),
+        }
+    }
+
+    /// The copies belong to the user, keep the originals' modes, times, notes and copies wanted, and share no inode.
+    pub(super) fn clone_to(&mut self, from: &FsPath, to: &FsPath, recursive: bool) -> Result<()> {
+        let original = self.resolve(from, Walk::ToName)?.found()?;
+        if original.kind == Kind::Dir && !recursive {
+            return Err(is_a_folder(from));
+        }
+        let target = self.resolve(to, Walk::ToName)?;
+        match target.entry {
+            Some(Entry { kind: Kind::Dir, .. }) if original.kind == Kind::Dir => target.check_vacant()?,
+            Some(Entry { kind: Kind::Dir, .. }) => return Err(is_a_folder(to)),
+            _ => {}
+        }
+        let name = self.require_rename(&target)?;
+        if target.ancestors.contains(&original.inode) {
+            return Err(Error::invalid(format!("{from} cannot be copied into itself, as {to}")));
+        }
+        self.reads.about(from.as_str());
+        let mut times = Vec::new();
+        let (top, inode) = self.clone_inode(original, (target.folder_id(), &target.folder), from, &mut times)?;
+        let is_tree = original.kind == Kind::Dir;
+        if is_tree {
+            self.regrade(top.inode, None, &target.ancestors);
+        }
+        // Renames can nest folders without limit, so this must not recurse.
+        let mut folders = Vec::from_iter(is_tree.then_some((original.inode, top.inode, inode, None)));
+        while let Some((source, copy, inode, after)) = folders.pop() {
+            let page = self.entries(source, Option::as_deref(&after), CLONE_PAGE_ENTRIES);
+            if let Some((last, _)) = page.get(CLONE_PAGE_ENTRIES - 1) {
+                folders.push((source, copy, inode.clone(), Some(last.clone())));
+            }
+            for (name, child) in page {
+                let (child_copy, child_inode) = self.clone_inode(child, (copy, &inode), from, &mut times)?;
+                self.set_name(copy, &name, Some(child_copy));
+                if child.kind == Kind::Dir {
+                    self.regrade(child_copy.inode, None, &[]);
+                    folders.push((child.inode, child_copy.inode, child_inode, None));
+                }
+            }
+        }
+        times.into_iter().for_each(|(copy, mtime_ns)| self.writes.touch(copy).mtime_ns = Some(mtime_ns));
+        // Last, since what is replaced may be among what was copied.
+        target.entry.into_iter().try_for_each(|replaced| self.release(replaced, &target))?;
+        self.set_name(target.folder_id(), name, Some(top));
+        Ok(())
+    }
+
+    /// Copies all of an inode but a folder's names and its time, which it adds to `times`.
+    fn clone_inode(
+        &mut self,
+        original: Entry,
+        into: (InodeId, &Inode),
+        from: &FsPath,
+        times: &mut Vec<(Entry, i64)>,
+    ) -> Result<(Entry, Inode)> {
+        let inode = self.read_inode(original.inode)?;
+        self.require(&inode, if inode.kind == Kind::Dir { READ | SEARCH } else { READ }, from)?;
+        let mtime_ns = self.describe(original.inode, inode.clone()).mtime_ns;
+        // Another user's program must not come to run with our rights.
+        let is_foreign_file = inode.kind == Kind::File && inode.owner != self.user.name;
+        let mode = if is_foreign_file { inode.mode & 0o1777 } else { inode.mode };
+        let (copy, made) = self.make(into, inode.kind, mode, inode.copies, inode.target)?;
+        if let Some(note) = self.read_bytes(note_key(original.inode)) {
+            self.writes.put(note_key(copy.inode), Some(note));
+        }
+        if inode.kind == Kind::File {
+            self.clone_bytes(original.inode, copy.inode, from)?;
+        }
+        times.push((copy, mtime_ns));
+        self.check_size().map(|()| (copy, made))
+    }
+
+    /// Makes something under a name that must be free.
+    pub(super) fn make_at(
+        &mut self,
+        place: &Place<'_>,
+        kind: Kind,
+        mode: Option<u16>,
+        target: Option<String>,
+    ) -> Result<InodeId> {
+        place.check_vacant()?;
+        let name = self.require_rename(place)?;
+        let mode = check_mode(mode.unwrap_or(match kind {
+            Kind::File => 0o644,
+            Kind::Dir => 0o755,
+            Kind::Symlink => 0o777,
+        }))?;
+        let (entry, inode) = self.make((place.folder_id(), &place.folder), kind, mode, place.folder.copies, target)?;
+        if kind == Kind::Dir && !Removers::of(&place.folder).are_among(&Removers::of(&inode)) {
+            self.regrade(entry.inode, None, &place.ancestors);
+        }
+        self.set_name(place.folder_id(), name, Some(entry));
+        Ok(entry.inode)
+    }
+
+    /// A new inode starts with one link, which the caller must give it.
+    fn make(
+        &mut self,
+        (folder_id, folder): (InodeId, &Inode),
+        kind: Kind,
+        mode: u16,
+        copies: u8,
+        target: Option<String>,
+    ) -> Result<(Entry, Inode)> {
+        let index = (self.inodes_made.checked_add(FIRST_INODE_INDEX))
+            .ok_or_else(|| Error::invalid(format!("transaction {} has made too many files", self.id)))?;
+        self.inodes_made += 1;
+        let entry = Entry { inode: InodeId { txn: self.id, index }, kind };
+        let is_folder = kind == Kind::Dir;
+        let inode = Inode {
+            kind,
+            mode: if is_folder { mode | (folder.mode & SET_GROUP_ID) } else { mode },
+            owner: self.user.name.clone(),
+            group: folder.group_passed_on().unwrap_or(self.user.primary_group()).to_owned(),
+            copies,
+            target,
+            created_ns: self.now_ns,
+            parent: is_folder.then_some(folder_id),
+        };
+        self.put(Inode::key(entry.inode), &inode);
+        self.writes.touch(entry);
+        Ok((entry, inode))
+    }
+
+    fn set_name(&mut self, folder: InodeId, name: &str, entry: Option<Entry>) {
+        match entry {
+            Some(entry) => self.put(Entry::key(folder, name), &entry),
+            None => self.delete(Entry::key(folder, name)),
+        }
+        self.writes.changed(folder, Kind::Dir);
+    }
+
+    /// Gives up one link. Only the commit can tell whether it was the last, unless this transaction made the inode.
+    fn release(&mut self, entry: Entry, place: &Place<'_>) -> Result<()> {
+        self.writes.touch(entry).links -= 1;
+        if self.discarded(entry.inode) {
+            self.writes.withdraw(Inode::key(entry.inode));
+            self.writes.withdraw(note_key(entry.inode));
+            return Ok(());
+        }
+        let mut way = Way::default();
+        for &folder in &place.ancestors {
+            way.pass(self.read_folder(folder)?);
+        }
+        self.writes.meet(entry.inode, Fate::Removed(way));
+        Ok(())
+    }
+}

@@ -1,0 +1,241 @@
+//! Following a path, and deciding what its user may do there.
+//!
+//! Every name and every folder's permissions on the way are read, and so validated at commit. That is what keeps two
+//! concurrent renames from making a loop, and a writer from committing into a tree that was removed meanwhile.
+
+use std::borrow::Cow;
+use std::iter;
+
+use pactfs_types::op::{Kind, SYSTEM_FOLDER};
+use pactfs_types::{Error, FsPath, InodeId, PATH_BYTES_MAX, Result};
+use smallvec::SmallVec;
+
+use super::Transaction;
+use crate::rows::{Entry, Inode};
+
+pub(super) const READ: u16 = 4;
+pub(super) const WRITE: u16 = 2;
+pub(super) const SEARCH: u16 = 1;
+pub(super) const STICKY: u16 = 0o1000;
+/// As on Linux.
+const LINKS_FOLLOWED_MAX: u32 = 40;
+/// Twice what the longest path has. Without this, links could make one path of 80,000.
+pub(super) const NAMES_FOLLOWED_MAX: usize = PATH_BYTES_MAX;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Walk {
+    /// A symbolic link in the last part is itself what the path names.
+    ToName,
+    ThroughLinks,
+    /// As `ThroughLinks`, and makes the folders that are missing before the last part.
+    MakingFolders,
+}
+
+/// Where a path leads.
+pub(super) struct Place<'p> {
+    pub path: &'p FsPath,
+    /// From the root down to the folder that holds the name.
+    pub ancestors: SmallVec<[InodeId; 8]>,
+    /// The inode of the last ancestor.
+    pub folder: Inode,
+    /// `None` if the path ended at a folder that it did not name, as `/` and a link to `..` do.
+    pub name: Option<Cow<'p, str>>,
+    pub entry: Option<Entry>,
+    /// Whether a `mkdir -p` is the first to look up this name.
+    pub is_first_look: bool,
+}
+
+impl Place<'_> {
+    pub fn folder_id(&self) -> InodeId {
+        *self.ancestors.last().expect("every path starts at the root")
+    }
+
+    pub fn found(&self) -> Result<Entry> {
+        self.entry.ok_or_else(|| not_found(self.path))
+    }
+
+    pub fn check_vacant(&self) -> Result<()> {
+        if self.entry.is_some() { Err(Error::exists(format!("{} exists already", self.path))) } else { Ok(()) }
+    }
+}
+
+fn not_found(path: &FsPath) -> Error {
+    Error::not_found(format!("{path} does not exist"))
+}
+
+pub(super) fn is_a_folder(path: &FsPath) -> Error {
+    Error::is_a_directory(format!("{path} is a folder"))
+}
+
+pub(super) fn not_a_folder(path: &FsPath) -> Error {
+    Error::not_a_directory(format!("{path} is not a folder"))
+}
+
+impl Transaction {
+    pub(super) fn resolve<'p>(&mut self, path: &'p FsPath, walk: Walk) -> Result<Place<'p>> {
+        let place = self.follow(path, walk)?;
+        if let Some(entry) = place.entry.filter(|_| walk != Walk::MakingFolders) {
+            self.parents.observed(entry.inode);
+        }
+        Ok(place)
+    }
+
+    fn follow<'p>(&mut self, path: &'p FsPath, walk: Walk) -> Result<Place<'p>> {
+        self.reads.about(path.as_str());
+        let ancestors: SmallVec<_> = iter::once(InodeId::ROOT).chain(self.writes.trail.along(path)).collect();
+        let (mut links_followed, mut names_followed) = (0, ancestors.len() - 1);
+        let folder = self.read_folder(ancestors[names_followed])?;
+        let mut place = Place { path, ancestors, folder, name: None, entry: None, is_first_look: false };
+        // The names still to follow, the next one last.
+        let mut names: SmallVec<[Cow<'p, str>; 8]> = path.names().rev().map(Cow::Borrowed).collect();
+        names.truncate(names.len() - names_followed);
+        while let Some(name) = names.pop() {
+            self.spend(1)?;
+            names_followed += 1;
+            self.require(&place.folder, SEARCH, path)?;
+            self.require_still(place.folder_id(), SEARCH, path)?;
+            self.parents.searched(place.folder_id());
+            if name == ".." {
+                let depth = place.ancestors.len() - 1;
+                self.climb(&mut place, depth.max(1))?;
+                continue;
+            }
+            let last = names.is_empty();
+            let key = Entry::key(place.folder_id(), &name);
+            place.is_first_look = walk == Walk::MakingFolders && !self.reads.has_row(&key);
+            place.entry = if last { self.read(key.clone()) } else { self.read_on_the_way(key.clone()) };
+            if let Some(entry) = place.entry.filter(|_| self.hindsight) {
+                self.require_still_in_reach(&key, entry, path)?;
+            }
+            place.name = Some(name);
+            let next = match place.entry {
+                Some(Entry { inode, kind: Kind::Symlink }) if !last || walk != Walk::ToName => {
+                    links_followed += 1;
+                    let target = self.read_link(inode, &place)?;
+                    let parts = target.rsplit('/').filter(|part| !matches!(*part, "" | "."));
+                    names.extend(parts.map(|part| Cow::Owned(part.to_owned())));
+                    if links_followed > LINKS_FOLLOWED_MAX || names_followed + names.len() > NAMES_FOLLOWED_MAX {
+                        return Err(Error::invalid(format!(
+                            "the symbolic links on {path} are too many or too long, or form a loop"
+                        )));
+                    }
+                    if target.starts_with('/') {
+                        self.climb(&mut place, 1)?;
+                    }
+                    continue;
+                }
+                _ if last => return Ok(place),
+                Some(Entry { inode, kind: Kind::Dir }) => inode,
+                Some(_) => return Err(Error::not_a_directory(format!("a part of {path} is not a folder"))),
+                None if walk == Walk::MakingFolders => self.make_parent(&place, None)?,
+                None => return Err(Error::not_found(format!("a folder on the way to {path} does not exist"))),
+            };
+            place.folder = self.read_folder(next)?;
+            // With hindsight each walk is judged by the newest rows too, and those change.
+            if links_followed == 0 && !self.hindsight {
+                self.writes.trail.enter(place.ancestors.len() - 1, key, next);
+            }
+            place.ancestors.push(next);
+        }
+        Ok(Place { name: None, entry: Some(Entry { inode: place.folder_id(), kind: Kind::Dir }), ..place })
+    }
+
+    /// The target of the link at `place`. As with Linux's `protected_symlinks`, not even a superuser follows a link that
+    /// anybody could have planted to catch them.
+    fn read_link(&mut self, link: InodeId, place: &Place<'_>) -> Result<String> {
+        let link = self.read_inode(link)?;
+        if self.may_be_planted(&link, place) {
+            let (path, name, owner) = (place.path, place.name.as_deref().unwrap_or_default(), link.owner);
+            return Err(Error::denied(format!(
+                "{path} leads through {owner}'s link {name:?}, in a sticky folder that anybody may write to; \
+                 if you trust it, use the path that it points to"
+            )));
+        }
+        Ok(link.target.expect("a symbolic link has a target"))
+    }
+
+    /// Whether `inode` is a stranger's, in a folder such as `/` where anybody can take a name and keep it.
+    pub(super) fn may_be_planted(&self, inode: &Inode, Place { folder, .. }: &Place<'_>) -> bool {
+        folder.mode & (STICKY | WRITE) == STICKY | WRITE && inode.owner != self.user.name && inode.owner != folder.owner
+    }
+
+    /// It notes no read: if the answer is yes, the walk to `place` has read the same row.
+    pub(super) fn is_below_system_folder(&self, place: &Place<'_>) -> bool {
+        let system = self.snapshot.view().get::<Entry>(&Entry::key(InodeId::ROOT, SYSTEM_FOLDER));
+        system.is_some_and(|system| place.ancestors.get(1) == Some(&system.inode))
+    }
+
+    /// Goes back up until `depth` ancestors are left.
+    fn climb(&mut self, place: &mut Place<'_>, depth: usize) -> Result<()> {
+        place.ancestors.truncate(depth);
+        place.folder = self.read_folder(place.folder_id())?;
+        Ok(())
+    }
+
+    /// What exists at a path.
+    pub(super) fn open(&mut self, path: &FsPath, walk: Walk) -> Result<(InodeId, Inode)> {
+        let entry = self.resolve(path, walk)?.found()?;
+        Ok((entry.inode, self.read_inode(entry.inode)?))
+    }
+
+    pub(super) fn open_file(&mut self, path: &FsPath, access: u16) -> Result<InodeId> {
+        let (file, inode) = self.open(path, Walk::ThroughLinks)?;
+        if inode.kind == Kind::Dir {
+            return Err(is_a_folder(path));
+        }
+        self.require_still(file, access, path)?;
+        if self.expected == Some(file) && self.owns(&inode) {
+            return Ok(file);
+        }
+        self.require(&inode, access, path).map(|()| file)
+    }
+
+    pub(super) fn expect(&mut self, path: &FsPath, inode: InodeId) -> Result<()> {
+        if self.resolve(path, Walk::ToName)?.found()?.inode != inode {
+            return Err(Error::not_found(format!("{path} has been replaced")));
+        }
+        self.expected = Some(inode);
+        Ok(())
+    }
+
+    pub(super) fn owns(&self, inode: &Inode) -> bool {
+        self.user.superuser || self.user.name == inode.owner
+    }
+
+    pub(super) fn may(&self, inode: &Inode, access: u16) -> bool {
+        let shift = match () {
+            () if self.user.name == inode.owner => 6,
+            () if self.user.is_in(&inode.group) => 3,
+            () => 0,
+        };
+        self.user.superuser || (inode.mode >> shift) & access == access
+    }
+
+    pub(super) fn require(&self, inode: &Inode, access: u16, path: &FsPath) -> Result<()> {
+        if self.may(inode, access) { Ok(()) } else { Err(self.denied(inode, path)) }
+    }
+
+    pub(super) fn denied(&self, Inode { mode, owner, group, .. }: &Inode, path: &FsPath) -> Error {
+        let user = &self.user.name;
+        Error::denied(format!("{path}: {user} is refused by mode {mode:03o}, owner {owner}, group {group}"))
+    }
+
+    /// Checks that the user may add the name at `place`, or replace or remove what has it. Returns that name.
+    pub(super) fn require_rename<'a>(&mut self, place: &'a Place<'_>) -> Result<&'a str> {
+        let Some(name) = place.name.as_deref() else {
+            return Err(Error::invalid("the root folder cannot be made, moved, replaced or removed"));
+        };
+        self.require(&place.folder, WRITE | SEARCH, place.path)?;
+        if is_system_folder(place.folder_id(), name) && !self.user.superuser {
+            return Err(Error::denied(format!("/{SYSTEM_FOLDER} belongs to pactfs itself; choose another name")));
+        }
+        if let Some(entry) = place.entry.filter(|_| place.folder.mode & STICKY != 0 && !self.owns(&place.folder)) {
+            self.require_owner_in_sticky(entry.inode, place.path)?;
+        }
+        Ok(name)
+    }
+}
+
+pub(super) fn is_system_folder(folder: InodeId, name: &str) -> bool {
+    folder == InodeId::ROOT && name == SYSTEM_FOLDER
+}

@@ -1,0 +1,193 @@
+//! A transaction's private changes, and the means to take back those of a step that fails.
+
+use std::collections::BTreeMap;
+use std::slice;
+
+use pactfs_types::batch::RowValue;
+use pactfs_types::op::Kind;
+use pactfs_types::{InodeId, Position, wire};
+
+use super::content::{Content, Edit, TooLarge};
+use super::trail::Trail;
+use crate::commit::COMMIT_BYTES_MAX;
+use crate::fates::Fate;
+use crate::key::Key;
+use crate::removers::Removers;
+use crate::rows::Entry;
+use crate::sequencer::MUTATION_OVERHEAD_BYTES;
+use crate::view::{Layer, Undo, set};
+
+/// An extent, its block's row and that block's index rows.
+const EDIT_BYTES: usize = 256;
+/// An inode's activity or size row.
+const TOUCH_BYTES: usize = 32;
+
+/// Changes to an inode's hot fields. They are merged at commit, and so never conflict.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Touch {
+    pub kind: Kind,
+    pub links: i64,
+    /// Whether the commit must fail rather than leave it any.
+    pub expects_no_links: bool,
+    /// Whether its names or bytes changed.
+    pub changed: bool,
+    /// A time that was set outright, after any such change.
+    pub mtime_ns: Option<i64>,
+    /// Whether the copies wanted of a file changed.
+    pub recopy: bool,
+}
+
+pub(crate) struct Writes {
+    /// Entries, inodes, notes and named pins, ready for the batch.
+    pub rows: Layer,
+    pub contents: BTreeMap<InodeId, Content>,
+    /// Has every inode in `contents`, and every one that the transaction made.
+    pub touches: BTreeMap<InodeId, Touch>,
+    /// Folders whose summaries may have to narrow, with who could empty each before its permissions were changed.
+    pub regraded: BTreeMap<InodeId, Option<Removers>>,
+    /// In the order that they were met.
+    pub fates: Vec<(InodeId, Fate)>,
+    /// It is kept here because any change to `rows` may cut it.
+    pub(super) trail: Trail,
+    bytes: usize,
+    step: StepUndo,
+}
+
+/// What the running step has replaced.
+#[derive(Default)]
+struct StepUndo {
+    rows: Undo,
+    touches: Vec<(InodeId, Option<Touch>)>,
+    edit_counts: BTreeMap<InodeId, usize>,
+    regraded: Vec<(InodeId, Option<Option<Removers>>)>,
+    fates: usize,
+    bytes: usize,
+}
+
+impl Writes {
+    pub(super) fn new() -> Self {
+        Self {
+            rows: Layer::new(Position::NEWEST),
+            contents: BTreeMap::new(),
+            touches: BTreeMap::new(),
+            regraded: BTreeMap::new(),
+            fates: Vec::new(),
+            trail: Trail::default(),
+            bytes: 0,
+            step: StepUndo::default(),
+        }
+    }
+
+    pub(super) fn layers(&self) -> &[Layer] {
+        slice::from_ref(&self.rows)
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.rows.rows.is_empty() && self.touches.is_empty()
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// An estimate, so that the user hears early. The commit measures.
+    pub(super) fn is_too_large(&self) -> bool {
+        self.bytes > COMMIT_BYTES_MAX
+    }
+
+    /// Writes a row, or removes it with `None`.
+    pub(super) fn put(&mut self, key: Key, value: Option<RowValue>) {
+        self.replace(key, Some(value));
+    }
+
+    /// Leaves a row as the snapshot has it.
+    pub(super) fn withdraw(&mut self, key: Key) {
+        self.replace(key, None);
+    }
+
+    fn replace(&mut self, key: Key, change: Option<Option<RowValue>>) {
+        let size = |change: &Option<Option<RowValue>>| {
+            change
+                .as_ref()
+                .map_or(0, |value| key.len() + value.as_ref().map_or(0, |value| value.len()) + MUTATION_OVERHEAD_BYTES)
+        };
+        self.trail.cut_at(&key);
+        self.bytes += size(&change);
+        let before = set(&mut self.rows.rows, key.clone(), change);
+        self.bytes -= size(&before);
+        self.step.rows.push((key, before));
+    }
+
+    pub(super) fn touch(&mut self, Entry { inode, kind }: Entry) -> &mut Touch {
+        let before = self.touches.get(&inode).copied();
+        self.step.touches.push((inode, before));
+        self.bytes += if before.is_none() { TOUCH_BYTES } else { 0 };
+        self.touches.entry(inode).or_insert(Touch {
+            kind,
+            links: 0,
+            expects_no_links: false,
+            changed: false,
+            mtime_ns: None,
+            recopy: false,
+        })
+    }
+
+    /// Notes that a folder's names or a file's bytes have changed.
+    pub(super) fn changed(&mut self, inode: InodeId, kind: Kind) {
+        let touch = self.touch(Entry { inode, kind });
+        (touch.changed, touch.mtime_ns) = (true, None);
+    }
+
+    pub(super) fn regrade(&mut self, folder: InodeId, before: Option<Removers>) {
+        let noted = self.regraded.get(&folder).cloned();
+        if noted.is_none() || before.is_some() {
+            let all_before = before.into_iter().chain(noted.clone().flatten()).reduce(|one, other| one.and(&other));
+            self.regraded.insert(folder, all_before);
+            self.step.regraded.push((folder, noted));
+            self.bytes += TOUCH_BYTES;
+        }
+    }
+
+    pub(super) fn meet(&mut self, inode: InodeId, fate: Fate) {
+        self.bytes += wire::encode(&fate).len() + TOUCH_BYTES;
+        self.fates.push((inode, fate));
+    }
+
+    pub(super) fn edit(
+        &mut self,
+        file: InodeId,
+        edit: Edit,
+        snapshot_size: impl FnOnce() -> u64,
+    ) -> Result<(), TooLarge> {
+        self.changed(file, Kind::File);
+        self.bytes += EDIT_BYTES;
+        let content = self.contents.entry(file).or_insert_with(|| Content::new(snapshot_size()));
+        self.step.edit_counts.entry(file).or_insert(content.edit_count());
+        content.edit(edit)
+    }
+
+    pub(super) fn keep_step(&mut self) {
+        self.step = StepUndo { bytes: self.bytes, fates: self.fates.len(), ..StepUndo::default() };
+    }
+
+    pub(super) fn undo_step(&mut self) {
+        let step = std::mem::take(&mut self.step);
+        step.rows.iter().for_each(|(key, _)| self.trail.cut_at(key));
+        self.rows.restore(step.rows);
+        for (inode, before) in step.touches.into_iter().rev() {
+            set(&mut self.touches, inode, before);
+        }
+        for (file, count) in step.edit_counts {
+            match count {
+                0 => drop(self.contents.remove(&file)),
+                _ => self.contents.get_mut(&file).expect("the step edited it").roll_back(count),
+            }
+        }
+        for (folder, before) in step.regraded.into_iter().rev() {
+            set(&mut self.regraded, folder, before);
+        }
+        self.fates.truncate(step.fates);
+        self.bytes = step.bytes;
+        self.keep_step();
+    }
+}

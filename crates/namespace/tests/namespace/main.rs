@@ -1,0 +1,15 @@
+//! The namespace through its public interface, over a store in memory.
+
+mod bad_input;
+mod block_life;
+mod conflicts;
+mod harness;
+mod isolation;
+mod merging;
+mod model;
+mod operations;
+mod permissions;
+mod random;
+mod removal;
+mod script;
+mod snapshots;

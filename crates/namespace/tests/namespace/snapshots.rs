@@ -1,0 +1,96 @@
+//! Who may read what in a named snapshot. Here `ann` and `amy` are in group `a`, and `bob` is in group `b`.
+
+use pactfs_namespace::{Key, Table};
+
+use crate::script::Script;
+
+const BEFORE: &str = "
+    now/ann mkdirs /d/e; put /d/e/f data; note /d/e/f n; put /secret x; chmod /secret 600
+    now/ann mkdir /open; mkdir /closed; chmod /closed 700
+    now/bob snapshot s
+";
+
+/// Plays ann's `changes`, and then `reads` before and after what she removed has been taken apart.
+#[track_caller]
+fn check(changes: &str, reads: &str) {
+    let mut script = Script::new();
+    script.play(BEFORE);
+    changes.split(',').for_each(|step| _ = script.play(&format!("now/ann {step}")));
+    script.play(reads).fs.fail_over();
+    // Deleting another snapshot must not make this one's fates be forgotten.
+    script.play("now snapshot later \n now unsnapshot later").tidy().play(reads);
+    script.play("now unsnapshot s").tidy();
+    assert_eq!(script.fs.view().rows(Key::new(Table::Fate).all()).count(), 0);
+}
+
+#[test]
+fn what_has_been_closed_is_refused_however_it_was_closed_and_its_owner_can_restore_it() {
+    for changes in [
+        "chmod /d/e/f 600",
+        "chmod /d/e/f 600, rm /d/e/f",
+        "chmod /d/e/f 600; rm /d/e/f",
+        "chmod /d/e/f 600, rm-r /d",
+        "chmod /d/e/f 600, put /new x; mv /new /d/e/f",
+        "chmod /d 700",
+        "chmod /d/e 700, rm-r /d",
+        "chmod /d 700, rm /d/e/f, chmod /d 755",
+        "chmod /d 700, rm-r /d/e; chmod /d 755",
+        "mv /d/e/f /closed/f",
+        "mv /d/e /closed/e",
+        "mv /d/e/f /closed/f, rm /closed/f",
+        "mv /d/e/f /open/f, chmod /open 700",
+        "mv /d/e/f /open/f, mv /open /closed/open",
+        "mkdirs /new/er; mv /d/e /new/er/e, chmod /new/er 700, rm-r /new",
+        "ln /d/e/f /closed/f, chmod /d 700, rm /d/e/f, chmod /d 755",
+        "ln /d/e/f /open/f, rm /d/e/f, chmod /open/f 600",
+    ] {
+        println!("{changes}");
+        check(changes, "@s/bob cat /d/e/f => denied \n @s/bob note /d/e/f => denied \n @s/ann cat /d/e/f => data");
+    }
+}
+
+#[test]
+fn what_is_open_or_was_until_its_removal_can_be_read() {
+    for changes in [
+        "put /d/e/f other",
+        "rm /d/e/f",
+        "rm-r /d",
+        "mv /d/e/f /d/e/g",
+        "mv /d /open/d",
+        "mv /d/e/f /open/f, rm-r /open",
+        "chmod /d/e/f 600, chmod /d/e/f 644",
+        "ln /d/e/f /closed/f",
+    ] {
+        println!("{changes}");
+        check(changes, "@s/bob cat /d/e/f => data \n @s/bob ls /d/e => f");
+    }
+}
+
+#[test]
+fn opening_a_file_later_does_not_open_its_past() {
+    check("chmod /secret 644", "@s/bob cat /secret => denied");
+}
+
+#[test]
+fn a_closed_folder_shows_no_names() {
+    check("chmod /d/e 711", "@s/bob ls /d/e => denied \n @s/bob cat /d/e/f => data");
+    check("chmod /d/e 700, rm-r /d", "@s/bob stat /d/e/f => denied \n @s/bob stat /d/e/missing => denied");
+}
+
+#[test]
+fn what_was_removed_while_a_snapshot_was_being_made_is_only_for_its_owner() {
+    Script::new()
+        .play("now/ann put /f data \n t/bob snapshot s \n now/ann chmod /f 600; rm /f")
+        .tidy()
+        .play("t commit \n @s/bob cat /f => denied \n @s/ann cat /f => data");
+}
+
+#[test]
+fn an_ordinary_users_snapshot_expires() {
+    let mut script = Script::new();
+    let fs = &mut script.play("now/ann snapshot hers \n now snapshot kept \n t snapshots; create /f").fs;
+    let expired: Vec<_> = fs.view().named_pins().filter(|pin| pin.has_expired(8 * 24 * 3600 * 1000)).collect();
+    assert!(!expired[0].has_expired(6 * 24 * 3600 * 1000));
+    expired.into_iter().for_each(|pin| fs.draft().expire_snapshot(pin));
+    script.play("now snapshots => kept \n t commit => conflict");
+}

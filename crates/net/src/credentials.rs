@@ -1,0 +1,149 @@
+//! Certificates. A cluster has one authority, and each node and user a certificate from it that states its role.
+
+use std::fmt;
+
+use aws_lc_rs::signature::Ed25519KeyPair;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use pactfs_types::{Identity, Role};
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    PKCS_ED25519,
+};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use serde::{Deserialize, Serialize};
+use x509_parser::prelude::{AttributeTypeAndValue, FromDer, X509Certificate};
+
+/// The host name in every node's certificate. Callers check a server's role, not its address, which may change.
+pub(crate) const NODE_HOST_NAME: &str = "node.pactfs.invalid";
+
+#[derive(Debug, thiserror::Error)]
+#[error("unusable credentials: {0}")]
+pub struct BadCredentials(String);
+
+impl BadCredentials {
+    pub(crate) fn from(cause: impl fmt::Display) -> Self {
+        Self(cause.to_string())
+    }
+}
+
+/// Whoever holds this can make any identity in the cluster. All fields are PEM.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Authority {
+    certificate: String,
+    key: String,
+}
+
+/// Proof of one identity. All fields are PEM.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Credentials {
+    pub(crate) authority: String,
+    pub(crate) certificate: String,
+    pub(crate) key: String,
+}
+
+impl Authority {
+    pub fn generate() -> Result<Self, BadCredentials> {
+        let key = KeyPair::generate_for(&PKCS_ED25519).map_err(BadCredentials::from)?;
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::CommonName, "pactfs cluster");
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        let certificate = params.self_signed(&key).map_err(BadCredentials::from)?;
+        Ok(Self { certificate: certificate.pem(), key: key.serialize_pem() })
+    }
+
+    pub fn issue(&self, identity: &Identity) -> Result<Credentials, BadCredentials> {
+        std::iter::once(&identity.name).chain(&identity.groups).try_for_each(|name| check_account_name(name))?;
+        let issue = || {
+            let serves = !matches!(identity.role, Role::User | Role::Admin);
+            let mut params = CertificateParams::new(Vec::from_iter(serves.then(|| NODE_HOST_NAME.to_owned())))?;
+            params.distinguished_name = subject_of(identity);
+            params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+            params.extended_key_usages.extend(serves.then_some(ExtendedKeyUsagePurpose::ServerAuth));
+            let issuer = Issuer::from_ca_cert_pem(&self.certificate, KeyPair::from_pem(&self.key)?)?;
+            let key = KeyPair::generate_for(&PKCS_ED25519)?;
+            let certificate = params.signed_by(&key, &issuer)?.pem();
+            Ok(Credentials { authority: self.certificate.clone(), certificate, key: key.serialize_pem() })
+        };
+        issue().map_err(|error: rcgen::Error| BadCredentials::from(error))
+    }
+
+    /// A short name that no other cluster has.
+    pub fn cluster_id(&self) -> String {
+        fingerprint(&self.certificate)
+    }
+}
+
+impl Credentials {
+    pub fn identity(&self) -> Result<Identity, BadCredentials> {
+        identity_in(&CertificateDer::from_pem_slice(self.certificate.as_bytes()).map_err(BadCredentials::from)?)
+    }
+
+    /// The authority's certificate, this identity's, and its key, for other programs that speak TLS.
+    pub fn pem(&self) -> Result<[String; 3], BadCredentials> {
+        // rcgen writes version 2 of PKCS#8, which OpenSSL 3.0 cannot read.
+        let key = KeyPair::from_pem(&self.key).map_err(BadCredentials::from)?;
+        let key = Ed25519KeyPair::from_pkcs8(key.serialized_der()).map_err(BadCredentials::from)?;
+        let key = BASE64_STANDARD.encode(key.to_pkcs8v1().map_err(BadCredentials::from)?);
+        let key = format!("-----BEGIN PRIVATE KEY-----\n{key}\n-----END PRIVATE KEY-----\n");
+        Ok([self.authority.clone(), self.certificate.clone(), key])
+    }
+
+    /// The same as its authority's.
+    pub fn cluster_id(&self) -> String {
+        fingerprint(&self.authority)
+    }
+}
+
+impl fmt::Debug for Authority {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Authority({})", self.cluster_id())
+    }
+}
+
+impl fmt::Debug for Credentials {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Credentials({:?})", self.identity().ok())
+    }
+}
+
+fn fingerprint(certificate_pem: &str) -> String {
+    let lines: String = certificate_pem.split_whitespace().collect();
+    blake3::hash(lines.as_bytes()).to_hex()[..16].to_owned()
+}
+
+fn check_account_name(name: &str) -> Result<(), BadCredentials> {
+    let plain = name.bytes().all(|b| b.is_ascii_alphanumeric() || b"-_.@".contains(&b));
+    if plain && (1..=64).contains(&name.len()) {
+        Ok(())
+    } else {
+        Err(BadCredentials(format!("{name:?} cannot name a user or group; use 1 to 64 letters, digits and -_.@")))
+    }
+}
+
+fn subject_of(identity: &Identity) -> DistinguishedName {
+    let mut subject = DistinguishedName::new();
+    subject.push(DnType::CommonName, &identity.name);
+    subject.push(DnType::OrganizationName, identity.role.name());
+    if !identity.groups.is_empty() {
+        subject.push(DnType::OrganizationalUnitName, identity.groups.join(","));
+    }
+    subject
+}
+
+/// Reads back what [`subject_of`] wrote. It does not check who signed the certificate.
+pub(crate) fn identity_in(certificate: &[u8]) -> Result<Identity, BadCredentials> {
+    fn first<'a>(mut values: impl Iterator<Item = &'a AttributeTypeAndValue<'a>>) -> Option<&'a str> {
+        values.next()?.as_str().ok()
+    }
+    let (_, certificate) = X509Certificate::from_der(certificate).map_err(BadCredentials::from)?;
+    let subject = certificate.subject();
+    let role = first(subject.iter_organization()).and_then(|name| Role::ALL.into_iter().find(|r| r.name() == name));
+    let groups = first(subject.iter_organizational_unit()).into_iter().flat_map(|groups| groups.split(','));
+    match (role, first(subject.iter_common_name())) {
+        (Some(role), Some(name)) => {
+            Ok(Identity { role, name: name.to_owned(), groups: groups.map(str::to_owned).collect() })
+        }
+        _ => Err(BadCredentials::from("the certificate names no pactfs role")),
+    }
+}

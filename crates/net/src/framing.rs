@@ -1,0 +1,262 @@
+//! Frames on a byte stream: call number (8 bytes), head length (4), body length (4), head, body; little-endian.
+//!
+//! Senders only queue. One task writes whatever has gathered meanwhile, so small frames share a TLS record and a
+//! system call under load, and wait for nothing when there is none. Neither end holds a buffer while it is idle.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use pactfs_host::{BoxFuture, Connection, FRAME_BYTES_MAX, Frame, FrameReceiver, FrameSender};
+use pactfs_types::Identity;
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::Notify;
+use tokio::task::AbortHandle;
+
+const PREFIX_BYTES: usize = 16;
+const QUEUE_BYTES_MAX: usize = 8 << 20;
+/// Answers to calls that were already taken in cannot wait for room. A peer that leaves this much unread is dropped.
+const UNREAD_BYTES_MAX: usize = 512 << 20;
+/// Parts of frames below this size are gathered in a buffer, on both ends; larger ones bypass it.
+const GATHER_BYTES: usize = 16 << 10;
+
+pub(crate) fn connection(stream: impl AsyncRead + AsyncWrite + Send + 'static, peer: Identity) -> Connection {
+    let (reader, writer) = tokio::io::split(stream);
+    let outbox = Arc::new(Outbox::default());
+    let sender = outbox.clone();
+    let writing = tokio::spawn(async move {
+        _ = write_all(&sender, writer).await;
+        sender.close();
+    });
+    let receiver = Receiver {
+        reader,
+        buffer: BytesMut::new(),
+        arriving: None,
+        outbox: outbox.clone(),
+        writing: writing.abort_handle(),
+    };
+    Connection { peer: Arc::new(peer), sender: outbox, receiver: Box::new(receiver), detects_cuts: false }
+}
+
+#[derive(Default)]
+struct Outbox {
+    queue: Mutex<Queue>,
+    filled: Notify,
+    drained: Notify,
+}
+
+#[derive(Default)]
+struct Queue {
+    frames: Vec<Frame>,
+    /// Counts frames being written too.
+    bytes: usize,
+    closed: bool,
+    /// Closed for [`UNREAD_BYTES_MAX`]. After a failed write, what the peer has sent is still worth receiving.
+    is_overrun: bool,
+}
+
+impl Outbox {
+    fn close(&self) {
+        let mut queue = self.queue.lock();
+        *queue = Queue { closed: true, is_overrun: queue.is_overrun, ..Queue::default() };
+        self.drained.notify_waiters();
+    }
+
+    fn written(&self, bytes: usize) {
+        let mut queue = self.queue.lock();
+        let was_full = queue.bytes >= QUEUE_BYTES_MAX;
+        queue.bytes = queue.bytes.saturating_sub(bytes);
+        if was_full && queue.bytes < QUEUE_BYTES_MAX {
+            self.drained.notify_waiters();
+        }
+    }
+}
+
+fn size_of(frame: &Frame) -> usize {
+    PREFIX_BYTES + frame.head.len() + frame.body.len()
+}
+
+impl FrameSender for Outbox {
+    fn send(&self, frame: Frame) {
+        let mut queue = self.queue.lock();
+        if queue.closed {
+            return;
+        }
+        queue.bytes += size_of(&frame);
+        if queue.bytes > UNREAD_BYTES_MAX {
+            tracing::warn!("closing a connection whose peer does not read its answers");
+            queue.is_overrun = true;
+            drop(queue);
+            return self.close();
+        }
+        queue.frames.push(frame);
+        let first = queue.frames.len() == 1;
+        drop(queue);
+        if first {
+            self.filled.notify_one();
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        self.queue.lock().bytes < QUEUE_BYTES_MAX
+    }
+
+    fn room(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {
+            loop {
+                let drained = pin!(self.drained.notified());
+                if self.has_room() {
+                    return;
+                }
+                drained.await;
+            }
+        })
+    }
+}
+
+async fn write_all(outbox: &Outbox, writer: impl AsyncWrite) -> io::Result<()> {
+    let mut writer = pin!(writer);
+    loop {
+        outbox.filled.notified().await;
+        let frames = std::mem::take(&mut outbox.queue.lock().frames);
+        let small_bytes = frames.iter().map(|frame| size_of(frame).min(GATHER_BYTES)).sum::<usize>();
+        let (mut gathered, mut bytes) = (Vec::with_capacity(small_bytes.min(5 * GATHER_BYTES)), 0);
+        for frame in frames {
+            gathered.put_u64_le(frame.call);
+            gathered.put_u32_le(frame.head.len() as u32);
+            gathered.put_u32_le(frame.body.len() as u32);
+            for part in [&frame.head, &frame.body] {
+                if part.len() < GATHER_BYTES {
+                    gathered.extend_from_slice(part);
+                } else {
+                    writer.write_all_buf(&mut Buf::chain(&gathered[..], &part[..])).await?;
+                    gathered.clear();
+                }
+            }
+            if gathered.len() >= 4 * GATHER_BYTES {
+                writer.write_all(&gathered).await?;
+                gathered.clear();
+            }
+            bytes += size_of(&frame);
+            if bytes >= 4 * GATHER_BYTES {
+                outbox.written(std::mem::take(&mut bytes));
+            }
+        }
+        writer.write_all(&gathered).await?;
+        writer.flush().await?;
+        outbox.written(bytes);
+    }
+}
+
+struct Receiver<R> {
+    reader: R,
+    buffer: BytesMut,
+    /// Kept here rather than in the future, which makes `receive` safe to cancel.
+    arriving: Option<Arriving>,
+    outbox: Arc<Outbox>,
+    writing: AbortHandle,
+}
+
+struct Arriving {
+    call: u64,
+    head_bytes: usize,
+    total_bytes: usize,
+    content: Vec<u8>,
+}
+
+impl<R: AsyncRead + Unpin> Receiver<R> {
+    async fn next_frame(&mut self) -> Option<Frame> {
+        if self.outbox.queue.lock().is_overrun {
+            return None;
+        }
+        while self.arriving.is_none() {
+            if self.buffer.len() >= PREFIX_BYTES {
+                self.arriving = Some(self.take_prefix()?);
+            } else {
+                poll_fn(|cx| self.poll_gather(cx)).await.ok().filter(|&read| read > 0)?;
+            }
+        }
+        let frame = self.arriving.as_mut()?;
+        while frame.content.len() < frame.total_bytes {
+            let missing = frame.total_bytes - frame.content.len();
+            self.reader.read_buf(&mut (&mut frame.content).limit(missing)).await.ok().filter(|&read| read > 0)?;
+        }
+        let frame = self.arriving.take()?;
+        let mut body = Bytes::from(frame.content);
+        Some(Frame { call: frame.call, head: body.split_to(frame.head_bytes), body })
+    }
+
+    fn poll_gather(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<usize>> {
+        self.buffer.reserve(GATHER_BYTES);
+        let polled = pin!(self.reader.read_buf(&mut self.buffer)).poll(cx);
+        if self.buffer.is_empty() {
+            self.buffer = BytesMut::new();
+        }
+        polled
+    }
+
+    fn take_prefix(&mut self) -> Option<Arriving> {
+        let call = self.buffer.get_u64_le();
+        let head_bytes = self.buffer.get_u32_le() as usize;
+        let total_bytes = head_bytes + self.buffer.get_u32_le() as usize;
+        if total_bytes > FRAME_BYTES_MAX {
+            tracing::warn!(total_bytes, "closing a connection that announced too large a frame");
+            return None;
+        }
+        let mut content = Vec::with_capacity(total_bytes);
+        content.put((&mut self.buffer).take(total_bytes));
+        Some(Arriving { call, head_bytes, total_bytes, content })
+    }
+}
+
+impl<R: AsyncRead + Unpin + Send + 'static> FrameReceiver for Receiver<R> {
+    fn receive(&mut self) -> BoxFuture<'_, Option<Frame>> {
+        Box::pin(self.next_frame())
+    }
+}
+
+impl<R> Drop for Receiver<R> {
+    fn drop(&mut self) {
+        self.outbox.close();
+        self.writing.abort();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pactfs_types::Role;
+
+    use super::*;
+
+    fn peer() -> Identity {
+        Identity::new(Role::User, "ada")
+    }
+
+    #[tokio::test]
+    async fn frames_of_any_size_arrive_whole_and_in_order() {
+        let (a, b) = tokio::io::duplex(777);
+        let (a, mut b) = (connection(a, peer()), connection(b, peer()));
+        let sizes = [0, 1, 15, 16, GATHER_BYTES - 1, GATHER_BYTES, 300_000];
+        let frames = || sizes.iter().flat_map(|&head| sizes.iter().map(move |&body| (vec![1; head], vec![2; body])));
+        for (call, (head, body)) in (0..).zip(frames()) {
+            a.sender.send(Frame { call, head: head.into(), body: body.into() });
+        }
+        for (call, (head, body)) in (0..).zip(frames()) {
+            let frame = b.receiver.receive().await.unwrap();
+            assert!(frame.call == call && frame.head == head && frame.body == body);
+        }
+        drop(a);
+        assert!(b.receiver.receive().await.is_none());
+    }
+
+    #[tokio::test]
+    async fn a_huge_frame_ends_the_connection() {
+        let (mut raw, b) = tokio::io::duplex(64);
+        raw.write_all(&[0xff; PREFIX_BYTES]).await.unwrap();
+        assert!(connection(b, peer()).receiver.receive().await.is_none());
+    }
+}

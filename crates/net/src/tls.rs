@@ -1,0 +1,360 @@
+//! The real network: TCP, with TLS 1.3 in which both ends show a certificate.
+
+use std::io;
+use std::net::ToSocketAddrs;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_host::{BoxFuture, Connection, Listener, Network};
+use pactfs_types::{Identity, Role};
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{AlertDescription, ClientConfig, RootCertStore, ServerConfig};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::credentials::{BadCredentials, Credentials, NODE_HOST_NAME, identity_in};
+use crate::framing;
+use crate::socket::Socket;
+use crate::visitor::{Approach, Stream, Visitor};
+
+/// The version of everything on the wire. Peers of different versions fail in the handshake.
+const WIRE_VERSION: &[u8] = b"pactfs/4";
+const OTHER_VERSION: &str = "it runs another version of pactfs; use the same one everywhere";
+const HTTP: &[u8] = b"http/1.1";
+/// HTTP on behalf of someone else.
+const TUNNEL: &[u8] = b"pactfs-tunnel/1";
+/// The first byte of every TLS connection.
+const HANDSHAKE_RECORD: u8 = 22;
+/// Comes before that on a connection of the [vital](crate::vital()) lane.
+const VITAL_MARK: u8 = 1;
+const VISITORS_WAITING_MAX: usize = 64;
+const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
+/// For a peer whose machine is known to answer. It is only slow, and starting again would give it more to do.
+const SLOW_HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(30);
+/// Once half of these are under way, no more are given the longer time.
+const HANDSHAKES_MAX: usize = 4096;
+const LISTEN_BACKLOG: u32 = 4096;
+/// How much rustls encrypts before it must write.
+const SOCKET_WRITE_BYTES: usize = 256 << 10;
+
+pub struct TlsNetwork {
+    identity: Identity,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+    runtime: Handle,
+    visitors: Option<mpsc::Sender<Visitor>>,
+    detects_cuts: bool,
+}
+
+impl TlsNetwork {
+    /// A network whose sockets are served by the caller's tokio runtime.
+    pub fn new(credentials: &Credentials) -> Result<Self, BadCredentials> {
+        Self::on_tokio(credentials, Handle::current())
+    }
+
+    pub fn on_tokio(credentials: &Credentials, runtime: Handle) -> Result<Self, BadCredentials> {
+        let (client, server) = configs(credentials).map_err(BadCredentials::from)?;
+        Ok(Self {
+            identity: credentials.identity()?,
+            connector: Arc::new(client).into(),
+            acceptor: Arc::new(server).into(),
+            runtime,
+            visitors: None,
+            detects_cuts: true,
+        })
+    }
+
+    /// A network that keeps the connections it dials through a cut, however long TCP then takes to recover. It is for
+    /// those whose closing tells the peer that this process has died.
+    pub fn outwaiting_cuts(self) -> Self {
+        Self { detects_cuts: false, ..self }
+    }
+
+    /// Those who come for HTTP to any port that this network listens on from now on. Otherwise they are hung up on.
+    pub fn visitors(&mut self) -> mpsc::Receiver<Visitor> {
+        let (arrivals, visitors) = mpsc::channel(VISITORS_WAITING_MAX);
+        self.visitors = Some(arrivals);
+        visitors
+    }
+
+    /// A stream that the node at `addr`, which must have `role`, takes for an unknown visitor's.
+    pub async fn tunnel_to(&self, addr: &str, role: Role) -> io::Result<impl Stream + use<>> {
+        let mut config = ClientConfig::clone(self.connector.config());
+        config.alpn_protocols = vec![TUNNEL.to_vec()];
+        let dialing = dial(Arc::new(config).into(), addr, self.detects_cuts, &[]);
+        let stream = timeout(HANDSHAKE_TIME_MAX, dialing).await??;
+        if peer_of(&stream)?.role != role {
+            return Err(io::Error::other(format!("{addr} is not a {}", role.name())));
+        }
+        Ok(stream)
+    }
+
+    /// Listens on one port, and returns the ordinary connections and the [vital](crate::vital()) ones apart. The latter are
+    /// accepted, shaken hands with and served by `vital_runtime`.
+    pub fn listen_in_lanes(&self, addr: &str, vital_runtime: &Handle) -> io::Result<[Box<dyn Listener>; 2]> {
+        let (socket, addr) = bind(addr, vital_runtime)?;
+        let (ordinary, ordinary_listener) = Lane::new(&self.runtime, &addr);
+        let (vital, vital_listener) = Lane::new(vital_runtime, &addr);
+        vital_runtime.spawn(self.door(ordinary, vital).accept_all(socket));
+        Ok([ordinary_listener, vital_listener])
+    }
+
+    fn door(&self, ordinary: Lane, vital: Lane) -> Arc<Door> {
+        Arc::new(Door { acceptor: self.acceptor.clone(), visitors: self.visitors.clone(), ordinary, vital })
+    }
+
+    fn connect_on(
+        &self,
+        runtime: &Handle,
+        mark: &'static [u8],
+        addr: &str,
+    ) -> BoxFuture<'static, io::Result<Connection>> {
+        let (connector, addr, detects_cuts) = (self.connector.clone(), addr.to_owned(), self.detects_cuts);
+        let time_max = self.dial_time_max();
+        let dialing = runtime
+            .spawn(async move { established(timeout(time_max, dial(connector, &addr, detects_cuts, mark)).await??) });
+        Box::pin(async move { dialing.await? })
+    }
+}
+
+fn configs(credentials: &Credentials) -> Result<(ClientConfig, ServerConfig), Box<dyn std::error::Error>> {
+    let cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
+    let provider = Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() });
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(credentials.authority.as_bytes())?)?;
+    let roots = Arc::new(roots);
+    let chain = vec![CertificateDer::from_pem_slice(credentials.certificate.as_bytes())?];
+    let key = PrivateKeyDer::from_pem_slice(credentials.key.as_bytes())?;
+
+    let mut client = ClientConfig::builder_with_provider(provider.clone())
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots.clone())
+        .with_client_auth_cert(chain.clone(), key.clone_key())?;
+    client.alpn_protocols = vec![WIRE_VERSION.to_vec()];
+    client.resumption = rustls::client::Resumption::disabled();
+
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+    let mut server = ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_client_cert_verifier(verifier)
+        .with_single_cert(chain, key)?;
+    server.alpn_protocols = [WIRE_VERSION, TUNNEL, HTTP].map(<[u8]>::to_vec).into();
+    server.send_tls13_tickets = 0;
+    Ok((client, server))
+}
+
+impl Network for TlsNetwork {
+    fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Connection>> {
+        self.connect_on(&self.runtime, &[], addr)
+    }
+
+    fn connect_vital(&self, addr: &str) -> BoxFuture<'static, io::Result<Connection>> {
+        self.connect_on(&pactfs_host::vital_runtime(), &[VITAL_MARK], addr)
+    }
+
+    fn dial_time_max(&self) -> Duration {
+        if self.detects_cuts { SLOW_HANDSHAKE_TIME_MAX } else { HANDSHAKE_TIME_MAX }
+    }
+
+    fn listen(&self, addr: &str) -> io::Result<Box<dyn Listener>> {
+        let (socket, addr) = bind(addr, &self.runtime)?;
+        let (lane, listener) = Lane::new(&self.runtime, &addr);
+        self.runtime.spawn(self.door(lane.clone(), lane).accept_all(socket));
+        Ok(listener)
+    }
+}
+
+/// Returns the socket, and its address with the port filled in.
+fn bind(addr: &str, runtime: &Handle) -> io::Result<(TcpListener, String)> {
+    let _entered = runtime.enter();
+    let bind = || {
+        let addr = addr.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let socket = if addr.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(addr)?;
+        socket.listen(LISTEN_BACKLOG)
+    };
+    let socket = bind().map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {addr}: {error}")))?;
+    let addr = socket.local_addr()?.to_string();
+    Ok((socket, addr))
+}
+
+struct TlsListener {
+    addr: String,
+    peers: mpsc::Receiver<Connection>,
+}
+
+impl Listener for TlsListener {
+    fn addr(&self) -> String {
+        self.addr.clone()
+    }
+
+    fn accept(&mut self) -> BoxFuture<'_, Connection> {
+        Box::pin(async {
+            match self.peers.recv().await {
+                Some(connection) => connection,
+                // The runtime is shutting down.
+                None => std::future::pending().await,
+            }
+        })
+    }
+}
+
+/// The threads that serve one kind of connection, and where those go once their peers have proved who they are.
+#[derive(Clone)]
+struct Lane {
+    runtime: Handle,
+    proved: mpsc::Sender<Connection>,
+}
+
+impl Lane {
+    fn new(runtime: &Handle, addr: &str) -> (Self, Box<dyn Listener>) {
+        let (proved, peers) = mpsc::channel(64);
+        (Self { runtime: runtime.clone(), proved }, Box::new(TlsListener { addr: addr.to_owned(), peers }))
+    }
+}
+
+/// All who come to one port.
+struct Door {
+    acceptor: TlsAcceptor,
+    visitors: Option<mpsc::Sender<Visitor>>,
+    ordinary: Lane,
+    vital: Lane,
+}
+
+impl Door {
+    /// Shakes hands with many peers at once, so that a silent one holds up nobody.
+    async fn accept_all(self: Arc<Self>, listener: TcpListener) {
+        let handshakes = Arc::new(Semaphore::new(HANDSHAKES_MAX));
+        loop {
+            let permit = handshakes.clone().acquire_owned().await.expect("never closed");
+            let accepted = tokio::select! {
+                biased;
+                () = self.ordinary.proved.closed() => return,
+                accepted = listener.accept() => accepted,
+            };
+            let (socket, from) = match accepted {
+                Ok(accepted) => accepted,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(Duration::from_millis(50)).await;
+                    continue;
+                }
+            };
+            let is_crowded = handshakes.available_permits() < HANDSHAKES_MAX / 2;
+            let (door, time_max) =
+                (self.clone(), if is_crowded { HANDSHAKE_TIME_MAX } else { SLOW_HANDSHAKE_TIME_MAX });
+            tokio::spawn(async move {
+                if let Err(error) = door.admit(socket, time_max).await {
+                    tracing::debug!(%from, %error, "handshake failed");
+                }
+                drop(permit);
+            });
+        }
+    }
+
+    async fn admit(self: Arc<Self>, mut socket: TcpStream, time_max: Duration) -> io::Result<()> {
+        let mut first_byte = [0];
+        timeout(time_max, socket.peek(&mut first_byte)).await??;
+        let lane = if first_byte == [VITAL_MARK] {
+            socket.read_u8().await?;
+            self.vital.clone()
+        } else {
+            self.ordinary.clone()
+        };
+        // A socket belongs to the runtime that it was made in.
+        let socket = socket.into_std()?;
+        let greeting = lane.runtime.spawn(async move {
+            match timeout(time_max, greet(TcpStream::from_std(socket)?, self.acceptor.clone())).await?? {
+                Arrival::Peer(connection) => _ = lane.proved.send(connection).await,
+                // Never waited for, so that a crowd of visitors keeps no peer out.
+                Arrival::Visitor(visitor) => _ = self.visitors.as_ref().map(|visitors| visitors.try_send(visitor)),
+            }
+            Ok(())
+        });
+        greeting.await?
+    }
+}
+
+enum Arrival {
+    Peer(Connection),
+    Visitor(Visitor),
+}
+
+async fn greet(socket: TcpStream, acceptor: TlsAcceptor) -> io::Result<Arrival> {
+    let mut first_byte = [0];
+    socket.peek(&mut first_byte).await?;
+    let from_here = socket.peer_addr()?.ip().to_canonical().is_loopback();
+    let socket = Socket::new(socket)?;
+    if first_byte != [HANDSHAKE_RECORD] {
+        let approach = if from_here { Approach::Private } else { Approach::Exposed };
+        return Ok(Arrival::Visitor(Visitor { stream: Box::new(socket), approach }));
+    }
+    let stream: TlsStream<_> =
+        acceptor.accept_with(socket, |tls| tls.set_buffer_limit(Some(SOCKET_WRITE_BYTES))).await?.into();
+    let approach = match stream.get_ref().1.alpn_protocol() {
+        Some(WIRE_VERSION) => return established(stream).map(Arrival::Peer),
+        Some(TUNNEL) => Approach::Private,
+        _ => Approach::Certified(peer_of(&stream)?),
+    };
+    Ok(Arrival::Visitor(Visitor { stream: Box::new(stream), approach }))
+}
+
+async fn dial(connector: TlsConnector, addr: &str, detects_cuts: bool, mark: &[u8]) -> io::Result<TlsStream<Socket>> {
+    let mut socket = Socket::new(timeout(HANDSHAKE_TIME_MAX, TcpStream::connect(addr)).await??)?;
+    socket.write_all(mark).await?;
+    if detects_cuts {
+        socket.detect_cuts()?;
+    }
+    let name = ServerName::try_from(NODE_HOST_NAME).expect("a valid name");
+    let shaken = connector.connect_with(name, socket, |tls| tls.set_buffer_limit(Some(SOCKET_WRITE_BYTES))).await;
+    shaken.map(Into::into).map_err(|error| match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => io::Error::other(OTHER_VERSION),
+        _ => error,
+    })
+}
+
+fn established(stream: TlsStream<Socket>) -> io::Result<Connection> {
+    if stream.get_ref().1.alpn_protocol() != Some(WIRE_VERSION) {
+        return Err(io::Error::other(OTHER_VERSION));
+    }
+    let (peer, detects_cuts) = (peer_of(&stream)?, stream.get_ref().0.detects_cuts());
+    Ok(Connection { detects_cuts, ..framing::connection(stream, peer) })
+}
+
+fn peer_of(stream: &TlsStream<Socket>) -> io::Result<Identity> {
+    let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+    identity_in(certificate.ok_or_else(|| io::Error::other("the peer showed no certificate"))?)
+        .map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Authority;
+
+    #[tokio::test]
+    async fn a_peer_of_another_version_is_refused_and_the_caller_is_told_why() {
+        let credentials = Authority::generate().unwrap().issue(&Identity::new(Role::Namenode, "nn1")).unwrap();
+        let (mut client, mut server) = configs(&credentials).unwrap();
+        (client.alpn_protocols, server.alpn_protocols[0]) = (vec![b"pactfs/1".into()], b"pactfs/1".into());
+        let ours = TlsNetwork::new(&credentials).unwrap();
+        let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
+        let older = TlsNetwork { connector, acceptor, ..TlsNetwork::new(&credentials).unwrap() };
+        for (caller, called) in [(&ours, &older), (&older, &ours)] {
+            let listener = called.listen("127.0.0.1:0").unwrap();
+            assert_eq!(caller.connect(&listener.addr()).await.err().unwrap().to_string(), OTHER_VERSION);
+        }
+    }
+}

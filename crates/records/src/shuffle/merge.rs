@@ -1,0 +1,175 @@
+//! Merging any number of sorted runs.
+//!
+//! A [`Tournament`] names the run whose line is next. While a run repeats a key it is not consulted at all, which is what
+//! makes a hot key cheap. When the budget cannot buffer every run, groups of them are first merged into scratch.
+
+use std::io::{self, Read, Write};
+
+use super::key::measure_line;
+use super::outlet::Outlet;
+use super::scratch::{ScratchFile, blame_scratch};
+use super::tournament::{Key, RUNS_MAX, Rank, Tournament};
+use super::{Budget, Partition};
+use crate::{Error, LINE_BYTES_MAX, Result};
+
+/// Small, so that hundreds of them stay in the cache. A buffer grows only once its run has proved long.
+const BUFFER_BYTES_FIRST: usize = 4 << 10;
+const BUFFER_BYTES_MAX: usize = 32 << 10;
+/// Buffers stop growing when all together fill this much of the cache, or else every line would miss it.
+const CACHED_BYTES_MAX: usize = 1 << 20;
+const REFILLS_PER_DOUBLING: usize = 8;
+
+/// Writes the lines of `partition` to `out` in key order, in large pieces, and returns how many bytes that was.
+///
+/// Each run yields the bytes that [`RunIndex::locate`](super::RunIndex::locate) named. Runs are taken from the
+/// iterator only as they are needed, at most one for each 32 KiB of the budget at a time, and dropped at their end.
+pub fn merge<R: Read>(
+    runs: impl IntoIterator<Item = R>,
+    partition: &Partition,
+    budget: &Budget,
+    out: &mut dyn Write,
+) -> Result<u64> {
+    let fan_in = (budget.memory_bytes / BUFFER_BYTES_MAX).clamp(2, RUNS_MAX);
+    let mut runs = runs.into_iter().peekable();
+    let mut group: Vec<R> = runs.by_ref().take(fan_in).collect();
+    if runs.peek().is_none() {
+        return merge_at_once(group, partition, out);
+    }
+    let mut scratch = ScratchFile::new(budget)?;
+    let mut merged = Vec::new();
+    while !group.is_empty() {
+        merged.push(scratch.append(|file| merge_at_once(group, partition, file))?);
+        group = runs.by_ref().take(fan_in).collect();
+    }
+    let readers: Vec<_> = merged.into_iter().map(|range| Box::new(scratch.reader(range)) as Box<dyn Read>).collect();
+    merge(readers, partition, budget, out).map_err(blame_scratch)
+}
+
+fn merge_at_once<R: Read>(runs: Vec<R>, partition: &Partition, out: &mut dyn Write) -> Result<u64> {
+    let (from, until) = match partition {
+        Partition::Hash { .. } => (&[][..], None),
+        Partition::Range { from, until } => (&from[..], until.as_deref()),
+    };
+    let buffer_bytes_max = (CACHED_BYTES_MAX / runs.len().max(1)).clamp(2 * BUFFER_BYTES_FIRST, BUFFER_BYTES_MAX);
+    let mut cursors = Vec::with_capacity(runs.len());
+    for run in runs {
+        let mut cursor = Cursor::new(run, buffer_bytes_max);
+        while cursor.advance()? {
+            if cursor.key().as_slice() >= from {
+                cursors.push(cursor);
+                break;
+            }
+        }
+    }
+    let until = until.map(|text| (Key { text, bytes: text.len() }.digit(0), text));
+
+    let mut tournament = Tournament::new(cursors.len(), |run| cursors[run].key());
+    let mut outlet = Outlet::new(out);
+    while let Some(run) = tournament.winner() {
+        let cursor = &mut cursors[run];
+        if until.is_some_and(|until| (cursor.key().digit(0), cursor.key().as_slice()) >= until) {
+            break;
+        }
+        let rank = loop {
+            outlet.put(&cursor.buffer[cursor.line.start..], cursor.line.bytes)?;
+            if !cursor.advance()? {
+                break Rank::ENDED;
+            }
+            let (column, digit, previous_digit) = cursor.key().part_from(cursor.key_of(cursor.previous), 0);
+            if digit != previous_digit {
+                break Rank::new(column, digit, run);
+            }
+        };
+        tournament.replay(rank, |run| cursors[run].key());
+    }
+    outlet.finish()
+}
+
+/// A run, with its current line and the one before.
+struct Cursor<R> {
+    /// None once it has been read to its end.
+    run: Option<R>,
+    buffer: Vec<u8>,
+    /// Unless a line needs more.
+    buffer_bytes_max: usize,
+    filled: usize,
+    refills: usize,
+    previous: Line,
+    line: Line,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Line {
+    start: usize,
+    key_bytes: usize,
+    bytes: usize,
+}
+
+impl<R: Read> Cursor<R> {
+    /// It starts before the first line.
+    fn new(run: R, buffer_bytes_max: usize) -> Cursor<R> {
+        let (buffer, nothing) = (vec![0; BUFFER_BYTES_FIRST], Line::default());
+        Cursor { run: Some(run), buffer, buffer_bytes_max, filled: 0, refills: 0, previous: nothing, line: nothing }
+    }
+
+    #[inline(always)]
+    fn key(&self) -> Key<'_> {
+        self.key_of(self.line)
+    }
+
+    #[inline(always)]
+    fn key_of(&self, line: Line) -> Key<'_> {
+        Key { text: &self.buffer[line.start..], bytes: line.key_bytes }
+    }
+
+    /// False at the end of the run.
+    #[inline(always)]
+    fn advance(&mut self) -> Result<bool> {
+        loop {
+            let start = self.line.start + self.line.bytes;
+            if let Some((key_bytes, bytes)) = measure_line(&self.buffer[start..self.filled]) {
+                (self.previous, self.line) = (self.line, Line { start, key_bytes, bytes });
+                return Ok(true);
+            }
+            if !self.refill()? {
+                return Ok(false);
+            }
+        }
+    }
+
+    /// Keeps the current line and the unfinished one, and fills the rest of the buffer. False at the end of the run.
+    #[cold]
+    fn refill(&mut self) -> Result<bool> {
+        let unfinished_bytes = self.filled - (self.line.start + self.line.bytes);
+        if unfinished_bytes > LINE_BYTES_MAX {
+            return Err(Error::line_too_long());
+        }
+        let Some(run) = &mut self.run else {
+            return if unfinished_bytes == 0 {
+                Ok(false)
+            } else {
+                Err(Error::malformed("a sorted run ends inside a line"))
+            };
+        };
+        self.buffer.copy_within(self.line.start..self.filled, 0);
+        self.filled -= std::mem::take(&mut self.line.start);
+        self.refills += 1;
+        let has_proved_long =
+            self.refills.is_multiple_of(REFILLS_PER_DOUBLING) && 2 * self.buffer.len() <= self.buffer_bytes_max;
+        if has_proved_long || self.filled > self.buffer.len() / 4 * 3 {
+            self.buffer.resize(2 * self.buffer.len(), 0);
+        }
+        while self.filled < self.buffer.len() {
+            match run.read(&mut self.buffer[self.filled..]) {
+                Ok(0) => {
+                    self.run = None;
+                    break;
+                }
+                Ok(bytes) => self.filled += bytes,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(Error::Read(error)),
+            }
+        }
+        Ok(true)
+    }
+}

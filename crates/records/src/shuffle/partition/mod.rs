@@ -1,0 +1,195 @@
+//! Which reduce gets which keys, and where in a run it finds them.
+//!
+//! Hash partitions are laid out one after another in each run. Range partitions need split points, which nobody knows
+//! until the maps have run, and a sampling pass would run user commands twice. So each map sorts its whole output and
+//! notes a key every so many bytes in its [`RunIndex`], which stays with the run. It reports a few of those keys as its
+//! [`KeySample`], and the split points are the quantiles of all maps' samples. A reduce's lines lie between the indexed
+//! key before its range and the one after it; [`Partition::trim`], or else the merge, drops the few lines outside.
+
+mod packed;
+mod sample;
+
+use std::io::{self, Write};
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::key::key_of;
+pub use sample::KeySample;
+use sample::split_points;
+
+/// Reduces together read about one part in this many twice, unless the limits below allow fewer samples.
+const SAMPLES_PER_PARTITION: u64 = 8;
+/// Keeps an encoded index below 220 KiB.
+const SAMPLES_MAX: u64 = 1536;
+/// An index is kept in memory, so a run has no more than a sample for this many bytes, once it has `SAMPLES_FREE`.
+const SAMPLE_GAP_BYTES_MIN: u64 = 2 << 10;
+const SAMPLES_FREE: u64 = 256;
+/// Keys that agree on this many bytes go to the same range partition.
+const SAMPLE_BYTES_MAX: usize = 128;
+
+/// How a job's keys are shared among its reduces. `parts` is at least 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Partitioning {
+    Hash { parts: u32 },
+    Range { parts: u32 },
+}
+
+/// The keys of one reduce.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Partition {
+    Hash {
+        number: u32,
+    },
+    /// `from <= key < until`.
+    Range {
+        from: Vec<u8>,
+        until: Option<Vec<u8>>,
+    },
+}
+
+impl Partitioning {
+    /// One partition, so a run that is sorted as a whole: what a combiner is fed.
+    pub const WHOLE: Partitioning = Partitioning::Hash { parts: 1 };
+
+    /// The partitions in order. Whatever the samples, they cover every key once; good samples only make them even. Hash
+    /// partitioning does not look at them.
+    pub fn partitions<'a>(self, samples: impl IntoIterator<Item = &'a KeySample>) -> Vec<Partition> {
+        match self {
+            Partitioning::Hash { parts } => (0..parts).map(|number| Partition::Hash { number }).collect(),
+            Partitioning::Range { parts } => {
+                let points = split_points(samples, parts);
+                let starts = std::iter::once(Vec::new()).chain(points.iter().cloned());
+                let ends = points.iter().cloned().map(Some).chain([None]);
+                starts.zip(ends).map(|(from, until)| Partition::Range { from, until }).collect()
+            }
+        }
+    }
+
+    /// How many separately sorted sections a run has.
+    pub(super) fn sections(self) -> usize {
+        match self {
+            Partitioning::Hash { parts } => parts.max(1) as usize,
+            Partitioning::Range { .. } => 1,
+        }
+    }
+}
+
+impl Partition {
+    /// Where this partition's lines are within `lines`, which are the bytes that [`RunIndex::locate`] named.
+    pub fn trim(&self, lines: &[u8]) -> Range<usize> {
+        let Partition::Range { from, until } = self else { return 0..lines.len() };
+        let start = first_line_from(lines, from);
+        start..until.as_ref().map_or(lines.len(), |until| start + first_line_from(&lines[start..], until))
+    }
+}
+
+/// Binary search in sorted lines: the offset of the first whose key is at least `key`.
+fn first_line_from(lines: &[u8], key: &[u8]) -> usize {
+    // Both are always the start of a line, or the end of the last.
+    let (mut low, mut high) = (0, lines.len());
+    while low < high {
+        let middle = low.midpoint(high);
+        let start = memchr::memrchr(b'\n', &lines[low..middle]).map_or(low, |newline| low + newline + 1);
+        if key_of(&lines[start..]) < key {
+            low = memchr::memchr(b'\n', &lines[middle..high]).map_or(high, |newline| middle + newline + 1);
+        } else {
+            high = start;
+        }
+    }
+    low
+}
+
+/// Maps of one job may run on different versions of this program, so this function can never change.
+#[inline]
+pub(super) fn section_of(key: &[u8], sections: usize) -> usize {
+    if sections == 1 { 0 } else { (((xxhash_rust::xxh3::xxh3_64(key) >> 32) * sections as u64) >> 32) as usize }
+}
+
+/// Where things are in one map's run. It takes about 2 bytes for each hash partition, or up to 8 keys for each range.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "packed::Index", into = "packed::Index")]
+pub struct RunIndex {
+    section_ends: Vec<u64>,
+    samples: Vec<Sample>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Sample {
+    key: Vec<u8>,
+    line_offset: u64,
+}
+
+impl RunIndex {
+    pub fn run_bytes(&self) -> u64 {
+        self.section_ends.last().copied().unwrap_or(0)
+    }
+
+    /// The bytes of the run to give to [`merge`](super::merge()) for `partition`. Often empty.
+    pub fn locate(&self, partition: &Partition) -> Range<u64> {
+        let samples_below = |key: &[u8]| self.samples.partition_point(|sample| *sample.key < *key);
+        match partition {
+            Partition::Hash { number } => {
+                let end_of =
+                    |section: u32| self.section_ends.get(section as usize).copied().unwrap_or(self.run_bytes());
+                number.checked_sub(1).map_or(0, end_of)..end_of(*number)
+            }
+            Partition::Range { from, until } if until.as_ref() == Some(from) => 0..0,
+            Partition::Range { from, until } => {
+                // Cutting a sample short does not change how it compares with a split point, which is no longer.
+                let start = self.samples[..samples_below(from)].last().map_or(0, |sample| sample.line_offset);
+                let after = until.as_ref().and_then(|until| self.samples.get(samples_below(until)));
+                start..after.map_or(self.run_bytes(), |sample| sample.line_offset)
+            }
+        }
+    }
+}
+
+/// Passes a run on to `out`, and builds its index on the way. Each write must be whole lines.
+pub(super) struct Indexer<'a> {
+    out: &'a mut dyn Write,
+    index: RunIndex,
+    offset: u64,
+    sample_gap_bytes: u64,
+    next_sample_offset: u64,
+}
+
+impl<'a> Indexer<'a> {
+    pub fn new(partitioning: Partitioning, run_bytes: u64, out: &'a mut dyn Write) -> Indexer<'a> {
+        let (sample_gap_bytes, next_sample_offset) = match partitioning {
+            Partitioning::Hash { .. } => (0, u64::MAX),
+            Partitioning::Range { parts } => {
+                let most = (run_bytes / SAMPLE_GAP_BYTES_MIN).clamp(SAMPLES_FREE, SAMPLES_MAX);
+                (run_bytes.div_ceil((u64::from(parts) * SAMPLES_PER_PARTITION).clamp(1, most)), 0)
+            }
+        };
+        Indexer { out, index: RunIndex::default(), offset: 0, sample_gap_bytes, next_sample_offset }
+    }
+
+    pub fn finish(self, section_ends: Vec<u64>) -> RunIndex {
+        RunIndex { section_ends, ..self.index }
+    }
+}
+
+impl Write for Indexer<'_> {
+    fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
+        self.out.write_all(lines)?;
+        let end = self.offset + lines.len() as u64;
+        while self.next_sample_offset < end {
+            let within = (self.next_sample_offset - self.offset) as usize;
+            let start = memchr::memrchr(b'\n', &lines[..within]).map_or(0, |newline| newline + 1);
+            let line_offset = self.offset + start as u64;
+            if self.index.samples.last().is_none_or(|last| last.line_offset < line_offset) {
+                let key = key_of(&lines[start..lines.len().min(start + SAMPLE_BYTES_MAX)]).to_vec();
+                self.index.samples.push(Sample { key, line_offset });
+            }
+            self.next_sample_offset += self.sample_gap_bytes;
+        }
+        self.offset = end;
+        Ok(lines.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.out.flush()
+    }
+}

@@ -1,0 +1,78 @@
+//! Requests between namenodes that are no part of the protocol: catching up, and comparing stores.
+//!
+//! A caller has a connection of its own, with one request in flight, so bulk never delays a vote. The other end keeps a
+//! [`crate::source::Session`] for as long as that connection lasts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_commit::{Mark, Standing, Tail};
+use pactfs_host::{Connection, Frame};
+use pactfs_store::{Digest, Page, PageCursor};
+use pactfs_types::{NodeName, Position, wire};
+use serde::{Deserialize, Serialize};
+
+use crate::peers::Node;
+use crate::shared::Shared;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Decided batches that follow this log's. Answered by `Batches` or `NeedCheckpoint`.
+    Fetch(Standing),
+    /// Freezes the store, now or at exactly this position. Answered by `Frozen`.
+    Freeze(Option<Position>),
+    /// Of what was frozen.
+    Page(PageCursor),
+    Digest,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Response {
+    Batches(Tail),
+    NeedCheckpoint,
+    Frozen(Mark),
+    Page(Page),
+    Digest(Digest),
+    Unable,
+}
+
+pub struct Caller {
+    shared: Arc<Shared>,
+    pub peer: NodeName,
+    connection: Connection,
+    call: u64,
+}
+
+impl Caller {
+    pub async fn dial(shared: &Arc<Shared>, peer: NodeName) -> Option<Self> {
+        Some(Self { shared: shared.clone(), peer, connection: shared.peers.dial(peer).await?, call: 0 })
+    }
+
+    /// Repeats `request` until it is answered. Gives up after `limit`, or sooner if the peer's heartbeats stop.
+    pub async fn call(&mut self, request: &Request, limit: Duration) -> Option<Response> {
+        let Self { shared, peer, connection, call } = self;
+        *call += 1;
+        let frame = Frame { call: *call, head: wire::encode(request), ..Frame::default() };
+        let repeating = async {
+            for attempt in (1..).take_while(|_| shared.hears(*peer)) {
+                if connection.sender.has_room() {
+                    connection.sender.send(frame.clone());
+                }
+                shared.host.sleep(shared.config.settings.resend * attempt.min(5)).await;
+            }
+        };
+        let answer = async {
+            loop {
+                let answer = connection.receiver.receive().await?;
+                if answer.call == frame.call {
+                    return wire::decode(&answer.head).ok();
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            answer = answer => answer,
+            _ = shared.host.timeout(limit, repeating) => None,
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! Catching up in the background, while the view commits without us.
+//!
+//! We fetch decided batches from the peer that the state machine names, or a checkpoint if it no longer has them, one
+//! bounded piece at a time. The state machine may refuse any piece, if things have moved on. Once we lack only what the
+//! coordinator still has in memory it admits us, and that last part comes with INSTALL.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_commit::{Mark, Standing};
+use pactfs_store::{Import, Page, PageCursor};
+use tokio::sync::mpsc;
+
+use crate::call::{Caller, Request, Response};
+use crate::shared::Shared;
+use crate::writer::is_full;
+
+/// Enough to keep the source busy through one of the import's writes. Its store grows for as long as the fetch lasts.
+const PAGES_AHEAD: usize = 16;
+
+pub async fn keep_up(shared: Arc<Shared>) {
+    let (host, settings) = (&shared.host, &shared.config.settings);
+    let mut caller: Option<Caller> = None;
+    let mut last_used = host.now();
+    loop {
+        let Some((source, ours)) = shared.with(|core| core.node.catch_up_source()) else {
+            // Between two pieces we wait here for the disk. Hanging up lets the source trim its log.
+            caller.take_if(|_| host.now() - last_used > shared.config.dial_timeout);
+            host.sleep(if caller.is_some() { settings.tick / 4 } else { settings.tick }).await;
+            continue;
+        };
+        if caller.as_ref().is_none_or(|caller| caller.peer != source) {
+            caller = Caller::dial(&shared, source).await;
+        }
+        let stepped = match &mut caller {
+            Some(caller) => step(&shared, caller, &ours).await,
+            None => None,
+        };
+        if stepped.is_none() {
+            caller = None;
+            host.sleep(settings.resend).await;
+        }
+        last_used = host.now();
+    }
+}
+
+async fn step(shared: &Arc<Shared>, caller: &mut Caller, ours: &Standing) -> Option<()> {
+    // Were the log to run ahead of the store we would be admitted too soon, and all commits would wait for the store.
+    shared.until(|core| (core.unapplied_bytes <= shared.config.fetch_bytes).then_some(())).await;
+    match caller.call(&Request::Fetch(*ours), shared.config.fetch_timeout).await? {
+        Response::Batches(tail) if tail.entries.is_empty() => shared.host.sleep(shared.config.settings.tick).await,
+        Response::Batches(tail) => shared.with(|core| core.node.learn(ours, &tail)),
+        Response::NeedCheckpoint => {
+            // The source may have restarted without its log since we chose it.
+            let (import, mark) = download(shared, caller).await.filter(|(_, mark)| ours.may_catch_up_to(*mark))?;
+            replace_store(shared, import, mark, ours).await?;
+        }
+        _ => return None,
+    }
+    Some(())
+}
+
+/// Receives a checkpoint beside the store. A crash leaves the store as it was.
+async fn download(shared: &Arc<Shared>, caller: &mut Caller) -> Option<(Import, Mark)> {
+    let limit = shared.config.fetch_timeout;
+    let Response::Frozen(mark) = caller.call(&Request::Freeze(None), limit).await? else { return None };
+    tracing::info!(source = %caller.peer, position = %mark.position, "fetching a checkpoint");
+    let complain = |error: &io::Error| tracing::warn!("cannot store a checkpoint: {error}");
+    let mut import =
+        shared.blocking(move |shared| shared.store.import(mark.position)).await.inspect_err(complain).ok()?;
+    let (fetched, mut pages) = mpsc::channel(PAGES_AHEAD);
+    let storing = async move {
+        while import.wanted().is_some() {
+            let page = pages.recv().await?;
+            import =
+                shared.host.blocking(move || import.add(&page).map(|()| import)).await.inspect_err(complain).ok()?;
+        }
+        Some((import, mark))
+    };
+    futures::future::join(fetch_pages(caller, limit, fetched), storing).await.1
+}
+
+async fn fetch_pages(caller: &mut Caller, limit: Duration, fetched: mpsc::Sender<Page>) {
+    let mut next = Some(PageCursor::default());
+    while let Some(cursor) = next {
+        let Some(Response::Page(page)) = caller.call(&Request::Page(cursor), limit).await else { return };
+        next = page.next();
+        let Ok(()) = fetched.send(page).await else { return };
+    }
+}
+
+async fn replace_store(shared: &Arc<Shared>, import: Import, mark: Mark, asked_with: &Standing) -> Option<()> {
+    shared.with(|core| core.node.begin_import(asked_with)).then_some(())?;
+    shared.until(|core| (core.applied() == core.node.decided()).then_some(())).await;
+    let _turn = shared.store_turn.lock().await;
+    let replacing = shared.blocking(move |shared| shared.log.import(mark, || import.finish()));
+    let imported = match replacing.await {
+        Ok(()) => Some(mark),
+        Err(error) if is_full(&error) => None,
+        Err(error) => shared.host.halt(&format!("cannot replace the store: {error}")),
+    };
+    shared.with(|core| {
+        core.node.end_import(imported);
+        core.set_applied(shared.store.applied());
+    });
+    imported.map(drop)
+}

@@ -1,0 +1,73 @@
+//! Where each batch of the log is on disk: what replaying every splice comes to.
+
+use std::collections::VecDeque;
+
+use pactfs_commit::{Epoch, Mark, Splice};
+use pactfs_types::Position;
+
+use super::record::Place;
+
+#[derive(Default)]
+pub struct Index {
+    pub log_epoch: Epoch,
+    pub decided: Position,
+    /// The batch before `entries`.
+    base: Mark,
+    entries: VecDeque<(Epoch, Place)>,
+    /// The newest record is always kept, for its log epoch.
+    newest_record: Place,
+}
+
+impl Index {
+    pub fn first_position(&self) -> Position {
+        self.base.position
+    }
+
+    pub fn length(&self) -> Position {
+        Position(self.base.position.0 + self.entries.len() as u64)
+    }
+
+    pub fn mark_at(&self, position: Position) -> Option<Mark> {
+        match position.0.checked_sub(self.base.position.0)? {
+            0 => Some(self.base),
+            count => self.entries.get(count as usize - 1).map(|(born, _)| Mark { position, born: *born }),
+        }
+    }
+
+    pub fn holds(&self, mark: Mark) -> bool {
+        self.mark_at(mark.position) == Some(mark)
+    }
+
+    /// The places of the batches that follow `position`.
+    pub fn places_after(&self, position: Position) -> impl Iterator<Item = Place> {
+        let skipped = position.0.saturating_sub(self.base.position.0) as usize;
+        self.entries.range(skipped.min(self.entries.len())..).map(|(_, place)| *place)
+    }
+
+    pub fn start_afresh(&mut self, base: Mark) {
+        (self.base, self.decided) = (base, base.position);
+        self.entries.clear();
+    }
+
+    /// A splice that does not join on follows a gap: trimmed segments, a checkpoint, or damage.
+    pub fn splice(&mut self, place: Place, Splice { log_epoch, tail, .. }: &Splice) {
+        if !self.holds(tail.after) {
+            self.start_afresh(tail.after);
+        }
+        self.entries.truncate((tail.after.position.0 - self.base.position.0) as usize);
+        self.entries.extend(tail.entries.iter().map(|entry| (entry.born, place)));
+        (self.log_epoch, self.newest_record) = (*log_epoch, place);
+    }
+
+    /// The oldest segment that is needed for the batches after `position`.
+    pub fn first_segment_needed(&self, position: Position) -> u64 {
+        self.places_after(position).next().unwrap_or(self.newest_record).segment
+    }
+
+    pub fn forget_segment(&mut self, segment: u64) {
+        while let Some((born, _)) = self.entries.front().filter(|(_, place)| place.segment <= segment) {
+            self.base = Mark { position: self.base.position.next(), born: *born };
+            self.entries.pop_front();
+        }
+    }
+}

@@ -1,0 +1,316 @@
+//! A namenode's log and promise on disk.
+//!
+//! The log is only ever added to. Each record is a whole [`Splice`]: what it follows, its batches, and the log epoch.
+//! So installing a log together with its epoch is one checksummed record, which is there or is not, and cutting a tail
+//! rewrites nothing. Every prefix of the records is a log that this namenode once had: torn or rotten records leave
+//! an older disk, which the protocol allows for. If what is left does not reach the store, it is an empty one.
+
+mod index;
+mod promise;
+mod record;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Weak};
+
+use pactfs_commit::{Epoch, Mark, Splice, Stored, Tail, Write};
+use pactfs_host::{Disk, File, replace_file};
+use pactfs_types::{Position, wire};
+use parking_lot::Mutex;
+
+use self::index::Index;
+use self::promise::PromiseFile;
+use self::record::{OpenSegment, Place, segment_name};
+use crate::Config;
+
+const FOLDER: &str = "log";
+/// The mark of the last checkpoint that was to replace the store.
+const IMPORT_FILE: &str = "log/import";
+/// Bounds the time for which a reader holds the lock.
+const READ_BATCHES_MAX: usize = 8192;
+/// Of those kept for a namenode that is away. Each takes 32 bytes of memory, in the index.
+const ABSENCE_BATCHES_MAX: u64 = 2 << 20;
+
+pub struct DiskLog {
+    disk: Arc<dyn Disk>,
+    segment_bytes: u64,
+    reserve_bytes: u64,
+    retained_bytes: u64,
+    absence_bytes_max: u64,
+    /// Held through fsyncs, by the one writer.
+    appender: Mutex<Appender>,
+    /// Never held through I/O.
+    contents: Mutex<Contents>,
+}
+
+struct Appender {
+    promise: PromiseFile,
+    segment: Option<OpenSegment>,
+    next_number: u64,
+}
+
+#[derive(Default)]
+struct Contents {
+    index: Index,
+    /// Each file, and its size.
+    segments: BTreeMap<u64, (Arc<dyn File>, u64)>,
+    holds: Vec<Weak<Position>>,
+    is_full: bool,
+}
+
+/// Keeps the batches after a position from being trimmed, until it is dropped or the disk fills.
+pub type Hold = Arc<Position>;
+
+pub enum Lookup {
+    Found(Tail),
+    /// Trimmed, or damaged.
+    Gone,
+    /// No batch of this log has that mark.
+    Unknown {
+        log_epoch: Epoch,
+    },
+}
+
+impl DiskLog {
+    /// Recovers the log of a store that has applied `applied`.
+    pub fn open(disk: Arc<dyn Disk>, applied: Position, config: &Config) -> io::Result<Self> {
+        disk.create_folder(FOLDER)?;
+        let promise = PromiseFile::open(&*disk)?;
+        let mut contents = Contents::default();
+        let Contents { index, segments, .. } = &mut contents;
+        for number in record::segment_numbers(&*disk)? {
+            let file = disk.open(&segment_name(number))?;
+            // The last process may have died between a write and its fsync, and we are about to vouch for it.
+            record::sync(&*file)?;
+            record::scan_segment(number, &*file, |place, splice| {
+                index.splice(place, &splice);
+                index.decided = splice.decided;
+            })?;
+            segments.insert(number, (file.clone(), file.size()?));
+        }
+        let next_number = segments.last_key_value().map_or(1, |(number, _)| number + 1);
+        if let Some(mark) = read_import(&*disk).filter(|mark| mark.position == applied && !index.holds(*mark)) {
+            index.start_afresh(mark);
+        }
+        if index.mark_at(applied).is_none() {
+            tracing::warn!(%applied, "the log does not fit the store, so one is damaged; starting with an empty log");
+            std::mem::take(segments).into_keys().try_for_each(|number| disk.remove(&segment_name(number)))?;
+            *index = Index::default();
+            // No other log holds this mark, so unless the store is empty too, catch-up will replace it.
+            index.start_afresh(Mark { position: applied, born: Epoch::default() });
+        }
+        index.decided = index.decided.clamp(applied, index.length());
+        disk.sync_folder(FOLDER)?;
+        disk.sync_folder("")?;
+        let Config { segment_bytes, reserve_bytes, retained_bytes, absence_bytes_max, .. } = *config;
+        let appender = Mutex::new(Appender { promise, segment: None, next_number });
+        let contents = Mutex::new(contents);
+        Ok(Self { disk, segment_bytes, reserve_bytes, retained_bytes, absence_bytes_max, appender, contents })
+    }
+
+    /// What the state machine starts from.
+    pub fn stored(&self) -> io::Result<Stored> {
+        let Index { log_epoch, decided, .. } = self.contents.lock().index;
+        let mut undecided = self.read(decided, decided, 0)?;
+        while undecided.last().position < self.contents.lock().index.length() {
+            undecided.entries.extend(self.read(undecided.last().position, Position::NEWEST, usize::MAX)?.entries);
+        }
+        Ok(Stored { promise: self.appender.lock().promise.promise, log_epoch, undecided })
+    }
+
+    /// Makes `writes` durable. After an error that says the disk is full, none of the splices counts.
+    pub fn write(&self, writes: &[Write]) -> io::Result<()> {
+        let mut appender = self.appender.lock();
+        let (mut splices, mut promise) = (Vec::new(), None);
+        for write in writes {
+            match write {
+                Write::Splice(splice) => splices.push(splice),
+                Write::Promise(epoch) => promise = Some(*epoch),
+            }
+        }
+        // First, so that no log is ever on disk without the promise that was made before it.
+        if let Some(promise) = promise {
+            appender.promise.write(promise).map_err(io::Error::other)?;
+        }
+        if splices.is_empty() { Ok(()) } else { self.noting_fullness(self.append(&mut appender, &splices)) }
+    }
+
+    /// Makes room for more records, or fails if the disk is full.
+    pub fn reserve(&self) -> io::Result<()> {
+        let mut appender = self.appender.lock();
+        let segment = self.segment_with_room(&mut appender);
+        self.noting_fullness(segment.and_then(|segment| {
+            let spare_bytes = segment.file_bytes - segment.used_bytes;
+            segment.reserve(spare_bytes.min(self.segment_bytes) + 1, self.reserve_bytes)?;
+            record::sync(&*segment.file)
+        }))
+    }
+
+    fn noting_fullness(&self, result: io::Result<()>) -> io::Result<()> {
+        self.contents.lock().is_full = result.is_err();
+        result
+    }
+
+    fn segment_with_room<'a>(&self, appender: &'a mut Appender) -> io::Result<&'a mut OpenSegment> {
+        let segment = match appender.segment.take().filter(|segment| segment.used_bytes < self.segment_bytes) {
+            Some(segment) => segment,
+            None => {
+                let segment = OpenSegment::create(&*self.disk, appender.next_number)?;
+                appender.next_number += 1;
+                self.contents.lock().segments.insert(segment.number, (segment.file.clone(), segment.file_bytes));
+                segment
+            }
+        };
+        Ok(appender.segment.insert(segment))
+    }
+
+    fn append(&self, appender: &mut Appender, splices: &[&Splice]) -> io::Result<()> {
+        let segment = self.segment_with_room(appender)?;
+        let (records, places) = segment.encode(splices);
+        segment.reserve(records.len() as u64, self.reserve_bytes)?;
+        if let Err(error) = segment.append(&records) {
+            appender.segment = None;
+            return Err(error);
+        }
+        let mut contents = self.contents.lock();
+        contents.segments.insert(segment.number, (segment.file.clone(), segment.file_bytes));
+        places.into_iter().zip(splices).for_each(|(place, splice)| contents.index.splice(place, splice));
+        Ok(())
+    }
+
+    pub fn set_decided(&self, decided: Position) {
+        self.contents.lock().index.decided = decided;
+    }
+
+    pub fn first_position(&self) -> Position {
+        self.contents.lock().index.first_position()
+    }
+
+    pub fn mark_at(&self, position: Position) -> Option<Mark> {
+        self.contents.lock().index.mark_at(position)
+    }
+
+    /// Decided batches that follow `after`, for a namenode that is catching up.
+    pub fn fetch(&self, after: Mark, bytes: usize) -> Lookup {
+        let contents = self.contents.lock();
+        let index = &contents.index;
+        if after.position < index.first_position() {
+            Lookup::Gone
+        } else if !index.holds(after) {
+            Lookup::Unknown { log_epoch: index.log_epoch }
+        } else {
+            let reading = contents.reading(after, index.decided);
+            drop(contents);
+            reading.read(bytes).inspect_err(|error| tracing::warn!("{error}")).map_or(Lookup::Gone, Lookup::Found)
+        }
+    }
+
+    /// Batches after `after`, up to `through`. They end with the one that reaches `bytes`, or sooner if they are many.
+    pub fn read(&self, after: Position, through: Position, bytes: usize) -> io::Result<Tail> {
+        let after = self.mark_at(after).expect("the log reaches back to the store");
+        let reading = self.contents.lock().reading(after, through);
+        reading.read(bytes)
+    }
+
+    /// Runs `replace_store`, which moves the store to `mark`, and has the log go on from there. A crash leaves the old
+    /// store, or the new one and a note of its mark, from which [`DiskLog::open`] does the same.
+    pub fn import(&self, mark: Mark, replace_store: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let mut note = Vec::new();
+        record::put_record(Place::default(), &wire::encode(&mark), &mut note);
+        replace_file(&*self.disk, IMPORT_FILE, &note)?;
+        replace_store()?;
+        let index = &mut self.contents.lock().index;
+        if !index.holds(mark) {
+            index.start_afresh(mark);
+        }
+        index.decided = mark.position;
+        Ok(())
+    }
+
+    pub fn hold(&self, after: Position) -> Hold {
+        let hold = Arc::new(after);
+        let holds = &mut self.contents.lock().holds;
+        holds.retain(|hold| hold.strong_count() > 0);
+        holds.push(Arc::downgrade(&hold));
+        hold
+    }
+
+    /// Removes old segments that the store has flushed, and that the other namenodes, which have got as far as `others`,
+    /// no longer need. One that is too far behind must fetch a checkpoint anyway, so nothing is kept for it; nor for
+    /// anyone when space is short. A crash may bring any segment back, which does no harm.
+    pub fn trim(&self, flushed: impl FnOnce() -> Position, others: &[Position], is_store_full: bool) -> io::Result<()> {
+        // An absence never takes more of the disk than it leaves free, and what is kept just in case takes far less.
+        let free_bytes = self.disk.space()?.free_bytes;
+        let absence_bytes_max = self.absence_bytes_max.min(free_bytes);
+        let retained_bytes = self.retained_bytes.min(free_bytes / 4);
+        let mut contents = self.contents.lock();
+        let is_short = contents.is_full || is_store_full;
+        let held = contents.holds.iter().filter_map(Weak::upgrade).map(|hold| *hold);
+        let awaited = others.iter().copied().filter(|other| contents.can_keep(*other, absence_bytes_max));
+        let wanted = held.chain(awaited).filter(|_| !is_short);
+        let first_needed = contents.index.first_segment_needed(wanted.fold(flushed(), Position::min));
+        let mut spare_bytes = 0;
+        let mut is_retained = |bytes: u64| {
+            spare_bytes += bytes;
+            !is_short && spare_bytes <= retained_bytes
+        };
+        let spare = contents.segments.range(..first_needed).rev().skip_while(|(_, (_, bytes))| is_retained(*bytes));
+        let doomed: Vec<_> = spare.map(|(number, (file, _))| (*number, file.clone())).collect();
+        for (number, _) in doomed.iter().rev() {
+            contents.segments.remove(number);
+            contents.index.forget_segment(*number);
+        }
+        drop(contents);
+        doomed.into_iter().rev().try_for_each(|(number, _)| self.disk.remove(&segment_name(number)))
+    }
+}
+
+fn read_import(disk: &dyn Disk) -> Option<Mark> {
+    let note = disk.open(IMPORT_FILE).ok()?.read_all().ok()?;
+    wire::decode(record::parse_record(Place::default(), &note)?).ok()
+}
+
+/// Batches that have been looked up, to be read without the lock.
+struct Reading {
+    after: Mark,
+    places: Vec<Place>,
+    files: BTreeMap<u64, Arc<dyn File>>,
+}
+
+impl Contents {
+    /// Whether the batches that follow `after` are all here, and within the bounds on an absence.
+    fn can_keep(&self, after: Position, bytes_max: u64) -> bool {
+        let segments = self.segments.range(self.index.first_segment_needed(after)..);
+        after >= self.index.first_position()
+            && self.index.length().0.saturating_sub(after.0) <= ABSENCE_BATCHES_MAX
+            && segments.map(|(_, (_, bytes))| bytes).sum::<u64>() <= bytes_max
+    }
+
+    fn reading(&self, after: Mark, through: Position) -> Reading {
+        let count = through.0.saturating_sub(after.position.0).min(READ_BATCHES_MAX as u64) as usize;
+        let places = self.index.places_after(after.position).take(count).collect();
+        let files = self.segments.iter().map(|(number, (file, _))| (*number, file.clone())).collect();
+        Reading { after, places, files }
+    }
+}
+
+impl Reading {
+    fn read(self, bytes: usize) -> io::Result<Tail> {
+        let mut tail = Tail { after: self.after, entries: Vec::new() };
+        let mut read_bytes = 0;
+        for run in self.places.chunk_by(|a, b| a == b) {
+            let record = record::read_splice(&*self.files[&run[0].segment], run[0])?.tail;
+            let skipped = self.after.position.0 + tail.entries.len() as u64 - record.after.position.0;
+            for entry in record.entries.into_iter().skip(skipped as usize).take(run.len()) {
+                read_bytes += entry.batch.len();
+                tail.entries.push(entry);
+                if read_bytes >= bytes {
+                    return Ok(tail);
+                }
+            }
+        }
+        Ok(tail)
+    }
+}

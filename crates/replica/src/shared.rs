@@ -1,0 +1,250 @@
+//! The state machine behind its lock, and the queues that its effects fill. Nothing waits while holding that lock.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use pactfs_commit::{Effect, Event, Namenode, Write};
+use pactfs_host::{Frame, Host};
+use pactfs_store::Store;
+use pactfs_types::{NodeName, Position};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, SetOnce};
+
+use crate::brake::Brake;
+use crate::leadership::Tenure;
+use crate::log::DiskLog;
+use crate::peers::{Links, Node, Peers};
+use crate::source::Session;
+use crate::{Config, Deposed};
+
+pub struct Shared {
+    pub host: Host,
+    pub config: Config,
+    pub peers: Arc<Peers>,
+    pub log: DiskLog,
+    pub store: Store,
+    core: Mutex<Core>,
+    links: Links,
+    pub wake_writer: Notify,
+    pub wake_applier: Notify,
+    pub wake_flusher: Notify,
+    /// Wakes [`Shared::until`]: batches have been applied, the store has been flushed, or a reign has begun.
+    pub progress: Notify,
+    /// Held while the store is replaced or frozen, so that a checkpoint is always paired with its own log's mark.
+    pub store_turn: tokio::sync::Mutex<()>,
+    pub compare_turn: tokio::sync::Mutex<()>,
+    pub spent: Spent,
+}
+
+/// See [`pactfs_types::figures::Replicating`].
+#[derive(Default)]
+pub struct Spent {
+    pub logging_us: AtomicU64,
+    pub applying_us: AtomicU64,
+    pub braked_us: AtomicU64,
+    pub flushing_us: AtomicU64,
+}
+
+/// Whether one round of questions confirmed the reads that waited for it.
+pub type Verdict = SetOnce<Result<(), Deposed>>;
+
+pub struct Core {
+    pub node: Namenode,
+    pub writes: Vec<Write>,
+    pub decided: VecDeque<(Position, Bytes)>,
+    /// Of `decided`, and of what the applier has taken from it and not finished.
+    pub unapplied_bytes: usize,
+    pub brake: Brake,
+    applied: Position,
+    tenure: Option<Arc<Tenure>>,
+    is_tenure_claimed: bool,
+    /// At most two: the round in flight and the next.
+    rounds: VecDeque<(u64, Arc<Verdict>)>,
+    /// Batches that are kept from the log while replicas are being compared.
+    pub held_back: Option<Vec<Bytes>>,
+}
+
+impl Shared {
+    pub fn new(
+        host: Host,
+        config: Config,
+        peers: Arc<Peers>,
+        node: Namenode,
+        links: Links,
+        log: DiskLog,
+        store: Store,
+    ) -> Self {
+        let core = Mutex::new(Core {
+            node,
+            writes: Vec::new(),
+            decided: VecDeque::new(),
+            unapplied_bytes: 0,
+            brake: Brake::default(),
+            applied: store.applied(),
+            tenure: None,
+            is_tenure_claimed: false,
+            rounds: VecDeque::new(),
+            held_back: None,
+        });
+        let (wake_writer, wake_applier, wake_flusher, progress, store_turn, compare_turn, spent) = Default::default();
+        Self {
+            host,
+            config,
+            peers,
+            log,
+            store,
+            core,
+            links,
+            wake_writer,
+            wake_applier,
+            wake_flusher,
+            progress,
+            store_turn,
+            compare_turn,
+            spent,
+        }
+    }
+
+    /// Runs `action` on the core, and then carries out whatever the state machine has asked for.
+    pub fn with<T>(&self, action: impl FnOnce(&mut Core) -> T) -> T {
+        let mut core = self.core.lock();
+        let result = action(&mut core);
+        let mut confirmed = Vec::new();
+        for effect in core.node.take_effects() {
+            match effect {
+                Effect::Send { to, message } => self.links.send(to, message),
+                Effect::Write(write) => {
+                    core.writes.push(write);
+                    self.wake_writer.notify_one();
+                }
+                Effect::Apply { position, batch } => {
+                    core.unapplied_bytes += batch.len();
+                    core.decided.push_back((position, batch));
+                    self.wake_applier.notify_one();
+                }
+                Effect::Lead { reign, position } => {
+                    core.tenure = Some(Arc::new(Tenure::new(reign, position, core.applied)));
+                    core.is_tenure_claimed = false;
+                    self.progress.notify_waiters();
+                }
+                Effect::Deposed => core.end_tenure(),
+                Effect::Confirmed { round } => {
+                    let count = core.rounds.iter().take_while(|(waits_for, _)| *waits_for <= round).count();
+                    confirmed.extend(core.rounds.drain(..count));
+                }
+            }
+        }
+        // Hundreds of readers may be waiting, and each will soon want the lock again.
+        drop(core);
+        confirmed.iter().for_each(|(_, verdict)| _ = verdict.set(Ok(())));
+        result
+    }
+
+    /// See [`Host::blocking`].
+    pub fn blocking<T, F>(self: &Arc<Self>, work: F) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce(&Self) -> T + Send + 'static,
+    {
+        let shared = self.clone();
+        self.host.blocking(move || work(&shared))
+    }
+
+    /// Adds the time that `work` takes to one of [`Shared::spent`].
+    pub async fn timed<T>(&self, total_us: &AtomicU64, work: impl Future<Output = T>) -> T {
+        let began = self.host.now();
+        let result = work.await;
+        total_us.fetch_add((self.host.now() - began).as_micros() as u64, Ordering::Relaxed);
+        result
+    }
+
+    /// Waits until `check`, which is tried again after each step of [`Shared::progress`], has an answer.
+    pub async fn until<T>(&self, mut check: impl FnMut(&mut Core) -> Option<T>) -> T {
+        loop {
+            let progress = self.progress.notified();
+            match self.with(&mut check) {
+                Some(answer) => return answer,
+                None => progress.await,
+            }
+        }
+    }
+}
+
+impl Core {
+    /// Takes batches from `decided`, up to the one that reaches `bytes`.
+    pub fn take_decided(&mut self, bytes: usize) -> Vec<(Position, Bytes)> {
+        let mut taken_bytes = 0;
+        let last = self.decided.iter().position(|(_, batch)| {
+            taken_bytes += batch.len();
+            taken_bytes >= bytes
+        });
+        self.decided.drain(..last.map_or(self.decided.len(), |last| last + 1)).collect()
+    }
+
+    pub fn applied(&self) -> Position {
+        self.applied
+    }
+
+    pub fn set_applied(&mut self, applied: Position) {
+        self.applied = applied;
+        if let Some(tenure) = &self.tenure {
+            tenure.set_applied(applied);
+        }
+    }
+
+    pub fn is_in(&self, tenure: &Arc<Tenure>) -> bool {
+        self.tenure.as_ref().is_some_and(|ours| Arc::ptr_eq(ours, tenure))
+    }
+
+    /// Whether we have been elected since this batch, so that everyone waits for us to get past it.
+    pub fn has_inherited(&self, position: Position) -> bool {
+        self.tenure.as_ref().is_some_and(|tenure| position <= tenure.began_at)
+    }
+
+    pub fn claim_tenure(&mut self) -> Option<Arc<Tenure>> {
+        let ready = self.tenure.clone().filter(|tenure| !self.is_tenure_claimed && self.applied >= tenure.began_at)?;
+        self.is_tenure_claimed = true;
+        Some(ready)
+    }
+
+    pub fn end_tenure(&mut self) {
+        if let Some(tenure) = self.tenure.take() {
+            tenure.end();
+        }
+        self.rounds.drain(..).for_each(|(_, verdict)| _ = verdict.set(Err(Deposed)));
+        self.held_back = None;
+    }
+
+    /// A read has arrived.
+    pub fn read(&mut self) -> Option<Arc<Verdict>> {
+        let round = self.node.read()?;
+        if self.rounds.back().is_none_or(|(last, _)| *last != round) {
+            self.rounds.push_back((round, Arc::default()));
+        }
+        self.rounds.back().map(|(_, verdict)| verdict.clone())
+    }
+}
+
+impl Node for Shared {
+    type Session = Session;
+
+    fn step(&self, event: Event) {
+        self.with(|core| {
+            let is_tick = matches!(event, Event::Tick { .. });
+            core.node.step(event);
+            if let Some(tenure) = core.tenure.as_ref().filter(|_| is_tick) {
+                tenure.set_writable(core.node.serving().is_some());
+            }
+        });
+    }
+
+    fn hears(&self, peer: NodeName) -> bool {
+        self.with(|core| core.node.hears(peer))
+    }
+
+    async fn answer(self: &Arc<Self>, session: &mut Session, call: Frame) -> Option<Frame> {
+        session.answer(self, call).await
+    }
+}

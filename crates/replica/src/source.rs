@@ -1,0 +1,75 @@
+//! Answering another namenode that is catching up, or a coordinator that is comparing stores.
+
+use std::sync::Arc;
+
+use pactfs_commit::{Mark, Standing, Tail};
+use pactfs_host::Frame;
+use pactfs_store::Checkpoint;
+use pactfs_types::{Position, wire};
+
+use crate::call::{Request, Response};
+use crate::log::{Hold, Lookup};
+use crate::shared::Shared;
+
+#[derive(Default)]
+pub struct Session {
+    /// A repeated request gets the same answer: freezing twice would give two checkpoints.
+    last_answer: Option<Frame>,
+    frozen: Option<Arc<Checkpoint>>,
+    /// Keeps what the caller will want next, or a long download would end with the log after it already trimmed.
+    hold: Option<Hold>,
+}
+
+impl Session {
+    pub async fn answer(&mut self, shared: &Arc<Shared>, frame: Frame) -> Option<Frame> {
+        if let Some(last) = self.last_answer.as_ref().filter(|last| last.call >= frame.call) {
+            return (last.call == frame.call).then(|| last.clone());
+        }
+        let work: Box<dyn FnOnce(&Shared) -> Response + Send> = match (wire::decode(&frame.head).ok()?, &self.frozen) {
+            (Request::Fetch(theirs), _) => {
+                self.frozen = None;
+                self.hold = Some(shared.log.hold(theirs.decided.position));
+                Box::new(move |shared| fetch(shared, &theirs))
+            }
+            (Request::Freeze(at), _) => {
+                self.hold = Some(shared.log.hold(shared.store.applied()));
+                let (checkpoint, mark) = freeze(shared, at).await.unzip();
+                self.frozen = checkpoint.map(Arc::new);
+                Box::new(move |_| mark.map_or(Response::Unable, Response::Frozen))
+            }
+            (Request::Page(cursor), Some(frozen)) => {
+                let frozen = frozen.clone();
+                Box::new(move |shared| Response::Page(frozen.page(&cursor, shared.config.fetch_bytes)))
+            }
+            (Request::Digest, Some(frozen)) => {
+                let frozen = frozen.clone();
+                Box::new(move |_| Response::Digest(frozen.digest()))
+            }
+            (Request::Page(_) | Request::Digest, None) => Box::new(|_| Response::Unable),
+        };
+        let head = shared.blocking(|shared| wire::encode(&work(shared))).await;
+        self.last_answer = Some(Frame { call: frame.call, head, ..Frame::default() });
+        self.last_answer.clone()
+    }
+}
+
+fn fetch(shared: &Shared, theirs: &Standing) -> Response {
+    match shared.log.fetch(theirs.decided, shared.config.fetch_bytes) {
+        Lookup::Found(tail) => Response::Batches(tail),
+        Lookup::Gone => Response::NeedCheckpoint,
+        // Their history is not ours. That takes more lost disks than we promise to survive, or a damaged log beside a
+        // sound store; either way the later log epoch wins.
+        Lookup::Unknown { log_epoch } if log_epoch > theirs.log_epoch => Response::NeedCheckpoint,
+        Lookup::Unknown { .. } => Response::Batches(Tail { after: theirs.decided, entries: Vec::new() }),
+    }
+}
+
+/// A checkpoint of the store, and the mark of its position. `None` if it could not be taken exactly `at`.
+pub async fn freeze(shared: &Arc<Shared>, at: Option<Position>) -> Option<(Checkpoint, Mark)> {
+    let reached = shared.until(|core| at.is_none_or(|at| core.applied() >= at).then_some(()));
+    shared.host.timeout(shared.config.fetch_timeout, reached).await.ok()?;
+    let _turn = shared.store_turn.lock().await;
+    let checkpoint = shared.blocking(|shared| shared.store.checkpoint()).await;
+    let mark = shared.log.mark_at(checkpoint.position())?;
+    at.is_none_or(|at| at == mark.position).then_some((checkpoint, mark))
+}

@@ -1,0 +1,41 @@
+//! A store's real engine, whose writes can be held up.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use pactfs_host::LocalDisk;
+use pactfs_store::Store;
+use pactfs_store::engine::{BtreeEngine, Edit, Engine, Opened, Snapshot};
+use tokio::sync::Mutex;
+
+struct Stallable {
+    inner: Box<dyn Engine>,
+    flush_turn: Arc<Mutex<()>>,
+}
+
+/// It cannot be flushed while `flush_turn` is held.
+pub fn open_store(folder: &Path, flush_turn: Arc<Mutex<()>>) -> Store {
+    let Opened { engine, was_damaged } =
+        BtreeEngine::open(Arc::new(LocalDisk::claim(folder, "store").unwrap())).unwrap();
+    Store::over(Opened { engine: Box::new(Stallable { inner: engine, flush_turn }), was_damaged }).unwrap()
+}
+
+impl Engine for Stallable {
+    fn snapshot(&self) -> Arc<dyn Snapshot> {
+        self.inner.snapshot()
+    }
+
+    fn write(&mut self, edits: &[Edit]) -> io::Result<()> {
+        drop(self.flush_turn.blocking_lock());
+        self.inner.write(edits)
+    }
+
+    fn successor(&mut self) -> io::Result<Box<dyn Engine>> {
+        Ok(Box::new(Self { inner: self.inner.successor()?, flush_turn: self.flush_turn.clone() }))
+    }
+
+    fn succeed(&mut self) -> io::Result<()> {
+        self.inner.succeed()
+    }
+}

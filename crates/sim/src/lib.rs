@@ -1,0 +1,96 @@
+//! A deterministic simulator: the production namenode, arbiter, datanode and client, in one thread, from a seed.
+//! With `--jobs` it runs schedulers and workers too, and its clients submit jobs in place of their transactions.
+//!
+//! The seed decides the cluster's shape and settings, what clients do, every fault, and the order in which tasks run.
+//! So a failure repeats exactly, with as much logging as is wanted, for as long as the code stays the same:
+//!
+//! ```text
+//! scripts/simulate 0 --seeds 10000
+//! scripts/simulate 0 --seeds 10000 --jobs
+//! scripts/simulate 4711 --log debug
+//! ```
+//!
+//! | module | owns |
+//! |---|---|
+//! | `machine` | time, tasks, disks and the network, as `pactfs-host` asks for them |
+//! | `knobs`, `world` | one run's cluster |
+//! | `workload`, `history`, `model` | what clients do, what they saw, and what they should have |
+//! | `jobs` | the jobs that they submit, and the scripts that stand in for commands |
+//! | `nemesis`, `wiretap` | faults, and aiming them |
+//! | `story`, `check` | what must hold, and by when |
+//!
+//! It cannot see races between threads, since a task or a piece of blocking work runs until it waits. Nor does it run
+//! TLS, the store's real engine, or a task's processes, pipes and folders.
+
+mod check;
+mod dice;
+mod history;
+mod jobs;
+mod knobs;
+mod machine;
+mod model;
+mod nemesis;
+mod operator;
+#[cfg(test)]
+mod scripts;
+mod story;
+mod wiretap;
+mod workload;
+mod world;
+
+use std::collections::BTreeMap;
+use std::ops::{ControlFlow, Range};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use crate::dice::Dice;
+pub use crate::machine::whereabouts;
+use crate::world::World;
+
+/// How often each thing happened.
+pub type Tally = BTreeMap<String, u64>;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Run {
+    pub seed: u64,
+    /// The first broken promise.
+    pub verdict: Result<(), String>,
+    pub simulated: Duration,
+    pub steps: u64,
+    /// A hash of which task ran when.
+    pub trace: u64,
+    pub tally: Tally,
+}
+
+pub fn run(seed: u64) -> Run {
+    let world = World::new(seed);
+    tracing::debug!("{:?}", world.knobs);
+    world.run(story::tell(world.clone()))
+}
+
+pub fn run_jobs(seed: u64) -> Run {
+    let world = World::adjusted(seed, |knobs| knobs.add_jobs(&Dice::new(!seed)));
+    tracing::debug!("{:?}", world.knobs);
+    world.run(story::tell_of_jobs(world.clone()))
+}
+
+/// Runs `seeds` on so many threads, and hands each run to `each` until it has had enough.
+pub fn run_all(
+    run: fn(u64) -> Run,
+    seeds: Range<u64>,
+    threads: usize,
+    each: impl FnMut(Run) -> ControlFlow<()> + Send,
+) {
+    let (next, each) = (AtomicU64::new(seeds.start), Mutex::new(each));
+    let work = || {
+        for seed in std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|seed| *seed < seeds.end) {
+            let run = run(seed);
+            if each.lock()(run).is_break() {
+                next.store(seeds.end, Relaxed);
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(work)));
+}

@@ -1,0 +1,148 @@
+//! Machines that are alive but unwell, with the default timeouts. Times are simulated, and so exact.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use pactfs_client::Client;
+use pactfs_types::{NodeName, Role};
+
+use super::{SECOND, path, play_adjusted, replace_coordinator};
+use crate::knobs::{BLOCK_SERVICE, Knobs};
+use crate::machine::Cut;
+use crate::world::World;
+
+fn with_default_timeouts(knobs: &mut Knobs) {
+    knobs.namenode.replica.settings = Default::default();
+    knobs.namenode.keeper = Default::default();
+}
+
+/// Makes one folder after another for `time`, and returns the longest that one took.
+async fn longest_write(world: &World, client: &Client, time: Duration) -> Duration {
+    let (until, mut longest) = (world.host.now() + time, Duration::ZERO);
+    while world.host.now() < until {
+        let began = world.host.now();
+        client.mkdir_all(&path(&format!("/{}", began.0.as_micros()))).await.unwrap();
+        longest = longest.max(world.host.now() - began);
+        world.host.sleep(SECOND / 20).await;
+    }
+    longest
+}
+
+#[test]
+fn one_namenode_with_a_hung_disk_or_no_power_stalls_writes_for_under_a_second() {
+    play_adjusted(24, with_default_timeouts, |world| async move {
+        let client = world.client(Role::User);
+        longest_write(&world, &client, 3 * SECOND).await;
+        let coordinator = world.wiretap.lock().view.as_ref().unwrap().coordinator;
+        let is_coordinator = world.dice.percent(50);
+        let sick = world.all(Role::Namenode).find(|it| (it.name == coordinator) == is_coordinator).unwrap();
+        let mut _no_reset = None;
+        if world.dice.percent(70) {
+            sick.environment.disk_micros.store(world.dice.pick(&[3_000_000, 1_000_000_000]), Relaxed);
+        } else {
+            let to = world.machines.iter().map(|it| it.name).chain([world.director.name]).collect();
+            _no_reset = Some(world.fabric.sever(Cut { from: vec![sick.name], to, loses_frames: false }));
+            sick.kill();
+        }
+        let longest = longest_write(&world, &client, 10 * SECOND).await;
+        assert!(longest < SECOND, "{} stalled a write for {longest:?}", sick.name);
+    });
+}
+
+/// Two to a rack.
+fn with_six_datanodes(knobs: &mut Knobs) {
+    with_default_timeouts(knobs);
+    let datanode = |number: usize| {
+        let name: NodeName = format!("dn{number}").parse().unwrap();
+        pactfs_datanode::Config {
+            name,
+            addr: format!("{name}:{BLOCK_SERVICE}"),
+            host: format!("host{number}"),
+            rack: format!("rack{}", number / 2),
+            receipt_key: knobs.namenode.key.for_receipts_of(name),
+            tunables: Default::default(),
+            ..knobs.datanodes[0].clone()
+        }
+    };
+    knobs.datanodes = (0..6).map(datanode).collect();
+}
+
+fn coordinator(world: &World) -> NodeName {
+    world.wiretap.lock().view.as_ref().unwrap().coordinator
+}
+
+/// Stores one small file after another for `time`, and returns the longest that one took.
+async fn longest_put(world: &World, client: &Client, time: Duration) -> Duration {
+    let (until, mut longest) = (world.host.now() + time, Duration::ZERO);
+    while world.host.now() < until {
+        let began = world.host.now();
+        client.put(&path(&format!("/{}", began.0.as_micros())), "data".into()).await.unwrap();
+        longest = longest.max(world.host.now() - began);
+        world.host.sleep(SECOND / 20).await;
+    }
+    longest
+}
+
+#[test]
+fn a_coordinator_that_is_cut_off_from_the_datanodes_hands_over_to_one_that_is_not() {
+    play_adjusted(8, with_default_timeouts, |world| async move {
+        let client = world.client(Role::User);
+        longest_put(&world, &client, 3 * SECOND).await;
+        let spared = world.all(Role::Namenode).last().unwrap().name;
+        let others = world.all(Role::Namenode).map(|it| it.name).filter(|it| *it != spared);
+        let from = if world.dice.percent(50) { vec![coordinator(&world)] } else { others.collect() };
+        let to = Vec::from_iter(world.all(Role::Datanode).map(|it| it.name));
+        let ways = [(&from, &to), (&to, &from)].map(|(from, to)| (from.clone(), to.clone()));
+        let _cut = ways.map(|(from, to)| world.fabric.sever(Cut { from, to, loses_frames: false }));
+        let longest = longest_put(&world, &client, 10 * SECOND).await;
+        let reign = client.status().await.unwrap().reign;
+        assert!(longest < 3 * SECOND && !from.contains(&coordinator(&world)), "a write waited {longest:?}");
+        longest_put(&world, &client, 15 * SECOND).await;
+        assert_eq!(client.status().await.unwrap().reign, reign);
+    });
+}
+
+#[test]
+fn the_coordinator_stays_when_the_datanodes_are_gone_and_when_they_return() {
+    play_adjusted(4, with_default_timeouts, |world| async move {
+        let client = world.client(Role::User);
+        longest_put(&world, &client, 3 * SECOND).await;
+        let reign = client.status().await.unwrap().reign;
+        world.all(Role::Datanode).for_each(|machine| machine.kill());
+        world.host.sleep(40 * SECOND).await;
+        world.all(Role::Datanode).for_each(|machine| world.start(machine.name));
+        longest_put(&world, &client, 5 * SECOND).await;
+        assert_eq!(client.status().await.unwrap().reign, reign);
+    });
+}
+
+#[test]
+fn writes_go_on_with_a_rack_paused_another_disk_slow_and_two_failovers() {
+    play_adjusted(8, with_six_datanodes, |world| async move {
+        let (client, datanodes) = (world.client(Role::User), Vec::from_iter(world.all(Role::Datanode)));
+        longest_put(&world, &client, 2 * SECOND).await;
+        let faults = async {
+            datanodes[..2].iter().for_each(|machine| machine.process().unwrap().pause());
+            datanodes[2].environment.disk_micros.store(world.dice.pick(&[500_000, 2_000_000, 10_000_000]), Relaxed);
+            for _ in 0..2 {
+                world.host.sleep(world.dice.millis(1..=4000)).await;
+                replace_coordinator(&world);
+            }
+        };
+        let (longest, ()) = futures::future::join(longest_put(&world, &client, 12 * SECOND), faults).await;
+        assert!(longest < 3 * SECOND, "a write waited {longest:?}");
+    });
+}
+
+#[test]
+fn one_full_namenode_beside_an_absent_one_is_no_lack_of_space() {
+    play_adjusted(8, with_default_timeouts, |world| async move {
+        let client = world.client(Role::User);
+        longest_write(&world, &client, 3 * SECOND).await;
+        let mut namenodes = world.all(Role::Namenode);
+        namenodes.next().unwrap().disk().set_nearly_full(true);
+        namenodes.next().unwrap().kill();
+        drop(namenodes);
+        longest_write(&world, &client, 5 * SECOND).await;
+    });
+}

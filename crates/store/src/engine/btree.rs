@@ -1,0 +1,172 @@
+//! The engine of a real namenode: redb, a copy-on-write B-tree in one file. journal/database.md says why.
+//!
+//! A successor is built under another name and renamed into place, so the file `rows` is always a whole database.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use pactfs_host::Disk;
+use redb::{Database, ReadableDatabase};
+
+use super::checked_file::CheckedFile;
+use super::patient_file::PatientFile;
+use super::trees::{self, Trees};
+use super::{Edit, Engine, Entries, Opened, Snapshot, Span, damage, is_damage};
+
+const FILE: &str = "rows";
+const SUCCESSOR_PREFIX: &str = "rows.next-";
+/// Meant for branch pages and hot leaves. The kernel caches the rest, and gives that memory back when it is needed.
+const CACHE_BYTES: usize = 512 << 20;
+
+pub struct BtreeEngine {
+    disk: Arc<dyn Disk>,
+    latest: Arc<BtreeSnapshot>,
+    /// The file's name until it succeeds.
+    successor_name: Option<String>,
+    successors_made: Arc<AtomicU64>,
+}
+
+struct BtreeSnapshot {
+    trees: Trees,
+    /// Dropping the database would close it under the trees.
+    database: Arc<Database>,
+    file: PatientFile,
+}
+
+impl BtreeEngine {
+    pub fn open(disk: Arc<dyn Disk>) -> io::Result<Opened> {
+        for abandoned in disk.list("")?.iter().filter(|name| name.starts_with(SUCCESSOR_PREFIX)) {
+            disk.remove(abandoned)?;
+        }
+        let was_damaged = match Self::reopen(disk.clone()) {
+            Ok(engine) => return Ok(Opened { engine: Box::new(engine), was_damaged: false }),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => false,
+            Err(error) if is_damage(&error) => {
+                tracing::error!(%error, "the database is damaged; starting an empty one");
+                true
+            }
+            Err(error) => return Err(error),
+        };
+        let mut engine = Self::create(disk, Arc::default())?;
+        engine.succeed()?;
+        Ok(Opened { engine: Box::new(engine), was_damaged })
+    }
+
+    fn reopen(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        let file = PatientFile::new(CheckedFile::open(disk.open(FILE)?)?);
+        // The last process may have died just before a sync, and we must not call durable what only the kernel holds.
+        redb::StorageBackend::sync_data(&file).map_err(from_backend)?;
+        disk.sync_folder("")?;
+        let latest = BtreeSnapshot::take(open_database(&file)?, file)?;
+        // The store reads its header next, and could not start afresh on finding that damaged.
+        latest.get(crate::layout::HEADER_KEY)?;
+        Ok(Self { disk, latest, successor_name: None, successors_made: Arc::default() })
+    }
+
+    fn create(disk: Arc<dyn Disk>, successors_made: Arc<AtomicU64>) -> io::Result<Self> {
+        let name = format!("{SUCCESSOR_PREFIX}{}", successors_made.fetch_add(1, Ordering::Relaxed));
+        let file = PatientFile::new(CheckedFile::over_empty(disk.create(&name)?));
+        let database = open_database(&file)?;
+        commit(&database, &[]).map_err(from_redb)?;
+        Ok(Self { disk, latest: BtreeSnapshot::take(database, file)?, successor_name: Some(name), successors_made })
+    }
+}
+
+impl Engine for BtreeEngine {
+    fn snapshot(&self) -> Arc<dyn Snapshot> {
+        self.latest.clone()
+    }
+
+    fn write(&mut self, edits: &[Edit]) -> io::Result<()> {
+        let BtreeSnapshot { database, file, .. } = &*self.latest;
+        file.settle().map_err(from_backend)?;
+        // The disk's refusals never reach redb, so this is a failed read, after which redb serves nothing more.
+        self.latest.or_stop(commit(database, edits).map_err(from_redb));
+        file.settle().map_err(from_backend)?;
+        self.latest = self.latest.or_stop(BtreeSnapshot::take(database.clone(), file.clone()));
+        Ok(())
+    }
+
+    fn successor(&mut self) -> io::Result<Box<dyn Engine>> {
+        Ok(Box::new(Self::create(self.disk.clone(), self.successors_made.clone())?))
+    }
+
+    fn succeed(&mut self) -> io::Result<()> {
+        self.latest.file.settle().map_err(from_backend)?;
+        // A crash leaves the old file or the new under the name.
+        self.disk.rename(self.successor_name.as_ref().expect("only a successor succeeds"), FILE)?;
+        self.successor_name = None;
+        // There is no way back: after an error here the store would go on flushing to a file that has lost its name.
+        self.latest.or_stop(self.disk.sync_folder(""));
+        Ok(())
+    }
+}
+
+impl Drop for BtreeEngine {
+    fn drop(&mut self) {
+        if let Some(name) = &self.successor_name
+            && let Err(error) = self.disk.remove(name)
+        {
+            tracing::warn!(%error, name, "cannot remove an abandoned import; the next start will");
+        }
+    }
+}
+
+impl BtreeSnapshot {
+    fn take(database: Arc<Database>, file: PatientFile) -> io::Result<Arc<Self>> {
+        let trees = Trees::open(&database.begin_read().map_err(from_redb)?).map_err(from_redb)?;
+        Ok(Arc::new(Self { trees, database, file }))
+    }
+
+    fn or_stop<T>(&self, result: io::Result<T>) -> T {
+        result.unwrap_or_else(|error| super::stop(self, &error))
+    }
+}
+
+impl Snapshot for BtreeSnapshot {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
+        self.trees.get(key).map_err(from_redb)
+    }
+
+    fn scan(&self, span: Span) -> Entries<'_> {
+        Box::new(self.trees.scan(span).map(|entry| entry.map_err(from_redb)))
+    }
+
+    fn reusable_bytes(&self) -> u64 {
+        self.trees.freed_bytes
+    }
+
+    fn condemn(&self) {
+        self.file.checked().condemn();
+    }
+}
+
+fn open_database(file: &PatientFile) -> io::Result<Arc<Database>> {
+    Ok(Arc::new(Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(file.clone()).map_err(from_redb)?))
+}
+
+fn commit(database: &Database, edits: &[Edit]) -> Result<(), redb::Error> {
+    let mut transaction = database.begin_write()?;
+    // Saves the allocator's state, or a restart after a crash would walk the whole file. It also syncs the pages
+    // before the header that points to them, which our checksums depend on.
+    transaction.set_quick_repair(true);
+    trees::write(&transaction, edits)?;
+    Ok(transaction.commit()?)
+}
+
+fn from_redb(error: impl Into<redb::Error>) -> io::Error {
+    match error.into() {
+        redb::Error::Io(error) => error,
+        redb::Error::Corrupted(cause) => damage(cause),
+        other => io::Error::other(other.to_string()),
+    }
+}
+
+fn from_backend(error: redb::BackendError) -> io::Error {
+    match error {
+        redb::BackendError::Io(error) => error,
+        other => io::Error::other(other.to_string()),
+    }
+}

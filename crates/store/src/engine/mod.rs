@@ -1,0 +1,75 @@
+//! All that the store asks of an embedded engine: an ordered map of bytes, with atomic writes and snapshots.
+//!
+//! An engine checks what it reads from its disk, and reports rot as an error rather than as a wrong or absent value.
+
+mod btree;
+mod checked_file;
+mod image;
+mod patient_file;
+mod trees;
+
+use std::io;
+use std::sync::Arc;
+
+pub use btree::BtreeEngine;
+use bytes::Bytes;
+pub use image::ImageEngine;
+use pactfs_types::batch::{RowKey, RowValue};
+
+pub use crate::span::Span;
+
+pub trait Engine: Send + 'static {
+    /// The map as the last successful `write` left it.
+    fn snapshot(&self) -> Arc<dyn Snapshot>;
+    /// Makes all of the edits durable. Their keys ascend strictly. A crash or an error leaves all of them or none.
+    fn write(&mut self, edits: &[Edit]) -> io::Result<()>;
+    /// A new, empty map that may come to replace this one. Until then a restart discards it.
+    fn successor(&mut self) -> io::Result<Box<dyn Engine>>;
+    /// Atomically makes this successor the map that a restart opens. Snapshots of the old one stay readable.
+    fn succeed(&mut self) -> io::Result<()>;
+}
+
+pub trait Snapshot: Send + Sync + 'static {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>>;
+    /// The span is not empty.
+    fn scan(&self, span: Span) -> Entries<'_>;
+    /// Sees to it, as far as the disk allows, that the next open discards this map.
+    fn condemn(&self);
+    /// About how much can be added before the map takes more of the disk.
+    fn reusable_bytes(&self) -> u64 {
+        0
+    }
+}
+
+pub type Entries<'a> = Box<dyn Iterator<Item = io::Result<(Bytes, Bytes)>> + 'a>;
+
+pub struct Edit {
+    pub key: RowKey,
+    /// `None` removes the key.
+    pub value: Option<RowValue>,
+}
+
+pub struct Opened {
+    pub engine: Box<dyn Engine>,
+    /// What the disk held was damaged, and the map is empty instead.
+    pub was_damaged: bool,
+}
+
+/// An error that says the disk no longer holds what was written to it.
+pub(crate) fn damage(cause: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, cause.to_string())
+}
+
+/// Running out of space, memory or descriptors is not damage, and must not cost a replica its data.
+pub(crate) fn is_damage(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::InvalidData
+}
+
+/// A reader can do nothing about a failed read, and must not take it for an absent row. The other replicas carry on.
+pub(crate) fn stop(snapshot: &dyn Snapshot, error: &io::Error) -> ! {
+    if is_damage(error) {
+        snapshot.condemn();
+        panic!("the database is damaged ({error}); restart this namenode, and it will catch up from the others");
+    }
+    panic!("cannot use the database: {error}; check this namenode's disk, then restart it")
+}

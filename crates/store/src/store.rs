@@ -1,0 +1,201 @@
+//! The store's handle, and the few steps that replace one view with the next.
+
+use std::io;
+use std::ops::RangeBounds;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use pactfs_host::{Disk, LocalDisk};
+use pactfs_types::Position;
+use pactfs_types::batch::Batch;
+use parking_lot::Mutex;
+
+use crate::base::Base;
+use crate::checkpoint::{Checkpoint, Import};
+use crate::engine::{BtreeEngine, Engine, ImageEngine, Opened};
+use crate::layer::Layer;
+use crate::span::Span;
+use crate::version::{Key, Row, Superseded};
+use crate::view::View;
+
+/// Reads are synchronous, may come from many threads at once, and never wait for a flush. A read at a position up to
+/// [`Store::applied`] is exact. A read beyond it, or of rows written by `Set`, may see part of the batch being applied.
+///
+/// A read that the disk fails panics, and if the cause is damage the next open starts empty.
+#[derive(Clone)]
+pub struct Store(Arc<Shared>);
+
+struct Shared {
+    /// Its last layer takes the batches, and the others are frozen.
+    view: ArcSwap<View>,
+    /// Held to apply a batch or to replace the view, and never across I/O.
+    writer: Mutex<()>,
+    /// Held across a flush. Taken before `writer`.
+    engine: Mutex<Box<dyn Engine>>,
+    was_damaged: bool,
+}
+
+impl Store {
+    /// Opens the store in `folder`, making both if need be. The folder is the store's alone.
+    pub fn open(folder: impl AsRef<Path>) -> io::Result<Self> {
+        Self::over(BtreeEngine::open(Arc::new(LocalDisk::claim(folder.as_ref(), "store")?))?)
+    }
+
+    /// A store with no threads, that rewrites the one file `store.image` at each flush: for the simulator and tests.
+    pub fn on_disk_model(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        Self::over(ImageEngine::open(disk)?)
+    }
+
+    pub fn in_memory() -> Self {
+        Self::over(ImageEngine::in_memory()).expect("memory does not fail")
+    }
+
+    pub fn over(Opened { engine, was_damaged }: Opened) -> io::Result<Self> {
+        let view = ArcSwap::from_pointee(unchanged(Base::open(engine.snapshot())?));
+        Ok(Self(Arc::new(Shared { view, writer: Mutex::new(()), engine: Mutex::new(engine), was_damaged })))
+    }
+
+    /// Whether opening found the database damaged, and so started it afresh at position 0.
+    pub fn was_damaged(&self) -> bool {
+        self.0.was_damaged
+    }
+
+    /// The row as the snapshot `at` sees it.
+    pub fn get(&self, key: &[u8], at: Position) -> Option<Row> {
+        self.0.view.load().get(key, at).map(|version| version.into_row())
+    }
+
+    /// The first `limit` rows in `range` that the snapshot `at` sees. Fewer means that there are no more.
+    pub fn scan<K: AsRef<[u8]>>(&self, range: impl RangeBounds<K>, at: Position, limit: usize) -> Vec<(Key, Row)> {
+        let span = Span::new(range);
+        self.0.view.load().scan(span, at, limit).take(limit).map(|(key, version)| (key, version.into_row())).collect()
+    }
+
+    /// Superseded versions in the order of `(until, key)`, beginning after the given pair.
+    ///
+    /// Fewer than `limit` means that there are no more up to `until_at_most`. Resume from there: a call costs a
+    /// look-up for each unflushed `Put` that it passes, whether or not that superseded anything.
+    pub fn superseded(
+        &self,
+        after: Option<(Position, &[u8])>,
+        until_at_most: Position,
+        limit: usize,
+    ) -> Vec<Superseded> {
+        self.0.view.load().superseded(after, until_at_most).take(limit).collect()
+    }
+
+    /// Applies the next decided batch, in memory.
+    pub fn apply(&self, position: Position, batch: &Batch) {
+        let _writer = self.0.writer.lock();
+        let view = self.0.view.load();
+        assert_eq!(position, view.position().next(), "batches must be applied in order");
+        view.layers.last().expect("a store has a layer for new batches").apply(position, batch);
+    }
+
+    /// Waits out any [`Store::apply`] in progress. Readers at `NEWEST` see a batch's rows appear one by one; after
+    /// this, they see all of any batch of which they had seen a part.
+    pub fn finish_applying(&self) {
+        drop(self.0.writer.lock());
+    }
+
+    pub fn applied(&self) -> Position {
+        self.0.view.load().position()
+    }
+
+    /// The position that a restart would find. The log must keep every batch after it.
+    pub fn flushed(&self) -> Position {
+        self.0.view.load().base.position()
+    }
+
+    /// Roughly the memory that unflushed batches hold. Only the caller bounds it, by flushing.
+    pub fn unflushed_bytes(&self) -> u64 {
+        self.0.view.load().layers.iter().map(|layer| layer.bytes()).sum()
+    }
+
+    /// Roughly the room that removals have left within the database, whose file does not shrink.
+    pub fn reusable_bytes(&self) -> u64 {
+        self.0.view.load().base.reusable_bytes()
+    }
+
+    /// Makes every batch applied so far durable, and returns the last one's position. Blocks.
+    ///
+    /// After an error, such as a full disk, all is still in memory and the call can be repeated.
+    pub fn flush(&self) -> io::Result<Position> {
+        let mut engine = self.0.engine.lock();
+        // Layers left by a failed flush go first, so that failing again and again does not pile up more.
+        self.flush_frozen(&mut **engine)?;
+        self.freeze();
+        self.flush_frozen(&mut **engine)?;
+        Ok(self.flushed())
+    }
+
+    fn flush_frozen(&self, engine: &mut dyn Engine) -> io::Result<()> {
+        // Not in the loop's head, where the view would be held to the end, and `retire_view` would wait for ourselves.
+        let layers = self.0.view.load().layers.len();
+        for _ in 1..layers {
+            let (base, layer) = {
+                let view = self.0.view.load();
+                (view.base.clone(), view.layers[0].clone())
+            };
+            // A crash here leaves the engine at the layer's start or its end, with a header that says which.
+            engine.write(&base.edits_for(&layer))?;
+            let base = Arc::new(Base::new(engine.snapshot(), layer.position()));
+            self.retire_view(|view| View { base, layers: view.layers[1..].to_vec() });
+        }
+        Ok(())
+    }
+
+    /// Sends later batches to a new layer, and returns a view of those so far that will never change.
+    fn freeze(&self) -> View {
+        let _writer = self.0.writer.lock();
+        let view = self.0.view.load();
+        let layers: Vec<_> = view.layers.iter().filter(|layer| layer.bytes() > 0).cloned().collect();
+        let fresh = Arc::new(Layer::after(view.position()));
+        self.0.view.store(Arc::new(View { base: view.base.clone(), layers: [&layers[..], &[fresh]].concat() }));
+        View { base: view.base.clone(), layers }
+    }
+
+    /// Freeing a layer and a cache takes many milliseconds, which would fall on whichever reader let go of them last.
+    /// So we give readers a moment to leave, and free the old view here.
+    fn retire_view(&self, next: impl FnOnce(&View) -> View) {
+        let retired = {
+            let _writer = self.0.writer.lock();
+            self.0.view.swap(Arc::new(next(&self.0.view.load_full())))
+        };
+        for _ in (0..100).take_while(|_| Arc::strong_count(&retired) > 1) {
+            std::thread::sleep(Duration::from_micros(100));
+        }
+    }
+
+    /// Freezes the contents at [`Store::applied`], at once and without I/O. The checkpoint holds on to memory and disk
+    /// that later flushes would free, so drop it when done.
+    pub fn checkpoint(&self) -> Checkpoint {
+        Checkpoint::new(self.freeze())
+    }
+
+    /// Begins to receive a checkpoint of `position`, beside the present contents. Blocks.
+    pub fn import(&self, position: Position) -> io::Result<Import> {
+        Ok(Import::new(self.clone(), self.0.engine.lock().successor()?, position))
+    }
+
+    /// Durably empties the store, back to position 0. Blocks.
+    pub fn wipe(&self) -> io::Result<()> {
+        let empty = self.0.engine.lock().successor()?;
+        self.replace_engine(empty)
+    }
+
+    pub(crate) fn replace_engine(&self, mut successor: Box<dyn Engine>) -> io::Result<()> {
+        let mut engine = self.0.engine.lock();
+        let base = Base::open(successor.snapshot())?;
+        successor.succeed()?;
+        *engine = successor;
+        self.retire_view(|_| unchanged(base));
+        Ok(())
+    }
+}
+
+fn unchanged(base: Base) -> View {
+    View { layers: vec![Arc::new(Layer::after(base.position()))], base: Arc::new(base) }
+}

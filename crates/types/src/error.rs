@@ -1,0 +1,88 @@
+//! The error that users see. Its kind says what the caller can do next; its message says it to a person.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Conflict, TxnId};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    pub kind: ErrorKind,
+    pub message: String,
+    /// What the message says of a conflict, for programs. It is missing if the first answer was lost in a failover.
+    pub conflict: Option<Box<Conflict>>,
+}
+
+const NAMENODES_FULL: &str = "the namenodes' disks are too full for this change, and nothing was changed; removing files \
+                              and snapshots still works, so do that or give the namenodes more space";
+
+impl Error {
+    pub fn namenodes_full() -> Self {
+        Self::no_space(NAMENODES_FULL)
+    }
+
+    /// Unlike the limits that are also `NoSpace`, this says nothing against the request, and may pass.
+    pub fn is_namenodes_full(&self) -> bool {
+        self.kind == ErrorKind::NoSpace && self.message.contains(NAMENODES_FULL)
+    }
+
+    pub fn lost(txn: TxnId, conflict: Conflict) -> Self {
+        let message = format!("transaction {txn} lost a conflict on {conflict}. It changed nothing; run it again");
+        Self { kind: ErrorKind::Conflict, message, conflict: Some(Box::new(conflict)) }
+    }
+}
+
+macro_rules! error_kinds {
+    ($($(#[$doc:meta])* $kind:ident = $name:ident,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+        #[serde(rename_all = "snake_case")]
+        pub enum ErrorKind {
+            $($(#[$doc])* $kind,)*
+        }
+
+        impl ErrorKind {
+            /// The name that `pactfs batch` reports.
+            pub fn name(self) -> &'static str {
+                match self {
+                    $(Self::$kind => stringify!($name),)*
+                }
+            }
+        }
+
+        impl Error {
+            $(pub fn $name(message: impl Into<String>) -> Self {
+                Self { kind: ErrorKind::$kind, message: message.into(), conflict: None }
+            })*
+        }
+    };
+}
+
+error_kinds! {
+    NotFound = not_found,
+    Exists = exists,
+    NotADirectory = not_a_directory,
+    IsADirectory = is_a_directory,
+    NotEmpty = not_empty,
+    Invalid = invalid,
+    Denied = denied,
+    /// No copy of some block could be read intact.
+    Corrupt = corrupt,
+    /// Something that the transaction read has changed. Run it again.
+    Conflict = conflict,
+    /// The transaction was aborted, or its client was silent for too long.
+    Expired = expired,
+    NoSpace = no_space,
+    /// Too few nodes answered in time.
+    Unavailable = unavailable,
+    /// The transaction may have committed. Look up its outcome before running it again.
+    Unknown = unknown,
+}
+
+impl ErrorKind {
+    /// Whether the transaction that met this error is over. After any other it can go on.
+    pub fn ends_transaction(self) -> bool {
+        matches!(self, Self::Conflict | Self::Expired | Self::NoSpace | Self::Unavailable | Self::Unknown)
+    }
+}

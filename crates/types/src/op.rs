@@ -1,0 +1,360 @@
+//! The operations of a transaction, and their answers.
+//!
+//! Operations name files by path and bytes by the blocks that hold them; the bytes themselves go to datanodes.
+//! The same operations on the same snapshot always have the same effect, which is what lets a client resume a
+//! transaction at a new coordinator.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::ticket::{Bearer, Key, ReadTicket, Signed, TICKET_RANGES_MAX, Validity};
+use crate::{BlockId, Error, FsPath, InodeId, NodeName, Position, Result, TaskLabel};
+
+/// No file reaches past this offset.
+pub const FILE_BYTES_MAX: u64 = i64::MAX as u64;
+pub const NOTE_BYTES_MAX: usize = 256 << 10;
+/// Large notes are for the records of jobs. They lie on every namenode's disk, so users and tasks get less.
+pub const USER_NOTE_BYTES_MAX: usize = 4 << 10;
+/// The most entries or extents in one answer.
+pub const PAGE_MAX: u32 = 4096;
+/// A name in the root folder that listings leave out, and that only a superuser may make, rename or remove.
+pub const SYSTEM_FOLDER: &str = ".pactfs";
+
+/// Begins the name of each job's snapshot. No user may take such a name, and so a worker that outlives a job never finds
+/// other files under it.
+pub const JOB_SNAPSHOT_PREFIX: &str = ".job-";
+
+/// Operations that take effect together or not at all. What a failed step read still counts as read.
+pub type Step = Vec<Op>;
+/// One answer for each operation of a step, or the first error.
+pub type StepResult = Result<Vec<Answer>>;
+
+/// Symbolic links are followed, except in the last part of a path that is made, removed, renamed or cloned.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Op {
+    /// Reads a file's size, but not a folder's listing.
+    Stat {
+        path: FsPath,
+        follow: bool,
+    },
+    /// One page of a folder, in bytewise order of name.
+    List {
+        path: FsPath,
+        after: Option<String>,
+        limit: u32,
+        detail: Detail,
+    },
+    /// Reads a byte range, or as much of its start as fits in one answer, by saying where the bytes are.
+    Locate {
+        path: FsPath,
+        offset: u64,
+        length: u64,
+    },
+    ReadNote {
+        path: FsPath,
+    },
+    ListSnapshots,
+
+    /// With `parents`, as `mkdir -p`, which does not conflict with another transaction that makes the same folders.
+    Mkdir {
+        path: FsPath,
+        parents: bool,
+        mode: Option<u16>,
+    },
+    /// As open(2) with `O_CREAT`: unless it would refuse what exists, it follows a link in the last part too.
+    Create {
+        path: FsPath,
+        if_exists: IfExists,
+        mode: Option<u16>,
+    },
+    /// Lays `pieces` end to end in an existing file. It reads neither the file's size nor its bytes.
+    Write {
+        path: FsPath,
+        at: WriteAt,
+        pieces: Vec<Piece>,
+    },
+    Truncate {
+        path: FsPath,
+        size: u64,
+    },
+    /// As rename(2); without `replace`, fails if `to` exists.
+    Rename {
+        from: FsPath,
+        to: FsPath,
+        replace: bool,
+    },
+    /// Copies a file, or with `recursive` a tree, by sharing its blocks. Keeps modes and times. Replaces a file, never a folder.
+    Clone {
+        from: FsPath,
+        to: FsPath,
+        recursive: bool,
+    },
+    Remove {
+        path: FsPath,
+        what: Removal,
+    },
+    Link {
+        target: FsPath,
+        path: FsPath,
+    },
+    Symlink {
+        target: String,
+        path: FsPath,
+    },
+    SetAttributes {
+        path: FsPath,
+        change: AttributeChange,
+    },
+    /// Replaces the note of an existing file or folder: a small value kept with the metadata, at no cost in blocks.
+    WriteNote {
+        path: FsPath,
+        note: Bytes,
+    },
+    /// Pins, under a name, the snapshot that this transaction reads. It gives its readers only what they could read
+    /// then and can now, or could just before it was removed. Unless a superuser made it, it expires.
+    CreateSnapshot {
+        name: String,
+    },
+    DeleteSnapshot {
+        name: String,
+    },
+
+    /// Fails as not found unless `path` itself still names `inode`. For the rest of the step the file is as good as
+    /// open: its owner, who could change its mode anyway, may write to it whatever the mode.
+    Expect {
+        path: FsPath,
+        inode: InodeId,
+    },
+    /// Makes the commit fail, as existing, unless it takes away the last link of what is now at `path`. Nothing
+    /// earlier can tell, since a count of links is not part of a snapshot.
+    ExpectLastLink {
+        path: FsPath,
+    },
+    /// As `Locate`, but with no answer: the client has had that from a [side read](crate::coordinator::SideRead).
+    HasRead {
+        path: FsPath,
+        offset: u64,
+        length: u64,
+    },
+    /// Says which task commits this transaction, for the messages of those that lose a conflict to it.
+    Label(TaskLabel),
+    /// As `CreateSnapshot`, for a job's input. Only `user` and superusers may read it, and `user` keeps the rights that
+    /// they have now. For superusers.
+    PinInput {
+        name: String,
+        user: String,
+    },
+}
+
+impl Op {
+    pub fn only_reads(&self) -> bool {
+        matches!(
+            self,
+            Self::Stat { .. }
+                | Self::List { .. }
+                | Self::Locate { .. }
+                | Self::ReadNote { .. }
+                | Self::ListSnapshots
+                | Self::Expect { .. }
+                | Self::HasRead { .. }
+        )
+    }
+
+    /// Whether it may make the namespace larger.
+    pub fn may_add(&self) -> bool {
+        use Op::{DeleteSnapshot, ExpectLastLink, Label, Remove, Truncate};
+        let frees = matches!(self, Remove { .. } | DeleteSnapshot { .. } | Truncate { .. } | ExpectLastLink { .. });
+        !(frees || self.only_reads() || matches!(self, Label(_)))
+    }
+
+    /// For operations that come from an ordinary user or a task.
+    pub fn check_user_note(&self) -> Result<(), Error> {
+        match self {
+            Self::WriteNote { path, note } if note.len() > USER_NOTE_BYTES_MAX => Err(Error::invalid(format!(
+                "the note for {path} has more than {USER_NOTE_BYTES_MAX} bytes; keep that in a file instead"
+            ))),
+            _ => Ok(()),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Detail {
+    Names,
+    Stats,
+    StatsAndNotes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IfExists {
+    Refuse,
+    Keep,
+    Truncate,
+    /// As `Truncate`, for a copy of some other file. It gets the mode given, and may be written for the rest of the step
+    /// whatever that is. Another user's file keeps its mode, and is refused if the copy would not be safe there.
+    Overwrite,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WriteAt {
+    Offset(u64),
+    /// Wherever the file ends when the transaction commits.
+    End,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Removal {
+    /// As unlink(2).
+    File,
+    /// As rmdir(2).
+    EmptyFolder,
+    FileOrEmptyFolder,
+    /// Anything, if the user may remove every name in it. That seldom costs more for a larger tree.
+    Tree,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttributeChange {
+    pub mode: Option<u16>,
+    pub owner: Option<String>,
+    pub group: Option<String>,
+    pub mtime_ns: Option<i64>,
+    /// The copies wanted of a file's blocks. What is made in a folder inherits the folder's.
+    pub copies: Option<u8>,
+}
+
+/// A range of one of the transaction's own blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    pub block_index: u32,
+    pub offset: u32,
+    pub bytes: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    Done,
+    Stat(Stat),
+    Listing(Listing),
+    Located(Located),
+    /// Empty if there is none.
+    Note(Bytes),
+    Snapshots(Vec<NamedSnapshot>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    File,
+    Dir,
+    Symlink,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stat {
+    pub inode: InodeId,
+    pub kind: Kind,
+    /// Zero for a folder.
+    pub size: u64,
+    pub mode: u16,
+    pub owner: String,
+    pub group: String,
+    pub copies: u8,
+    /// What a symbolic link points at.
+    pub target: Option<String>,
+    /// Advisory, as is `links`: outside serializability.
+    pub mtime_ns: i64,
+    pub links: u32,
+    /// The last batch that changed a file's bytes or a folder's names since it was made. Like `mtime_ns` it is the
+    /// newest whatever the snapshot, but nobody can set it, so it tells whether anything has changed since a position.
+    pub changed: Position,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    pub entries: Vec<Entry>,
+    /// Whether names may follow the last one here.
+    pub more: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub name: String,
+    pub kind: Kind,
+    pub inode: InodeId,
+    pub stat: Option<Stat>,
+    pub note: Option<Bytes>,
+}
+
+/// Where the bytes from the offset asked for up to `end` are. What no extent covers reads as zeros.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Located {
+    pub end: u64,
+    /// Whether the file ended before the range did.
+    pub end_of_file: bool,
+    /// In order, and cut to the range.
+    pub extents: Vec<Extent>,
+    pub blocks: Vec<LocatedBlock>,
+}
+
+impl Located {
+    /// Whether extents hold all of the `length` bytes that were asked for, with no hole and no end of the file.
+    pub fn is_solid(&self, length: u64) -> bool {
+        length > 0 && self.extents.iter().map(|extent| u64::from(extent.bytes)).sum::<u64>() == length
+    }
+
+    /// Lets `bearer` read the bytes of the extents, and no others of their blocks.
+    pub fn sign_tickets(&mut self, key: &Key, bearer: Bearer, validity: Validity) {
+        let range_of =
+            |extent: &Extent| (extent.block, extent.block_offset..extent.block_offset.saturating_add(extent.bytes));
+        let mut ranges = Vec::from_iter(self.extents.iter().map(range_of));
+        ranges.sort_unstable_by_key(|(block, range)| (*block, range.start));
+        for some in ranges.chunk_by(|a, b| a.0 == b.0).flat_map(|of_block| of_block.chunks(TICKET_RANGES_MAX)) {
+            let block = &mut self.blocks[some[0].0 as usize];
+            let ranges = some.iter().map(|(_, range)| range.clone()).collect();
+            block.tickets.push(key.sign(ReadTicket { block: block.id, ranges, bearer, validity }));
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub file_offset: u64,
+    pub bytes: u32,
+    /// An index into [`Located::blocks`].
+    pub block: u32,
+    pub block_offset: u32,
+}
+
+/// A block of the reading transaction itself has no `bytes` and no `datanodes` here: its client knows them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LocatedBlock {
+    pub id: BlockId,
+    pub bytes: u32,
+    /// Those thought to be alive come first.
+    pub datanodes: SmallVec<[NodeName; 3]>,
+    /// Datanodes that may hold a copy though the block's row lists none there. Only a block down to its last has any.
+    pub unlisted: Vec<NodeName>,
+    /// For exactly the bytes that the extents name. The namespace leaves this and `unlisted` empty, and the
+    /// coordinator fills them in before it answers.
+    pub tickets: Vec<Signed<ReadTicket>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamedSnapshot {
+    pub name: String,
+    pub position: Position,
+    pub owner: String,
+    pub created_ms: u64,
+    /// When an ordinary user's is deleted.
+    pub expires_ms: Option<u64>,
+    /// The submitter, if it holds a job's input.
+    pub only_for: Option<String>,
+}
+
+impl NamedSnapshot {
+    pub fn has_expired(&self, now_ms: u64) -> bool {
+        self.expires_ms.is_some_and(|expires_ms| expires_ms <= now_ms)
+    }
+}
