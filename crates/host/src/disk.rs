@@ -20,6 +20,11 @@ pub trait Disk: Send + Sync + 'static {
     fn list(&self, folder: &str) -> io::Result<Vec<String>>;
     fn sync_folder(&self, folder: &str) -> io::Result<()>;
     fn space(&self) -> io::Result<Space>;
+
+    /// Whether the next process would find this folder. It would not if the folder has been moved, or mounted over.
+    fn is_in_place(&self) -> bool {
+        true
+    }
 }
 
 pub trait File: Send + Sync + 'static {
@@ -31,6 +36,14 @@ pub trait File: Send + Sync + 'static {
     /// Gives a range's space back to the disk. It then reads as zeros.
     fn punch_hole(&self, offset: u64, bytes: u64) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+
+    /// Whether it has no name left, so that all its bytes go when this process does.
+    fn is_removed(&self) -> io::Result<bool> {
+        Ok(false)
+    }
+
+    /// Asks that the next read of a range come from the disk itself. It promises nothing.
+    fn forget_cached(&self, _offset: u64, _bytes: u64) {}
 
     /// Has the disk take what was written to a range, and waits for that. It promises nothing, but leaves less for the
     /// next `sync`, which may then fail to repeat an error given here.

@@ -2,15 +2,20 @@
 //!
 //! All that is made in it is closed to other accounts, such as those of tasks: the folder itself may be a disk's mount
 //! point, which anyone can enter.
+//!
+//! Every name is looked up from the folder that was claimed, and not by its path. So a disk that is mounted on that path
+//! later is never touched by a process that has not read it.
 
-use std::fs::{self, OpenOptions, TryLockError};
+use std::fs::{self, TryLockError};
 use std::io;
+use std::num::NonZeroU64;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::fs::FallocateFlags;
+use rustix::fs::{Advice, AtFlags, Dir, FallocateFlags, Mode, OFlags};
+use rustix::io::Errno;
 
 use crate::{Disk, File, Space, replace_file};
 
@@ -18,8 +23,8 @@ const OWNER_FILE: &str = "owner";
 
 pub struct LocalDisk {
     root: PathBuf,
-    /// Holds the lock that keeps a second process out.
-    _folder: fs::File,
+    /// It also holds the lock that keeps a second process out.
+    folder: fs::File,
 }
 
 impl LocalDisk {
@@ -27,15 +32,15 @@ impl LocalDisk {
     /// that another owner has used is refused.
     pub fn claim(root: &Path, owner: &str) -> io::Result<Self> {
         let refuse = |why: String| io::Error::other(format!("the data folder {} {why}", root.display()));
-        create_private_folder(root)?;
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(root)?;
         let folder = fs::File::open(root)?;
         folder.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => refuse("is in use by another process; stop it, or give another folder".into()),
             TryLockError::Error(error) => error,
         })?;
-        let disk = Self { root: root.to_owned(), _folder: folder };
+        let disk = Self { root: root.to_owned(), folder };
         let label = |owner: &str| format!("{owner}\n{:08x}\n", crc32fast::hash(owner.as_bytes()));
-        let found = fs::read_to_string(root.join(OWNER_FILE)).unwrap_or_default();
+        let found = disk.open_with(OWNER_FILE, OFlags::RDONLY).and_then(io::read_to_string).unwrap_or_default();
         match found.lines().next().filter(|named| label(named) == found) {
             Some(named) if named == owner => {}
             Some(named) => return Err(refuse(format!("belongs to {named}, not to {owner}; give another folder"))),
@@ -45,59 +50,61 @@ impl LocalDisk {
         Ok(disk)
     }
 
-    pub fn root(&self) -> &Path {
-        &self.root
+    fn open_with(&self, name: &str, flags: OFlags) -> io::Result<fs::File> {
+        let name = if name.is_empty() { "." } else { name };
+        Ok(rustix::fs::openat(&self.folder, name, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?.into())
     }
-}
-
-fn create_private_folder(path: &Path) -> io::Result<()> {
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)
 }
 
 impl Disk for LocalDisk {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(OpenOptions::new().read(true).write(true).open(self.root.join(name))?))
+        Ok(Arc::new(self.open_with(name, OFlags::RDWR)?))
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(
-            OpenOptions::new()
-                .read(true)
-                .write(true)
-                .create(true)
-                .truncate(true)
-                .mode(0o600)
-                .open(self.root.join(name))?,
-        ))
+        Ok(Arc::new(self.open_with(name, OFlags::RDWR | OFlags::CREATE | OFlags::TRUNC)?))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.root.join(from), self.root.join(to))
+        Ok(rustix::fs::renameat(&self.folder, from, &self.folder, to)?)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.root.join(name))
+        Ok(rustix::fs::unlinkat(&self.folder, name, AtFlags::empty())?)
     }
 
     fn create_folder(&self, name: &str) -> io::Result<()> {
-        create_private_folder(&self.root.join(name))
+        if name.is_empty() {
+            return Ok(());
+        }
+        name.rsplit_once('/').map_or(Ok(()), |(parent, _)| self.create_folder(parent))?;
+        match rustix::fs::mkdirat(&self.folder, name, Mode::RWXU) {
+            Err(Errno::EXIST) => self.open_with(name, OFlags::DIRECTORY).map(drop),
+            made => Ok(made?),
+        }
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
-        let entries = fs::read_dir(self.root.join(folder))?;
+        let entries = Dir::new(self.open_with(folder, OFlags::DIRECTORY)?)?;
         let mut names = entries
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect::<io::Result<Vec<_>>>()?;
+        names.retain(|name| name != "." && name != "..");
         names.sort_unstable();
         Ok(names)
     }
 
     fn sync_folder(&self, folder: &str) -> io::Result<()> {
-        fs::File::open(self.root.join(folder))?.sync_all()
+        self.open_with(folder, OFlags::DIRECTORY)?.sync_all()
+    }
+
+    fn is_in_place(&self) -> bool {
+        let identity = |found: io::Result<fs::Metadata>| found.ok().map(|found| (found.dev(), found.ino()));
+        identity(fs::metadata(&self.root)) == identity(self.folder.metadata())
     }
 
     fn space(&self) -> io::Result<Space> {
-        let stats = rustix::fs::statvfs(&self.root)?;
+        let stats = rustix::fs::fstatvfs(&self.folder)?;
         Ok(Space { total_bytes: stats.f_blocks * stats.f_frsize, free_bytes: stats.f_bavail * stats.f_frsize })
     }
 }
@@ -125,6 +132,16 @@ impl File for fs::File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    fn is_removed(&self) -> io::Result<bool> {
+        Ok(self.metadata()?.nlink() == 0)
+    }
+
+    fn forget_cached(&self, offset: u64, bytes: u64) {
+        if let Some(bytes) = NonZeroU64::new(bytes) {
+            _ = rustix::fs::fadvise(self, offset, Some(bytes), Advice::DontNeed);
+        }
     }
 
     fn write_back(&self, offset: u64, bytes: u64) -> io::Result<()> {
@@ -169,8 +186,6 @@ fn read_without_zeroing(file: &fs::File, offset: u64, bytes: usize, out: &mut Ve
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::MetadataExt;
-
     use super::*;
 
     #[test]
@@ -182,6 +197,29 @@ mod tests {
         for name in ["segments", "segments/1"] {
             assert_eq!(fs::metadata(folder.path().join(name)).unwrap().mode() & 0o077, 0, "{name}");
         }
+    }
+
+    /// To its path, that is just what a late mount does.
+    #[test]
+    fn a_folder_that_takes_the_place_of_the_claimed_one_is_never_touched() {
+        let parent = tempfile::tempdir().unwrap();
+        let [path, hidden] = ["data", "hidden"].map(|name| parent.path().join(name));
+        let disk = LocalDisk::claim(&path, "dn1 of cluster a").unwrap();
+        disk.create_folder("segments").unwrap();
+        disk.create("segments/1").unwrap();
+        assert!(disk.is_in_place());
+
+        fs::rename(&path, &hidden).unwrap();
+        fs::create_dir_all(path.join("segments")).unwrap();
+        let precious = ["segments/1", "segments/2", "segments/3"].map(|name| path.join(name));
+        precious.iter().for_each(|file| fs::write(file, "precious").unwrap());
+        disk.open("segments/1").unwrap().write_at(0, b"other").unwrap();
+        disk.create("segments/2").unwrap();
+        disk.rename("segments/2", "segments/3").unwrap();
+        disk.remove("segments/1").unwrap();
+        assert!(precious.iter().all(|file| fs::read(file).is_ok_and(|content| content == b"precious")));
+        assert_eq!(disk.list("segments").unwrap(), ["3"]);
+        assert!(!disk.is_in_place());
     }
 
     #[test]
