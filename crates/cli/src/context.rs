@@ -26,7 +26,7 @@ pub struct Context {
     /// The client.toml that says where the cluster is and who you are
     #[arg(long, global = true, value_name = "FILE", env = CLUSTER_VARIABLE)]
     pub cluster: Option<PathBuf>,
-    /// How long to ride out failures before giving up
+    /// How long to ride out failures before giving up; longer if this process is itself paused or starved
     #[arg(long, global = true, value_name = "TIME", default_value = "30s", value_parser = units::parse_duration)]
     pub timeout: Duration,
     /// Report as JSON

@@ -29,6 +29,8 @@ pub fn parse_duration(text: &str) -> Result<Duration, String> {
     let parsed = match text.parse() {
         Ok(seconds) => Duration::try_from_secs_f64(seconds).ok(),
         Err(_) if text.bytes().filter(u8::is_ascii_digit).count() > DIGITS_MAX => None,
+        // It would be months here, and is minutes in a job's spec.
+        Err(_) if text.split(|c: char| !c.is_alphabetic()).any(|unit| unit == "M") => None,
         Err(_) => humantime::parse_duration(text).ok(),
     };
     parsed.map(|time| time.min(YEAR)).ok_or_else(|| "write a time such as 500ms, 30s or 2m".to_owned())
@@ -65,6 +67,12 @@ mod tests {
     fn a_time_too_long_to_hold_is_refused() {
         assert_eq!(parse_duration("1m 500ms"), Ok(Duration::from_millis(60_500)));
         assert!(parse_duration("18446744073709551615s 1000ms").is_err());
+    }
+
+    #[test]
+    fn a_capital_m_is_refused_since_it_may_mean_months_or_minutes() {
+        assert!(parse_duration("2M").is_err() && parse_duration("1h 2M").is_err());
+        assert_eq!(parse_duration("2m"), Ok(Duration::from_secs(120)));
     }
 
     #[test]

@@ -20,8 +20,6 @@ use crate::window::Window;
 const SILENT_NAMENODE_TIME: Duration = Duration::from_secs(1);
 /// How long it goes on asking while all of them are.
 const SILENT_CLUSTER_TIME: Duration = Duration::from_secs(20);
-const STARVED_LATENESS: Duration = Duration::from_secs(1);
-const PATIENCE_RENEWALS_MAX: u32 = 10;
 
 pub struct Cluster {
     pub host: Host,
@@ -51,7 +49,7 @@ impl Cluster {
     }
 
     pub fn patience(&self) -> Patience<'_> {
-        Patience { cluster: self, deadline: self.deadline(), renewals_left: PATIENCE_RENEWALS_MAX }
+        Patience { cluster: self, deadline: self.deadline() }
     }
 
     pub async fn ask(&self, request: &Request) -> Result<Response> {
@@ -127,23 +125,23 @@ impl Cluster {
 pub struct Patience<'a> {
     cluster: &'a Cluster,
     pub deadline: Instant,
-    renewals_left: u32,
 }
 
 impl Patience<'_> {
     pub fn has_run_out(&self) -> bool {
-        self.cluster.host.now() >= self.deadline
+        self.cluster.host.now() >= self.cluster.host.postponed(self.deadline)
     }
 
-    /// Waits between two tries, and for the retry budget. If that ends very late, it is this process that is too slow to
-    /// use its tickets in time, and it gets its time anew.
-    pub async fn pause(&mut self, time: Duration) {
-        let due = self.cluster.host.now() + time;
-        self.cluster.host.sleep_until(due).await;
-        if self.cluster.host.now() - due > STARVED_LATENESS && self.renewals_left > 0 {
-            (self.deadline, self.renewals_left) = (self.cluster.deadline(), self.renewals_left - 1);
-        }
+    /// Waits between two tries, and for the retry budget.
+    pub async fn pause(&self, time: Duration) {
+        self.cluster.host.sleep(time).await;
         self.cluster.link.budget().spend().await;
+    }
+
+    /// Call this when a try that followed a pause has succeeded. Otherwise, after thousands of tickets had expired
+    /// together, their holders would try again only at the budget's trickle.
+    pub fn note_success(&self) {
+        self.cluster.link.budget().note_answered_resend();
     }
 }
 

@@ -91,7 +91,7 @@ pub async fn unpinned(
         return Ok(None);
     }
     let cluster = &outside.account.cluster;
-    let (mut patience, mut tries) = (cluster.patience(), 0);
+    let (patience, mut tries) = (cluster.patience(), 0);
     loop {
         let located = outside.query(ranges.iter().map(|range| locate(cut_to(range, bytes_max))).collect()).await?;
         let mut plan = Plan::new(bytes_max);
@@ -107,7 +107,12 @@ pub async fn unpinned(
             Err(Unread::Missed(miss)) => Err((miss, range)),
         });
         match read.collect() {
-            Ok(read) => return Ok(Some(read)),
+            Ok(read) => {
+                if tries > 0 {
+                    patience.note_success();
+                }
+                return Ok(Some(read));
+            }
             Err((Miss::NoGoodCopy, _)) => return Ok(None),
             Err((miss, range)) if patience.has_run_out() => return Err(out_of_reach(range, &miss)),
             // A pin would not help, and under overload a session for every reader would only add to it.
@@ -134,7 +139,7 @@ pub async fn round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Vec<Res
     let cluster = &driver.account.cluster;
     let mut results: Vec<Result<Portion>> = ranges.iter().map(|_| Ok(Portion::default())).collect();
     let mut pending: Vec<usize> = (0..ranges.len()).collect();
-    let (mut patience, mut budget, mut tries) = (cluster.patience(), ROUND_BYTES_MAX, 0);
+    let (patience, mut budget, mut tries) = (cluster.patience(), ROUND_BYTES_MAX, 0);
     loop {
         let located = driver.locate(pending.iter().map(|&index| cut_to(&ranges[index], budget)).collect()).await?;
         let mut plan = Plan { is_retry: tries > 0, ..Plan::new(budget) };
@@ -162,6 +167,9 @@ pub async fn round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Vec<Res
             }
         }
         if pending.is_empty() {
+            if tries > 1 {
+                patience.note_success();
+            }
             return Ok(results);
         }
         driver.blocks.forget_tickets();

@@ -87,7 +87,7 @@ impl Upload {
     /// Returns when the block is safe and its other copies have had a short while to follow.
     pub async fn until_settled(&mut self) -> Result<()> {
         let cluster = self.tickets.cluster.clone();
-        let (host, mut patience) = (&cluster.host, cluster.patience());
+        let (host, patience) = (&cluster.host, cluster.patience());
         let rounds = self.content.parts.len().div_ceil(PARTS_AT_ONCE) as u32;
         // Small blocks have a lane of their own at the datanodes, and should not wait behind large ones here either.
         let flight = match self.content.bytes {
@@ -116,6 +116,9 @@ impl Upload {
                 cluster.datanodes.refresh(patience.deadline).await?;
             }
             self.take_ticket(patience.deadline).await?;
+        }
+        if self.tickets_used > 1 {
+            patience.note_success();
         }
         if let Some(flight) = flight {
             flight.land((host.now() - started) / rounds);
@@ -183,7 +186,7 @@ impl Upload {
             {
                 Err(Error::no_space("too few datanodes have room for two copies; remove files or add datanodes"))
             }
-            _ if self.tickets.cluster.host.now() < deadline => Ok(()),
+            _ if self.tickets.cluster.host.now() < self.tickets.cluster.host.postponed(deadline) => Ok(()),
             last => {
                 let why = last.as_ref().map_or("none answered".to_owned(), |(name, why)| format!("{name}: {why}"));
                 Err(Error::unavailable(format!("two datanodes could not be written to ({why}); see `pactfs status`")))
@@ -322,7 +325,7 @@ pub async fn restore(
                 upload.finish().await;
                 return Ok(upload.receipts);
             }
-            Err(Miss::NotNow(_)) if cluster.host.now() < deadline => tries += 1,
+            Err(Miss::NotNow(_)) if cluster.host.now() < cluster.host.postponed(deadline) => tries += 1,
             Err(miss) => return Err(lost(id, &miss)),
         }
         cluster.host.sleep(backoff::pause(&cluster.host, tries + 2)).await;

@@ -8,6 +8,10 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use futures::future::{AbortHandle, Abortable, BoxFuture, Either, select};
 
+/// After a hold-up a process gets this long to read the answers that have come, before it gives up on any.
+const CATCHING_UP_TIME: Duration = Duration::from_secs(10);
+const POSTPONEMENT_MAX: Duration = Duration::from_secs(300);
+
 /// A reading of one process's monotonic clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Instant(pub Duration);
@@ -38,6 +42,10 @@ pub trait Runtime: Send + Sync + 'static {
         Duration::ZERO
     }
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
+    /// When a sleep of this process last ended far too late, because the process was paused or short of processor time.
+    fn last_held_up(&self) -> Option<Instant> {
+        None
+    }
     fn spawn(&self, task: BoxFuture<'static, ()>);
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
     /// See [`Host::vital`]. None if there is no such thread.
@@ -106,12 +114,23 @@ impl Host {
         self.0.sleep_until(deadline)
     }
 
+    /// When to really give up on something that is due at `deadline`. That is later while this process keeps being held
+    /// up, since the answer may only be waiting for us to read it.
+    pub fn postponed(&self, deadline: Instant) -> Instant {
+        let caught_up = self.0.last_held_up().map(|held_up| held_up + CATCHING_UP_TIME);
+        caught_up.map_or(deadline, |caught_up| caught_up.clamp(deadline, deadline + POSTPONEMENT_MAX))
+    }
+
     /// Sleeps in steps, and does not count the time by which each ends late. So a process that is short of processor time
-    /// waits the longer, and does not blame a peer whose answer it has merely not read yet.
+    /// waits the longer, and does not blame a peer whose answer it has merely not read yet. The end is [`postponed`](Self::postponed) too.
     pub async fn sleep_awake(&self, time: Duration) {
         const STEPS: u32 = 8;
         for _ in 0..STEPS {
             self.sleep(time / STEPS).await;
+        }
+        let end = self.now();
+        while self.now() < self.postponed(end) {
+            self.sleep_until(self.postponed(end)).await;
         }
     }
 

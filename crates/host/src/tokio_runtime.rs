@@ -1,5 +1,6 @@
 //! The real machine's time, tasks and randomness.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock, Mutex};
 use std::time::{Duration, SystemTime};
 
@@ -10,6 +11,11 @@ use crate::{Host, Instant, Runtime};
 
 /// Shared by all runtimes of a process, so that their instants can be compared.
 static START: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
+
+/// A sleep that ends this much too late shows that the process is being held up.
+const HOLD_UP_MIN: Duration = Duration::from_millis(500);
+/// In milliseconds since [`START`], or 0 for never.
+static LAST_HELD_UP: AtomicU64 = AtomicU64::new(0);
 
 /// The one thread behind [`Host::vital`]. It starts when it is first wanted, and anew in the child of a fork.
 pub fn vital_runtime() -> Handle {
@@ -61,10 +67,20 @@ impl Runtime for Tokio {
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         let _entered = self.0.enter();
-        match START.checked_add(deadline.0) {
-            Some(deadline) => Box::pin(tokio::time::sleep_until(deadline.into())),
-            None => Box::pin(std::future::pending()),
-        }
+        let Some(deadline) = START.checked_add(deadline.0) else { return Box::pin(std::future::pending()) };
+        let sleep = tokio::time::sleep_until(deadline.into());
+        Box::pin(async move {
+            // One that nobody awaited in time is not late.
+            let due = deadline.max(std::time::Instant::now());
+            sleep.await;
+            if due.elapsed() > HOLD_UP_MIN {
+                LAST_HELD_UP.store(START.elapsed().as_millis() as u64, Ordering::Relaxed);
+            }
+        })
+    }
+
+    fn last_held_up(&self) -> Option<Instant> {
+        Some(LAST_HELD_UP.load(Ordering::Relaxed)).filter(|&ms| ms > 0).map(|ms| Instant(Duration::from_millis(ms)))
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {

@@ -140,7 +140,7 @@ impl CoordinatorLink {
                 host.sleep_until(resend_at.min(host.now() + PATIENCE)).await;
                 _ = host.timeout(resend_at - host.now(), next_reign(reign)).await;
                 // Here a resend would only lose its place in the queue.
-                if channel.loses_no_calls() && host.now() < deadline {
+                if channel.loses_no_calls() && host.now() < host.postponed(deadline) {
                     let time_is_up = async {
                         host.sleep_awake(deadline - host.now()).await;
                         while let Some(stretched) = self.0.deadline_ahead(began, first_deadline) {
@@ -263,7 +263,7 @@ impl Link {
     fn deadline_ahead(&self, began: Instant, first_deadline: Instant) -> Option<Instant> {
         let allowed = first_deadline - began;
         let renewed = self.last_served.lock().map_or(began, |served| served.max(began)) + allowed;
-        Some(renewed.min(began + allowed * self.stretch)).filter(|&deadline| self.host.now() < deadline)
+        Some(self.host.postponed(renewed.min(began + allowed * self.stretch))).filter(|&end| self.host.now() < end)
     }
 
     fn host_of(&self, lane: Lane) -> &Host {

@@ -213,9 +213,10 @@ impl Job {
                        reads/{user}/"$item"_R[12].fastq.gz |
                    samtools sort --no-PG -l 1 -T "$out/$item.sorting" -o "$out/$item.bam""#
             ),
+            // Not `--write-index`: with threads, htslib 1.16 writes another index when it is short of processors.
             Step::Merge => format!(
-                r#"samtools merge --no-PG -@ {more_cores} -l 1 -p --write-index \
-                       -o "$out/$item.bam##idx##$out/$item.bam.bai" results/{user}-align/"$item"_L?.bam"#
+                r#"samtools merge --no-PG -@ {more_cores} -l 1 -p -o "$out/$item.bam" results/{user}-align/"$item"_L?.bam
+                   samtools index -@ {more_cores} "$out/$item.bam""#
             ),
             Step::Call => format!(
                 r#"bcftools mpileup --no-version -B -Ou -f reference/genome.fa -r "$item" results/{user}-merge/*.bam |

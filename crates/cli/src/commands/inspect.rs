@@ -64,8 +64,14 @@ impl Description {
             Kind::Dir => 'd',
             Kind::Symlink => 'l',
         };
-        let rights =
-            "rwxrwxrwx".char_indices().map(|(at, right)| if self.mode & 0o400 >> at == 0 { '-' } else { right });
+        let mut rights = Vec::from_iter(
+            "rwxrwxrwx".char_indices().map(|(at, right)| if self.mode & 0o400 >> at == 0 { '-' } else { right }),
+        );
+        for (bit, at, letter) in [(0o4000, 2, 's'), (0o2000, 5, 's'), (0o1000, 8, 't')] {
+            if self.mode & bit != 0 {
+                rights[at] = if rights[at] == 'x' { letter } else { letter.to_ascii_uppercase() };
+            }
+        }
         std::iter::once(kind).chain(rights).collect()
     }
 

@@ -182,19 +182,30 @@ fn report_end(context: &Context, job: &JobStatus) -> Result<()> {
     if let Some(warning) = &job.warning {
         output::note(format!("pactfs: {warning}"));
     }
-    let resuming = job.kept_until_ms.map_or(String::new(), |until_ms| {
-        format!(
-            "\n`pactfs job resume {name}` runs what is unfinished, until {}; --again starts afresh",
-            units::date(until_ms)
-        )
-    });
     match job.state {
         JobState::Published => Ok(()),
         JobState::Failed => bail!(
-            "job {name} failed, and published nothing: {}\n`pactfs job logs {name}` shows every attempt{resuming}",
-            job.error.as_deref().unwrap_or_default().trim_end()
+            "job {name} failed, and published nothing: {}{}",
+            job.error.as_deref().unwrap_or_default().trim_end(),
+            next_steps(job)
         ),
         state => bail!("job {name} was {state}, and published nothing"),
+    }
+}
+
+/// What to do about a failed job. One that only waited for another has no logs, and cannot be resumed by itself.
+fn next_steps(job: &JobStatus) -> String {
+    let name = &job.name;
+    let (logs, resuming) = match job.attempts {
+        0 => (String::new(), "`pactfs job resume` on the first job that failed resumes this one too".to_owned()),
+        _ => (
+            format!("\n`pactfs job logs {name}` shows every attempt"),
+            format!("`pactfs job resume {name}` runs what is unfinished"),
+        ),
+    };
+    match job.kept_until_ms {
+        Some(until_ms) => format!("{logs}\n{resuming}, until {}; --again starts afresh", units::date(until_ms)),
+        None => logs,
     }
 }
 

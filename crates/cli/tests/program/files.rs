@@ -112,3 +112,13 @@ fn a_snapshot_keeps_the_past() {
     assert_eq!(cluster.json("snapshot list")[0]["name"], "then");
     cluster.try_sh("pactfs snapshot delete then; pactfs cat --at then /d/f").failed(1, "then");
 }
+
+#[test]
+fn ls_shows_the_set_id_and_sticky_bits() {
+    let cluster = Cluster::new();
+    for (mode, shown) in [("2750", "drwxr-s---"), ("1777", "drwxrwxrwt"), ("7640", "drwSr-S--T")] {
+        let listed =
+            cluster.sh(&format!("pactfs mkdir -p /{mode}/d; pactfs chmod {mode} /{mode}/d; pactfs ls -l /{mode}"));
+        assert!(listed.contains(shown), "{listed}");
+    }
+}

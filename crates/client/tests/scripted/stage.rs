@@ -41,6 +41,8 @@ pub enum Mood {
         still_ms: u32,
     },
     Full,
+    /// Takes each block's first ticket to have expired.
+    Late,
     /// Flips a bit of what it returns.
     Rotten,
 }
@@ -58,6 +60,7 @@ pub struct Disk {
     pub incarnation: u64,
     pub blocks: BTreeMap<BlockId, Stored>,
     pub gets: usize,
+    pub refused: BTreeSet<BlockId>,
 }
 
 #[derive(Default)]
@@ -175,12 +178,15 @@ async fn act_datanode(world: Arc<Mutex<World>>, place: usize, call: Call<Datanod
         Mood::Paused => pending().await,
         Mood::Busy(delay) | Mood::Queueing { delay, .. } => tokio::time::sleep(delay).await,
         Mood::Full => return Reply::new(Err(datanode::Refusal::Full)),
-        Mood::Well | Mood::Rotten => {}
+        Mood::Well | Mood::Late | Mood::Rotten => {}
     }
     let mut world = world.lock();
     let name = world.datanodes[place].name;
     let disk = &mut world.disks[place];
     match call.request {
+        datanode::Request::Put(put) if disk.mood == Mood::Late && disk.refused.insert(put.ticket.claim.block) => {
+            Reply::new(Err(datanode::Refusal::OldTicket))
+        }
         datanode::Request::Put(put) => {
             disk.blocks
                 .insert(put.ticket.claim.block, Stored { bytes: put.block_bytes, table: put.chunks, body: call.body });

@@ -3,7 +3,7 @@ use std::time::Duration;
 use pactfs_client::Options;
 use pactfs_types::ErrorKind;
 
-use crate::stage::{BLOCK_BYTES, Mood, Stage, patient};
+use crate::stage::{BLOCK_BYTES, Mood, NEVER, Stage, patient};
 use crate::{noise, path, text};
 
 fn block_lengths(stage: &Stage) -> Vec<usize> {
@@ -58,6 +58,15 @@ async fn paused_and_full_datanodes_are_passed_over_and_then_avoided() {
     stage.world().disks.iter_mut().for_each(|disk| disk.mood = Mood::Well);
     stage.client.put(&path("/b"), noise(10)).await.unwrap();
     assert_eq!(stage.copies(), [0, 0, 2, 2, 2]);
+}
+
+/// As in a process that was paused or starved. At the retry budget's trickle, the last would wait for over a minute.
+#[tokio::test]
+async fn thousands_of_blocks_whose_tickets_expired_together_are_all_stored() {
+    let stage = Stage::new("aaa", Options { probe_timeout: NEVER, ..patient() });
+    stage.world().disks.iter_mut().for_each(|disk| disk.mood = Mood::Late);
+    let put = async |number: u32| stage.client.put(&path(&format!("/{number}")), noise(10)).await;
+    futures::future::try_join_all((0..3000).map(put)).await.unwrap();
 }
 
 #[tokio::test]

@@ -45,11 +45,27 @@ struct Queue {
     bytes: u64,
     running: bool,
     pace: Pace,
-    /// The blocks of the group that is being written, and when it was begun.
-    in_hand: Vec<BlockId>,
+    /// When the last group was begun.
     moved_at: Instant,
-    /// How many parts each block has in `parts` or in hand.
-    unwritten: BTreeMap<BlockId, u32>,
+    /// How many puts of each block await their answers.
+    awaited: BTreeMap<BlockId, u32>,
+}
+
+/// Counts a put as waiting until it is dropped. The lane cannot, since it answers before it is done with a group.
+pub struct WaitingPut<'a> {
+    lane: &'a Lane,
+    block: BlockId,
+}
+
+impl Drop for WaitingPut<'_> {
+    fn drop(&mut self) {
+        let awaited = &mut self.lane.queue.lock().awaited;
+        let puts = awaited.get_mut(&self.block).expect("it was counted when it came");
+        *puts -= 1;
+        if *puts == 0 {
+            awaited.remove(&self.block);
+        }
+    }
 }
 
 struct Upload {
@@ -84,19 +100,23 @@ impl Lane {
             return Err(Refusal::Busy);
         }
         queue.bytes += cost(&part);
-        *queue.unwritten.entry(part.whole.block).or_default() += 1;
         queue.parts.push_back((part, answer));
         Ok(!std::mem::replace(&mut queue.running, true))
+    }
+
+    pub fn count_waiting(&self, block: BlockId) -> WaitingPut<'_> {
+        *self.queue.lock().awaited.entry(block).or_default() += 1;
+        WaitingPut { lane: self, block }
     }
 
     pub fn queued(&self) -> usize {
         self.queue.lock().parts.len()
     }
 
-    /// When the last group was begun, if a part of `block` is in it or behind it.
+    /// When the last group was begun, if a put of `block` waits in it or behind it.
     pub fn moved_at(&self, block: BlockId) -> Option<Instant> {
         let queue = self.queue.lock();
-        queue.unwritten.contains_key(&block).then_some(queue.moved_at)
+        queue.awaited.contains_key(&block).then_some(queue.moved_at)
     }
 
     /// Writes groups until the queue is empty.
@@ -137,20 +157,12 @@ impl Lane {
 
     fn next_group(&self, now: Instant) -> Option<Vec<(Part, oneshot::Sender<Outcome>)>> {
         let queue = &mut *self.queue.lock();
-        for block in queue.in_hand.drain(..) {
-            let parts = queue.unwritten.get_mut(&block).expect("it was counted when it came");
-            *parts -= 1;
-            if *parts == 0 {
-                queue.unwritten.remove(&block);
-            }
-        }
         queue.moved_at = now;
         let (mut group, mut bytes) = (Vec::new(), 0);
         while bytes < queue.pace.group_bytes()
             && let Some((part, answer)) = queue.parts.pop_front()
         {
             bytes += cost(&part);
-            queue.in_hand.push(part.whole.block);
             group.push((part, answer));
         }
         queue.bytes -= bytes;

@@ -111,6 +111,7 @@ impl BlockStore {
     pub async fn put(self: &Arc<Self>, part: Part) -> Result<Option<StoredCopy>, Refusal> {
         let lane = lane_of(&part.whole);
         let (answer, outcome) = oneshot::channel();
+        let _waiting = self.lanes[lane].count_waiting(part.whole.block);
         if self.lanes[lane].submit(part, answer, self.tunables.queue_bytes_max)? {
             let store = self.clone();
             drop(self.host.blocking(move || store.lanes[lane].run(&store, lane)));

@@ -197,7 +197,18 @@ async fn a_block_is_said_to_be_queued_for_just_as_long_as_it_awaits_the_disk() {
         assert_eq!(queued(), [true, true, false]);
     }
     assert!(puts.await.iter().all(Result::is_ok));
-    eventually("nothing is queued", || queued() == [false; 3]).await;
+    assert_eq!(queued(), [false; 3]);
+}
+
+/// A lane answers a put before it is done with its group, as when it has the group's parts still to sync.
+#[tokio::test]
+async fn a_part_that_has_been_answered_is_not_said_to_be_queued() {
+    let store = TestStore::open(TestDisk::default());
+    for number in 0..20 {
+        let block = Block::new(number, 2 * MIB);
+        assert_eq!(store.put(block.part(0)).await, Ok(None));
+        assert_eq!(store.queue_moved_at(block.id), None);
+    }
 }
 
 #[tokio::test]

@@ -81,6 +81,29 @@ fn run_each(fs: &mut Filesystem, txn: &mut Transaction, steps: impl Iterator<Ite
 }
 
 #[test]
+fn taking_a_tree_apart_counts_each_kib_of_its_notes_as_a_row() {
+    let mut fs = Filesystem::new();
+    let mut txn = fs.begin("admin");
+    for n in 0..20 {
+        run_each(&mut fs, &mut txn, [format!("mkdirs /a/d{n}"), format!("create /a/f{n}")].into_iter());
+        for path in [format!("/a/d{n}"), format!("/a/f{n}")] {
+            txn.run(&[Op::WriteNote { path: path.parse().unwrap(), note: vec![1; 100 << 10].into() }]).unwrap();
+        }
+    }
+    fs.commit(&txn).unwrap();
+    fs.decide_all();
+    let mut txn = fs.begin("admin");
+    run_each(&mut fs, &mut txn, ["rm-r /a".into()].into_iter());
+    fs.commit(&txn).unwrap();
+    let mut rounds = 0;
+    while fs.draft().has_chores() {
+        fs.draft().do_chores(100);
+        rounds += 1;
+    }
+    assert!(rounds >= 40, "{rounds} rounds took 40 notes of 100 KiB");
+}
+
+#[test]
 fn a_file_of_many_extents_is_read_and_cloned_in_pages() {
     let mut fs = Filesystem::new();
     let count = u64::from(PAGE_MAX) + 100;

@@ -111,8 +111,9 @@ impl Cluster {
     }
 
     pub fn kill(&mut self, name: &str) {
-        self.leaderships.send_modify(|latest| _ = latest.take_if(|(leader, _)| leader == name));
         self.nodes.remove(name);
+        // Only now, or a node that was elected just before it stopped would leave a handle here that locks its disk.
+        self.leaderships.send_modify(|latest| _ = latest.take_if(|(leader, _)| leader == name));
     }
 
     /// Until the result is dropped.

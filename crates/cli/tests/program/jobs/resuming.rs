@@ -32,7 +32,8 @@ fn only_the_unfinished_tasks_run_again_and_the_jobs_that_waited_follow() {
     let first = picky_job(&rig, "first", "");
     rig.sh(&format!("pactfs job submit {first}; pactfs job submit {}", follower(&rig, "second", "first")));
     let said = rig.refused(&format!("pactfs job run {}", follower(&rig, "third", "second")));
-    check_says(&said, &["waited for the job second, which failed"]);
+    check_says(&said, &["waited for the job second, which failed", "on the first job that failed"]);
+    assert!(!said.contains("job resume third") && !said.contains("job logs"), "{said}");
     check_says(&rig.refused("pactfs job wait first"), &["1 of 3 map tasks failed", "/first/1", "job resume first"]);
     check_says(&rig.refused(&format!("pactfs job submit {first}")), &["job resume first", "--again"]);
     check_says(&rig.refused("pactfs job resume second"), &["waited for the job first"]);

@@ -1,0 +1,13 @@
+# `ls -l` and `stat` showed mode 2750 as `drwxr-x---`
+
+**Showed.** An independent review of the unreleased work met it while setting up a shared folder.
+
+**Cause.** Only the nine ordinary bits were printed.
+
+**Fix.** They show `s` and `t` as `ls` does.
+
+**Test.** `ls_shows_the_set_id_and_sticky_bits` failed without the fix, and passes with it.
+
+**Cost.** None.
+
+**Attempt to break it.** None yet.
