@@ -98,6 +98,7 @@ class Files:
         self._native.chown(os.fspath(path), owner, group)
 
     def create_snapshot(self, name: str) -> None:
+        """Refused inside a transaction, whose changes it would lack."""
         self._native.create_snapshot(name)
 
     def delete_snapshot(self, name: str) -> None:

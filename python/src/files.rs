@@ -124,7 +124,7 @@ impl Files {
     }
 
     fn create_snapshot(&self, py: Python, name: String) -> PyResult<()> {
-        self.perform(py, Op::CreateSnapshot { name })
+        self.0.call(py, |files| files.create_snapshot(&name))
     }
 
     fn delete_snapshot(&self, py: Python, name: String) -> PyResult<()> {

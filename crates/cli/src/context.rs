@@ -1,6 +1,6 @@
 //! The flags that every command takes, and the ways to reach a cluster that follow from them.
 //!
-//! A command that was started under a transaction joins it through a local socket, on this one thread: it reads no
+//! A command that was started under a transaction joins it through a local socket: it needs no
 //! configuration and makes no TLS connection. Any other gets threads that renew its session and move its blocks, so
 //! the command itself is free to block on stdin, stdout and local files.
 
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
-use pactfs_client::{CLUSTER_VARIABLE, Client, ClientConfig, Files, Options, TRANSACTION_VARIABLE};
+use pactfs_client::{CLUSTER_VARIABLE, Client, ClientConfig, Files, Options, TRANSACTION_VARIABLE, check_joinable};
 use pactfs_host::{Host, Network};
 use pactfs_jobs::JobClient;
 use pactfs_net::TlsNetwork;
@@ -71,10 +71,18 @@ impl Context {
 
     /// Runs `work` within the transaction that this process was started under, or else on the cluster.
     pub fn with_files(&self, threads: Threads, work: impl AsyncFnOnce(&Files) -> Result<()>) -> Result<()> {
-        match joined_socket() {
-            Some(socket) => run_on(Builder::new_current_thread(), async { work(&Files::join(socket)).await }),
-            None => self.with_client(threads, async |client| work(client).await),
+        let Some(files) = self.joined()? else { return self.with_client(threads, async |client| work(client).await) };
+        match threads {
+            Threads::One => run_on(Builder::new_current_thread(), work(&files)),
+            // While this thread is blocked on stdout, another must take in what we have asked for. Answers that are
+            // left unread hold room at the owner, for which the rest of our pipeline may be waiting.
+            Threads::Many => block_on(Threads::One, work(&files)),
         }
+    }
+
+    /// The transaction that this process was started under, if there is one. Refused if another cluster was named.
+    pub fn joined(&self) -> Result<Option<Files>, Error> {
+        Files::join_from_env().map(|files| check_joinable(self.cluster.as_deref()).map(|()| files)).transpose()
     }
 
     pub fn with_client(&self, threads: Threads, work: impl AsyncFnOnce(&Client) -> Result<()>) -> Result<()> {
@@ -121,6 +129,13 @@ fn run_on(mut builder: Builder, work: impl Future<Output = Result<()>>) -> Resul
 /// Where the transaction that this process was started under is shared, if there is one.
 pub fn joined_socket() -> Option<PathBuf> {
     std::env::var_os(TRANSACTION_VARIABLE).filter(|socket| !socket.is_empty()).map(PathBuf::from)
+}
+
+/// For what cannot be part of a transaction, and so would stay done if that aborted.
+pub fn refuse_under_transaction(what: &str) -> Result<(), Error> {
+    let advice = format!("do that before or afterwards, or unset {TRANSACTION_VARIABLE}");
+    let refusal = format!("{what} cannot be part of the transaction that this process was started under; {advice}");
+    joined_socket().map_or(Ok(()), |_| Err(Error::invalid(refusal)))
 }
 
 pub fn cores() -> usize {

@@ -12,6 +12,7 @@ mod math;
 mod output;
 mod panics;
 mod replay;
+mod streams;
 mod units;
 mod walk;
 

@@ -11,7 +11,7 @@ use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::process::Stdio;
 use std::thread::JoinHandle;
 
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use rustix::net::RecvFlags;
 use rustix::pipe::SpliceFlags;
@@ -43,7 +43,7 @@ pub struct Recording {
 
 impl Stdin {
     pub fn repeatable() -> io::Result<Self> {
-        let mut file = File::from(io::stdin().as_fd().try_clone_to_owned()?);
+        let mut file = crate::streams::stdin()?;
         let kind = file.metadata()?.file_type();
         Ok(if kind.is_fifo() || kind.is_socket() {
             Self::Stream(Recording { source: file, is_socket: kind.is_socket(), tape: tempfile::tempfile()?, bytes: 0 })
@@ -99,7 +99,7 @@ impl Recording {
             if offered == 0 || command.write_all(&page[..offered]).is_err() {
                 return Ok(());
             }
-            let goes_on = wait(command.as_fd(), PollFlags::OUT, stop)?;
+            let goes_on = wait_until_read(&command, stop)?;
             let taken = offered.saturating_sub(rustix::io::ioctl_fionread(&command)? as usize);
             if is_new {
                 self.source.read_exact(&mut page[..taken])?;
@@ -120,6 +120,20 @@ impl Recording {
         let bytes = retry_on_intr(|| rustix::pipe::tee(&self.source, &*into, page.len(), SpliceFlags::empty()))?;
         out.read_exact(&mut page[..bytes]).map(|()| bytes)
     }
+}
+
+/// Waits until the command has emptied its pipe or closed it, and returns false if told to stop instead.
+fn wait_until_read(command: &PipeWriter, stop: &PipeReader) -> io::Result<bool> {
+    while wait(command.as_fd(), PollFlags::OUT, stop)? {
+        let mut state = [PollFd::new(command, PollFlags::OUT)];
+        retry_on_intr(|| poll(&mut state, Some(&Timespec::default())))?;
+        if state[0].revents().contains(PollFlags::ERR) || rustix::io::ioctl_fionread(command)? == 0 {
+            return Ok(true);
+        }
+        // There is room beside unread bytes, so the command has enlarged the pipe.
+        rustix::pipe::fcntl_setpipe_size(command, PAGE_BYTES)?;
+    }
+    Ok(false)
 }
 
 /// Waits until `file` is ready or broken, and returns false if told to stop instead.

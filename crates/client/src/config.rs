@@ -15,8 +15,26 @@ use serde::{Deserialize, Serialize};
 pub const CLUSTER_VARIABLE: &str = "PACTFS_CLUSTER";
 /// The environment variable that names the socket of a [shared](crate::Transaction::share) transaction.
 pub const TRANSACTION_VARIABLE: &str = "PACTFS_TXN";
+/// The environment variable that names the [`ClientConfig`] file of that transaction's owner. In a task it is empty.
+pub const TRANSACTION_CLUSTER_VARIABLE: &str = "PACTFS_TXN_CLUSTER";
 /// The environment variable that, set to `off`, clears [`Options::compress`].
 const COMPRESSION_VARIABLE: &str = "PACTFS_COMPRESSION";
+
+/// Call this before joining the transaction that this process was started under. It refuses if `named`, or else
+/// [`CLUSTER_VARIABLE`], is not that transaction's own file: joining would act on another cluster, or as another user.
+pub fn check_joinable(named: Option<&Path>) -> Result<()> {
+    let inherited = std::env::var_os(CLUSTER_VARIABLE).filter(|file| !file.is_empty());
+    let Some(named) = named.or(inherited.as_deref().map(Path::new)) else { return Ok(()) };
+    let own = std::env::var_os(TRANSACTION_CLUSTER_VARIABLE).or(inherited.clone()).unwrap_or_default();
+    if named == own || fs::read(&own).is_ok_and(|own| fs::read(named).is_ok_and(|named| named == own)) {
+        return Ok(());
+    }
+    Err(Error::invalid(format!(
+        "this process was started under a transaction that was not begun with {}; name no cluster to join it, \
+         or unset {TRANSACTION_VARIABLE} to act outside it",
+        named.display()
+    )))
+}
 
 /// The contents of a `client.toml`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -44,10 +62,10 @@ impl ClientConfig {
         Self::load(std::env::var_os(CLUSTER_VARIABLE).ok_or_else(missing)?)
     }
 
-    /// Writes the file. A new one is readable by its owner alone.
+    /// Writes a new file, which only its owner can read. One that exists may hold other keys, and is refused.
     pub fn save(&self, file: impl AsRef<Path>) -> Result<()> {
         let text = toml::to_string(self).expect("a configuration always encodes");
-        let opened = fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(&file);
+        let opened = fs::File::options().write(true).create_new(true).mode(0o600).open(&file);
         opened
             .and_then(|mut opened| opened.write_all(text.as_bytes()))
             .map_err(|error| Error::invalid(format!("cannot write {}: {error}", file.as_ref().display())))

@@ -48,7 +48,7 @@ impl Files {
     /// Joins the transaction that this process was started under, or else connects to the environment's cluster.
     pub fn from_env(options: Options) -> Result<Self> {
         match Self::join_from_env() {
-            Some(joined) => Ok(joined),
+            Some(joined) => crate::check_joinable(None).map(|()| joined),
             None => Ok(Client::connect(&ClientConfig::from_env()?, options)?.files()),
         }
     }
@@ -318,8 +318,14 @@ impl Files {
         self.perform(Op::WriteNote { path: path.clone(), note }).await
     }
 
-    /// Pins, under a name, the snapshot that this transaction reads.
+    /// Keeps the whole filesystem as it is now, under a name. It is refused in a transaction, where it would hold
+    /// neither that transaction's changes nor what others have committed since that began.
     pub async fn create_snapshot(&self, name: &str) -> Result<()> {
+        if !matches!(self.0, Backend::Cluster(_)) {
+            return Err(Error::invalid(
+                "a snapshot cannot be made inside a transaction, whose changes it would lack; make it after the commit",
+            ));
+        }
         self.perform(Op::CreateSnapshot { name: name.to_owned() }).await
     }
 

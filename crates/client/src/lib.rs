@@ -63,7 +63,9 @@ mod window;
 
 pub use change::{Change, Staged, Stager};
 pub use client::Client;
-pub use config::{CLUSTER_VARIABLE, ClientConfig, Options, TRANSACTION_VARIABLE};
+pub use config::{
+    CLUSTER_VARIABLE, ClientConfig, Options, TRANSACTION_CLUSTER_VARIABLE, TRANSACTION_VARIABLE, check_joinable,
+};
 pub use files::{FileRange, Files, TO_THE_END};
 pub use join::{Commands, Courier, Sharing};
 pub use pinned::PinnedFile;

@@ -1,5 +1,6 @@
 //! The administrator's record of a cluster, from which every other configuration file is made.
 
+use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
@@ -11,7 +12,7 @@ use pactfs_types::ticket::Key;
 use pactfs_types::{Identity, NodeName, Role};
 use serde::{Deserialize, Serialize};
 
-use crate::files::{read_toml, sync_folder, write_toml};
+use crate::files::{check_replaceable, read_toml, sync_folder, write_toml};
 use crate::{NodeConfig, Secrets, TimeoutsTable};
 
 const FILE: &str = "cluster.toml";
@@ -134,13 +135,19 @@ impl Blueprint {
         }
     }
 
-    /// Writes every file. Certificates that were issued earlier stay good.
-    pub fn save(&self, dir: &Path) -> Result<()> {
+    /// Whether it is fit to be saved in `dir`.
+    pub fn check(&self, dir: &Path) -> Result<()> {
         ensure!(
             self.nodes_of(Role::Namenode).count() >= 2,
             "no commit is acknowledged by fewer than 2 namenodes; give at least 2, and 3 to ride out a failure"
         );
-        self.timeouts.check().with_context(|| format!("cannot use {}", dir.join(FILE).display()))?;
+        self.timeouts.check().map(drop).with_context(|| format!("cannot use {}", dir.join(FILE).display()))
+    }
+
+    /// Writes every file, unless one holds another cluster's keys. Certificates that were issued earlier stay good.
+    pub fn save(&self, dir: &Path) -> Result<()> {
+        self.check(dir)?;
+        self.check_holds_no_other_keys(dir)?;
         let roster = self.roster();
         for node in &self.nodes {
             write_toml(&Self::node_file(dir, node.name), &self.config_of(node, &roster)?)?;
@@ -150,9 +157,24 @@ impl Blueprint {
         let administrator = ClientConfig { roster, credentials, authority: Some(self.authority.clone()) };
         write_toml(&Self::client_file(dir), &administrator)?;
         sync_folder(dir)?;
-        // This comes last, so a crash in the first save leaves a folder that holds no cluster and can be used again.
+        // This comes last, so a crash in the first save leaves a folder that holds no cluster.
         write_toml(&dir.join(FILE), self)?;
         sync_folder(dir)
+    }
+
+    fn check_holds_no_other_keys(&self, dir: &Path) -> Result<()> {
+        let (id, is_new) = (self.authority.cluster_id(), !Self::exists_in(dir));
+        let mut files = vec![Self::client_file(dir)];
+        if is_new {
+            files.push(dir.join(FILE));
+            files.extend(fs::read_dir(dir.join("nodes")).into_iter().flatten().flatten().map(|entry| entry.path()));
+        } else {
+            files.extend(self.nodes.iter().map(|node| Self::node_file(dir, node.name)));
+        }
+        // A node's file reads as a client's too. One that is damaged is ours to mend, if the folder is.
+        let is_ours =
+            |text: &str| toml::from_str(text).map_or(!is_new, |it: ClientConfig| it.credentials.cluster_id() == id);
+        files.iter().try_for_each(|file| check_replaceable(file, is_ours))
     }
 
     fn config_of(&self, node: &NodePlan, roster: &Roster) -> Result<NodeConfig> {
@@ -199,7 +221,7 @@ mod tests {
         let master_key = toml::Value::try_from(&blueprint.master_key).unwrap();
         for node in Blueprint::load(dir.path()).unwrap().nodes() {
             let file = Blueprint::node_file(dir.path(), node.name);
-            let text = std::fs::read_to_string(&file).unwrap();
+            let text = fs::read_to_string(&file).unwrap();
             assert_eq!(text.contains(master_key.as_str().unwrap()), node.role == Role::Namenode);
             assert_eq!(text.matches("BEGIN PRIVATE KEY").count(), 1);
             assert_eq!(NodeConfig::load(&file).unwrap().credentials.identity().unwrap().role, node.role);

@@ -22,6 +22,7 @@ mod ready;
 mod timeouts;
 
 pub use blueprint::{Blueprint, NodePlan};
+pub use files::{check_replaceable, lock, write_private, write_toml};
 pub use local::{LocalCluster, NodeStatus, Settings};
 pub use node_config::{NodeConfig, Secrets};
 pub use timeouts::{Timeouts, TimeoutsTable};

@@ -16,6 +16,7 @@ use pactfs_types::{NodeName, Role};
 use rustix::process::Signal;
 use serde::Serialize;
 
+use crate::files::lock;
 use crate::ports::Ports;
 use crate::process::{Process, Starting};
 use crate::{Blueprint, NodePlan, ready};
@@ -315,12 +316,6 @@ fn share_accounts(ids: Option<Range<u32>>, workers: u32) -> Result<impl Iterator
 
 fn ports_of(role: Role) -> u16 {
     if role == Role::Namenode { 2 } else { 1 }
-}
-
-/// Keeps two commands from starting the same node, or making the same cluster, at once.
-fn lock(dir: &Path) -> Result<File> {
-    let locked = File::open(dir).and_then(|folder| folder.lock().map(|()| folder));
-    locked.with_context(|| format!("cannot lock {}", dir.display()))
 }
 
 fn end(processes: &[Process]) -> Result<()> {

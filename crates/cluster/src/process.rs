@@ -1,13 +1,16 @@
 //! Processes that outlive the command that started them, and are found again through a file.
 //!
-//! A pid alone may have been reused, so the file also holds when the process started, and in which boot.
+//! A pid alone may have been reused, so the file also holds when the process started, and in which boot. A copy of the file
+//! must not pass for it, so it holds its own path too.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
 use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -40,7 +43,9 @@ impl Process {
         let mut child = command.spawn()?;
         let pid = Pid::from_child(&child);
         let process = Process { pid, birth: birth_of(pid).unwrap_or_default() };
-        if let Err(error) = fs::write(pid_file, format!("{}\n{}\n", child.id(), process.birth)) {
+        let head = format!("{}\n{}\n", child.id(), process.birth);
+        let note = |path: PathBuf| fs::write(pid_file, [head.as_bytes(), path.as_os_str().as_bytes()].concat());
+        if let Err(error) = real_path(pid_file).and_then(note) {
             // Nobody could find it again to stop it.
             _ = child.kill();
             _ = child.wait();
@@ -51,8 +56,14 @@ impl Process {
 
     /// The process noted in `pid_file`, if it is still running.
     pub fn find(pid_file: &Path) -> Option<Process> {
-        let text = fs::read_to_string(pid_file).ok()?;
-        let (pid, birth) = text.trim_end().split_once('\n')?;
+        let text = fs::read(pid_file).ok()?;
+        let mut lines = text.splitn(3, |&byte| byte == b'\n');
+        let (pid, birth) = (str::from_utf8(lines.next()?).ok()?, str::from_utf8(lines.next()?).ok()?);
+        // If the original is gone, the folder was moved, and its nodes are still its own.
+        let original = Path::new(OsStr::from_bytes(lines.next().unwrap_or_default()));
+        if real_path(original).ok() != real_path(pid_file).ok() && fs::read(original).is_ok_and(|same| same == text) {
+            return None;
+        }
         let pid = Pid::from_raw(pid.parse().ok().filter(|&pid| pid > 0)?)?;
         Some(Process { pid, birth: birth.to_owned() }).filter(Process::is_running)
     }
@@ -92,6 +103,12 @@ impl Starting {
         let read = || BufReader::new(&self.stdout).read_line(&mut String::new());
         self.stdout.set_read_timeout(Some(patience)).and_then(|()| read()).is_ok_and(|bytes| bytes > 0)
     }
+}
+
+/// The same for every way to reach `file`, which need not exist.
+fn real_path(file: &Path) -> io::Result<PathBuf> {
+    let (folder, name) = file.parent().zip(file.file_name()).ok_or(io::ErrorKind::InvalidInput)?;
+    Ok(folder.canonicalize()?.join(name))
 }
 
 /// What tells this process from all others that have had its pid. None if it has ended.

@@ -55,6 +55,8 @@ fn call_owner(arguments: Words, environment: Words, buffer: &mut Buffer) -> Opti
     let socket = environment.iter().find_map(|variable| variable.after(b"PACTFS_TXN="))?;
     // An empty path is an abstract address, at which anyone could listen and ask for our files.
     socket.bytes().next()?;
+    // The whole program decides whether the cluster that is named is the transaction's.
+    environment.iter().all(|variable| variable.after(b"PACTFS_CLUSTER=").is_none()).then_some(())?;
     let joined = linux::fill(buffer, arguments.iter().flat_map(|word| word.bytes().chain([0])))?;
     // With one of the standard three closed, the socket would take its place.
     let owner = Fd::connect(socket).filter(|owner| owner.0 > STDERR.0)?;

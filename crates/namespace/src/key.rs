@@ -24,13 +24,13 @@ pub enum Table {
     NamedPin = 6,
     /// (folder): who may remove all of its tree, if that is not simply whoever may empty it.
     Removers = 7,
+    /// (inode): its hot fields, which are merged at commit. Reading it is not validated. Its tag was once 18.
+    Activity = 8,
 
     /// The one row that says which filesystem this is. This table and those below keep no history.
     Filesystem = 16,
     /// The one row of [`Counters`](crate::Counters).
     Counters = 17,
-    /// (inode): its hot fields, which are merged at commit.
-    Activity = 18,
     /// (number): the queue of work that commits leave for later.
     Chore = 19,
     /// (block): its copies and references.

@@ -111,8 +111,9 @@ pub enum Op {
         path: FsPath,
         note: Bytes,
     },
-    /// Pins, under a name, the snapshot that this transaction reads. It gives its readers only what they could read
-    /// then and can now, or could just before it was removed. Unless a superuser made it, it expires.
+    /// Pins, under a name, the snapshot that this transaction reads, which lacks its own changes. It gives its readers
+    /// only what they could read then and can now, or could just before it was removed. Unless a superuser made it,
+    /// it expires.
     CreateSnapshot {
         name: String,
     },
@@ -127,7 +128,7 @@ pub enum Op {
         inode: InodeId,
     },
     /// Makes the commit fail, as existing, unless it takes away the last link of what is now at `path`. Nothing
-    /// earlier can tell, since a count of links is not part of a snapshot.
+    /// earlier can tell, since a count of links is not validated.
     ExpectLastLink {
         path: FsPath,
     },

@@ -11,6 +11,8 @@ pub const NAME_BYTES_MAX: usize = 255;
 pub const PATH_BYTES_MAX: usize = 4096;
 
 /// An absolute UTF-8 path with no empty, `.` or `..` part. Decoding checks this too, so a peer cannot send another.
+///
+/// It remembers a final slash, which says that it [must be a folder](Self::must_be_folder). Paths that are made from it do not.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String")]
 pub struct FsPath(String);
@@ -31,8 +33,20 @@ impl FsPath {
         Self("/".to_owned())
     }
 
+    /// With no final slash, but for the root.
     pub fn as_str(&self) -> &str {
-        &self.0
+        &self.0[..self.0.len() - usize::from(self.must_be_folder())]
+    }
+
+    /// Whether it was written with a final `/` or `/.`. As in POSIX, it then cannot name a file, nor be given to one.
+    pub fn must_be_folder(&self) -> bool {
+        !self.is_root() && self.0.ends_with('/')
+    }
+
+    #[must_use]
+    pub fn without_final_slash(mut self) -> Self {
+        self.0.truncate(self.as_str().len());
+        self
     }
 
     pub fn is_root(&self) -> bool {
@@ -49,18 +63,18 @@ impl FsPath {
     }
 
     pub fn parent(&self) -> Option<Self> {
-        let slash = self.0.rfind('/').filter(|_| !self.is_root())?;
+        let slash = self.as_str().rfind('/').filter(|_| !self.is_root())?;
         Some(Self(self.0[..slash.max(1)].to_owned()))
     }
 
     /// Adds one or more parts.
     pub fn join(&self, relative: &str) -> Result<Self> {
-        format!("{}/{relative}", self.0).parse()
+        format!("{}/{relative}", self.0).parse().map(Self::without_final_slash)
     }
 
     /// What follows `ancestor` in this path, without a leading slash, if this is that path or lies below it.
     pub fn below(&self, ancestor: &Self) -> Option<&str> {
-        let rest = self.0.strip_prefix(&ancestor.0)?;
+        let rest = self.as_str().strip_prefix(ancestor.as_str())?;
         if ancestor.is_root() || rest.is_empty() { Some(rest) } else { rest.strip_prefix('/') }
     }
 }
@@ -80,7 +94,10 @@ impl FromStr for FsPath {
         if !text.starts_with('/') {
             return Err(Error::invalid(format!("{text:?} is not an absolute path; start it with /")));
         }
-        Ok(if path.is_empty() { Self::root() } else { Self(path) })
+        if path.is_empty() || text.ends_with('/') || text.ends_with("/.") {
+            path.push('/');
+        }
+        Ok(Self(path))
     }
 }
 

@@ -12,7 +12,7 @@ use serde_json::Value;
 
 use super::request::{Action, Edit, Request};
 use crate::commands::Description;
-use crate::context::Context;
+use crate::context::{Context, refuse_under_transaction};
 
 /// Labels that are never used again must not pile up.
 const LOSERS_MAX: usize = 16_384;
@@ -20,7 +20,7 @@ const LOSERS_MAX: usize = 16_384;
 pub struct Executor {
     /// Where requests with no label go, if this process was started under a transaction.
     joined: Option<Files>,
-    /// A task has a transaction to join but no credentials, which matters only if it begins another.
+    /// A task has a transaction to join but no credentials, which matters only if it asks for an outcome.
     client: Result<Client>,
     /// The labels whose last commit lost a conflict. The next transaction under each is taken for a retry.
     losers: Mutex<FxHashMap<String, TxnId>>,
@@ -66,7 +66,7 @@ enum Body {
 
 impl Executor {
     pub fn new(context: &Context) -> Result<Self> {
-        match (Files::join_from_env(), context.client()) {
+        match (context.joined()?, context.client()) {
             (None, Err(error)) => Err(error),
             (joined, client) => Ok(Self { joined, client, losers: Mutex::default() }),
         }
@@ -138,6 +138,7 @@ impl Executor {
     }
 
     async fn begin(&self, label: &str) -> Result<Transaction> {
+        refuse_under_transaction("a transaction with a label")?;
         let lost = self.losers.lock().remove(label);
         match lost {
             Some(lost) => self.client()?.begin_again(lost).await?.with_snapshot().await,

@@ -42,6 +42,7 @@ const PIPE_BYTES: usize = 256 << 10;
 
 Requests with the same `txn` label run in order; others run side by side, and their replies may overtake.
 A request with no label is a transaction of its own. At the end of input, open transactions abort.
+Under `pactfs run` or in a task, a request with no label joins that transaction, and `begin` is refused.
 
   begin  commit  abort  flush  outcome(txid)
   stat(path)  list(path)  read(path, offset?, length?)
@@ -114,7 +115,7 @@ struct Reply {
 
 impl Dispatcher {
     fn read_requests(self: Arc<Self>) -> io::Result<()> {
-        let mut stdin = BufReader::with_capacity(PIPE_BYTES, io::stdin().lock());
+        let mut stdin = BufReader::with_capacity(PIPE_BYTES, crate::streams::stdin()?);
         let mut line = Vec::new();
         while let Some(mut request) = Request::read(&mut stdin, &mut line)? {
             let cost = self.budget.clone().acquire_many_owned(line.len().max(REQUEST_COST_MIN) as u32);

@@ -61,6 +61,9 @@ pub enum Admin {
 
 impl Admin {
     pub async fn run(self, context: &Context, client: &Client) -> Result<()> {
+        if !matches!(self, Self::WaitSafe) {
+            crate::context::refuse_under_transaction("a change to the cluster's nodes")?;
+        }
         let (request, done) = match self {
             Self::DeclareLost { namenode, .. } => return declare_lost(context, client, namenode).await,
             Self::Drain { datanode } => {

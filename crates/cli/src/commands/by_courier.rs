@@ -32,6 +32,10 @@ pub fn run(mut courier: Courier, files: Files) -> BoxFuture<'static, ()> {
 
 async fn try_to_run(courier: &mut Courier, files: &Files) -> Option<Result<()>> {
     let arguments = Vec::from_iter(courier.arguments());
+    // Only the task can tell what its own file is.
+    if arguments.iter().any(|word| word.as_encoded_bytes().starts_with(b"--cluster")) {
+        return None;
+    }
     let FileArguments { command, context } = panics::contain(|| FileArguments::try_parse_from(arguments))?.ok()?;
     Some(match command {
         FileCommand::Edit(edit) => edit.run(files).await,

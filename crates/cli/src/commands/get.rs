@@ -3,11 +3,11 @@
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures::{StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
@@ -20,6 +20,8 @@ use crate::walk::walk;
 use crate::{output, units};
 
 const FILES_AT_ONCE: usize = 16;
+/// As on Linux.
+const LINKS_FOLLOWED_MAX: usize = 40;
 
 #[derive(Args)]
 #[command(after_help = "Example:\n  pactfs cat --offset 1MiB --length 4KiB /reads/sample.fastq")]
@@ -113,26 +115,28 @@ impl Get {
     async fn get_file(&self, files: &Files, stat: &Stat) -> Result<()> {
         ensure!(!self.local.is_dir(), "that is a folder; give the new file's own name");
         let progress = output::byte_progress(Some(stat.size));
-        // A device, a pipe or a link is written through, since a rename would destroy it.
-        if self.local.symlink_metadata().is_ok_and(|existing| !existing.is_file()) {
-            return download(files, &self.path, &File::create(&self.local)?, &progress).await;
-        }
-        let draft = draft_builder().tempfile_in(self.folder())?;
+        let Some(name) = name_to_replace(&self.local)? else {
+            // A file that is reached so is some process's output, which its shell has emptied if that was wanted.
+            let stream = File::options().write(true).append(self.local.is_file()).open(&self.local)?;
+            return download(files, &self.path, &stream, &progress).await;
+        };
+        let draft = draft_builder().tempfile_in(folder_of(&name))?;
         download(files, &self.path, draft.as_file(), &progress).await?;
         keep_attributes(draft.as_file(), stat)?;
-        draft.persist(&self.local)?;
+        draft.persist(name)?;
         Ok(())
     }
 
     async fn get_tree(&self, files: &Files, top: &Stat) -> Result<()> {
         ensure!(self.recursive, "it is a folder; add -r to copy the whole tree");
-        let is_free = !self.local.exists() || self.local.read_dir().is_ok_and(|mut names| names.next().is_none());
+        let is_empty = || self.local.read_dir().is_ok_and(|mut names| names.next().is_none());
+        let is_free = self.local.symlink_metadata().map_or(true, |existing| existing.is_dir() && is_empty());
         ensure!(is_free, "that exists; give a new name, or remove it first");
         let mut entries = Vec::new();
         walk(files, &self.path, Detail::Stats, |name, entry| entries.extend(entry.stat.map(|stat| (name, stat))))
             .await?;
 
-        let draft = draft_builder().permissions(Permissions::from_mode(0o700)).tempdir_in(self.folder())?;
+        let draft = draft_builder().permissions(Permissions::from_mode(0o700)).tempdir_in(folder_of(&self.local))?;
         for (name, stat) in &entries {
             match &stat.target {
                 Some(target) => std::os::unix::fs::symlink(target, draft.path().join(name))?,
@@ -158,10 +162,33 @@ impl Get {
         _ = draft.keep();
         Ok(())
     }
+}
 
-    fn folder(&self) -> &Path {
-        self.local.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+fn folder_of(local: &Path) -> &Path {
+    local.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// Where any links at `local` lead. None for a device, a pipe or an open descriptor such as `/dev/stdout`, which must be
+/// written through, since a rename would destroy it or miss it.
+fn name_to_replace(local: &Path) -> Result<Option<PathBuf>> {
+    if local.symlink_metadata().is_err() {
+        return Ok(Some(local.to_owned()));
     }
+    // The kernel decides whether the links may be followed.
+    let file = local.metadata().context("that is a link which cannot be followed; name the file itself")?;
+    let mut name = local.to_owned();
+    for _ in 0..=LINKS_FOLLOWED_MAX {
+        if !file.is_file() || rustix::fs::statfs(folder_of(&name))?.f_type == rustix::fs::PROC_SUPER_MAGIC {
+            return Ok(None);
+        }
+        match name.symlink_metadata()? {
+            link if link.is_symlink() => name = folder_of(&name).join(name.read_link()?),
+            // Another `get` may have replaced a file that is named directly.
+            end if name == local || (end.dev(), end.ino()) == (file.dev(), file.ino()) => return Ok(Some(name)),
+            _ => break,
+        }
+    }
+    bail!("that is a link which changed as it was followed; try again")
 }
 
 fn draft_builder() -> tempfile::Builder<'static, 'static> {

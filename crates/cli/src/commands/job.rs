@@ -8,7 +8,7 @@ use pactfs_jobs::{AttemptOutcome, AttemptReport, JobState, JobStatus, LogNews, S
 use pactfs_types::{Error, ErrorKind};
 use serde_json::json;
 
-use crate::context::Context;
+use crate::context::{Context, refuse_under_transaction};
 use crate::output::{self, list, row, table};
 use crate::units;
 
@@ -89,6 +89,9 @@ impl Submit {
 
 impl Job {
     pub async fn run(self, context: &Context) -> Result<()> {
+        if matches!(self, Self::Run(_) | Self::Submit(_) | Self::Resume(_) | Self::Cancel(_)) {
+            refuse_under_transaction("starting or cancelling a job")?;
+        }
         let jobs = context.jobs(context.timeout)?;
         let of = |job: &Which| jobs.of_user(job.user.as_deref());
         match self {

@@ -18,7 +18,7 @@ use pactfs_types::op::{AttributeChange, IfExists, Op, WriteAt};
 use pactfs_types::{Error, FsPath};
 
 use crate::context::joined_socket;
-use crate::{output, units};
+use crate::{output, streams, units};
 
 const CHUNK_BYTES: usize = 1 << 20;
 /// A tree goes to the coordinator in steps of this many entries, unless the transaction is someone else's.
@@ -89,7 +89,7 @@ impl Put {
                 Ok(self.put_items(files, &make_parents, &survey(&self.local, metadata, &self.path)?).await?)
             }
             Some(_) => self.put_stream(files, make_parents, &open(&self.local)?).await,
-            None => self.put_stream(files, make_parents, &io::stdin()).await,
+            None => self.put_stream(files, make_parents, &streams::stdin()?).await,
         }
     }
 
@@ -218,7 +218,7 @@ pub struct Write {
 
 impl Write {
     pub async fn run(self, files: &Files) -> Result<()> {
-        self.destination().take_stream(files, vec![self.create()], &io::stdin()).await
+        self.destination().take_stream(files, vec![self.create()], &streams::stdin()?).await
     }
 
     pub async fn run_for(self, files: &Files, courier: &mut Courier) -> Result<()> {

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use clap::Args;
 use futures::FutureExt;
-use pactfs_client::{CLUSTER_VARIABLE, Files, TRANSACTION_VARIABLE, Transaction};
+use pactfs_client::{CLUSTER_VARIABLE, Files, TRANSACTION_CLUSTER_VARIABLE, TRANSACTION_VARIABLE, Transaction};
 use pactfs_jobs::{Descendants, WAITING_NAME};
 use pactfs_mount::{Mount, Scope};
 use pactfs_types::coordinator::Watch;
@@ -25,7 +25,7 @@ use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::mount;
-use crate::context::{Context, Threads, block_on, joined_socket};
+use crate::context::{Context, Threads, block_on};
 use crate::output;
 use crate::replay::Stdin;
 
@@ -58,9 +58,9 @@ impl Run {
             // SAFETY: the first thread is started below.
             unsafe { pactfs_mount::isolate_mounts() };
         }
-        if let Some(socket) = joined_socket() {
+        if let Some(txn) = context.joined()? {
             ensure!(self.mount, "transactions do not nest; leave out `pactfs run`, or unset {TRANSACTION_VARIABLE}");
-            return block_on(Threads::Many, self.mount_joined(socket));
+            return block_on(Threads::Many, self.mount_joined(txn));
         }
         context.with_client(Threads::Many, async |client| {
             let mut interrupt = signal(SignalKind::interrupt())?;
@@ -101,7 +101,8 @@ impl Run {
         let mut command = self.command();
         command.stdin(stdin.start().context(REPLAY_FAILED)?).env("PATH", path_with_this_program()?);
         if let Some(cluster) = &context.cluster {
-            command.env(CLUSTER_VARIABLE, std::path::absolute(cluster)?);
+            let cluster = std::path::absolute(cluster)?;
+            command.env(CLUSTER_VARIABLE, &cluster).env(TRANSACTION_CLUSTER_VARIABLE, cluster);
         }
         let failure = match self.supervise(command, &txn, running, stop_asked).await {
             Ok(status) if status.success() => {
@@ -153,10 +154,10 @@ impl Run {
 
     /// Only adds a mount to another process's transaction, and so exits as the command does. What the command changed
     /// stays in that transaction even if it fails.
-    async fn mount_joined(&self, socket: PathBuf) -> Result<()> {
+    async fn mount_joined(&self, txn: Files) -> Result<()> {
         let mut command = self.command();
         pactfs_jobs::restore_withheld(&mut command);
-        let (mut running, mounted) = self.spawn(command, Files::join(socket)).await?;
+        let (mut running, mounted) = self.spawn(command, txn).await?;
         let status = Mounted::finish(mounted, running.wait().await?).await?;
         std::process::exit(status.code().unwrap_or_else(|| 128 + status.signal().unwrap_or(0)))
     }

@@ -1,15 +1,12 @@
 //! `init`, `node` and `user`: making the files that hold keys. None of them talks to a cluster.
 
-use std::fs::File;
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, Subcommand};
 use pactfs_client::ClientConfig;
-use pactfs_cluster::{Blueprint, LocalCluster, NodePlan};
+use pactfs_cluster::{Blueprint, LocalCluster, NodePlan, check_replaceable, lock, write_private, write_toml};
 use pactfs_types::config::Layout;
 use pactfs_types::{Identity, NodeName, Role};
 use serde_json::json;
@@ -68,7 +65,6 @@ pub struct Init {
 impl Init {
     pub fn run(self, context: &Context) -> Result<()> {
         let dir = &self.dir;
-        ensure!(!Blueprint::exists_in(dir), "{} already holds a cluster; `pactfs node add` adds to it", dir.display());
         let mut blueprint = Blueprint::new(self.layout.layout())?;
         for (role, hosts) in
             [(Role::Namenode, self.namenode), (Role::Arbiter, self.arbiter), (Role::Scheduler, self.scheduler)]
@@ -80,6 +76,10 @@ impl Init {
         for (role, count) in [(Role::Datanode, self.datanodes), (Role::Worker, self.workers)] {
             (0..count).try_for_each(|_| blueprint.add(role, None, None).map(drop))?;
         }
+        blueprint.check(dir)?;
+        std::fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
+        let _lock = lock(dir)?;
+        ensure!(!Blueprint::exists_in(dir), "{} already holds a cluster; `pactfs node add` adds to it", dir.display());
         blueprint.save(dir)?;
         context.report(&blueprint.nodes(), || {
             let commands: String = blueprint.nodes().iter().map(|node| start_command(dir, node)).collect();
@@ -144,8 +144,11 @@ fn node_role() -> impl TypedValueParser<Value = Role> {
 impl Node {
     pub fn run(self, context: &Context) -> Result<()> {
         let (Self::Add { dir, .. } | Self::Remove { dir, .. } | Self::Rewrite { dir }) = &self;
+        let local =
+            Blueprint::load(dir)?.local.then(|| LocalCluster::open(dir, &std::env::current_exe()?)).transpose()?;
+        // Adding to a local cluster takes the lock itself.
+        let _lock = (local.is_none() || !matches!(self, Self::Add { .. })).then(|| lock(dir)).transpose()?;
         let mut blueprint = Blueprint::load(dir)?;
-        let local = blueprint.local.then(|| LocalCluster::open(dir, &std::env::current_exe()?)).transpose()?;
         let (node, mut advice) = match (&self, local) {
             (Self::Add { role, name, .. }, Some(mut cluster)) => {
                 let name = cluster.add(*role, *name)?;
@@ -195,6 +198,7 @@ pub enum User {
         /// A group to be in. New files get the first
         #[arg(long = "group", value_name = "G", value_delimiter = ',')]
         groups: Vec<String>,
+        /// A new file, or one that this command wrote for this cluster
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
@@ -216,12 +220,9 @@ impl User {
 
     fn write_pem(context: &Context, dir: &Path) -> Result<()> {
         let files = ["authority.pem", "certificate.pem", "key.pem"].map(|name| dir.join(name));
-        for (file, text) in files.iter().zip(context.config()?.credentials.pem()?) {
-            let create = |()| File::options().write(true).create(true).truncate(true).mode(0o600).open(file);
-            let written =
-                std::fs::create_dir_all(dir).and_then(create).and_then(|mut it| it.write_all(text.as_bytes()));
-            written.with_context(|| format!("cannot write {}", file.display()))?;
-        }
+        let texts = context.config()?.credentials.pem()?;
+        files.iter().zip(&texts).try_for_each(|(file, text)| check_replaceable(file, |old| old == text))?;
+        files.iter().zip(&texts).try_for_each(|(file, text)| write_private(file, text))?;
         context.report(&files, || format!("Wrote {}", output::list(files.iter().map(|file| file.display()))))
     }
 
@@ -232,10 +233,14 @@ impl User {
             name != credentials.identity()?.name,
             "{name} would own the administrator's files; choose another name"
         );
-        let holds_authority = ClientConfig::load(&out).is_ok_and(|existing| existing.authority.is_some());
-        ensure!(!holds_authority, "{} is an administrator's file; give --out another name", out.display());
+        let is_a_users = |old: ClientConfig| {
+            old.authority.is_none()
+                && old.credentials.cluster_id() == authority.cluster_id()
+                && old.credentials.identity().is_ok_and(|identity| identity.role == Role::User)
+        };
+        check_replaceable(&out, |_| ClientConfig::load(&out).is_ok_and(is_a_users))?;
         let identity = Identity { role: Role::User, name, groups };
-        ClientConfig { roster, credentials: authority.issue(&identity)?, authority: None }.save(&out)?;
+        write_toml(&out, &ClientConfig { roster, credentials: authority.issue(&identity)?, authority: None })?;
         let Identity { name, groups, .. } = &identity;
         context.report(&json!({"name": name, "groups": groups, "file": out}), || {
             let groups = if groups.is_empty() { String::new() } else { format!(" (in {})", output::list(groups)) };

@@ -3,9 +3,12 @@
 mod bad_input;
 mod batch;
 mod block_life;
+mod careless;
 mod files;
 mod hostile;
 mod jobs;
+mod joining;
+mod keys;
 mod library;
 mod limits;
 mod local_cluster;
@@ -14,4 +17,5 @@ mod mount;
 mod namenode_disks;
 mod operations;
 mod run;
+mod snapshots;
 mod support;

@@ -126,7 +126,7 @@ impl Participant {
 
 impl Line {
     async fn exchange(&self, request: &Request, body: &[Bytes]) -> io::Result<(Result<Response>, Bytes)> {
-        let _turn = self.turns.acquire().await.expect("it is never closed");
+        let turn = self.turns.acquire().await.expect("it is never closed");
         let idle = self.idle.lock().pop();
         let mut connection = match idle {
             Some(connection) => connection,
@@ -135,7 +135,13 @@ impl Line {
         connection.send(request, body).await?;
         let size = connection.receive_prefix(ROUND_BYTES_MAX as usize).await?;
         let answer = connection.receive_rest(size, usize::MAX).await?;
-        self.idle.lock().push(connection);
+        let mut idle = self.idle.lock();
+        // The owner serves only so many connections, and we may make no further call until it has served another process.
+        if self.turns.available_permits() == CONNECTIONS_MAX - 1 {
+            idle.clear();
+        }
+        idle.push(connection);
+        drop(turn);
         Ok(answer)
     }
 }

@@ -224,7 +224,7 @@ impl Source {
     }
 
     fn path(&self, text: &Spanned<String>) -> Result<FsPath, Mistake> {
-        text.get_ref().parse().or_else(|error| self.mistake(text, error))
+        text.get_ref().parse().map(FsPath::without_final_slash).or_else(|error| self.mistake(text, error))
     }
 
     fn count(

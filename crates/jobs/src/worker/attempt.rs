@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
-use pactfs_client::{Sharing, Staged, TRANSACTION_VARIABLE, Transaction};
+use pactfs_client::{Sharing, Staged, TRANSACTION_CLUSTER_VARIABLE, TRANSACTION_VARIABLE, Transaction};
 use pactfs_mount::DataView;
 use pactfs_records::{Partitioning, Sorter};
 use pactfs_types::coordinator::Watch;
@@ -382,6 +382,7 @@ impl Attempt {
         let mut environment = premises.environment.clone();
         let mut set = |name: &str, value: OsString| environment.push((name.into(), value));
         set(TRANSACTION_VARIABLE, setting.folder.socket.clone().into());
+        set(TRANSACTION_CLUSTER_VARIABLE, OsString::new());
         set("PACTFS_JOB", self.job.job.spec.name.clone().into());
         set("PACTFS_OUT", attempt.job.out().to_string().into());
         set("PACTFS_TASK", attempt.task.index.to_string().into());

@@ -12,7 +12,7 @@ const PAGE_BYTES_MAX: usize = 4 << 20;
 
 impl Transaction {
     pub(super) fn stat(&mut self, path: &FsPath, follow: bool) -> Result<Stat> {
-        let (id, inode) = self.open(path, if follow { Walk::ThroughLinks } else { Walk::ToName })?;
+        let (id, inode) = self.open(path, if follow { Walk::ThroughLinks } else { Walk::to_read(path) })?;
         Ok(self.describe(id, inode))
     }
 
@@ -23,7 +23,7 @@ impl Transaction {
         let touch = self.writes.touches.get(&id);
         let own_mtime_ns = touch.and_then(|touch| touch.mtime_ns.or(touch.changed.then_some(self.now_ns)));
         let mtime_ns = own_mtime_ns.or(activity.mtime_ns).unwrap_or(created_ns);
-        // The count is the newest, not the snapshot's, and a path has just led here.
+        // Changes to the count are merged at commit, and a path has just led here.
         let links =
             activity.links.saturating_add_signed(touch.map_or(0, |touch| touch.links)).clamp(1, u32::MAX.into());
         let (links, changed) = (links as u32, activity.changed);

@@ -2,7 +2,8 @@
 //!
 //! Every answer, an error included, must follow from the transaction's own writes and from what its reads record.
 //! That is the whole of serializability here: if the reads still hold at commit, running the transaction at that
-//! moment would have given the same answers. Times and link counts alone are exempt.
+//! moment would have given the same answers. Times and link counts alone are exempt: they are the
+//! snapshot's too, but are not validated.
 
 mod attributes;
 mod content;

@@ -99,6 +99,7 @@ impl Transaction {
         }
         let place = self.resolve(path, Walk::ToName)?;
         place.check_vacant()?;
+        place.check_suits(inode.kind)?;
         let name = self.require_rename(&place)?;
         let entry = Entry { inode: file, kind: inode.kind };
         self.writes.touch(entry).links += 1;
@@ -115,6 +116,7 @@ impl Transaction {
         if !replace {
             target.check_vacant()?;
         }
+        target.check_suits(moved.kind)?;
         let new_name = self.require_rename(&target)?;
         if target.ancestors.contains(&moved.inode) {
             return Err(Error::invalid(format!("{from} cannot be moved into itself, as {to}")));
@@ -190,9 +192,10 @@ impl Transaction {
         }
     }
 
-    /// The copies belong to the user, keep the originals' modes, times, notes and copies wanted, and share no inode.
+    /// The copies belong to the user, keep the originals' modes, times and notes, and share no inode. Each wants as many
+    /// copies as its original or as the folder that is copied into, whichever is more.
     pub(super) fn clone_to(&mut self, from: &FsPath, to: &FsPath, recursive: bool) -> Result<()> {
-        let original = self.resolve(from, Walk::ToName)?.found()?;
+        let original = self.resolve(from, Walk::to_read(from))?.found()?;
         if original.kind == Kind::Dir && !recursive {
             return Err(is_a_folder(from));
         }
@@ -200,7 +203,10 @@ impl Transaction {
         match target.entry {
             Some(Entry { kind: Kind::Dir, .. }) if original.kind == Kind::Dir => target.check_vacant()?,
             Some(Entry { kind: Kind::Dir, .. }) => return Err(is_a_folder(to)),
-            _ => {}
+            Some(file @ Entry { kind: Kind::File, .. }) if original.kind == Kind::Symlink => {
+                self.check_leads_elsewhere(from, file, to)?;
+            }
+            _ => target.check_suits(original.kind)?,
         }
         let name = self.require_rename(&target)?;
         if target.ancestors.contains(&original.inode) {
@@ -208,7 +214,9 @@ impl Transaction {
         }
         self.reads.about(from.as_str());
         let mut times = Vec::new();
-        let (top, inode) = self.clone_inode(original, (target.folder_id(), &target.folder), from, &mut times)?;
+        let copies_min = target.folder.copies;
+        let (top, inode) =
+            self.clone_inode(original, (target.folder_id(), &target.folder), copies_min, from, &mut times)?;
         let is_tree = original.kind == Kind::Dir;
         if is_tree {
             self.regrade(top.inode, None, &target.ancestors);
@@ -221,7 +229,8 @@ impl Transaction {
                 folders.push((source, copy, inode.clone(), Some(last.clone())));
             }
             for (name, child) in page {
-                let (child_copy, child_inode) = self.clone_inode(child, (copy, &inode), from, &mut times)?;
+                let (child_copy, child_inode) =
+                    self.clone_inode(child, (copy, &inode), copies_min, from, &mut times)?;
                 self.set_name(copy, &name, Some(child_copy));
                 if child.kind == Kind::Dir {
                     self.regrade(child_copy.inode, None, &[]);
@@ -236,11 +245,23 @@ impl Transaction {
         Ok(())
     }
 
+    /// A link that replaced the file which it leads to would leave nothing of that file.
+    fn check_leads_elsewhere(&mut self, link: &FsPath, file: Entry, to: &FsPath) -> Result<()> {
+        match self.resolve(link, Walk::ThroughLinks) {
+            Ok(end) if end.entry == Some(file) => {
+                Err(Error::invalid(format!("{link} is a link to {to}, which its copy would replace")))
+            }
+            Err(error) if error.kind == ErrorKind::Denied => Err(error),
+            _ => Ok(()),
+        }
+    }
+
     /// Copies all of an inode but a folder's names and its time, which it adds to `times`.
     fn clone_inode(
         &mut self,
         original: Entry,
         into: (InodeId, &Inode),
+        copies_min: u8,
         from: &FsPath,
         times: &mut Vec<(Entry, i64)>,
     ) -> Result<(Entry, Inode)> {
@@ -250,7 +271,7 @@ impl Transaction {
         // Another user's program must not come to run with our rights.
         let is_foreign_file = inode.kind == Kind::File && inode.owner != self.user.name;
         let mode = if is_foreign_file { inode.mode & 0o1777 } else { inode.mode };
-        let (copy, made) = self.make(into, inode.kind, mode, inode.copies, inode.target)?;
+        let (copy, made) = self.make(into, inode.kind, mode, inode.copies.max(copies_min), inode.target)?;
         if let Some(note) = self.read_bytes(note_key(original.inode)) {
             self.writes.put(note_key(copy.inode), Some(note));
         }
@@ -270,6 +291,7 @@ impl Transaction {
         target: Option<String>,
     ) -> Result<InodeId> {
         place.check_vacant()?;
+        place.check_suits(kind)?;
         let name = self.require_rename(place)?;
         let mode = check_mode(mode.unwrap_or(match kind {
             Kind::File => 0o644,

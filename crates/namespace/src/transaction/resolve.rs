@@ -31,6 +31,13 @@ pub(super) enum Walk {
     MakingFolders,
 }
 
+impl Walk {
+    /// For reading what `path` itself names. With a final slash, that is what a link there leads to.
+    pub fn to_read(path: &FsPath) -> Self {
+        if path.must_be_folder() { Self::ThroughLinks } else { Self::ToName }
+    }
+}
+
 /// Where a path leads.
 pub(super) struct Place<'p> {
     pub path: &'p FsPath,
@@ -54,6 +61,17 @@ impl Place<'_> {
         self.entry.ok_or_else(|| not_found(self.path))
     }
 
+    /// Checks that something of this kind may be given the name.
+    pub fn check_suits(&self, kind: Kind) -> Result<()> {
+        if self.path.must_be_folder() && kind != Kind::Dir {
+            let path = self.path;
+            return Err(Error::not_a_directory(format!(
+                "{path} ends in a slash, so it cannot be a file's name; give the whole new name"
+            )));
+        }
+        Ok(())
+    }
+
     pub fn check_vacant(&self) -> Result<()> {
         if self.entry.is_some() { Err(Error::exists(format!("{} exists already", self.path))) } else { Ok(()) }
     }
@@ -74,6 +92,9 @@ pub(super) fn not_a_folder(path: &FsPath) -> Error {
 impl Transaction {
     pub(super) fn resolve<'p>(&mut self, path: &'p FsPath, walk: Walk) -> Result<Place<'p>> {
         let place = self.follow(path, walk)?;
+        if path.must_be_folder() && place.entry.is_some_and(|entry| entry.kind != Kind::Dir) {
+            return Err(not_a_folder(path));
+        }
         if let Some(entry) = place.entry.filter(|_| walk != Walk::MakingFolders) {
             self.parents.observed(entry.inode);
         }

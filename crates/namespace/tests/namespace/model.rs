@@ -110,9 +110,10 @@ impl Model {
         Ok(node)
     }
 
-    fn duplicate(&mut self, node: usize) -> usize {
+    fn duplicate(&mut self, node: usize, copies_min: u8) -> usize {
         let mut copy = self.nodes[node].clone();
-        copy.names.values_mut().for_each(|child| *child = self.duplicate(*child));
+        copy.copies = copy.copies.max(copies_min);
+        copy.names.values_mut().for_each(|child| *child = self.duplicate(*child, copies_min));
         self.nodes.push(copy);
         self.nodes.len() - 1
     }
@@ -201,7 +202,10 @@ impl Model {
                 let clash = if self.is_folder(original) { Exists } else { IsADirectory };
                 refuse_if(target.node.is_some_and(|node| self.is_folder(node)), clash)?;
                 refuse_if(target.ancestors.contains(&original), Invalid)?;
-                let copy = self.duplicate(original);
+                let file = target.node.filter(|&node| self.nodes[node].kind == Kind::File);
+                let is_link = self.nodes[original].kind == Kind::Symlink;
+                refuse_if(is_link && file.is_some() && self.find(from, true).ok() == file, Invalid)?;
+                let copy = self.duplicate(original, self.nodes[target.slot()?.0].copies);
                 self.name(&target, copy)?;
             }
             Op::Remove { path, what } => {

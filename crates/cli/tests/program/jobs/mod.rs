@@ -9,6 +9,7 @@ mod data;
 mod doomed;
 mod endings;
 mod inputs;
+mod joining;
 mod limits;
 mod lost_runs;
 mod names;

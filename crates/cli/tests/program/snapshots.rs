@@ -1,0 +1,33 @@
+//! All that a snapshot or an open transaction shows is of one moment.
+
+use pactfs_client::{Client, Options};
+use pactfs_types::ErrorKind;
+
+use crate::support::Cluster;
+
+#[test]
+fn times_and_counts_of_links_are_those_of_the_snapshot_and_cause_no_conflict() {
+    let cluster = Cluster::new();
+    cluster.sh("echo old > old; touch -d @1000000000 old
+        for name in rewritten removed linked; do pactfs put old /tree/$name; done
+        pactfs ln /tree/linked /tree/twin; pactfs snapshot create monday");
+    let look = "pactfs ls --json $at /tree; pactfs stat --json $at /tree; pactfs du $at /tree";
+    let monday = cluster.sh(look);
+    let change = "echo new | pactfs put - /tree/rewritten; pactfs rm /tree/removed /tree/twin";
+    assert_eq!(cluster.sh(&format!("pactfs run -- sh -ec '(unset PACTFS_TXN; {change}); {look}'")), monday);
+    assert_eq!(cluster.sh(&format!("at='--at monday'; {look}")), monday);
+
+    let change = "pactfs ln /tree/linked /tree/third; pactfs put old /tree/rewritten";
+    let look = "for path in /tree /tree/linked /tree/rewritten; do pactfs stat $path; done";
+    cluster.sh(&format!("pactfs run -- sh -ec '{look}; (unset PACTFS_TXN; {change}); pactfs mkdir /done'"));
+}
+
+#[tokio::test]
+async fn a_snapshot_cannot_be_made_inside_a_transaction() {
+    let cluster = Cluster::new();
+    let script = "echo genome | pactfs put - /release && pactfs snapshot create v1";
+    cluster.try_sh(&format!("pactfs run -- sh -c '{script}'")).failed(1, "inside a transaction");
+    let client = Client::connect(&cluster.client_config().unwrap(), Options::default()).unwrap();
+    assert_eq!(client.begin().await.unwrap().create_snapshot("v1").await.unwrap_err().kind, ErrorKind::Invalid);
+    assert_eq!(cluster.sh("pactfs ls /; pactfs snapshot list"), "");
+}

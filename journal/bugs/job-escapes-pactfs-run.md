@@ -1,0 +1,13 @@
+# A job started under `run` stayed outside its transaction
+
+**Showed.** It read the old input, and its output stayed when the script failed.
+
+**Cause.** `job` commands never looked for an enclosing transaction.
+
+**Fix.** `job run`, `submit`, `resume` and `cancel` are refused under one, and so are the `admin` commands that change something.
+
+**Test.** `a_job_cannot_start_under_a_transaction` fails on the program from before the fix. The reproduction now exits 0.
+
+**Cost.** A task that submits a job must unset `PACTFS_TXN` to do so.
+
+**Attempt to break it.** None yet.

@@ -1,0 +1,16 @@
+# A snapshot made inside a transaction lacked what had been saved
+
+**Showed.** Under `run`, `put` and then `snapshot create` exited 0, but the snapshot held neither that file nor what others had committed
+since the `run` began.
+
+**Cause.** The operation pins the position at which its transaction reads.
+
+**Fix.** `Files::create_snapshot`, which the command and Python use, is refused in any transaction. The bare `Op::CreateSnapshot`, which the
+simulator mixes with other steps, keeps its meaning, and its description now says that it lacks the transaction's own changes.
+
+**Test.** `a_snapshot_cannot_be_made_inside_a_transaction` fails on the program from before the fix. The reproduction now exits 0.
+`python/tests/test_refusals.py` has the same for Python, and was not run without the fix.
+
+**Cost.** A task can no longer make a snapshot.
+
+**Attempt to break it.** None yet.
