@@ -11,7 +11,7 @@ an inherited one, so resuming shares its code with every takeover. Users know th
 **Knowing what has changed.** Keeping the job's pin for 7 days would keep everybody's deleted data that long. A job with `keep_going` stores a manifest
 before its first task instead: each input file's path, inode and number of tasks, and the position of the pin.
 [job-names](job-names.md) says how that shows a change. Only files count, not listings, or mending one sample would block resuming for every task that had
-globbed its folder.
+globbed its folder. That gave wrong answers, and [listings now count](bugs/resume-mixes-old-and-new.md).
 
 The first design checked for changes, and then resumed. That leaves a gap between the check and the new pin, so a second check was needed anyway. Now there is
 only the second: the job is resumed, checked at its new pin before any task runs, and fails again with the path if the check fails. Its work stays kept.

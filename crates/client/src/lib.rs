@@ -46,6 +46,7 @@ mod datanodes;
 mod driver;
 mod fetch;
 mod files;
+mod footprint;
 mod join;
 mod pinned;
 mod proven;
@@ -67,6 +68,7 @@ pub use config::{
     CLUSTER_VARIABLE, ClientConfig, Options, TRANSACTION_CLUSTER_VARIABLE, TRANSACTION_VARIABLE, check_joinable,
 };
 pub use files::{FileRange, Files, TO_THE_END};
+pub use footprint::{Aspect, Footprint, Look};
 pub use join::{Commands, Courier, Sharing};
 pub use pinned::PinnedFile;
 pub use reader::Reader;

@@ -7,7 +7,8 @@
 //!         timeline/             pages of its attempts
 //!         work                  a link to its `work`, by which it can be cancelled with no scheduler
 //!         manifest              with `keep_going`: the list of its tasks
-//!         data-read             what the tasks of a published job read through `data`
+//!         reads                 what the tasks of a published job saw through `data` or their transactions
+//!         kept-reads            the same of a failed job's finished tasks
 //!         kept/                 what was `active/ID`, while a failed job may be resumed
 //!     active/ID/                note: the `Job`, which only schedulers can read or change
 //!         mapping               if it has reduces: there for as long as maps may commit
@@ -30,16 +31,17 @@ use std::fmt;
 
 use bytes::Bytes;
 use pactfs_types::op::SYSTEM_FOLDER;
-use pactfs_types::{Error, FsPath, InodeId, Position, Result, TxnId, User, check_name, wire};
+use pactfs_types::{Error, FsPath, Position, Result, TxnId, User, check_name, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::Stage;
+use crate::reads::Reads;
 use crate::shuffle::{Generation, RunId, RunSummary, Shuffle};
 use crate::spec::Spec;
 
 /// Begins the note of a [`Win`]. A job may outlive the program that began it, and a note of another format may well
 /// decode, to something else.
-const WIN_FORMAT: &[u8] = b"win 3";
+const WIN_FORMAT: &[u8] = b"win 4";
 
 /// Names within a job's `work`.
 pub const PUBLISHED: &str = "published";
@@ -108,23 +110,9 @@ pub struct Win {
     /// Of a reduce that committed while some runs were not in the filesystem, and changed nothing but its part: the one
     /// generation in which it counts.
     pub provisional: Option<Generation>,
-    pub data_read: DataRead,
+    pub reads: Reads,
     /// It printed nothing, has no `outputs`, and left files in its working folder, which were thrown away.
     pub left_files: bool,
-}
-
-/// The files that a task opened through `data`, and the links that it read there.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum DataRead {
-    Files(Vec<(FsPath, InodeId)>),
-    /// Too many to record, so any change may have been to one of them.
-    TooMany,
-}
-
-impl Default for DataRead {
-    fn default() -> Self {
-        Self::Files(Vec::new())
-    }
 }
 
 impl Win {
@@ -163,8 +151,8 @@ impl Win {
 
     /// For keeping in memory. What a recorded task read may be a long list, and its record has that.
     pub fn abridged(&self) -> Self {
-        let data_read = if self.is_recorded() { DataRead::default() } else { self.data_read.clone() };
-        Self { run: self.run.clone(), data_read, ..*self }
+        let reads = if self.is_recorded() { Reads::default() } else { self.reads.clone() };
+        Self { run: self.run.clone(), reads, ..*self }
     }
 
     pub fn without_sample(self) -> Self {
@@ -257,8 +245,12 @@ impl JobName {
         self.below("/manifest")
     }
 
-    pub fn data_read(&self) -> FsPath {
-        self.below("/data-read")
+    pub fn reads(&self) -> FsPath {
+        self.below("/reads")
+    }
+
+    pub fn kept_reads(&self) -> FsPath {
+        self.below("/kept-reads")
     }
 
     pub fn kept(&self) -> FsPath {
@@ -357,7 +349,7 @@ mod tests {
     #[test]
     fn a_win_of_an_older_format_is_refused() {
         let older = wire::encode(&Win { input_bytes: 1000, output_bytes: 300, ..Win::default() });
-        assert!(Win::from_note(&[b"win 2", &older[..]].concat()).is_err());
+        assert!(Win::from_note(&[b"win 3", &older[..]].concat()).is_err());
         assert!(Win::from_note(&older).unwrap_err().message.contains("another version"));
 
         let win: Win = wire::decode(&older).unwrap();

@@ -13,7 +13,7 @@ use crate::job::AttemptId;
 use crate::link::SchedulerLink;
 use crate::log_follower::{LogFollower, LogNews};
 use crate::protocol::{Refusal, Request, Response, WhichJob};
-use crate::{AttemptOutcome, AttemptReport, JobStatus, SchedulerStatus, Submission};
+use crate::{AttemptOutcome, AttemptReport, JobState, JobStatus, SchedulerStatus, Submission};
 
 /// Finds the active scheduler, and rides out a change of scheduler for up to `timeout`. Clones share connections.
 #[derive(Clone)]
@@ -49,22 +49,51 @@ impl JobClient {
         status_in(self.call(Request::Resume { job: self.which(name), nonce: self.host.random() }).await?)
     }
 
-    /// Waits for the job that has this name now, as [`Self::follow`] does.
+    /// Waits for the job that has this name now, as [`Self::follow`] does. If that was published earlier and is stale,
+    /// its `warning` says so.
     pub async fn wait(&self, name: &str, progress: impl FnMut(&JobStatus) + Send) -> Result<JobStatus> {
         let found = self.call(Request::Status { job: self.which(name), id: None, hold: false }).await;
-        self.follow(status_in(found.map_err(|error| may_go_on(name, error))?)?, progress).await
+        let mut job = status_in(found.map_err(|error| may_go_on(name, error))?)?;
+        if job.state == JobState::Published
+            && let Ok(Some(why)) = self.staleness(&job, false).await
+        {
+            job.warning =
+                Some(format!("job {name} was published earlier, and is stale: {why}; --again runs it afresh"));
+        }
+        self.follow(job, progress).await
     }
 
     /// Returns the final status of this very job, even if its name passes to another. It tells `progress` of the
     /// others a few times a second.
+    ///
+    /// What the tasks of an unfinished job read is known only at its end. So if that job was joined, and publishes a result
+    /// of files that have changed, that is an error.
     pub async fn follow(&self, mut job: JobStatus, mut progress: impl FnMut(&JobStatus) + Send) -> Result<JobStatus> {
+        let is_unchecked = job.joined && !job.state.is_final();
         while !job.state.is_final() {
             progress(&job);
             let which = WhichJob { user: Some(job.user), name: job.name.clone() };
             let answer = self.call(Request::Status { job: which, id: Some(job.id), hold: true }).await;
             job = status_in(answer.map_err(|error| may_go_on(&job.name, error))?)?;
         }
+        if is_unchecked
+            && job.state == JobState::Published
+            && let Some(why) = self.staleness(&job, true).await.map_err(|error| may_go_on(&job.name, error))?
+        {
+            let name = &job.name;
+            return Err(Error::exists(format!(
+                "job {name} was running already, and has published, but {why}; to run it afresh, submit it with --again"
+            )));
+        }
         Ok(job)
+    }
+
+    async fn staleness(&self, job: &JobStatus, only_reads: bool) -> Result<Option<String>> {
+        let which = WhichJob { user: Some(job.user.clone()), name: job.name.clone() };
+        match self.ask(Request::Check { job: which, id: job.id.clone(), only_reads }).await? {
+            Response::Staleness(why) => Ok(why),
+            _ => Err(unexpected()),
+        }
     }
 
     /// Submits and waits.

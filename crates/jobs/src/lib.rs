@@ -19,6 +19,7 @@ mod job_client;
 mod link;
 mod log_follower;
 pub mod protocol;
+mod reads;
 mod report;
 mod resources;
 mod scheduler;

@@ -43,6 +43,8 @@ pub enum Request {
     /// With an `id`, it is about that job even if the name has passed to another. Answered by `Job`; with `hold`, only
     /// once the job ends or [`HOLD_TIME`] has passed.
     Status { job: WhichJob, id: Option<String>, hold: bool },
+    /// About a published job: in all respects, or only in what its tasks saw beside their input. Answered by `Staleness`.
+    Check { job: WhichJob, id: String, only_reads: bool },
     /// Answered by `Job`, once it has ended.
     Cancel { job: WhichJob },
     /// Answered by `Jobs`.
@@ -86,6 +88,8 @@ pub struct WhichJob {
 pub enum Response {
     Done,
     Job(JobStatus),
+    /// What has changed, if anything.
+    Staleness(Option<String>),
     Jobs {
         jobs: Vec<JobStatus>,
         next_after: Option<String>,

@@ -48,6 +48,9 @@ pub struct Run {
     /// The empty folder to mount on [default: a temporary one]
     #[arg(long, value_name = "DIR", requires = "mount")]
     mount_at: Option<PathBuf>,
+    /// For a worker: an entry of its task's `outputs`
+    #[arg(long, hide = true)]
+    task_output: Vec<String>,
     #[arg(required = true, trailing_var_arg = true)]
     command: Vec<OsString>,
 }
@@ -181,6 +184,10 @@ impl Run {
         }
         let (stdin, stdout, stderr) = (io::stdin(), io::stdout(), io::stderr());
         let descendants = Descendants::adopt([stdin.as_fd(), stdout.as_fd(), stderr.as_fd()], real_dir.as_deref())?;
+        let descendants = match self.task_output.is_empty() {
+            true => descendants,
+            false => descendants.keeping(&std::env::current_dir()?, &self.task_output),
+        };
         let child = command.spawn().with_context(|| format!("cannot run {}", self.command[0].display()))?;
         Ok((Running { command: Some(Pid::from_child(&child)), descendants }, mounted))
     }

@@ -19,8 +19,9 @@ use super::protocol::{Action, Connection, Description, Request, Response, ShortP
 use super::{Commands, Courier, Participant};
 use crate::backend::{Backend, Edit};
 use crate::change::HELD_BYTES_MAX;
+use crate::footprint::Trace;
 use crate::read::{self, ROUND_RANGES_MAX};
-use crate::{Files, Transaction};
+use crate::{Aspect, Files, Footprint, Transaction};
 
 /// Further participants wait in the socket's backlog.
 const CONNECTIONS_MAX: usize = 1024;
@@ -47,6 +48,7 @@ impl Sharing {
             budget: Budget::new(),
             snapshots: Mutex::default(),
             activity: Mutex::default(),
+            footprint: Mutex::default(),
         });
         Ok(Self {
             socket: socket.to_owned(),
@@ -70,6 +72,11 @@ impl Sharing {
     pub fn unanswered_since(&self) -> Option<Instant> {
         let activity = self.shared.activity.lock();
         activity.busy_since.max(activity.last_answer).filter(|_| activity.in_progress > 0)
+    }
+
+    /// Where the participants have looked and written so far.
+    pub fn footprint(&self) -> Footprint {
+        self.shared.footprint.lock().clone()
     }
 
     /// Cuts the participants off, and says whether any of them made a request. If none did, none will be acted on.
@@ -107,6 +114,7 @@ pub(super) struct Shared {
     /// A transaction for each named snapshot being read, so that a name cannot change its meaning in mid-file.
     snapshots: Mutex<BTreeMap<String, Transaction>>,
     activity: Mutex<Activity>,
+    footprint: Mutex<Footprint>,
 }
 
 #[derive(Default)]
@@ -185,8 +193,13 @@ impl Shared {
             _ => {}
         }
         self.budget.log(&action)?;
-        let txn = match at {
-            Some(snapshot) => self.reading(snapshot).await?,
+        // What a snapshot shows depends only on which snapshot has that name.
+        let note = |note: &mut dyn FnMut(&mut Footprint)| at.is_none().then(|| note(&mut self.footprint.lock()));
+        let txn = match &at {
+            Some(snapshot) => {
+                self.footprint.lock().note_snapshot(Some(snapshot));
+                self.reading(snapshot.clone()).await?
+            }
             None => self.txn.clone(),
         };
         let driver = txn.driver();
@@ -194,7 +207,11 @@ impl Shared {
         let response = match action {
             Action::Describe => Response::Description(self.describe()),
             Action::Run(steps) => {
+                let traces = Vec::from_iter(steps.iter().map(|step| Trace::of(step)));
                 let mut results = driver.run(steps).await?;
+                for (trace, result) in traces.iter().zip(&results) {
+                    note(&mut |footprint| footprint.note_step(trace, result.is_ok()));
+                }
                 results.iter_mut().flatten().flatten().for_each(remove_tickets);
                 Response::Results(results)
             }
@@ -203,12 +220,16 @@ impl Shared {
                     small_writes.into_iter().map(|(place, bytes)| Some((place, take(&mut body, bytes)?)));
                 let small_writes =
                     small_writes.collect::<Option<_>>().ok_or_else(|| Error::invalid("a write lacks its bytes"))?;
-                driver.apply(Edit { ops, small_writes }).await.map(|()| Response::Done)?
+                let trace = Trace::of(&ops);
+                let applied = driver.apply(Edit { ops, small_writes }).await;
+                note(&mut |footprint| footprint.note_step(&trace, applied.is_ok()));
+                applied.map(|()| Response::Done)?
             }
             Action::Store { copies } => Response::Piece(driver.store(body, copies).await?),
             Action::Flush => driver.flush().await.map(|()| Response::Done)?,
             Action::Read(ranges) if ranges.len() > ROUND_RANGES_MAX => return Err(Error::invalid("too many ranges")),
             Action::Read(ranges) => {
+                note(&mut |footprint| ranges.iter().for_each(|range| footprint.note_look(&range.path, Aspect::Target)));
                 let portions = read::round(driver, &ranges).await?.into_iter().map(|portion| {
                     let portion = portion?;
                     let bytes = portion.parts.iter().map(Bytes::len).sum();

@@ -2,7 +2,7 @@
 //!
 //! | the name's job | `submit` | `submit --again` | `resume` | `cancel` |
 //! |---|---|---|---|---|
-//! | has not ended | joins it | joins it | joins it | cancels it |
+//! | has not ended | joins it, unless its input has changed | as `submit` | as `submit` | cancels it |
 //! | is published | joins it, unless it is stale | makes a new one | as `submit` | is too late |
 //! | failed, and keeps its work | is refused | makes a new one | resumes it | discards the work |
 //! | failed only by waiting | makes a new one | makes a new one | resumes it | cancels it |
@@ -12,17 +12,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pactfs_types::{Error, Result, User, wire};
+use pactfs_client::Files;
+use pactfs_types::{Error, FsPath, Result, User, wire};
 
 use super::active::{Active, now};
 use super::inputs::{self, Found};
 use super::progress::JobProgress;
-use super::provenance::{Difference, Provenance, compare_data};
+use super::provenance::{self, Difference, compare_inputs};
 use super::publication::{self, OutputGroup};
 use super::registry::{Contents, Named, Remains};
-use crate::job::{Awaited, DataRead, Job, JobName};
+use crate::job::{Awaited, Job, JobName};
 use crate::protocol::{HOLD_TIME, Refusal};
+use crate::reads::Settled;
 use crate::spec::{Lines, Mistake, Spec};
+use crate::waypoint::waypoint;
 use crate::{JobState, JobStatus};
 
 const JOBS_PER_USER_MAX: usize = 1000;
@@ -36,6 +39,14 @@ pub(super) struct Submitted<'a> {
     pub bundle: Bytes,
     pub nonce: u64,
     pub again: bool,
+}
+
+struct Checked {
+    predecessors: Vec<Awaited>,
+    /// Those of them that have not published.
+    awaited: Vec<Awaited>,
+    /// If it is not the submitter's.
+    output_group: Option<OutputGroup>,
 }
 
 impl Active {
@@ -54,7 +65,10 @@ impl Active {
                     Err(Refusal::Mistake(Mistake { line: lines.name, message }))
                 };
                 match (holder.status.state, holder.digest == digest) {
-                    (JobState::Queued | JobState::Running, true) => return Ok(self.joined(holder)),
+                    (JobState::Queued | JobState::Running, true) => match self.join_unfinished(&user, holder).await? {
+                        Some(joined) => return Ok(joined),
+                        None => continue,
+                    },
                     (JobState::Queued | JobState::Running, false) => return taken("cancel it, or choose another name"),
                     _ if it.again => {}
                     (JobState::Published, true) => return Ok(self.join_published(&user, holder).await?),
@@ -64,7 +78,7 @@ impl Active {
                 }
             }
             let holder_id = holder.as_ref().map(|holder| holder.id);
-            let (awaited, output_group) = match self.check(&user, &spec, &lines).await {
+            let Checked { predecessors, awaited, output_group } = match self.check(&user, &spec, &lines).await {
                 Ok(checked) => checked,
                 // The same job, submitted at the same moment, may have published the output that is in the way.
                 Err(_) if self.ledger.named(&name).await?.map(|now| now.id) != holder_id => continue,
@@ -74,7 +88,7 @@ impl Active {
             let (ships_files, submitted_ms) = (!it.bundle.is_empty(), now(&self.host).wall_ms);
             let job = Job { pin, awaited, ships_files, submitted_ms, ..Job::new(id, spec.clone(), user.clone()) };
             let status = JobProgress::new(Arc::new(job.clone()), false, self.host.now()).status();
-            let named = Named::new(id, digest, it.nonce, status, holder);
+            let named = Named::new(id, digest, it.nonce, predecessors, status, holder);
             let contents = Contents { bundle: it.bundle.clone(), output_group };
             if let Some(job) = self.ledger.create(&job, &named, holder_id, &contents).await? {
                 self.admit(job);
@@ -92,7 +106,10 @@ impl Active {
             }
             let refused = |why: &str| Err(Error::invalid(format!("job {} cannot be resumed: {why}", name.name)));
             match named.status.state {
-                JobState::Queued | JobState::Running => return Ok(self.joined(&named)),
+                JobState::Queued | JobState::Running => match self.join_unfinished(caller, &named).await? {
+                    Some(joined) => return Ok(joined),
+                    None => continue,
+                },
                 JobState::Published => return self.join_published(caller, &named).await,
                 JobState::Cancelled => return refused("it was cancelled; submit it again"),
                 JobState::Failed if !named.keeps_folder() => {
@@ -105,6 +122,9 @@ impl Active {
             let Some(mut job) = self.ledger.kept_job(name).await? else { continue };
             if let Some(why) = self.hindrance(&job).await? {
                 return refused(&format!("{why}; resume that one, or submit both again"));
+            }
+            if let Some(why) = self.compare_predecessors(&named).await? {
+                return refused(&format!("{why}; submit it with --again"));
             }
             self.check_job_count(&name.user)?;
             // Joining a group may be just what the submitter has done about the failure.
@@ -148,9 +168,12 @@ impl Active {
         for gap_ms in 1..=SETTLING_LOOKS_MAX {
             let Some(named) = self.ledger.named(name).await? else { return Ok(None) };
             let admitted = self.read(|board| Some(board.jobs.get(&named.id)?.job.clone()));
+            waypoint("settling").await;
             let ending = if admitted.is_some() { self.ledger.marked_ending(named.id).await? } else { None };
             match (admitted, named.status.state.is_final(), ending) {
-                (None, true, _) | (Some(_), false, None) => return Ok(Some(named)),
+                (None, true, _) => return Ok(Some(named)),
+                // Retiring takes the marks away with the folder.
+                (Some(_), false, None) if self.ledger.active_job(named.id).await?.is_some() => return Ok(Some(named)),
                 (Some(job), false, Some(JobState::Cancelled)) => self.retire(&job, JobState::Cancelled, None).await?,
                 _ => self.host.sleep(Duration::from_millis(gap_ms)).await,
             }
@@ -168,12 +191,35 @@ impl Active {
         JobStatus { joined: true, ..self.newest_status(named) }
     }
 
+    /// Gives nothing if the job has ended meanwhile.
+    async fn join_unfinished(&self, user: &User, named: &Named) -> Result<Option<JobStatus>> {
+        let Some(job) = self.ledger.active_job(named.id).await? else { return Ok(None) };
+        let mut difference = self.compare_predecessors(named).await?;
+        if let Some(pinned_at) = job.pinned_at.filter(|_| difference.is_none()) {
+            let (submitter, input) = (self.submitter(user), &job.spec.input);
+            let digest = |found| provenance::digest(&found);
+            let pinned = self.with_inputs(user, &submitter.at(&job.pin), input, digest).await?;
+            let compare = |found| compare_inputs(&found, pinned.clone().unwrap_or_default(), pinned_at);
+            difference = match self.with_inputs(user, &submitter.consistent().await?, input, compare).await? {
+                Ok(difference) => difference,
+                // It is about to fail as a new job would.
+                Err(why) if pinned.as_ref().err() == Some(&why) => None,
+                Err(why) => Some(why),
+            };
+        }
+        let (name, Some(difference)) = (&named.status.name, difference) else { return Ok(Some(self.joined(named))) };
+        // Its pin may have gone while it was being read.
+        if self.ledger.active_job(named.id).await?.is_none() {
+            return Ok(None);
+        }
+        Err(Error::exists(format!(
+            "job {name} has not ended, but since it was submitted {difference}; `pactfs job wait {name}` follows it as \
+             it is, and after `pactfs job cancel {name}` it can be submitted afresh"
+        )))
+    }
+
     async fn join_published(&self, user: &User, named: &Named) -> Result<JobStatus> {
-        let difference = match &named.remains {
-            Remains::Published(provenance) => self.compare(user, named, provenance).await?,
-            _ => Some("there is no record of what it read".to_owned()),
-        };
-        let Some(difference) = difference else { return Ok(self.joined(named)) };
+        let Some(difference) = self.compare(user, named, false).await? else { return Ok(self.joined(named)) };
         let name = &named.status.name;
         Err(Error::exists(format!(
             "nothing ran: job {name} was published earlier, but {difference}; \
@@ -181,36 +227,78 @@ impl Active {
         )))
     }
 
-    async fn compare(&self, user: &User, named: &Named, provenance: &Provenance) -> Result<Difference> {
-        let files = self.submitter(user).consistent().await?;
-        if let Some(difference) = provenance.compare_output(&files, &named.status.output).await? {
-            return Ok(Some(difference));
-        }
-        let (mut found, mut room) = (Found::new(), self.budget.reserve(&user.name).await);
-        for input in &provenance.publication.input {
-            match inputs::expand(&files, input, &mut found, &mut room).await {
-                Err(error) if error.kind.ends_transaction() => return Err(Error::unavailable(error.message)),
-                Err(error) => return Ok(Some(error.message)),
-                Ok(()) => {}
+    /// Why the job with this `id` is stale, if it is published and still has its name.
+    pub async fn staleness(
+        self: &Arc<Self>,
+        user: &User,
+        name: &JobName,
+        id: &str,
+        only_reads: bool,
+    ) -> Result<Difference> {
+        match self.settled(name).await? {
+            Some(named) if named.status.id == id && named.status.state == JobState::Published => {
+                self.compare(user, &named, only_reads).await
             }
-        }
-        match provenance.compare_inputs(&found) {
-            None if provenance.publication.read_data => {
-                let read = self.ledger.load(&named.name().data_read()).await?.unwrap_or(DataRead::TooMany);
-                compare_data(&files, &read, provenance.pinned_at).await
-            }
-            difference => Ok(difference),
+            _ => Ok(None),
         }
     }
 
-    /// Finds what can be known to be wrong with a job before it is made. Returns the jobs that it must wait for, and
-    /// the group of its output if that is not the submitter's.
-    async fn check(
-        self: &Arc<Self>,
+    async fn compare(&self, user: &User, named: &Named, only_reads: bool) -> Result<Difference> {
+        let no_record = || Ok(Some("there is no record of what it read".to_owned()));
+        let Remains::Published(provenance) = &named.remains else { return no_record() };
+        let (files, publication) = (self.submitter(user).consistent().await?, &provenance.publication);
+        if !only_reads {
+            let mut difference = provenance.compare_output(&files, &named.status.output).await?;
+            if difference.is_none() {
+                let compare = |found| compare_inputs(&found, publication.digest, provenance.pinned_at);
+                difference = self.with_inputs(user, &files, &publication.input, compare).await?.unwrap_or_else(Some);
+            }
+            if let Some(difference) = difference.or(self.compare_predecessors(named).await?) {
+                return Ok(Some(difference));
+            }
+        }
+        if !publication.read_data {
+            return Ok(None);
+        }
+        let Some(reads) = self.ledger.load::<Settled>(&named.name().reads()).await? else { return no_record() };
+        reads.compare(&files).await
+    }
+
+    /// A job of the same spec that was submitted now would wait for whichever jobs have those names now.
+    async fn compare_predecessors(&self, named: &Named) -> Result<Difference> {
+        for Awaited { name, id } in &named.predecessors {
+            let holder = self.ledger.named(&JobName { name: name.clone(), ..named.name() }).await?;
+            if holder.is_some_and(|holder| holder.status.id != *id) {
+                return Ok(Some(format!("the job {name}, which it comes after, has been submitted again")));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Gives what `judge` makes of the files that `input` matches, or else why they cannot be matched.
+    async fn with_inputs<T>(
+        &self,
         user: &User,
-        spec: &Spec,
-        lines: &Lines,
-    ) -> Result<(Vec<Awaited>, Option<OutputGroup>), Refusal> {
+        files: &Files,
+        input: &[FsPath],
+        judge: impl FnOnce(Found) -> T,
+    ) -> Result<Result<T, String>> {
+        let (mut found, mut room) = (Found::new(), self.budget.reserve(&user.name).await);
+        for input in input {
+            match inputs::expand(files, input, &mut found, &mut room).await {
+                Err(error) if error.kind.ends_transaction() => return Err(Error::unavailable(error.message)),
+                Err(error) if room.was_turned_down() => {
+                    return Ok(Err(format!("its input may have changed, and cannot be checked now: {error}")));
+                }
+                Err(error) => return Ok(Err(error.message)),
+                Ok(()) => {}
+            }
+        }
+        Ok(Ok(judge(found)))
+    }
+
+    /// Finds what can be known to be wrong with a job before it is made.
+    async fn check(self: &Arc<Self>, user: &User, spec: &Spec, lines: &Lines) -> Result<Checked, Refusal> {
         self.check_job_count(&user.name)?;
         self.check_resources(spec, lines).await?;
         let blame = |line: u32| {
@@ -219,13 +307,13 @@ impl Active {
                 false => Refusal::Mistake(Mistake { line, message: error.message }),
             }
         };
-        let mut awaited = Vec::new();
+        let (mut predecessors, mut awaited) = (Vec::new(), Vec::new());
         for name in &spec.after {
             let name = JobName { user: user.name.clone(), name: name.clone() };
             let named = self.settled(&name).await?.ok_or_else(|| name.not_found()).map_err(blame(lines.after))?;
-            if named.status.state != JobState::Published {
-                awaited.push(Awaited { name: name.name, id: named.status.id });
-            }
+            let predecessor = Awaited { name: name.name, id: named.status.id };
+            awaited.extend((named.status.state != JobState::Published).then(|| predecessor.clone()));
+            predecessors.push(predecessor);
         }
         let submitter = self.submitter(user);
         let (mut found, mut room) = (Found::new(), self.budget.reserve(&user.name).await);
@@ -236,7 +324,8 @@ impl Active {
                 expanded => expanded.map_err(blame(line))?,
             }
         }
-        Ok((awaited, publication::rehearse(&submitter, spec).await.map_err(blame(lines.output))?))
+        let output_group = publication::rehearse(&submitter, spec).await.map_err(blame(lines.output))?;
+        Ok(Checked { predecessors, awaited, output_group })
     }
 
     fn check_job_count(&self, user: &str) -> Result<()> {

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 
-use glob::Pattern;
 use pactfs_client::Files;
 use pactfs_types::op::{Detail, Kind, Stat};
 use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Position, Result};
@@ -13,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::budget::{Reservation, weight};
 
-use crate::spec::GLOB_RULES;
+use crate::spec::Glob;
 
 /// By how many paths one walk may reach a folder. Without a bound, links could multiply the paths without end.
 const WAYS_MAX: usize = 64;
@@ -25,11 +24,13 @@ pub(super) struct Node {
     pub size: u64,
     pub changed: Position,
     is_folder: bool,
+    /// Whether its own name is a link.
+    is_linked: bool,
 }
 
 impl From<Stat> for Node {
     fn from(Stat { inode, size, changed, kind, .. }: Stat) -> Self {
-        Self { inode, size, changed, is_folder: kind == Kind::Dir }
+        Self { inode, size, changed, is_folder: kind == Kind::Dir, is_linked: false }
     }
 }
 
@@ -64,8 +65,7 @@ impl Walk<'_> {
     async fn match_glob(&mut self, glob: &FsPath) -> Result<Vec<(FsPath, Node)>> {
         let mut matches = vec![(FsPath::root(), Node::from(self.files.stat(&FsPath::root()).await?))];
         for part in glob.names() {
-            let pattern =
-                Pattern::new(part).map_err(|why| Error::invalid(format!("{glob} is a mistaken glob: {}", why.msg)))?;
+            let mistaken = |why| Error::invalid(format!("{glob} is a mistaken glob: {why}"));
             let (mut folders, mut visits) = (std::mem::take(&mut matches), Visits::default());
             while let Some((folder, node)) = folders.pop() {
                 if !node.is_folder || !visits.enter(&folder, node)? {
@@ -75,11 +75,11 @@ impl Walk<'_> {
                     let children = self.children(&folder, |name| !name.starts_with('.')).await?;
                     folders.extend(children.into_iter().filter(|(_, child)| child.is_folder));
                     matches.push((folder, node));
+                } else if let Some(node) = self.find(&folder.join(part)?).await? {
+                    matches.push((folder.join(part)?, node));
                 } else if part.contains(['*', '?', '[']) {
-                    matches.extend(self.children(&folder, |name| pattern.matches_with(name, GLOB_RULES)).await?);
-                } else {
-                    let path = folder.join(part)?;
-                    matches.extend(self.find(&path).await?.map(|node| (path, node)));
+                    let pattern = Glob::new(part).map_err(mistaken)?;
+                    matches.extend(self.children(&folder, |name| pattern.matches(name)).await?);
                 }
             }
         }
@@ -117,8 +117,61 @@ impl Walk<'_> {
             Err(error) if is_absence(&error) => {
                 Err(Error::not_found(format!("the input {path} is a link to {target}, which does not exist")))
             }
-            found => found.map(Node::from),
+            found => found.map(|stat| Node { is_linked: true, ..stat.into() }),
         }
+    }
+}
+
+/// The first of the `found` files whose path leads through `output`, however either is spelt.
+pub(super) async fn first_within<'a>(files: &Files, found: &'a Found, output: &FsPath) -> Result<Option<&'a FsPath>> {
+    let (Some(parent), Some(name)) = (output.parent(), output.name()) else { return Ok(None) };
+    match files.lstat(output).await {
+        Err(error) if is_absence(&error) => return Ok(None),
+        exists => _ = exists?,
+    }
+    let mut links = Links { files, targets: FxHashMap::default() };
+    let output = links.resolve(&parent, true, None).await?.join(name)?;
+    for (path, file) in found {
+        if links.resolve(path, file.is_linked, Some(&output)).await? == output {
+            return Ok(Some(path));
+        }
+    }
+    Ok(None)
+}
+
+/// What is known of the links in one snapshot.
+struct Links<'a> {
+    files: &'a Files,
+    targets: FxHashMap<FsPath, Option<String>>,
+}
+
+impl Links<'_> {
+    /// The path without links, or `stop` if it leads through that. It must exist, and so has no loop.
+    async fn resolve(&mut self, path: &FsPath, may_end_in_link: bool, stop: Option<&FsPath>) -> Result<FsPath> {
+        let (mut real, mut names) = (FsPath::root(), Vec::from_iter(path.names().rev().map(str::to_owned)));
+        while let Some(name) = names.pop().filter(|_| Some(&real) != stop) {
+            let next = match &name[..] {
+                "" | "." => continue,
+                ".." => real.parent().unwrap_or_else(FsPath::root),
+                name => real.join(name)?,
+            };
+            let is_plain = Some(&next) == stop || (names.is_empty() && !may_end_in_link);
+            match if is_plain { None } else { self.target(&next).await? } {
+                Some(target) => {
+                    names.extend(target.rsplit('/').map(str::to_owned));
+                    real = if target.starts_with('/') { FsPath::root() } else { real };
+                }
+                None => real = next,
+            }
+        }
+        Ok(real)
+    }
+
+    async fn target(&mut self, path: &FsPath) -> Result<Option<String>> {
+        if !self.targets.contains_key(path) {
+            self.targets.insert(path.clone(), self.files.lstat(path).await?.target);
+        }
+        Ok(self.targets[path].clone())
     }
 }
 

@@ -25,13 +25,13 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::provenance::Provenance;
-use super::registry::{Named, Remains};
+use super::registry::{Named, Remains, absent_as_none};
 use crate::job::{self, AttemptId, Job, JobId, JobName, Term};
 use crate::waypoint::waypoint;
 use crate::{AttemptOutcome, AttemptReport, JobState, JobStatus};
 
 /// Begins each of the scheduler's records, since one of another form may well decode, to something else.
-const RECORD_FORMAT: &[u8] = b"jobs 2";
+const RECORD_FORMAT: &[u8] = b"jobs 3";
 const RETRY_GAP: Duration = Duration::from_millis(100);
 const PAGES_AT_ONCE: u32 = 16;
 /// Of a timeline. With the longest stderr that each can have, they fill half of a commit.
@@ -166,6 +166,11 @@ impl Ledger {
             note_of(entry).inspect_err(|error| tracing::error!(job = entry.name, %error, "passing over a job")).ok()
         };
         Ok(entries.iter().filter_map(readable).collect())
+    }
+
+    /// Gives nothing once it has been retired.
+    pub async fn active_job(&self, id: JobId) -> Result<Option<Job>> {
+        absent_as_none(self.client.read_note(&id.folder()).await)?.map(|note| decode(&note)).transpose()
     }
 
     /// How the job has ended, if it has though it is not retired.

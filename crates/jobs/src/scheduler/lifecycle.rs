@@ -18,6 +18,7 @@ use super::plan::{MapTask, Planner};
 use super::progress::{Chore, JobProgress};
 use super::provenance::{self, InputDigest, Manifest};
 use crate::job::{Job, JobId, TaskId, Win};
+use crate::reads::{Reads, Settled};
 use crate::waypoint::waypoint;
 use crate::{JobState, JobStatus, Stage};
 
@@ -131,10 +132,17 @@ impl Active {
             Some(old) => {
                 let submitter = self.submitter(&job.user);
                 let mut difference = old.compare_tasks(&new);
+                let reads = match self.ledger.load::<(usize, Settled)>(&job.name().kept_reads()).await? {
+                    Some((finished, reads)) if finished == wins.len() => reads,
+                    _ => Reads::of_all(wins.iter().map(|(_, win)| &win.reads)).unsettled(),
+                };
                 // A snapshot cannot tell when a file changed that has been removed since, so the present is asked too.
                 for files in [submitter.at(&job.pin), submitter.files()] {
                     if difference.is_none() {
-                        difference = old.compare_reads(&files, wins).await?;
+                        difference = old.compare_inputs(&files, wins).await?;
+                    }
+                    if difference.is_none() {
+                        difference = reads.compare(&files).await?;
                     }
                 }
                 if let Some(difference) = difference {
@@ -164,6 +172,10 @@ impl Active {
                 Err(error) => (JobState::Failed, Some(format!("cannot publish: {error}"))),
             },
         };
+        if state == JobState::Failed && job.spec.keep_going {
+            // Without it, resuming may be refused for what the job has changed itself.
+            _ = persist(&self.host, || self.store_reads(&job, false)).await;
+        }
         if let Err(error) = self.retire(&job, state, error).await {
             tracing::error!(job = job.spec.name, %error, "cannot retire a job");
         }
@@ -179,29 +191,39 @@ impl Active {
 
     /// Returns how the job ends.
     async fn publish(self: &Arc<Self>, job: &Job) -> Result<JobState> {
-        let facts = |job: &JobProgress| (job.has_read_data, job.tasks_done_of(Stage::Map).1);
-        let (read_data, maps) = self.read(|board| board.jobs.get(&job.id).map(facts)).unwrap_or_default();
+        let read_data = self.read(|board| board.jobs.get(&job.id).is_some_and(|job| job.has_read_data));
         let Some(inputs) = self.planned.lock().get(&job.id).map(|planned| planned.inputs) else {
             return Ok(JobState::Cancelled);
         };
         let submitter = self.submitter(&job.user);
-        if read_data {
-            let keep = async || {
-                let mut wins = self.ledger.standing_wins(&submitter, job, maps).await?;
-                let sealed = self.ledger.seal_of(job).await?.into_iter().flat_map(|seal| seal.wins);
-                wins.extend((0..).map(TaskId::map).zip(sealed));
-                let read = provenance::data_read_by(&wins);
-                self.ledger.store(job, &job.name().data_read(), &read).await
-            };
-            // Without it, nobody can join the job later. That is no reason to fail it.
-            _ = persist(&self.host, keep).await;
-        }
+        // Without it, nobody can join the job later. That is no reason to fail it.
+        _ = persist(&self.host, || self.store_reads(job, true)).await;
         loop {
             match self.ledger.publish(&submitter, job, inputs, read_data).await {
                 // All of its work would be thrown away. If it is cancelled meanwhile, the next try finds that out.
                 Err(error) if error.is_namenodes_full() => self.host.sleep(ROOM_LOOK_GAP).await,
                 published => return published,
             }
+        }
+    }
+
+    /// Settles what the job's tasks have seen, while it still has its pin.
+    async fn store_reads(self: &Arc<Self>, job: &Job, is_publishing: bool) -> Result<()> {
+        let maps = |job: &JobProgress| job.has_read_data.then(|| job.tasks_done_of(Stage::Map).1);
+        let Some(maps) = self.read(|board| maps(board.jobs.get(&job.id)?)) else { return Ok(()) };
+        // The scheduler before this one may have published it.
+        if self.ledger.marked_ending(job.id).await?.is_some() {
+            return Ok(());
+        }
+        let submitter = self.submitter(&job.user);
+        let wins = self.ledger.standing_wins(&submitter, job, maps).await?;
+        let sealed = self.ledger.seal_of(job).await?.map(|seal| seal.wins).unwrap_or_default();
+        let reads = Reads::of_all(wins.iter().map(|(_, win)| win).chain(&sealed).map(|win| &win.reads));
+        let output = is_publishing.then_some(&job.spec.output);
+        let reads = reads.settle(&submitter.at(&job.pin), &submitter, output).await?;
+        match is_publishing {
+            true => self.ledger.store(job, &job.name().reads(), &reads).await,
+            false => self.ledger.store(job, &job.name().kept_reads(), &(wins.len(), reads)).await,
         }
     }
 

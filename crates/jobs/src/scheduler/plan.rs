@@ -85,19 +85,21 @@ impl Planner<'_> {
         for input in &self.spec.input {
             inputs::expand(&self.files, input, &mut found, self.room).await?;
         }
-        self.refuse_own_output(&found).map(|()| found)
+        self.refuse_own_output(&found).await.map(|()| found)
     }
 
     /// A job whose output lies within its input would count each record once more every time that it is run again.
-    fn refuse_own_output(&self, found: &Found) -> Result<()> {
+    async fn refuse_own_output(&self, found: &Found) -> Result<()> {
         let output = &self.spec.output;
-        let is_of_output = |path: &&FsPath| *path == output || path.below(output).is_some();
-        match found.keys().find(is_of_output) {
-            Some(path) if !self.spec.input.iter().any(|input| is_of_output(&input)) => Err(Error::invalid(format!(
+        if self.spec.input.iter().any(|input| input == output || input.below(output).is_some()) {
+            return Ok(());
+        }
+        match inputs::first_within(&self.files, found, output).await? {
+            Some(path) => Err(Error::invalid(format!(
                 "the input takes in {path}, which is the job's own earlier output; \
                  put the output elsewhere, or if you mean to read it, name {output} in `input`"
             ))),
-            _ => Ok(()),
+            None => Ok(()),
         }
     }
 

@@ -4,7 +4,7 @@
 //! and no later batch has changed that. So a job need keep only inodes and one position, and no snapshot is pinned on
 //! behalf of a job that has ended.
 //!
-//! Each check returns the first difference that it finds, in words that name the path.
+//! [`crate::reads`] covers what tasks saw beside their input. Each check returns the first difference that it finds, in words that name the path.
 
 use std::collections::BTreeSet;
 
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::inputs::Found;
 use super::plan::{MapTask, Part};
 use crate::Stage;
-use crate::job::{DataRead, JobId, TaskId, Win};
+use crate::job::{JobId, TaskId, Win};
 
 const STATS_AT_ONCE: usize = 256;
 
@@ -31,7 +31,7 @@ pub(super) struct Publication {
     /// As in its spec.
     pub input: Vec<FsPath>,
     pub digest: InputDigest,
-    /// Whether any task read a file through `data`.
+    /// Whether any task looked at anything through `data` or its transaction.
     pub read_data: bool,
     pub output: InodeId,
 }
@@ -66,25 +66,16 @@ pub(super) fn digest(inputs: &Found) -> InputDigest {
     hasher.finalize().into()
 }
 
-/// All that these tasks read through `data`.
-pub(super) fn data_read_by(wins: &[(TaskId, Win)]) -> DataRead {
-    let mut all = BTreeSet::new();
-    for (_, win) in wins {
-        let DataRead::Files(files) = &win.data_read else { return DataRead::TooMany };
-        all.extend(files);
+/// Compares the files that a job's input matches now with those that it matched at its pin.
+pub(super) fn compare_inputs(inputs: &Found, pinned: InputDigest, pinned_at: Position) -> Difference {
+    match inputs.iter().find(|(_, file)| file.changed > pinned_at) {
+        Some((path, _)) => Some(format!("its input {path} has changed")),
+        None if digest(inputs) == pinned => None,
+        None => Some("files have been added to its input, removed from it or replaced".to_owned()),
     }
-    DataRead::Files(all.into_iter().cloned().collect())
 }
 
 impl Provenance {
-    pub fn compare_inputs(&self, inputs: &Found) -> Difference {
-        match inputs.iter().find(|(_, file)| file.changed > self.pinned_at) {
-            Some((path, _)) => Some(format!("its input {path} has changed")),
-            None if digest(inputs) == self.publication.digest => None,
-            None => Some("files have been added to its input, removed from it or replaced".to_owned()),
-        }
-    }
-
     pub async fn compare_output(&self, files: &Files, output: &FsPath) -> Result<Difference> {
         let changed = |path: &FsPath| Ok(Some(format!("its output {path} has changed")));
         match files.lstat(output).await {
@@ -146,8 +137,8 @@ impl Manifest {
         Some(format!("the list of its tasks has changed, as {what}"))
     }
 
-    /// Whether `files` shows all that the finished tasks read as they saw it.
-    pub async fn compare_reads(&self, files: &Files, wins: &[(TaskId, Win)]) -> Result<Difference> {
+    /// Whether `files` shows the input of the finished tasks as they saw it.
+    pub async fn compare_inputs(&self, files: &Files, wins: &[(TaskId, Win)]) -> Result<Difference> {
         let maps =
             BTreeSet::from_iter(wins.iter().filter(|(task, _)| task.stage == Stage::Map).map(|(it, _)| it.index));
         let (mut read, mut first) = (Vec::new(), 0);
@@ -155,29 +146,18 @@ impl Manifest {
             read.extend(maps.range(first..first + file.tasks).next().map(|_| (file.path.clone(), file.inode)));
             first += file.tasks;
         }
-        match first_changed(files, &read, true, self.pinned_at).await? {
-            Some(path) => Ok(Some(format!("{path} has changed, and is the input of a finished task"))),
-            None => compare_data(files, &data_read_by(wins), self.pinned_at).await,
-        }
+        let changed = first_changed(files, &read, self.pinned_at).await?;
+        Ok(changed.map(|path| format!("{path} has changed, and is the input of a finished task")))
     }
-}
-
-pub(super) async fn compare_data(files: &Files, read: &DataRead, since: Position) -> Result<Difference> {
-    let DataRead::Files(read) = read else {
-        return Ok(Some("there is no full record of the files that its tasks read through `data`".to_owned()));
-    };
-    let changed = first_changed(files, read, false, since).await?;
-    Ok(changed.map(|path| format!("{path} has changed, which a finished task read through `data`")))
 }
 
 async fn first_changed<'a>(
     files: &Files,
     read: &'a [(FsPath, InodeId)],
-    follow: bool,
     since: Position,
 ) -> Result<Option<&'a FsPath>> {
     for batch in read.chunks(STATS_AT_ONCE) {
-        let steps = batch.iter().map(|(path, _)| vec![Op::Stat { path: path.clone(), follow }]);
+        let steps = batch.iter().map(|(path, _)| vec![Op::Stat { path: path.clone(), follow: true }]);
         for ((path, inode), answers) in batch.iter().zip(files.run_steps(steps.collect()).await?) {
             match answers.as_deref() {
                 Ok([Answer::Stat(stat)]) if stat.inode == *inode && stat.changed <= since => {}

@@ -17,7 +17,7 @@ use super::ledger::{Ledger, decode, encode, folder, note_in, note_of, read_note,
 use super::provenance::Provenance;
 use super::publication::OutputGroup;
 use super::sealing::open_for_maps;
-use crate::job::{self, AttemptId, Job, JobId, JobName};
+use crate::job::{self, AttemptId, Awaited, Job, JobId, JobName};
 use crate::waypoint::{barrier, waypoint};
 use crate::{JobState, JobStatus};
 
@@ -35,6 +35,8 @@ pub(super) struct Named {
     pub digest: [u8; 32],
     /// Of the request that made or last resumed the job.
     pub nonce: u64,
+    /// The jobs that its `after` meant when it was submitted.
+    pub predecessors: Vec<Awaited>,
     /// As at submission, until the job is retired.
     pub status: JobStatus,
     pub remains: Remains,
@@ -54,13 +56,20 @@ pub(super) enum Remains {
 }
 
 impl Named {
-    pub fn new(id: JobId, digest: [u8; 32], nonce: u64, status: JobStatus, holder: Option<Self>) -> Self {
+    pub fn new(
+        id: JobId,
+        digest: [u8; 32],
+        nonce: u64,
+        predecessors: Vec<Awaited>,
+        status: JobStatus,
+        holder: Option<Self>,
+    ) -> Self {
         let mut former = holder.map_or(Vec::new(), |holder| {
             let error = holder.status.error.as_ref().map(|error| error.chars().take(FORMER_ERROR_CHARS_MAX).collect());
             [vec![(holder.nonce, JobStatus { error, kept_until_ms: None, ..holder.status })], holder.former].concat()
         });
         former.truncate(FORMER_JOBS_MAX);
-        Self { id, origin: id, digest, nonce, status, remains: Remains::Nothing, former }
+        Self { id, origin: id, digest, nonce, predecessors, status, remains: Remains::Nothing, former }
     }
 
     pub fn end(&mut self, status: JobStatus, remains: Remains, resumable_for: Duration) {
@@ -326,7 +335,7 @@ fn id_in(record: Option<&Answer>) -> Result<Option<JobId>> {
     record.map(|note| note_in::<Named>(note.clone()).map(|named| named.id)).transpose()
 }
 
-fn absent_as_none<T>(result: Result<T>) -> Result<Option<T>> {
+pub(super) fn absent_as_none<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
         result => result.map(Some),

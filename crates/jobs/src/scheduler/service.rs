@@ -78,6 +78,9 @@ impl Active {
             (_, Request::Status { job, id, hold }) => {
                 Ok(Response::Job(self.status(&job.resolve(&user()?)?, id.as_deref(), hold).await?))
             }
+            (_, Request::Check { job, id, only_reads }) => {
+                Ok(Response::Staleness(self.staleness(&user()?, &job.resolve(&user()?)?, &id, only_reads).await?))
+            }
             (_, Request::Cancel { job }) => Ok(Response::Job(self.cancel(&job.resolve(&user()?)?).await?)),
             (_, Request::Attempts { job, after }) => self.attempts(&job.resolve(&user()?)?, after).await,
             (_, Request::Logs { job, after }) => Ok(self.logs(&job.resolve(&user()?)?, after).await),

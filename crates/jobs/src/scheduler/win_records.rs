@@ -5,14 +5,15 @@
 
 use pactfs_client::Files;
 use pactfs_types::op::{Answer, Detail, Entry, Kind, Listing, Op, PAGE_MAX};
-use pactfs_types::{Error, FsPath, InodeId, Result, wire};
+use pactfs_types::{Error, FsPath, Result, wire};
 use rustc_hash::FxHashSet;
 
 use super::ledger::stat;
 use crate::Stage;
-use crate::job::{DataRead, Job, TaskId, Win};
+use crate::job::{Job, TaskId, Win};
+use crate::reads::Reads;
 
-/// Of the paths that a job's tasks have read through `data`, each counted once. Beyond it, the job has read too many.
+/// Of the paths that a job's tasks have looked at or written, each counted once. Beyond it, the job has read too many.
 const PATHS_BYTES_MAX: usize = 64 << 20;
 /// What a path takes in memory beside its text.
 const PATH_OVERHEAD_BYTES: usize = 96;
@@ -64,31 +65,26 @@ fn task_of(entry: &Entry, job: &Job, maps: u32) -> Option<TaskId> {
 /// How much of the large parts of records is in memory so far.
 #[derive(Default)]
 struct Kept {
-    /// Hashes of the files.
-    files: FxHashSet<u128>,
+    /// Hashes of the looks and writes.
+    known: FxHashSet<u128>,
     path_bytes: usize,
     sample_bytes: usize,
 }
 
 impl Kept {
     fn trim(&mut self, mut win: Win) -> Win {
-        if let DataRead::Files(files) = std::mem::take(&mut win.data_read) {
-            win.data_read = self.new_among(files).map_or(DataRead::TooMany, DataRead::Files);
-        } else {
-            win.data_read = DataRead::TooMany;
+        if self.path_bytes > PATHS_BYTES_MAX {
+            win.reads = Reads::partial();
         }
+        win.reads.seen.retain(|seen| self.is_new(&wire::encode(seen)));
+        win.reads.writes.retain(|path| self.is_new(path.as_bytes()));
         self.sample_bytes += win.run.as_ref().map_or(0, |run| run.sample.bytes());
         if self.sample_bytes > SAMPLES_BYTES_MAX { win.without_sample() } else { win }
     }
 
-    /// Gives nothing once there are too many.
-    fn new_among(&mut self, mut files: Vec<(FsPath, InodeId)>) -> Option<Vec<(FsPath, InodeId)>> {
-        if self.path_bytes > PATHS_BYTES_MAX {
-            return None;
-        }
-        files.retain(|file| self.files.insert(xxhash_rust::xxh3::xxh3_128(&wire::encode(file))));
-        files.shrink_to_fit();
-        self.path_bytes += files.iter().map(|(path, _)| path.as_str().len() + PATH_OVERHEAD_BYTES).sum::<usize>();
-        Some(files)
+    fn is_new(&mut self, entry: &[u8]) -> bool {
+        let is_new = self.known.insert(xxhash_rust::xxh3::xxh3_128(entry));
+        self.path_bytes += if is_new { entry.len() + PATH_OVERHEAD_BYTES } else { 0 };
+        is_new
     }
 }

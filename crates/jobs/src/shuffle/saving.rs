@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use super::routes::RunId;
 use super::run::Run;
 use crate::job::{Job, TaskId, Win};
+use crate::waypoint::waypoint;
 
 const PIECE_BYTES: u64 = 1 << 20;
 /// Several times what the index of a job with the most reduces takes.
@@ -85,6 +86,7 @@ pub(super) async fn save_run(
         if txn.exists(record).await? {
             return Ok(());
         }
+        waypoint("saving-run").await;
         let unwrap = |why: io::Error| why.downcast().unwrap_or_else(|why| Error::corrupt(why.to_string()));
         let content = store(host, &txn, run).await.map_err(unwrap)?;
         txn.commit_with(vec![

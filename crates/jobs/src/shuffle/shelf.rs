@@ -12,11 +12,13 @@ use pactfs_records::{Partition, RunIndex};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+use super::Generation;
 use super::cut::{Cut, Segment, Source, length};
 use super::routes::RunId;
 use super::run::Run;
 use super::saving::{load_indexes, save_run};
 use crate::job::{Job, Win};
+use crate::waypoint::waypoint;
 
 const SAVES_AT_ONCE: usize = 8;
 /// Up to this much is copied from memory without going to another thread.
@@ -37,6 +39,8 @@ pub(super) struct Shelf {
 struct Entry {
     win: Arc<Win>,
     run: Arc<Run>,
+    /// The generation in which it has been saved. Locked by whoever is saving it.
+    saved_in: Arc<tokio::sync::Mutex<Option<Generation>>>,
 }
 
 enum Found {
@@ -63,7 +67,7 @@ impl Shelf {
     }
 
     pub fn put(&self, id: RunId, win: Arc<Win>, run: Arc<Run>) {
-        self.entries.lock().insert(id, Entry { win, run });
+        self.entries.lock().insert(id, Entry { win, run, saved_in: Arc::default() });
     }
 
     pub fn inventory(&self) -> Vec<(u32, Arc<Win>)> {
@@ -96,10 +100,18 @@ impl Shelf {
     }
 
     /// Puts runs in the filesystem, as `job` lays it out. They stay on the shelf too.
+    ///
+    /// The scheduler repeats an order that takes long. A repeat waits for each run that is being saved, and sends nothing twice.
     pub async fn save(&self, job: &Job, runs: &[RunId]) -> Result<(), String> {
+        waypoint("told-to-save").await;
         let save = async |id: RunId| {
-            let Entry { win, run } = self.entry(id)?;
-            save_run(&self.host, &self.client, job, id, &win, &run).await.map_err(|error| error.to_string())
+            let Entry { win, run, saved_in } = self.entry(id)?;
+            let mut saved_in = saved_in.lock().await;
+            if *saved_in != Some(job.generation) {
+                save_run(&self.host, &self.client, job, id, &win, &run).await.map_err(|error| error.to_string())?;
+                *saved_in = Some(job.generation);
+            }
+            Ok(())
         };
         stream::iter(runs.to_vec()).map(save).buffer_unordered(SAVES_AT_ONCE).try_collect().await
     }

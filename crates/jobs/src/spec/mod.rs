@@ -2,21 +2,18 @@
 //!
 //! The submitter parses it to find the files to ship, and the scheduler parses the same text again, trusting nobody.
 
+mod glob;
 mod parse;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use glob::MatchOptions;
 use pactfs_records::Partitioning;
 use pactfs_types::FsPath;
 use serde::{Deserialize, Serialize};
 
+pub use self::glob::Glob;
 use crate::{Resources, Stage};
-
-/// For `input` and `outputs` alike. As in the shell, `*` does not match a leading dot.
-pub const GLOB_RULES: MatchOptions =
-    MatchOptions { case_sensitive: true, require_literal_separator: true, require_literal_leading_dot: true };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spec {

@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use glob::Pattern;
 use pactfs_types::{FsPath, check_name};
 use serde::Deserialize;
 use toml::Spanned;
 
-use super::{Format, Lines, Mistake, Partition, Program, Reduce, Spec, glob_parts};
+use super::{Format, Glob, Lines, Mistake, Partition, Program, Reduce, Spec, glob_parts};
 use crate::Resources;
 
 const SPEC_BYTES_MAX: usize = 64 << 10;
@@ -202,8 +201,8 @@ impl Source {
         if text.is_empty() || text.starts_with('/') || glob_parts(text).any(|part| check_name(part).is_err()) {
             return self.mistake(output, "`outputs` are paths below the task's working folder, such as \"*.bam\"");
         }
-        match glob_parts(text).find_map(|part| Pattern::new(part).err()) {
-            Some(why) => self.mistake(output, format!("{text} is a mistaken glob: {}", why.msg)),
+        match glob_parts(text).find_map(|part| Glob::new(part).err()) {
+            Some(why) => self.mistake(output, format!("{text} is a mistaken glob: {why}")),
             None => Ok(text.clone()),
         }
     }

@@ -13,6 +13,7 @@ use std::ffi::OsString;
 use std::io::PipeReader;
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::chown;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -34,8 +35,9 @@ use super::streams::{Feed, SplitSource, StderrTail, sort_all, store_all, wide_pi
 use super::timeout::Timeout;
 use super::warden::{Exit, Sighting};
 use super::{LocalJob, Processes, Runner, Shop, data, shell};
-use crate::job::{DataRead, Job, Win};
+use crate::job::{Job, Win};
 use crate::protocol::{Assignment, Ending, Input, Progress, Usage, Verdict};
+use crate::reads::Reads;
 use crate::shuffle::{ReduceInput, Routes};
 use crate::spec::Program;
 use crate::{Rival, Stage};
@@ -81,13 +83,15 @@ struct Ran {
     used_txn: bool,
     input_bytes: u64,
     printed: Printed,
-    data_read: DataRead,
+    reads: Reads,
     /// Of its `outputs`, once they are stored.
     output_bytes: u64,
     /// For the commit to include.
     last_ops: Vec<Op>,
     /// Lasts as long as the attempt. A script has none.
     folder: Option<AttemptFolder>,
+    /// What `$PACTFS_DATA` was.
+    data_folder: Option<PathBuf>,
 }
 
 /// What an attempt's last command printed.
@@ -227,17 +231,24 @@ impl Attempt {
             *self.upload_permit.lock() = permit.ok();
         }
         drop(slot);
-        let (used_txn, ((input_bytes, printed), data_read)) = (sharing.close(), ran?);
+        let (footprint, used_txn, (input_bytes, printed)) = (sharing.footprint(), sharing.close(), ran?);
         self.report(Progress::Committing);
+        let (mut reads, data_folder) = (Reads::default(), data.as_ref().map(|view| view.path().to_owned()));
+        if let Some(footprint) = data.map(|view| view.footprint()) {
+            reads.observe(&self.job.client.at(&self.job.job.pin), footprint).await?;
+        }
+        // Outside the transaction, where it adds nothing that could conflict.
+        reads.observe(&self.job.client, footprint).await?;
         Ok(Ran {
             txn,
             used_txn,
             input_bytes,
             printed,
-            data_read,
+            reads,
             output_bytes: 0,
             last_ops: Vec::new(),
             folder: Some(folder),
+            data_folder,
         })
     }
 
@@ -314,7 +325,7 @@ impl Attempt {
         let sort = |partitioning| move |stdout| sort_all(stdout, partitioning, self.shop.budget.clone(), scratch_bytes);
         match (self.assignment.attempt.task.stage, &spec.setup, &spec.reduce) {
             (Stage::Setup, Some(setup), _) => {
-                let log = |stdout| self.stderr.follow(stdout).map(|logged| logged.map(|()| Printed::Nothing));
+                let log = |stdout| self.stderr.clone().follow(stdout).map(|logged| logged.map(|()| Printed::Nothing));
                 self.run_command(setting, setup, feed, log).await
             }
             (Stage::Map, _, None) => self.run_command(setting, &spec.map, feed, store).await,
@@ -362,7 +373,7 @@ impl Attempt {
         let command = async { Ok(setting.processes.wardens.run(self.launch(setting, program), streams, seen).await?) };
         // A feed that fails looks to the command like the end of its input, so the exit alone proves nothing.
         let ((exit, usage), fed, printed, ()) =
-            tokio::try_join!(command, feed.feeding, take_stdout(stdout), self.stderr.follow(stderr))?;
+            tokio::try_join!(command, feed.feeding, take_stdout(stdout), self.stderr.clone().follow(stderr))?;
         note_usage(usage);
         self.shop.glimpses.note_wait(self.assignment.attempt.id, None);
         match exit {
@@ -408,9 +419,11 @@ impl Attempt {
             let value = if name == "PATH" { premises.path_before(value) } else { value.into() };
             set(&if program.mount { withhold(name) } else { name.clone() }, value);
         }
+        let outputs = self.job.job.spec.outputs(attempt.task.stage).to_vec();
         let mut words: Vec<OsString> = Vec::new();
         if let Some(mount) = setting.folder.mount.as_ref().filter(|_| program.mount) {
             words.extend([premises.pactfs.path.clone().into(), "run".into(), "--mount".into()]);
+            words.extend(outputs.iter().map(|output| format!("--task-output={output}").into()));
             words.extend(["--mount-at".into(), mount.path.clone().into(), "--".into()]);
         }
         words.extend([
@@ -430,6 +443,7 @@ impl Attempt {
             is_wrapped: program.mount,
             environment,
             folder: folder.into(),
+            outputs,
             account: setting.folder.account.map(|id| premises.account(id)),
             limits: Limits {
                 memory_bytes: Some(attempt.allowance.memory_bytes).filter(|&bytes| bytes > 0),

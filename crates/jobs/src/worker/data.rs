@@ -12,7 +12,6 @@ use tokio::runtime::Handle;
 
 use super::setback::{Fallible, Setback};
 use super::{LocalJob, Processes};
-use crate::job::DataRead;
 
 pub(super) struct Data {
     folder: PathBuf,
@@ -46,19 +45,16 @@ impl Data {
     }
 }
 
-/// Runs an attempt's commands, and tells what they read. A command may take a failed read for the end of its file, or fail
+/// Runs an attempt's commands. A command may take a failed read for the end of its file, or fail
 /// because of it: so after one its exit means nothing, and it is stopped.
-pub(super) async fn watch<T>(
-    view: Option<&DataView>,
-    commands: impl Future<Output = Fallible<T>>,
-) -> Fallible<(T, DataRead)> {
-    let Some(view) = view else { return Ok((commands.await?, DataRead::default())) };
+pub(super) async fn watch<T>(view: Option<&DataView>, commands: impl Future<Output = Fallible<T>>) -> Fallible<T> {
+    let Some(view) = view else { return commands.await };
     let ran = tokio::select! {
         error = view.failure() => Err(Setback::from(error)),
         ran = commands => ran,
     };
     match view.failure().now_or_never() {
         Some(error) => Err(error.into()),
-        None => Ok((ran?, view.files_read().map_or(DataRead::TooMany, DataRead::Files))),
+        None => ran,
     }
 }

@@ -19,6 +19,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, Signal, WaitOptions, getpid};
 
 use super::procfs;
+use super::working_folder::WorkingFolder;
 
 /// A daemon lets go of stdout only after it has left the session. While it is busy, it gets this long to do so.
 const SETTLING_TIME: Duration = Duration::from_secs(1);
@@ -33,6 +34,8 @@ pub struct Descendants {
     /// Where the command's output goes.
     stdout: Option<PathBuf>,
     mount: Option<PathBuf>,
+    /// A task's working folder, and its `outputs`.
+    kept: Option<(PathBuf, Vec<String>)>,
     /// Those of stdin and stderr that are the same file as stdout, as on a terminal.
     stdout_twins: Vec<i32>,
     waiting_since: Option<Instant>,
@@ -52,10 +55,16 @@ impl Descendants {
             spared: procfs::children(getpid()),
             stdout: names[1].clone().filter(|name| name != Path::new("/dev/null")),
             mount: mount.map(Path::to_owned),
+            kept: None,
             stdout_twins: [0, 2].into_iter().filter(|&stream| names[stream as usize] == names[1]).collect(),
             waiting_since: None,
             settling_since: None,
         })
+    }
+
+    /// Counts what `outputs` names in `folder` as output too. There must be no symbolic link in that path.
+    pub fn keeping(self, folder: &Path, outputs: &[String]) -> Self {
+        Self { kept: Some((folder.to_owned(), outputs.to_vec())), ..self }
     }
 
     /// Reaps those that have exited, and gives the status of `command` if it is among them.
@@ -172,9 +181,19 @@ impl Descendants {
         if as_stdout.any(|file| Some(&file.name) == self.stdout.as_ref()) {
             return Some("its stdout".to_owned());
         }
-        let mount = self.mount.as_ref()?;
         let mut written = open.into_iter().map(|file| file.name).chain(procfs::files_mapped_for_writing(pid));
-        written.find_map(|file| Some(format!("/{} open for writing", file.strip_prefix(mount).ok()?.display())))
+        written.find_map(|file| Some(format!("{} open for writing", self.name_as_output(&file)?)))
+    }
+
+    fn name_as_output(&self, file: &Path) -> Option<String> {
+        if let Some(below) = self.mount.as_ref().and_then(|mount| file.strip_prefix(mount).ok()) {
+            return Some(format!("/{}", below.display()));
+        }
+        let (folder, outputs) = self.kept.as_ref()?;
+        let (below, folder) = (file.strip_prefix(folder).ok()?.to_str()?, WorkingFolder::open(folder, None).ok()?);
+        // An entry that cannot be collected fails the attempt later.
+        let takes_it_in = |output| folder.find(std::slice::from_ref(output)).is_ok_and(|it| it.contains_key(below));
+        outputs.iter().any(takes_it_in).then(|| below.to_owned())
     }
 }
 

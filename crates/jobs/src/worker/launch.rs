@@ -27,6 +27,8 @@ pub(super) struct Launch {
     pub is_wrapped: bool,
     pub environment: Vec<(OsString, OsString)>,
     pub folder: OsString,
+    /// What is kept of that folder.
+    pub outputs: Vec<String>,
     pub account: Option<Account>,
     pub limits: Limits,
     /// The cgroup below which it gets one of its own.

@@ -10,7 +10,7 @@
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -29,6 +29,8 @@ use crate::waypoint::waypoint;
 const FILES_AT_ONCE: usize = 8;
 const CHUNK_BYTES: u64 = 4 << 20;
 const ENTRIES_PER_REQUEST: usize = 512;
+/// As on Linux.
+const LINKS_FOLLOWED_MAX: u32 = 40;
 
 /// What one attempt puts in its job's output.
 pub(super) struct Outputs<'a> {
@@ -137,15 +139,59 @@ impl<'a> Outputs<'a> {
     }
 }
 
-/// A link to `$PWD/x` or `$PACTFS_DATA/x` looks right to its task, and the job would publish it in place of the bytes.
-pub(super) fn refuse_links_into(workers_folder: &Path, entries: &Entries) -> Fallible<()> {
+/// A link to `$PWD/x` or `$PACTFS_DATA/x` looks right to its task, and the job would publish it in place of the bytes. So
+/// does one that gets there by a relative path, or that leads to a file which `outputs` leaves out. It blocks.
+pub(super) fn refuse_local_links(places: &LocalPlaces, folder: &WorkingFolder, entries: &Entries) -> Fallible<()> {
     let is_local =
-        |entry: &Entry| matches!(entry, Entry::Link { target } if Path::new(target).starts_with(workers_folder));
-    let Some((name, _)) = entries.iter().find(|(_, entry)| is_local(entry)) else { return Ok(()) };
+        |name: &&String| matches!(entries[*name], Entry::Link { .. }) && leads_to_local(places, folder, entries, name);
+    let Some(name) = entries.keys().find(is_local) else { return Ok(()) };
     Err(Setback::Failed(format!(
         "left {name:.200} as a link into its working folder or $PACTFS_DATA, which would lead nowhere once published; \
-         copy the file, or link to it by a relative path or by its path in pactfs"
+         copy the file, link to it by its path in pactfs, or name it in `outputs` too and link to it by a relative path"
     )))
+}
+
+/// Folders on the worker.
+pub(super) struct LocalPlaces {
+    pub worker: PathBuf,
+    pub working: PathBuf,
+    /// Where tasks see the filesystem.
+    pub mounts: Vec<PathBuf>,
+}
+
+/// A link to something that is not here at all may be meant for another task's output, or for what lies beside the job's.
+fn leads_to_local(places: &LocalPlaces, folder: &WorkingFolder, entries: &Entries, link: &str) -> bool {
+    let (mut at, mut names) = (places.working.clone(), Vec::from_iter(link.rsplit('/')));
+    let (mut has_left, mut links_followed) = (false, 0);
+    while let Some(name) = names.pop() {
+        match name {
+            "" | "." => continue,
+            ".." => _ = at.pop(),
+            name => at.push(name),
+        }
+        let Ok(below) = at.strip_prefix(&places.working) else {
+            has_left = true;
+            if places.mounts.iter().any(|mount| at.starts_with(mount)) {
+                return true;
+            }
+            continue;
+        };
+        match below.to_str().and_then(|below| entries.get(below)) {
+            _ if has_left => return true,
+            Some(Entry::Link { target }) if target.starts_with('/') => {
+                return Path::new(target).starts_with(&places.worker);
+            }
+            Some(Entry::Link { .. }) if links_followed == LINKS_FOLLOWED_MAX => return false,
+            Some(Entry::Link { target }) => {
+                at.pop();
+                names.extend(target.rsplit('/'));
+                links_followed += 1;
+            }
+            None if at != places.working => return folder.has(below),
+            _ => {}
+        }
+    }
+    false
 }
 
 /// Uploads a file's bytes, and returns the operations that make the entry.

@@ -129,9 +129,11 @@ impl Warden {
             let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
             let mut ancillary = SendAncillaryBuffer::new(&mut space);
             ancillary.push(SendAncillaryMessage::ScmRights(&descriptors));
-            Ok(sendmsg(&*socket, &[IoSlice::new(&frame)], &mut ancillary, SendFlags::NOSIGNAL)?)
+            Ok(sendmsg(&*socket, &[IoSlice::new(&frame[..frame.len() - 1])], &mut ancillary, SendFlags::NOSIGNAL)?)
         };
         let sent = socket.async_io(Interest::WRITABLE, send).await?;
+        // The command cannot start before it has the last byte, and after that closing its pipes could block.
+        drop(streams);
         socket.write_all(&frame[sent..]).await
     }
 

@@ -2,25 +2,26 @@
 //!
 //! Splitting, sorting and merging are blocking code that may wait on a pipe for hours, so each gets a thread of its own:
 //! in a bounded pool, the feeders of commands that cannot start would leave no thread to drain those that have.
+//!
+//! No other thread may read or close a task's pipe. A task that splices into one holds its lock while it waits, perhaps
+//! for this very worker to serve `data`, and even a read that is not to block waits for that lock.
 
 use std::collections::VecDeque;
 use std::io::{self, PipeReader, PipeWriter, Read, Write};
 use std::ops::Range;
 use std::os::fd::OwnedFd;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use pactfs_client::{Files, Reader, Staged, Stager};
 use pactfs_records::{Budget, Partitioning, ReadAt, Sorter, Split};
 use pactfs_types::{Error, FsPath};
 use parking_lot::Mutex;
-use tokio::io::AsyncReadExt;
-use tokio::net::unix::pipe::Receiver;
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
 use super::meter::mib;
 use super::setback::{Fallible, Setback};
@@ -163,18 +164,23 @@ impl ReadAt for SplitSource<'_> {
 }
 
 /// Stores a command's stdout as it comes.
-pub(super) async fn store_all(stdout: PipeReader, mut stager: Stager, storing: &Wait) -> Fallible<Staged> {
-    let (mut stdout, mut buffer) = (Receiver::from_owned_fd(stdout.into())?, BytesMut::new());
-    loop {
-        buffer.reserve(PIPE_BYTES.min(4096 + buffer.len()));
-        if stdout.read_buf(&mut buffer).await? == 0 {
-            return Ok(storing.during(stager.finish_with(buffer.freeze())).await?);
+pub(super) async fn store_all(mut stdout: PipeReader, mut stager: Stager, storing: &Wait) -> Fallible<Staged> {
+    let (sender, mut pieces) = mpsc::channel(1);
+    let last_piece = on_thread(move |_| {
+        let mut piece = Vec::new();
+        loop {
+            Read::take(&mut stdout, PIPE_BYTES as u64).read_to_end(&mut piece).map_err(pactfs_records::Error::Read)?;
+            if piece.len() < PIPE_BYTES || sender.blocking_send(std::mem::take(&mut piece)).is_err() {
+                return Ok(piece);
+            }
+            piece.reserve_exact(PIPE_BYTES);
         }
-        if buffer.len() >= PIPE_BYTES {
-            storing.during(stager.write(buffer.split().freeze())).await?;
-            buffer.reserve(PIPE_BYTES);
-        }
+    });
+    while let Some(piece) = pieces.recv().await {
+        storing.during(stager.write(piece.into())).await?;
     }
+    let last_piece = last_piece.await?;
+    Ok(storing.during(stager.finish_with(last_piece.into())).await?)
 }
 
 /// Takes a command's stdout for sorting. What does not fit in memory goes to the disk that all of the worker's tasks share.
@@ -206,16 +212,26 @@ struct Tail {
 }
 
 impl StderrTail {
-    pub async fn follow(&self, stderr: PipeReader) -> Fallible<()> {
-        let (mut stderr, mut buffer) = (Receiver::from_owned_fd(stderr.into())?, Vec::with_capacity(STDERR_BYTES_MAX));
-        while stderr.read_buf(&mut buffer).await? > 0 {
-            let Tail { bytes: tail, lines } = &mut *self.0.lock();
-            *lines += buffer.iter().filter(|&&byte| byte == b'\n').count() as u64;
-            tail.extend(buffer.drain(..));
-            let excess = tail.len().saturating_sub(STDERR_BYTES_MAX);
-            tail.drain(..excess);
-        }
-        Ok(())
+    pub fn follow(self: Arc<Self>, mut stderr: PipeReader) -> BoxFuture<'static, Fallible<()>> {
+        on_thread(move |_| {
+            let mut buffer = [0; STDERR_BYTES_MAX];
+            loop {
+                match stderr.read(&mut buffer) {
+                    Ok(0) => return Ok(()),
+                    Ok(bytes) => self.add(&buffer[..bytes]),
+                    Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                    Err(error) => return Err(pactfs_records::Error::Read(error)),
+                }
+            }
+        })
+    }
+
+    fn add(&self, text: &[u8]) {
+        let Tail { bytes: tail, lines } = &mut *self.0.lock();
+        *lines += text.iter().filter(|&&byte| byte == b'\n').count() as u64;
+        tail.extend(text);
+        let excess = tail.len().saturating_sub(STDERR_BYTES_MAX);
+        tail.drain(..excess);
     }
 
     pub fn lines(&self) -> u64 {

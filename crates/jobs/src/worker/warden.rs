@@ -152,7 +152,7 @@ fn receive(worker: &mut UnixStream) -> io::Result<(Launch, Vec<OwnedFd>)> {
 fn start(launch: &Launch, streams: Vec<OwnedFd>) -> io::Result<(Pid, Descendants, Option<Cgroup>)> {
     let streams = <[OwnedFd; 3]>::try_from(streams).map_err(|_| Errno::MFILE)?;
     let cgroup = launch.cgroups.as_ref().map(|parent| Cgroup::create(parent.as_ref(), &launch.limits)).transpose()?;
-    let descendants = Descendants::adopt(streams.each_ref(), None)?;
+    let descendants = Descendants::adopt(streams.each_ref(), None)?.keeping(launch.folder.as_ref(), &launch.outputs);
     Ok((launch.spawn(&streams, cgroup.as_ref())?, descendants, cgroup))
 }
 

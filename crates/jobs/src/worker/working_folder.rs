@@ -4,17 +4,18 @@
 //! then used. Each is opened by `openat2`, which refuses any link on the way, and then judged by its descriptor.
 
 use std::collections::BTreeMap;
+use std::ffi::{OsStr, OsString};
 use std::fs::{File, Metadata};
 use std::io;
 use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use glob::Pattern;
 use pactfs_types::Error;
 use rustix::fs::{CWD, Dir, Mode, OFlags, ResolveFlags};
 
-use crate::spec::{GLOB_RULES, glob_parts};
+use crate::spec::{Glob, glob_parts};
 
 /// Each takes memory in the worker and in the coordinator until the commit.
 const ENTRIES_MAX: usize = 100_000;
@@ -47,7 +48,7 @@ impl WorkingFolder {
         let _rights = self.account.map(Rights::assume).transpose()?;
         let mut entries = Entries::new();
         for output in outputs {
-            let mut unseen = self.expand(output)?;
+            let mut unseen = self.expand(output)?.into_iter().map(into_text).collect::<io::Result<Vec<_>>>()?;
             if unseen.is_empty() {
                 return Err(mistake(format!(
                     "`outputs` names {output}, and nothing in the working folder matches that"
@@ -58,7 +59,9 @@ impl WorkingFolder {
             }
             while let Some(path) = unseen.pop() {
                 if path.is_empty() || self.note(&path, &mut entries)? {
-                    unseen.extend(self.list(&path)?.into_iter().map(|name| join(&path, &name)));
+                    for name in self.list(path.as_ref())? {
+                        unseen.push(into_text(Path::new(&path).join(name))?);
+                    }
                 }
             }
         }
@@ -74,22 +77,27 @@ impl WorkingFolder {
         if metadata.is_file() { Ok((file, metadata)) } else { Err(not_storable(path)) }
     }
 
+    /// Whether the folder has anything at this path, which must lead through no link.
+    pub fn has(&self, path: &Path) -> bool {
+        self.open_below(path, OFlags::PATH).is_ok()
+    }
+
     /// The paths that one entry of `outputs` matches. As in a job's input, a name that exists means itself.
-    fn expand(&self, output: &str) -> io::Result<Vec<String>> {
-        let mut paths = vec![String::new()];
+    fn expand(&self, output: &str) -> io::Result<Vec<PathBuf>> {
+        let mut paths = vec![PathBuf::new()];
         for part in glob_parts(output) {
-            let pattern = Pattern::new(part).map_err(|why| mistake(format!("{output} is a mistaken glob: {why}")))?;
+            let pattern = Glob::new(part).map_err(|why| mistake(format!("{output} is a mistaken glob: {why}")))?;
             let mut folders = std::mem::take(&mut paths);
             while let Some(folder) = folders.pop() {
                 if !self.look(&folder)?.is_some_and(|found| found.is_dir()) {
                     continue;
                 }
-                if part != "**" && self.look(&join(&folder, part))?.is_some() {
-                    paths.push(join(&folder, part));
+                if part != "**" && self.look(&folder.join(part))?.is_some() {
+                    paths.push(folder.join(part));
                     continue;
                 }
-                let names = self.list(&folder)?.into_iter().filter(|name| pattern.matches_with(name, GLOB_RULES));
-                let matches = names.map(|name| join(&folder, &name));
+                let names = self.list(&folder)?.into_iter().filter(|name| pattern.matches(&name.to_string_lossy()));
+                let matches = names.map(|name| folder.join(name));
                 if part == "**" {
                     folders.extend(matches);
                     paths.push(folder);
@@ -126,22 +134,21 @@ impl WorkingFolder {
         Ok(is_folder)
     }
 
-    fn look(&self, path: &str) -> io::Result<Option<Metadata>> {
+    fn look(&self, path: &Path) -> io::Result<Option<Metadata>> {
         match self.open_below(path, OFlags::PATH) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             itself => itself.map_err(|why| blame(path, why))?.metadata().map(Some),
         }
     }
 
-    /// A name that is not UTF-8 comes out as one that cannot be opened, which fails the attempt if it is wanted.
-    fn list(&self, path: &str) -> io::Result<Vec<String>> {
+    fn list(&self, path: &Path) -> io::Result<Vec<OsString>> {
         let folder = self.open_below(path, OFlags::RDONLY | OFlags::DIRECTORY).map_err(|why| blame(path, why))?;
-        let names = Dir::new(folder)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
-        names.filter(|name| !matches!(name.as_deref(), Ok("." | ".."))).collect()
+        let names = Dir::new(folder)?.map(|entry| Ok(OsStr::from_bytes(entry?.file_name().to_bytes()).to_owned()));
+        names.filter(|name| !matches!(name, Ok(name) if name == "." || name == "..")).collect()
     }
 
-    fn open_below(&self, path: &str, flags: OFlags) -> io::Result<File> {
-        let (path, flags) = (if path.is_empty() { "." } else { path }, flags | OFlags::NOFOLLOW | OFlags::CLOEXEC);
+    fn open_below(&self, path: impl AsRef<Path>, flags: OFlags) -> io::Result<File> {
+        let (path, flags) = (or_dot(path.as_ref()), flags | OFlags::NOFOLLOW | OFlags::CLOEXEC);
         let confined = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
         Ok(rustix::fs::openat2(&self.top, path, flags, Mode::empty(), confined)?.into())
     }
@@ -180,17 +187,20 @@ fn set_filesystem_ids(id: u32) -> [u32; 2] {
     unsafe { [libc::setfsgid(id), libc::setfsuid(id)].map(|former| former as u32) }
 }
 
-fn join(folder: &str, name: &str) -> String {
-    if folder.is_empty() { name.to_owned() } else { format!("{folder}/{name}") }
+fn or_dot(path: &Path) -> &Path {
+    if path.as_os_str().is_empty() { Path::new(".") } else { path }
+}
+
+fn into_text(path: PathBuf) -> io::Result<String> {
+    path.into_os_string().into_string().map_err(|path| mistake(format!("the name {} is not UTF-8", path.display())))
 }
 
 /// What a task can bring about is its own fault, and anything else is the worker's.
-fn blame(path: &str, error: io::Error) -> io::Error {
+fn blame(path: impl AsRef<Path>, error: io::Error) -> io::Error {
     use libc::{EACCES, ELOOP, ENAMETOOLONG, ENOENT, ENOTDIR, ENXIO, EPERM, EWOULDBLOCK, EXDEV};
     match error.raw_os_error() {
-        Some(ENOENT) if path.contains(char::REPLACEMENT_CHARACTER) => mistake(format!("the name {path} is not UTF-8")),
         Some(EACCES | ELOOP | ENAMETOOLONG | ENOENT | ENOTDIR | ENXIO | EPERM | EWOULDBLOCK | EXDEV) => {
-            mistake(format!("cannot collect {:.200} for `outputs`: {error}", if path.is_empty() { "." } else { path }))
+            mistake(format!("cannot collect {:.200} for `outputs`: {error}", or_dot(path.as_ref()).to_string_lossy()))
         }
         _ => error,
     }

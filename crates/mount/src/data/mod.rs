@@ -25,8 +25,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use fuser::{Config, MountOption, SessionACL, SessionUnmounter};
 use nix::unistd::Uid;
-use pactfs_client::Files;
-use pactfs_types::{Error, FsPath, InodeId};
+use pactfs_client::{Files, Footprint};
+use pactfs_types::Error;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -123,9 +123,9 @@ impl DataView {
         self.view.unanswered_since()
     }
 
-    /// The files that have been opened and the links that have been read, unless they were too many to record.
-    pub fn files_read(&self) -> Option<Vec<(FsPath, InodeId)>> {
-        self.view.files_read()
+    /// The names that have been looked up, and the folders that have been listed.
+    pub fn footprint(&self) -> Footprint {
+        self.view.footprint.lock().clone()
     }
 }
 

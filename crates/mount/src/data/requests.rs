@@ -173,7 +173,6 @@ impl Filesystem for Requests {
         let Ok(Body::Link(view, path, stat)) = self.table.lock().body(number) else {
             return reply.error(Errno::ESTALE);
         };
-        view.note_read(&path, stat.inode);
         let Some(target) = stat.target else { return reply.error(Errno::EACCES) };
         reply.data(&target_within(&view.top, &path, &target));
     }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use fuser::Errno;
 use pactfs_client::PinnedFile;
 use pactfs_types::op::Stat;
-use pactfs_types::{Error, ErrorKind, FsPath, InodeId};
+use pactfs_types::{Error, ErrorKind, FsPath};
 use parking_lot::Mutex;
 
 use super::view::View;
@@ -22,7 +22,6 @@ use crate::read_ahead::{Budget, ReadAhead, Source};
 const THREADS_REMEMBERED_MAX: usize = 64;
 
 pub struct SharedFile {
-    inode: InodeId,
     size: u64,
     is_readable: bool,
     names: Mutex<Vec<Name>>,
@@ -47,7 +46,7 @@ impl Name {
 
 impl SharedFile {
     pub fn new(stat: &Stat, is_readable: bool) -> Self {
-        Self { inode: stat.inode, size: stat.size, is_readable, names: Mutex::default(), reading: Mutex::default() }
+        Self { size: stat.size, is_readable, names: Mutex::default(), reading: Mutex::default() }
     }
 
     pub fn note_lookup(&self, view: &Arc<View>, path: &FsPath, thread: u32) {
@@ -73,7 +72,6 @@ impl SharedFile {
             own.retain(|(_, name)| name.threads.contains(&thread));
         }
         for (view, name) in own {
-            view.note_read(&name.path, self.inode);
             name.threads.retain(|&other| other != thread);
             name.opened.get_or_insert_with(|| Arc::new(view.files.pinned_file(&name.path)));
         }

@@ -1,14 +1,13 @@
 //! One attempt's view of a snapshot: its questions to the cluster, what it has read, and what has gone wrong for it.
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
 use fuser::Errno;
-use pactfs_client::Files;
+use pactfs_client::{Aspect, Files, Footprint};
 use pactfs_types::op::{Answer, Detail, Entry, FILE_BYTES_MAX, Kind, Located, Op, Stat};
-use pactfs_types::{Error, ErrorKind, FsPath, InodeId, wire};
+use pactfs_types::{Error, ErrorKind, FsPath, wire};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
@@ -16,10 +15,6 @@ use tokio::sync::watch;
 use crate::fault::{Fault, Result};
 use crate::tree::{last_stat, planting_probes, shows_planting, stat_op};
 
-/// The record of what was read goes into a note.
-const RECORD_BYTES_MAX: usize = 96 << 10;
-/// What an entry takes there beside its path, at most.
-const RECORD_ENTRY_BYTES: usize = 32;
 const REMEMBERED_PATHS_MAX: usize = 10_000;
 const PAGE_NAMES_MAX: u32 = 1024;
 
@@ -29,8 +24,8 @@ pub struct View {
     pub account: u32,
     pub top: PathBuf,
     found: Mutex<FxHashMap<FsPath, Found>>,
-    /// What has been read, and the room that it takes. `None` once that is too much.
-    record: Mutex<Option<(BTreeMap<FsPath, InodeId>, usize)>>,
+    /// The kernel can show nothing of a view that it has not looked up or listed there.
+    pub footprint: Mutex<Footprint>,
     waits: Mutex<Vec<Instant>>,
     failure: watch::Sender<Option<Error>>,
     has_ended: watch::Sender<bool>,
@@ -54,7 +49,7 @@ impl View {
             account,
             top,
             found: Mutex::default(),
-            record: Mutex::new(Some(Default::default())),
+            footprint: Mutex::default(),
             waits: Mutex::default(),
             failure: watch::Sender::new(None),
             has_ended: watch::Sender::new(false),
@@ -65,6 +60,7 @@ impl View {
         if let Some(found) = self.found.lock().get(path) {
             return Ok(found.clone());
         }
+        self.footprint.lock().note_look(path, Aspect::Name);
         let locate = Op::Locate { path: path.clone(), offset: 0, length: FILE_BYTES_MAX };
         // The first step tells a snapshot that has gone from a name that it lacks.
         let steps = vec![vec![stat_op(&FsPath::root())], vec![stat_op(path)], vec![locate]];
@@ -102,6 +98,7 @@ impl View {
 
     /// One page of a folder, and whether more may follow.
     pub async fn list(self: &Arc<Self>, folder: &FsPath, after: Option<String>) -> Result<(Vec<Entry>, bool)> {
+        self.footprint.lock().note_look(folder, Aspect::Names);
         let list = Op::List { path: folder.clone(), after, limit: PAGE_NAMES_MAX, detail: Detail::Names };
         match self.ask(self.files.run(vec![list])).await?.pop() {
             Some(Answer::Listing(page)) => Ok((page.entries, page.more)),
@@ -160,20 +157,6 @@ impl View {
 
     pub fn unanswered_since(&self) -> Option<Instant> {
         self.waits.lock().iter().copied().min()
-    }
-
-    pub fn note_read(&self, path: &FsPath, inode: InodeId) {
-        let mut record = self.record.lock();
-        if let Some((files, bytes)) = &mut *record
-            && files.insert(path.clone(), inode).is_none()
-        {
-            *bytes += path.as_str().len() + RECORD_ENTRY_BYTES;
-        }
-        record.take_if(|(_, bytes)| *bytes > RECORD_BYTES_MAX);
-    }
-
-    pub fn files_read(&self) -> Option<Vec<(FsPath, InodeId)>> {
-        self.record.lock().as_ref().map(|(files, _)| files.clone().into_iter().collect())
     }
 }
 

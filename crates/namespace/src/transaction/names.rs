@@ -131,15 +131,8 @@ impl Transaction {
             }
             self.release(replaced, &target)?;
         }
-        // A scheduler will remove what is in a job's folder with an administrator's rights, so this is a removal too.
-        if moved.kind == Kind::Dir && self.is_below_system_folder(&target) && !self.is_below_system_folder(&source) {
-            self.require_emptying(moved.inode, from).map_err(|error| match error.kind {
-                ErrorKind::Denied => Error::denied(format!(
-                    "only a tree that you could remove may be moved into a job's folder; copy it instead. {}",
-                    error.message
-                )),
-                _ => error,
-            })?;
+        if self.is_below_system_folder(&target) && !self.is_below_system_folder(&source) {
+            self.require_disposable(moved, from)?;
         }
         if moved.kind != Kind::Dir || source.folder_id() != target.folder_id() {
             self.settle_in(moved, &target, from)?;
@@ -147,6 +140,25 @@ impl Transaction {
         self.set_name(source.folder_id(), old_name, None);
         self.set_name(target.folder_id(), new_name, Some(moved));
         Ok(())
+    }
+
+    /// A job's folder is removed if the job fails, and with an administrator's rights. So nothing may be moved there that is
+    /// older than this transaction, or that its user could not remove.
+    fn require_disposable(&mut self, moved: Entry, from: &FsPath) -> Result<()> {
+        let mut unseen = vec![moved];
+        while let Some(entry) = unseen.pop() {
+            self.spend(1)?;
+            if !self.made(entry.inode) {
+                return Err(Error::denied(format!(
+                    "{from} would be lost if the job failed: only what a task has made itself may be moved into a job's \
+                     folder; copy it instead, which shares its blocks"
+                )));
+            }
+            if entry.kind == Kind::Dir {
+                unseen.extend(self.entries(entry.inode, None, usize::MAX).into_iter().map(|(_, child)| child));
+            }
+        }
+        if moved.kind == Kind::Dir { self.require_emptying(moved.inode, from) } else { Ok(()) }
     }
 
     /// Records where something that existed, at `from`, has been given a name.

@@ -138,7 +138,7 @@ fn a_folder_of_several_pages_is_listed_whole_and_what_was_opened_is_recorded() {
     let rig = Rig::new(1, 1);
     rig.put("/in", "");
     rig.sh("mkdir many; (cd many; seq 5000 | xargs touch); pactfs put -r many /many");
-    let spec = stage("cd $PACTFS_DATA/many; ls | sort -u | wc -l; test -e 1; cat 2");
+    let spec = stage("cd $PACTFS_DATA/many; ls | sort -u | wc -l; cat 2");
     assert_eq!(rig.run("listing", "/in", &spec), "5000\n");
     let again = format!("pactfs job run {}", rig.spec("listing", "/in", &spec));
     rig.sh(&format!("echo new | pactfs put - /many/1; {again}; echo new | pactfs put - /many/2"));

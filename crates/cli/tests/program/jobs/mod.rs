@@ -1,6 +1,7 @@
 //! Jobs, run by the real program on clusters of real processes.
 
 mod answers;
+mod blocking;
 #[cfg(target_arch = "x86_64")]
 mod courier;
 mod crashes;
@@ -20,4 +21,6 @@ mod rig;
 mod rights;
 mod scheduling;
 mod sealing;
+mod staleness;
 mod tampering;
+mod wholeness;

@@ -78,8 +78,10 @@ fn a_published_job_is_joined_only_while_its_input_and_output_are_unchanged() {
     assert_eq!(rig.sh("pactfs cat /out/job/part-00000"), "y\n");
 
     // Its publication has been heard of, though it is not yet retired.
+    rig.await_tidiness();
     rig.arm("retiring");
     rig.sh(&format!("pactfs job run --again {spec}; echo z | pactfs put - /in/a"));
+    rig.reach("retiring");
     let late = rig.spawn(&format!("pactfs job run {spec}"));
     std::thread::sleep(std::time::Duration::from_millis(200));
     rig.release("retiring");

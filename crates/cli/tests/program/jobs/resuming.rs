@@ -237,7 +237,9 @@ fn what_finished_tasks_read_through_data_must_be_unchanged_to_resume_or_join() {
     );
     let spec = rig.spec("job", "/samples", &stages);
     rig.refused(&format!("pactfs job run {spec}"));
-    rig.sh("pactfs rm /reads/b; echo b | pactfs put - /reads/b; pactfs cp /refs/2 /reads/unrelated");
+    rig.sh("pactfs rm /reads/b; echo b | pactfs put - /reads/b; pactfs cp /refs/2 /refs/unrelated");
+    check_says(&rig.refused("pactfs cp /refs/2 /reads/a2; pactfs job resume job"), &["/reads has changed"]);
+    rig.sh("pactfs rm /reads/a2");
     for (path, other) in [("/reads/a", "cp /refs/2"), ("/refs/1", "cp /refs/2"), ("/refs/current", "ln -s 2")] {
         rig.sh(&format!("pactfs mv {path} /away; pactfs {other} {path}"));
         check_says(&rig.refused("pactfs job resume job"), &[path, "through `data`"]);
@@ -246,7 +248,7 @@ fn what_finished_tasks_read_through_data_must_be_unchanged_to_resume_or_join() {
     rig.sh("pactfs job resume job");
     assert_eq!(rig.output("job"), "one\na\none\nb\n");
 
-    check_says(&rig.sh(&format!("pactfs rm /reads/unrelated; pactfs job run {spec}")), &["nothing ran"]);
+    check_says(&rig.sh(&format!("pactfs rm /refs/unrelated; pactfs job run {spec}")), &["nothing ran"]);
     rig.sh("echo A | pactfs write --offset 0 /reads/a");
     check_says(&rig.refused(&format!("pactfs job run {spec}")), &["/reads/a has changed", "--again"]);
 

@@ -32,7 +32,7 @@ use super::setbacks::Setbacks;
 use super::standings::Standings;
 use super::stragglers::{Pace, Size};
 use super::whereabouts::Whereabouts;
-use crate::job::{AttemptId, DataRead, Job, TaskId, Win};
+use crate::job::{AttemptId, Job, TaskId, Win};
 use crate::protocol::Input;
 use crate::shuffle::Seal;
 use crate::{AttemptOutcome, AttemptReport, Counters, Interruption, JobStatus, Resources, Stage, Waste};
@@ -302,7 +302,7 @@ impl JobProgress {
 
     fn count_win(&mut self, id: TaskId, win: &Win) {
         // Another attempt may have read what the first did not.
-        self.has_read_data |= win.data_read != DataRead::default();
+        self.has_read_data |= win.reads.has_looked();
         if std::mem::replace(&mut self.task(id).won, true) {
             return;
         }

@@ -14,7 +14,7 @@ use crate::job::Win;
 use crate::protocol::{Input, Verdict};
 use crate::shuffle::{self, Recipe, Run, RunSummary, StoredRun, UNSAVED_WORK_MAX};
 use crate::waypoint::waypoint;
-use crate::worker::outputs::{Outputs, refuse_links_into};
+use crate::worker::outputs::{LocalPlaces, Outputs, refuse_local_links};
 use crate::worker::premises::AttemptFolder;
 use crate::worker::setback::{Fallible, Setback};
 use crate::worker::streams::on_thread;
@@ -25,9 +25,8 @@ const SEALED_READS_BYTES_MAX: usize = 1 << 10;
 
 impl Attempt {
     pub(super) async fn commit(&self, ran: Ran) -> Fallible<Win> {
-        let Ran { txn, used_txn, input_bytes, printed, data_read, output_bytes, mut last_ops, folder } = ran;
-        let (attempt, mut win) =
-            (self.assignment.attempt, Win { input_bytes, output_bytes, data_read, ..Win::default() });
+        let Ran { txn, used_txn, input_bytes, printed, reads, output_bytes, mut last_ops, folder, .. } = ran;
+        let (attempt, mut win) = (self.assignment.attempt, Win { input_bytes, output_bytes, reads, ..Win::default() });
         match printed {
             Printed::ForReduces(sorter) => return self.commit_run(txn, used_txn, win, sorter, last_ops).await,
             Printed::Part(staged) if staged.bytes > 0 => {
@@ -60,7 +59,7 @@ impl Attempt {
         let must_save = used_txn
             || self.assignment.run.save
             || self.elapsed() > UNSAVED_WORK_MAX
-            || wire::encode(&win.data_read).len() > SEALED_READS_BYTES_MAX;
+            || wire::encode(&win.reads).len() > SEALED_READS_BYTES_MAX;
         let number = self.assignment.attempt.number;
         let (content, win, shelved): (Staged, _, _) = match self.stow(sorter).await? {
             Ok(run) => {
@@ -109,7 +108,7 @@ impl Attempt {
             return Ok(Verdict::Beaten(win));
         }
         let failed = |why: &str| Setback::Failed(why.to_owned());
-        let Ran { used_txn, input_bytes, printed, data_read, .. } = self.run_task(wanted.attempt).await?;
+        let Ran { used_txn, input_bytes, printed, reads, .. } = self.run_task(wanted.attempt).await?;
         let Printed::ForReduces(sorter) = printed else { return Err(failed("has no reduces to print for")) };
         let run = self.stow(sorter).await?.map_err(|_| failed("found no room for its output"))?;
         let (recipe, id) =
@@ -118,7 +117,7 @@ impl Attempt {
         if recipe != wanted && used_txn {
             return Err(failed("printed something other than the attempt that won"));
         }
-        let win = self.with_run(Win { input_bytes, data_read, ..Win::default() }, recipe, &run.index);
+        let win = self.with_run(Win { input_bytes, reads, ..Win::default() }, recipe, &run.index);
         self.shelve(&win, run);
         if recipe != wanted || !self.assignment.run.save {
             return Ok(Verdict::Recomputed(win));
@@ -156,11 +155,20 @@ impl Attempt {
             if let Some((processes, folder)) = self.shop.runner.processes().zip(ran.folder.as_ref())
                 && !wanted.is_empty()
             {
-                let (path, account) = (folder.folder.path.clone(), folder.account);
-                let find = move || WorkingFolder::open(&path, account).and_then(|it| Ok((it.find(&wanted)?, it)));
+                let mounts = folder.mount.iter().map(|mount| mount.path.clone());
+                let places = LocalPlaces {
+                    worker: processes.premises.folder().to_owned(),
+                    working: folder.folder.path.clone(),
+                    mounts: mounts.chain(ran.data_folder.clone()).collect(),
+                };
+                let account = folder.account;
+                let find = move || {
+                    let folder = WorkingFolder::open(&places.working, account)?;
+                    let entries = folder.find(&wanted)?;
+                    refuse_local_links(&places, &folder, &entries).map(|()| (entries, folder))
+                };
                 let ((entries, folder), bytes_max) =
                     (host.blocking(find).await?, processes.premises.limits.scratch_bytes);
-                refuse_links_into(processes.premises.folder(), &entries)?;
                 ran.output_bytes = outputs.store(host, &ran.txn, folder, entries, bytes_max).await?;
                 ran.used_txn = true;
             }

@@ -9,8 +9,8 @@ use pactfs_records::Sorter;
 
 use super::{Attempt, Printed, Ran};
 use crate::Stage;
-use crate::job::DataRead;
 use crate::protocol::{Input, Progress};
+use crate::reads::Reads;
 use crate::shuffle::ReduceInput;
 use crate::worker::setback::{Fallible, Setback};
 
@@ -62,8 +62,18 @@ impl Attempt {
         };
         drop(slot);
         self.report(Progress::Committing);
-        let (data_read, last_ops) = (DataRead::default(), Vec::new());
-        Ok(Ran { txn, used_txn, input_bytes, printed, data_read, output_bytes: 0, last_ops, folder: None })
+        let (reads, last_ops) = (Reads::default(), Vec::new());
+        Ok(Ran {
+            txn,
+            used_txn,
+            input_bytes,
+            printed,
+            reads,
+            output_bytes: 0,
+            last_ops,
+            folder: None,
+            data_folder: None,
+        })
     }
 
     async fn whole_input(&self) -> Fallible<Bytes> {

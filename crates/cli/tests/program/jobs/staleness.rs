@@ -1,0 +1,177 @@
+//! A job is called up to date, joined or resumed only if a fresh run would read the same.
+
+use super::data::can_mount;
+use super::rig::{Rig, WAYPOINT, check_says, succeeded};
+
+/// A name, the stage's keys, a command that reads below `/DIR`, and the file there that is then written.
+const ROUTES: [(&str, &str, &str, &str); 11] = [
+    ("listed", "data = true", "cat $PACTFS_DATA/DIR/*", "b"),
+    ("missing", "data = true", "cat $PACTFS_DATA/DIR/b || echo none", "b"),
+    ("measured", "data = true", "stat -c %s $PACTFS_DATA/DIR/a", "a"),
+    ("cat", "", "pactfs cat /DIR/a", "a"),
+    ("absent", "", "pactfs cat /DIR/b || echo none", "b"),
+    ("ls", "", "pactfs ls /DIR", "b"),
+    ("copied", "", "pactfs cp /DIR/a $PACTFS_OUT/$PACTFS_LINE", "a"),
+    ("tree", "", "pactfs cp -r /DIR $PACTFS_OUT/$PACTFS_LINE", "deep/a"),
+    ("rewritten", "", "pactfs cat /DIR/a | tr a-z A-Z > new; pactfs put new /DIR/a", "a"),
+    ("mounted", "mount = true", "cat $PACTFS_MOUNT/DIR/a", "a"),
+    ("browsed", "mount = true", "echo $PACTFS_MOUNT/DIR/*", "b"),
+];
+
+/// Gives each route's name and the file to write, with a spec whose task for a sample fails unless `/ready/SAMPLE` exists.
+fn jobs_by_each_route(rig: &Rig) -> impl Iterator<Item = (&'static str, String, String)> {
+    rig.put("/samples", "s1\ns2\n");
+    rig.put("/ready/s1", "");
+    ROUTES.into_iter().filter(|(_, keys, ..)| keys.is_empty() || can_mount()).map(|(name, keys, command, file)| {
+        rig.sh(&format!("echo old | pactfs put - /{name}/a; pactfs put /dev/null /{name}/deep/a"));
+        let command = format!("pactfs cat /ready/$PACTFS_LINE && {{ {} ; true; }}", command.replace("DIR", name));
+        let rest = "format = 'each-line'\nkeep_going = true\nmax_attempts = 1\nduplicates = false";
+        let spec = rig.spec(name, "/samples", &format!("{rest}\n[map]\n{keys}\ncommand = '{command}'"));
+        (name, format!("/{name}/{file}"), spec)
+    })
+}
+
+#[test]
+fn a_published_job_is_stale_whichever_way_its_tasks_saw_what_has_changed() {
+    let rig = Rig::without_accounts(1, 1);
+    rig.put("/ready/s2", "");
+    for (name, file, spec) in jobs_by_each_route(&rig) {
+        rig.sh(&format!("pactfs job run {spec}; pactfs mkdir /unrelated-{name}"));
+        check_says(&rig.sh(&format!("pactfs job run {spec}")), &["nothing ran"]);
+        rig.put(&file, "something new\n");
+        check_says(&rig.refused(&format!("pactfs job run {spec}")), &[&format!("/{name}"), "has changed", "--again"]);
+    }
+}
+
+#[test]
+fn resuming_is_refused_whichever_way_a_finished_task_saw_what_has_changed() {
+    let rig = Rig::without_accounts(1, 1);
+    for (name, file, spec) in jobs_by_each_route(&rig) {
+        rig.refused(&format!("pactfs job run {spec}"));
+        // Only the failed task has looked for it.
+        rig.sh(&format!("pactfs put /dev/null /ready/s2; pactfs job resume {name}; pactfs rm /ready/s2"));
+
+        rig.refused(&format!("pactfs rm -r /out/{name}; pactfs job run --again {spec}"));
+        rig.put("/ready/s2", "");
+        rig.put(&file, "something new\n");
+        check_says(&rig.refused(&format!("pactfs job resume {name}")), &[&format!("/{name}"), "has changed"]);
+        rig.sh("pactfs rm /ready/s2");
+    }
+}
+
+#[test]
+fn what_a_job_wrote_itself_does_not_make_it_stale_nor_hide_what_others_wrote() {
+    let rig = Rig::new(1, 1);
+    rig.put("/samples", "s1\ns2\n");
+    rig.put("/count", "0\n");
+    let command = "set -e; pactfs ls /; pactfs ls /out || true; pactfs stat /out/job || true; pactfs ls /marks || true
+        echo $(( $(pactfs cat /count) + 1 )) | pactfs put - /count; pactfs put /dev/null /marks/$PACTFS_LINE";
+    let spec = rig.spec("job", "/samples", &format!("format = 'each-line'\nmap.command = '''{command}'''"));
+    rig.sh(&format!("pactfs job run {spec}"));
+    for other in ["/other", "/out/other", "/marks/other"] {
+        check_says(&rig.sh(&format!("pactfs job run {spec}")), &["nothing ran"]);
+        rig.put(other, "");
+        check_says(&rig.refused(&format!("pactfs job run {spec}")), &["has changed"]);
+        rig.sh(&format!("pactfs rm {other}"));
+    }
+    assert_eq!(rig.cat("/count"), b"2\n");
+}
+
+#[test]
+fn a_snapshot_that_is_made_anew_makes_its_readers_stale() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    rig.sh("pactfs put /dev/null /ref; pactfs snapshot create release");
+    let run = format!("pactfs job run {}", rig.spec("job", "/in", "map.command = 'pactfs cat --at release /ref'"));
+    check_says(&rig.sh(&format!("{run}; echo new | pactfs put - /ref; {run}")), &["nothing ran"]);
+    rig.sh("pactfs snapshot delete release; pactfs snapshot create release");
+    check_says(&rig.refused(&run), &["snapshot release"]);
+}
+
+#[test]
+fn a_job_is_not_joined_once_the_job_before_it_has_been_submitted_again() {
+    let rig = Rig::new(1, 2);
+    rig.put("/in", "monday\n");
+    let stage = |name| format!("duplicates = false\nmap.command = '''{WAYPOINT}; waypoint {name}; cat'''");
+    let align = rig.spec("align", "/in", &format!("replace = true\n{}", stage("aligning")));
+    let call = rig.spec("call", "/out/align", &format!("replace = true\nafter = ['align']\n{}", stage("calling")));
+    rig.sh(&format!("pactfs job submit {align}; pactfs job run {call}"));
+    check_says(&rig.sh(&format!("pactfs job run {call}")), &["nothing ran"]);
+
+    rig.arm("aligning");
+    rig.sh(&format!("echo tuesday | pactfs put - /in; pactfs job submit --again {align}"));
+    check_says(&rig.refused(&format!("pactfs job run {call}")), &["align", "--again"]);
+    rig.reach("aligning");
+    rig.arm("calling");
+    rig.sh(&format!("pactfs job submit --again {call}; pactfs job submit {call}"));
+    rig.release("aligning");
+    rig.reach("calling");
+
+    rig.arm("aligning");
+    rig.sh(&format!("pactfs job submit --again {align}"));
+    check_says(&rig.refused(&format!("pactfs job submit {call}")), &["align", "job wait call", "job cancel call"]);
+}
+
+#[test]
+fn a_job_that_has_not_ended_is_joined_only_while_its_input_is_unchanged() {
+    let rig = Rig::new(1, 4);
+    for (name, change) in [
+        ("written", "echo y | pactfs write --offset 0 /written/a"),
+        ("added", "pactfs cp /added/a /added/b"),
+        ("removed", "pactfs rm -r /removed"),
+    ] {
+        rig.put(&format!("/{name}/a"), "x\n");
+        let spec = rig.spec(name, &format!("/{name}"), "map.command = 'sleep 1000'");
+        check_says(&rig.sh(&format!("pactfs job submit {spec}; pactfs job submit {spec}; {change}")), &["already"]);
+        for command in [format!("submit {spec}"), format!("run --again {spec}"), format!("resume {name}")] {
+            check_says(&rig.refused(&format!("pactfs job {command}")), &["input", "job wait", "job cancel"]);
+        }
+    }
+}
+
+#[test]
+fn joining_a_running_job_does_not_answer_with_an_old_reference() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    rig.put("/ref", "wrong\n");
+    let spec = rig.spec("job", "/in", "map.command = 'pactfs cat /ref'");
+    rig.arm("publishing");
+    rig.sh(&format!("pactfs job submit {spec}"));
+    rig.reach("publishing");
+    rig.put("/ref", "corrected\n");
+    rig.arm("holding-status");
+    let joined = rig.spawn(&format!("pactfs job run {spec}"));
+    rig.reach("holding-status");
+    rig.release("publishing");
+    rig.release("holding-status");
+    let joined = joined.wait_with_output().unwrap();
+    check_says(&String::from_utf8_lossy(&joined.stderr), &["/ref has changed", "--again"]);
+    assert_eq!(joined.status.code(), Some(1));
+}
+
+#[test]
+fn a_job_that_is_retired_while_its_name_is_looked_up_is_not_taken_to_be_running() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    let spec = rig.spec("job", "/in", "replace = true\nmap.command = 'cat'");
+    rig.arm("retiring");
+    rig.sh(&format!("pactfs job run {spec}; pactfs rm -r /out/job"));
+    rig.reach("retiring");
+    rig.arm("settling");
+    let again = rig.spawn(&format!("pactfs job run --again {spec}"));
+    rig.reach("settling");
+    rig.release("retiring");
+    rig.await_tidiness();
+    rig.release("settling");
+    succeeded(again);
+    assert_eq!(rig.output("job"), "x\n");
+}
+
+#[test]
+fn waiting_for_a_job_that_was_published_earlier_says_if_it_is_stale() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    rig.run("job", "/in", "map.command = 'cat'");
+    assert!(!rig.sh("pactfs job wait job 2>&1").contains("stale"));
+    check_says(&rig.sh("pactfs rm -r /out/job; pactfs job wait job 2>&1"), &["stale", "/out/job is gone"]);
+}
