@@ -19,6 +19,7 @@ use pactfs_types::{
 };
 
 use crate::admission::{Admission, Applicant, Class};
+use crate::allowance::Allowances;
 use crate::ledger::{self, ServedTime};
 use crate::pins::{Inheritance, Pins};
 use crate::pipeline::Pipeline;
@@ -44,6 +45,7 @@ pub(crate) struct Coordinator {
     pub pins: Pins,
     pub reserve: Arc<Reserve>,
     pub sessions: Sessions,
+    pub allowances: Allowances,
     pub keeper: Keeper,
     pub ticket_key: Key,
     pub turns: Turns,
@@ -104,6 +106,7 @@ impl Coordinator {
                 served_before: ledger::served_time(View::newest(store)),
                 commit_admission: Admission::new(host, config.commit_permits_max),
                 read_admission: Admission::new(host, config.read_permits_max),
+                allowances: Allowances::default(),
                 turns: Turns::default(),
                 alone: tokio::sync::Mutex::new(()),
                 commits: Default::default(),
@@ -151,8 +154,14 @@ impl Coordinator {
             }
             Request::Abort { txn } => {
                 let user = rights_of(peer, None)?;
+                let _share = self.admit_bookkeeping(&user, 0).await;
                 let outcome = match self.sessions.get(txn.session) {
-                    Some(session) if user.superuser || session.user.name == user.name => self.abort(txn).await?,
+                    Some(session) if user.superuser || session.user.name == user.name => {
+                        if session.txn(txn.seq).is_none() {
+                            self.check_ledger_room(&user, 1)?;
+                        }
+                        self.abort(txn).await?
+                    }
                     Some(_) => return Err(Error::denied(format!("transaction {txn} is another user's")).into()),
                     None => self.outcome_without_session(txn).await?,
                 };

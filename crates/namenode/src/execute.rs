@@ -95,6 +95,9 @@ impl Coordinator {
                 expired(request.txn),
             );
         };
+        if session.txn(request.txn.seq).is_none() {
+            self.check_ledger_room(&session.user, 1)?;
+        }
         if let Err(error) = check_count(&request.steps) {
             return self.refuse(request.txn, error).await;
         }
@@ -335,10 +338,11 @@ impl Coordinator {
             }
             self.turns.note_loss(txn, &progress.losses, transaction, draft);
         }
-        match committed {
+        let added = match committed {
             Ok(()) => ledger::record(draft, txn, true, self.served_time()),
             Err(_) => ledger::record_refusal(draft, txn, self.served_time()),
-        }
+        };
+        self.charge_ledger(&open.session, added);
         open.session.release(txn.seq);
         committed.map_or_else(Verdict::Aborted, |()| Verdict::Committed)
     }
@@ -348,7 +352,7 @@ impl Coordinator {
         if let Some(session) = self.sessions.get(txn.session) {
             session.release(txn.seq);
             if session.allows(txn.seq) && ledger::recorded(draft.view(), txn).is_none() {
-                ledger::record(draft, txn, false, self.served_time());
+                self.charge_ledger(&session, ledger::record(draft, txn, false, self.served_time()));
             }
         }
         ledger::outcome(draft.view(), txn)

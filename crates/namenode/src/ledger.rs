@@ -145,22 +145,30 @@ pub(crate) fn recorded(view: View, txn: TxnId) -> Option<Outcome> {
     has(row.committed).then_some(Outcome::Committed).or(has(row.aborted).then_some(Outcome::Aborted))
 }
 
-/// Records the end of a transaction that is open.
-pub(crate) fn record(draft: &mut Draft, txn: TxnId, committed: bool, now: ServedTime) {
+/// How many rows it may take to record the ends of these transactions of one session.
+pub(crate) fn rows_for(seqs_in_order: &[u64]) -> usize {
+    seqs_in_order.chunk_by(|a, b| a / TXNS_PER_ROW == b / TXNS_PER_ROW).count()
+}
+
+/// Records the end of a transaction that is open. Returns how many rows that added.
+pub(crate) fn record(draft: &mut Draft, txn: TxnId, committed: bool, now: ServedTime) -> usize {
     let key = outcomes_key(txn);
     let mut row: Outcomes = draft.view().get(&key).unwrap_or_default();
     assert_eq!((row.committed | row.aborted) & bit_of(txn), 0, "transaction {txn} ends twice");
+    let is_new = row.committed | row.aborted == 0;
     *(if committed { &mut row.committed } else { &mut row.aborted }) |= bit_of(txn);
     row.written = now;
     draft.set(key, &row);
+    is_new.into()
 }
 
-/// Records that an open transaction asked to commit, and could not. The reason is not kept.
-pub(crate) fn record_refusal(draft: &mut Draft, txn: TxnId, now: ServedTime) {
-    record(draft, txn, false, now);
+/// As [`record`], for a transaction that asked to commit and could not. The reason is not kept.
+pub(crate) fn record_refusal(draft: &mut Draft, txn: TxnId, now: ServedTime) -> usize {
+    let added = record(draft, txn, false, now);
     let mut row: Outcomes = draft.view().get(&outcomes_key(txn)).expect("just written");
     row.refused |= bit_of(txn);
     draft.set(outcomes_key(txn), &row);
+    added
 }
 
 pub(crate) fn was_refused(view: View, txn: TxnId) -> bool {

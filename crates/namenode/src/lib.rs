@@ -8,6 +8,7 @@
 //! the outcome), in that order.
 
 mod admission;
+mod allowance;
 mod callers;
 mod config;
 mod coordinator;

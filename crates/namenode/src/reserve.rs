@@ -87,6 +87,17 @@ impl Reserve {
         Ok(())
     }
 
+    /// Whether rows of this many bytes would have to come out of the reserve.
+    pub fn is_short_of(&self, row_bytes: usize) -> bool {
+        let cost = row_bytes as i64 * DISK_BYTES_PER_BYTE;
+        self.charged.load(Ordering::Relaxed) + cost > self.charged_max.load(Ordering::Relaxed)
+    }
+
+    /// For rows that are written whatever room there is.
+    pub fn charge_bytes(&self, row_bytes: usize) {
+        self.charged.fetch_add(row_bytes as i64 * DISK_BYTES_PER_BYTE, Ordering::Relaxed);
+    }
+
     /// Taking a removed tree apart frees nothing while a snapshot sees it, and takes room for its old versions.
     /// Says how many rows the next round may take, if any. The database never gives back what it has grown by, so a
     /// round that went beyond the room could leave too little for any commit, for good.

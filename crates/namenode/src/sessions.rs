@@ -37,14 +37,16 @@ pub(crate) struct Sessions {
 struct Usage {
     sessions: AtomicUsize,
     transactions: AtomicUsize,
+    /// The transactions that its sessions' marks list as still open.
+    listed: AtomicUsize,
     bytes: AtomicUsize,
     long_requests: Arc<Semaphore>,
 }
 
 impl Default for Usage {
     fn default() -> Self {
-        let (sessions, transactions, bytes) = Default::default();
-        Self { sessions, transactions, bytes, long_requests: Arc::new(Semaphore::new(LONG_REQUESTS_MAX)) }
+        let (sessions, transactions, listed, bytes) = Default::default();
+        Self { sessions, transactions, listed, bytes, long_requests: Arc::new(Semaphore::new(LONG_REQUESTS_MAX)) }
     }
 }
 
@@ -54,6 +56,8 @@ pub(crate) struct Session {
     opener: Bearer,
     usage: Arc<Usage>,
     state: Mutex<State>,
+    /// Held during a renewal, since what one costs depends on the one before it.
+    renewing: tokio::sync::Mutex<()>,
 }
 
 struct State {
@@ -84,13 +88,16 @@ pub(crate) struct Granted {
 }
 
 impl Sessions {
-    pub fn add(&self, id: SessionId, row: SessionRow, inheritance: Option<Arc<Inheritance>>) {
+    pub fn add(&self, id: SessionId, row: SessionRow, inheritance: Option<Arc<Inheritance>>) -> Arc<Session> {
         let usage = self.usage_of(&row.user);
         usage.sessions.fetch_add(1, Ordering::Relaxed);
+        usage.listed.fetch_add(row.marks.still_open.len(), Ordering::Relaxed);
         let state =
             State { marks: row.marks, ended: false, silence: Duration::ZERO, inheritance, txns: FxHashMap::default() };
-        let session = Session { id, user: Arc::new(row.user), opener: row.opener, usage, state: Mutex::new(state) };
-        self.open.write().insert(id, Arc::new(session));
+        let (user, state, renewing) = (Arc::new(row.user), Mutex::new(state), Default::default());
+        let session = Arc::new(Session { id, user, opener: row.opener, usage, state, renewing });
+        self.open.write().insert(id, session.clone());
+        session
     }
 
     pub fn get(&self, id: SessionId) -> Option<Arc<Session>> {
@@ -158,6 +165,12 @@ impl Session {
         self.state.lock().txns.len()
     }
 
+    /// How many transactions a renewal has to look at, besides those that it lists.
+    fn weight(&self) -> usize {
+        let state = self.state.lock();
+        state.txns.len() + state.marks.still_open.len()
+    }
+
     pub fn transactions_of_user(&self) -> usize {
         self.usage.transactions.load(Ordering::Relaxed)
     }
@@ -198,7 +211,8 @@ impl Session {
     /// Lets the outcomes below `seq` be forgotten, if all those transactions have ended.
     pub fn forget_below(&self, draft: &mut Draft, seq: u64) -> bool {
         let mut state = self.state.lock();
-        let all_ended = seq <= state.marks.oldest_allowed();
+        // No renewal can close the last number of all, so only its outcome keeps it from committing again.
+        let all_ended = seq <= state.marks.oldest_allowed() && seq < u64::MAX;
         if all_ended && seq > state.marks.forgotten_below {
             state.marks.forgotten_below = seq;
             self.write_row(draft, &state.marks);
@@ -245,6 +259,18 @@ impl Drop for OpenTxn {
     }
 }
 
+/// What a renewal did.
+struct Narrowed {
+    /// Those that it lists, and that someone else has aborted.
+    aborted: Vec<u64>,
+    /// Those that it ended.
+    abandoned: Vec<TxnId>,
+}
+
+fn too_many_open(user: &User) -> Refusal {
+    Refusal::Busy(format!("{} has too many transactions open", user.name))
+}
+
 impl Coordinator {
     pub(crate) async fn open_session(
         self: &Arc<Self>,
@@ -255,10 +281,11 @@ impl Coordinator {
         if self.sessions.usage_of(&row.user).sessions.load(Ordering::Relaxed) >= self.config.user_transactions_max {
             return Err(Refusal::Busy(format!("{} has too many clients connected", row.user.name)));
         }
+        self.check_ledger_room(&row.user, 1)?;
         let id = self.change(move |this, draft| {
             let id = ledger::new_session_id(draft);
             ledger::put_session(draft, id, &row);
-            this.sessions.add(id, row, None);
+            this.charge_ledger(&this.sessions.add(id, row, None), 1);
             id
         });
         Ok(Response::Session { id: id.await?, layout: self.config.layout })
@@ -271,9 +298,11 @@ impl Coordinator {
             self.change(|_, _| ()).await?;
             return Err(expired.into());
         };
-        if renewal.open.len() > 4 * self.config.user_transactions_max {
-            return Err(Refusal::Busy(format!("{} has too many transactions open", session.user.name)));
+        if renewal.open.len() > self.listed_max() {
+            return Err(too_many_open(&session.user));
         }
+        let _renewing = session.renewing.lock().await;
+        let share = self.admit_bookkeeping(&session.user, renewal.open.len() + session.weight()).await;
 
         // An older renewal may lack snapshots that an earlier reign gave after it was drawn up.
         let mut complete = renewal.reign == self.leadership.reign();
@@ -287,14 +316,16 @@ impl Coordinator {
             }
         }
         let open: Vec<u64> = renewal.open.iter().map(|&(seq, _)| seq).collect();
-        let renewed = self.change(move |this, draft| this.narrow(draft, &session, renewal.next_seq, open, complete));
-        let (aborted, abandoned) = renewed.await?.ok_or(expired)?;
+        let renewed = session.clone();
+        // The share goes with the change, which runs even if its caller hangs up.
+        let narrowed =
+            self.change(move |this, draft| (this.narrow(draft, &renewed, renewal.next_seq, open, complete), share));
+        let Narrowed { aborted, abandoned } = narrowed.await?.0?.ok_or(expired)?;
         abandoned.into_iter().for_each(|txn| self.announce_end(txn, Outcome::Aborted));
         Ok(Response::Ended(aborted))
     }
 
-    /// Ends the transactions that a renewal leaves out. Returns those of `open` that have been aborted, and those
-    /// that this ended; or nothing, if the session has ended.
+    /// Ends the transactions that a renewal leaves out. Returns nothing if the session has ended.
     fn narrow(
         &self,
         draft: &mut Draft,
@@ -302,21 +333,28 @@ impl Coordinator {
         next_seq: u64,
         mut open: Vec<u64>,
         complete: bool,
-    ) -> Option<(Vec<u64>, Vec<TxnId>)> {
+    ) -> Result<Option<Narrowed>, Refusal> {
         let mut state = session.state.lock();
         if state.ended {
-            return None;
+            return Ok(None);
         }
         let txn = |seq| TxnId { session: session.id, seq };
         let marks = state.marks.narrowed(next_seq, &open);
-        let mut abandoned = Vec::new();
-        for &seq in state.txns.keys().chain(&state.marks.still_open).filter(|&&seq| !marks.allow(seq)) {
-            // The marks alone would end it, but the bit restarts the time for which its outcome is kept.
-            if ledger::recorded(draft.view(), txn(seq)).is_none() {
-                ledger::record(draft, txn(seq), false, self.served_time());
-                abandoned.push(txn(seq));
-            }
+        let listed = &session.usage.listed;
+        let user_lists = listed.load(Ordering::Relaxed) - state.marks.still_open.len() + marks.still_open.len();
+        if user_lists > self.listed_max() {
+            return Err(too_many_open(&session.user));
         }
+        let left_out = state.txns.keys().chain(&state.marks.still_open).copied().filter(|&seq| !marks.allow(seq));
+        let mut abandoned = Vec::from_iter(left_out.filter(|&seq| ledger::recorded(draft.view(), txn(seq)).is_none()));
+        abandoned.sort_unstable();
+        abandoned.dedup();
+        self.check_ledger_room(&session.user, ledger::rows_for(&abandoned))?;
+
+        // The marks alone would end them, but the bit restarts the time for which an outcome is kept.
+        let added = abandoned.iter().map(|&seq| ledger::record(draft, txn(seq), false, self.served_time())).sum();
+        self.charge_ledger(session, added);
+        listed.store(user_lists, Ordering::Relaxed);
         if marks != state.marks {
             session.write_row(draft, &marks);
         }
@@ -327,7 +365,7 @@ impl Coordinator {
         open.retain(|&seq| {
             !state.txns.contains_key(&seq) && ledger::recorded(draft.view(), txn(seq)) == Some(Outcome::Aborted)
         });
-        Some((open, abandoned))
+        Ok(Some(Narrowed { aborted: open, abandoned: abandoned.into_iter().map(txn).collect() }))
     }
 
     /// Ends a session, and with it all its transactions.
@@ -336,7 +374,10 @@ impl Coordinator {
             let Some(session) = this.sessions.open.write().remove(&id) else { return Vec::new() };
             let mut state = session.state.lock();
             ledger::end_session(draft, id, state.marks.forgotten_below, this.served_time());
+            this.charge_ledger(&session, 1);
+            this.refund_ledger_later(&session);
             session.usage.sessions.fetch_sub(1, Ordering::Relaxed);
+            session.usage.listed.fetch_sub(state.marks.still_open.len(), Ordering::Relaxed);
             (state.ended, state.inheritance) = (true, None);
             state.txns.drain().map(|(_, open)| open.id).collect()
         });

@@ -72,7 +72,12 @@ impl Coordinator {
                 ledger::set_served_time(draft, now);
                 let cutoff = ServedTime(now.0.saturating_sub(retention.as_millis() as u64));
                 pass.advance(draft, cutoff, this.config.upkeep_rows, |draft, session, seq| {
-                    Some(this.sessions.get(session)?.forget_below(draft, seq))
+                    let session = this.sessions.get(session)?;
+                    let may_go = session.forget_below(draft, seq);
+                    if may_go {
+                        this.refund_ledger_row(&session);
+                    }
+                    Some(may_go)
                 })
             });
             pass = round.await?;

@@ -9,10 +9,10 @@ use pactfs_namenode::{Config, Namenode, PeerSide, VitalSide};
 use pactfs_net::{Authority, CoordinatorLink, LinkError, TlsNetwork};
 use pactfs_store::Store;
 use pactfs_types::config::{Layout, NamenodeAddress, Roster};
-use pactfs_types::coordinator::{Execute, Executed, Outcome, Request, Response, Start};
+use pactfs_types::coordinator::{Execute, Executed, Outcome, Renewal, Request, Response, Start};
 use pactfs_types::op::{Answer, AttributeChange, Detail, Op, Step};
 use pactfs_types::ticket::Key;
-use pactfs_types::{ErrorKind, FsPath, Identity, Role, SessionId, TxnId, User};
+use pactfs_types::{ErrorKind, FsPath, Identity, Reign, Role, SessionId, TxnId, User};
 use tempfile::TempDir;
 
 struct Namenodes {
@@ -239,6 +239,24 @@ async fn every_copy_of_a_commit_that_lost_is_told_of_the_conflict() {
             assert_eq!(answer.unwrap_err(), ErrorKind::Conflict);
         }
     }
+}
+
+/// A renewal closes the numbers below one that it names, so only its outcome keeps the last from committing again.
+#[tokio::test]
+async fn the_last_number_does_not_open_again_when_outcomes_are_forgotten() {
+    let namenodes = Namenodes::start(|config| config.outcome_retention = Duration::from_secs(1));
+    let eve = namenodes.session(Role::User, "eve").await;
+    eve.begin(u64::MAX, vec![mkdir("/last")], true).await.unwrap();
+    eve.begin(0, vec![mkdir("/later")], true).await.unwrap();
+    let renewal = Renewal { session: eve.id, reign: Reign(0), next_seq: u64::MAX, open: vec![] };
+    eve.ask(Request::Renew(renewal)).await.unwrap();
+    while eve.ask(Request::Outcome { txn: eve.txn(0) }).await.is_ok() {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    let outcome = eve.ask(Request::Outcome { txn: eve.txn(u64::MAX) }).await;
+    assert!(matches!(outcome, Ok(Response::Outcome(Outcome::Committed))), "{outcome:?}");
+    let again = eve.begin(u64::MAX, vec![mkdir("/again")], true).await;
+    assert!(matches!(again, Ok(Executed::Committed { results: None })), "{again:?}");
 }
 
 #[tokio::test]

@@ -55,6 +55,7 @@ impl Draft {
         let merge = if transaction.has_writes() { transaction.validate(self)? } else { Merge::default() };
         self.check_last_links(transaction)?;
         let blocks: NewBlocks<'_> = blocks.iter().map(|block| (block.index, block)).collect();
+        self.check_unheard_of(transaction.id(), &blocks)?;
         let mut files = BTreeMap::new();
         let mut allowance = EXTENTS_REPLACED_MAX;
         for (file, content) in transaction.contents() {
@@ -148,6 +149,14 @@ impl Draft {
             return Err(Error::exists(format!("a file that transaction {id} removes has another link")));
         }
         Ok(())
+    }
+
+    /// A second row would replace the first, and with it the count of the extents that refer to the block.
+    fn check_unheard_of(&self, txn: TxnId, blocks: &NewBlocks<'_>) -> Result<()> {
+        match blocks.keys().map(|&index| BlockId { txn, index }).find(|&block| self.view().block(block).is_some()) {
+            Some(block) => Err(Error::invalid(format!("block {block} has been committed before"))),
+            None => Ok(()),
+        }
     }
 
     /// No extent may point at bytes that are not stored.

@@ -1,0 +1,115 @@
+//! Per-user bounds on what sessions, renewals and outcomes cost the sequencer and the disks.
+//!
+//! Even a removal needs a session and an outcome, so the [ledger](crate::ledger) may use the
+//! [reserve](crate::reserve). But clients choose how many rows it gets, and nobody can remove those. So each user may
+//! have only so many in the reserve, and beyond that waits until they are forgotten or there is room again.
+//!
+//! The counts are kept in memory, and a new reign starts them afresh.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use pactfs_host::Instant;
+use pactfs_types::coordinator::Refusal;
+use pactfs_types::{SessionId, User};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::coordinator::Coordinator;
+use crate::sessions::Session;
+
+/// About what a session's row takes, or one of outcomes.
+const ROW_BYTES: usize = 64;
+/// About 5 MiB of disk: enough for 6,000 commands, or a million transactions in one session.
+const RESERVE_ROWS_MAX: usize = 20_000;
+/// What a request costs the sequencer apart from the transactions that it names, in such transactions.
+const REQUEST_COST: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Allowances(Mutex<FxHashMap<String, Allowance>>);
+
+struct Allowance {
+    /// A permit for each transaction that the user's renewals may have the sequencer look at.
+    bookkeeping: Arc<Semaphore>,
+    /// The user's rows in the reserve: the sum of the two below.
+    rows: usize,
+    of_open_sessions: BTreeMap<SessionId, usize>,
+    /// Each with the time at which they may be forgotten.
+    of_ended_sessions: VecDeque<(Instant, usize)>,
+}
+
+impl Coordinator {
+    /// The most transactions that one user's renewals may list as open, in all sessions.
+    pub(crate) fn listed_max(&self) -> usize {
+        4 * self.config.user_transactions_max
+    }
+
+    /// Renewals and aborts free things, so they pass no admission. They wait only for the same user's, which keeps
+    /// short the work that he can put ahead of others' commits.
+    pub(crate) async fn admit_bookkeeping(&self, user: &User, transactions: usize) -> OwnedSemaphorePermit {
+        let permits = (REQUEST_COST + transactions).min(self.listed_max()) as u32;
+        self.with_allowance(user, |it| it.bookkeeping.clone()).acquire_many_owned(permits).await.expect("never closed")
+    }
+
+    /// Refuses a request that would add `rows` to the ledger, if its user has had his share of the reserve.
+    pub(crate) fn check_ledger_room(&self, user: &User, rows: usize) -> Result<(), Refusal> {
+        if rows == 0 || user.superuser || !self.reserve.is_short_of(rows * ROW_BYTES) {
+            return Ok(());
+        }
+        let now = self.host.now();
+        let held = self.with_allowance(user, |allowance| {
+            let forgotten = allowance.of_ended_sessions.partition_point(|&(until, _)| until <= now);
+            allowance.rows -= allowance.of_ended_sessions.drain(..forgotten).map(|(_, rows)| rows).sum::<usize>();
+            allowance.rows
+        });
+        if held + rows > RESERVE_ROWS_MAX {
+            let name = &user.name;
+            return Err(Refusal::Busy(format!(
+                "the namenodes' disks are nearly full, and {name} has begun too many transactions since; wait, or have \
+                 an administrator free some space"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Call this in the sequencer, for rows that have been added for `session`.
+    pub(crate) fn charge_ledger(&self, session: &Session, rows: usize) {
+        if rows > 0 && !session.user.superuser && self.reserve.is_short_of(rows * ROW_BYTES) {
+            self.with_allowance(&session.user, |allowance| {
+                allowance.rows += rows;
+                *allowance.of_open_sessions.entry(session.id).or_default() += rows;
+            });
+        }
+        self.reserve.charge_bytes(rows * ROW_BYTES);
+    }
+
+    /// A row of an open session's outcomes has been forgotten.
+    pub(crate) fn refund_ledger_row(&self, session: &Session) {
+        self.with_allowance(&session.user, |allowance| {
+            if let Some(rows @ 1..) = allowance.of_open_sessions.get_mut(&session.id) {
+                *rows -= 1;
+                allowance.rows -= 1;
+            }
+        });
+    }
+
+    /// The session has ended, so nothing holds its rows beyond their time.
+    pub(crate) fn refund_ledger_later(&self, session: &Session) {
+        let until = self.host.now() + self.config.outcome_retention;
+        self.with_allowance(&session.user, |allowance| {
+            let rows = allowance.of_open_sessions.remove(&session.id);
+            allowance.of_ended_sessions.extend(rows.map(|rows| (until, rows)));
+        });
+    }
+
+    fn with_allowance<T>(&self, user: &User, act: impl FnOnce(&mut Allowance) -> T) -> T {
+        let unused = || Allowance {
+            bookkeeping: Arc::new(Semaphore::new(self.listed_max())),
+            rows: 0,
+            of_open_sessions: BTreeMap::new(),
+            of_ended_sessions: VecDeque::new(),
+        };
+        act(self.allowances.0.lock().entry(user.name.clone()).or_insert_with(unused))
+    }
+}
