@@ -1,4 +1,4 @@
-//! Where blocks are compressed and decompressed.
+//! Where blocks are compressed, hashed and decompressed.
 //!
 //! A MiB takes a millisecond or two, and the few threads that run tasks also carry every small call. So all but
 //! scraps is done on threads of its own, a part to each, which also lets one large block use several cores.
@@ -7,10 +7,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use pactfs_compression::{StoredChunks, looks_compressible};
+use pactfs_compression::StoredChunks;
 use pactfs_host::Host;
+use pactfs_types::BlockId;
+use pactfs_types::checksum::BlockSum;
 use pactfs_types::datanode::PART_BYTES;
-use pactfs_types::{BlockId, checksum};
 use tokio::sync::Semaphore;
 
 /// About as long to compress as waking another thread and being woken by it.
@@ -29,7 +30,7 @@ pub struct Codec {
 pub struct StoredBlock {
     pub parts: Vec<StoredChunks>,
     pub bytes: u32,
-    pub checksum: u32,
+    pub checksum: BlockSum,
 }
 
 impl Codec {
@@ -42,16 +43,14 @@ impl Codec {
         let compress_part = |offset: u32| {
             let part = data.slice(offset as usize..bytes.min(offset + PART_BYTES) as usize);
             async move {
-                if self.compress && looks_compressible(&part) {
-                    self.run(part.len(), move || StoredChunks::compress(block, offset, part)).await
-                } else {
-                    StoredChunks::uncompressed(block, offset, part)
-                }
+                let store = if self.compress { StoredChunks::compress } else { StoredChunks::uncompressed };
+                let with_sum = |stored: StoredChunks| (stored.part_sum(), stored);
+                self.run(part.len(), move || with_sum(store(block, offset, part))).await
             }
         };
         let offsets = stream::iter((0..bytes).step_by(PART_BYTES as usize));
-        let parts: Vec<_> = offsets.map(compress_part).buffered(THREADS_PER_CALL_MAX).collect().await;
-        StoredBlock { bytes, checksum: checksum::block_sum(parts.iter().flat_map(StoredChunks::table)), parts }
+        let (sums, parts): (Vec<_>, Vec<_>) = offsets.map(compress_part).buffered(THREADS_PER_CALL_MAX).collect().await;
+        StoredBlock { bytes, checksum: BlockSum::of(sums), parts }
     }
 
     /// The bytes of each span, unless its writer stored nonsense. Small spans share a thread.

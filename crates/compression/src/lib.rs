@@ -14,7 +14,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use pactfs_types::BlockId;
-use pactfs_types::checksum::{self, CHUNK_BYTES, Chunk};
+use pactfs_types::checksum::{self, CHUNK_BYTES, Chunk, PartSum};
 use zstd_safe::{CCtx, CParameter, DCtx, ParamSwitch};
 
 /// Less than this takes one page of a disk either way.
@@ -122,6 +122,11 @@ impl StoredChunks {
     /// The stored bytes of the chunks, end to end.
     pub fn body(&self) -> &Bytes {
         &self.body
+    }
+
+    /// For chunks that are one whole part of their block.
+    pub fn part_sum(&self) -> PartSum {
+        PartSum::of(&self.table, &self.body)
     }
 
     /// Each chunk's stored bytes, and how many it stands for.

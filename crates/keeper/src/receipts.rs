@@ -109,6 +109,7 @@ pub fn judge<'a>(
 #[cfg(test)]
 mod tests {
     use pactfs_types::Incarnation;
+    use pactfs_types::checksum::BlockSum;
 
     use super::*;
     use crate::registry::Presence;
@@ -117,7 +118,8 @@ mod tests {
 
     fn receipt(datanode: &str) -> Receipt {
         let copy = CopyId { block: BlockId::default(), nonce: 5 };
-        Receipt { copy, bytes: 100, checksum: 9, datanode: datanode.parse().unwrap(), incarnation: Incarnation(1) }
+        let checksum = BlockSum([9; _]);
+        Receipt { copy, bytes: 100, checksum, datanode: datanode.parse().unwrap(), incarnation: Incarnation(1) }
     }
 
     /// The datanodes that the block would list, or nothing if it cannot be committed.
@@ -178,7 +180,7 @@ mod tests {
 
     #[test]
     fn receipts_that_disagree_commit_nothing() {
-        let receipts = [receipt("a"), receipt("b"), Receipt { checksum: 10, ..receipt("c") }];
+        let receipts = [receipt("a"), receipt("b"), Receipt { checksum: BlockSum([10; _]), ..receipt("c") }];
         assert_eq!(listed(&Registry::of("a@r/h b@r/h c@r/h"), &BadCopies::default(), &receipts), "");
     }
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use pactfs_host::Instant;
 use pactfs_namespace::Block;
+use pactfs_types::checksum::BlockSum;
 use pactfs_types::config::COPIES_MIN;
 use pactfs_types::keeper::{Fetch, SourceRange};
 use pactfs_types::{BlockId, NodeName, Position};
@@ -36,7 +37,7 @@ pub struct Relief {
 pub struct Need {
     pub id: BlockId,
     pub bytes: u32,
-    pub checksum: u32,
+    pub checksum: BlockSum,
     pub wanted: u8,
     /// The datanodes that have a copy, and those whose copy is not known to be corrupt.
     pub holders: SmallVec<[NodeName; 4]>,

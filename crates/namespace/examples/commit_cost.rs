@@ -58,7 +58,7 @@ impl Coordinator {
             costs.time(0, || txn.run(&step)).expect("the step is sound");
             let blocks = Vec::from_iter(txn.blocks_named().into_iter().map(|named| {
                 let copies = ["dn1", "dn2", "dn3"].map(|name| (name.parse().expect("a plain name"), 1)).into();
-                NewBlock { index: named.index, bytes: named.bytes_used, checksum: 0, copies }
+                NewBlock { index: named.index, bytes: named.bytes_used, checksum: Default::default(), copies }
             }));
             prepared.push((txn, blocks));
         }

@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use pactfs_types::checksum::BlockSum;
 use pactfs_types::config::{COPIES_MAX, COPIES_MIN};
 use pactfs_types::{BlockId, CopyId, InodeId, NodeName, Position};
 use serde::{Deserialize, Serialize};
@@ -33,14 +34,14 @@ const WASTED_BYTES_MIN: u64 = 32 << 10;
 pub struct NewBlock {
     pub index: u32,
     pub bytes: u32,
-    pub checksum: u32,
+    pub checksum: BlockSum,
     pub copies: Copies,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Block {
     pub bytes: u32,
-    pub checksum: u32,
+    pub checksum: BlockSum,
     /// The most copies that any file using the block wants; once none uses it, what the last one wanted.
     pub wanted: u8,
     pub copies: Copies,

@@ -4,10 +4,14 @@
 //! not decompress to check them. Offsets and sizes are of the bytes as the user wrote them, unless called `stored`.
 //!
 //! Each chunk's sum also covers the block's id and the chunk's place, so intact bytes from the wrong place fail too.
+//!
+//! Those sums are CRCs, which find accidents. A writer can give any two texts the same CRC, so whether two copies hold
+//! the same bytes is told by a [`BlockSum`], which is cryptographic.
 
+use std::fmt;
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::BlockId;
 
@@ -57,11 +61,62 @@ pub fn stored_bytes(table: &[Chunk]) -> usize {
     table.iter().map(|chunk| chunk.stored_bytes as usize).sum()
 }
 
-/// The checksum of a whole block, from all its chunks.
-pub fn block_sum<'a>(table: impl IntoIterator<Item = &'a Chunk>) -> u32 {
-    let mut sum = crc32fast::Hasher::new();
-    table.into_iter().for_each(|chunk| sum.update(&chunk.sum.to_le_bytes()));
-    sum.finalize()
+/// The BLAKE3 hash of one part of a block. Parts reach a datanode in any order, so each is hashed alone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PartSum([u8; blake3::OUT_LEN]);
+
+impl PartSum {
+    /// `stored` is the bytes of the chunks that `table` describes, end to end.
+    pub fn of(table: &[Chunk], stored: &[u8]) -> Self {
+        // The bytes come first, since only an input that is aligned is hashed at full speed.
+        let mut hash = blake3::Hasher::new();
+        hash.update(stored);
+        let words = table.iter().flat_map(|chunk| [chunk.stored_bytes, chunk.sum]).chain([table.len() as u32]);
+        hash.update(&Vec::from_iter(words.flat_map(u32::to_le_bytes)));
+        Self(hash.finalize().into())
+    }
+}
+
+/// The checksum of a whole block: the start of the BLAKE3 hash of its parts' sums.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BlockSum(pub [u8; Self::BYTES]);
+
+impl BlockSum {
+    /// All that a datanode's table of copies has room for. Finding two blocks with one sum takes about 2^76 hashes.
+    pub const BYTES: usize = 19;
+
+    pub fn of(parts: impl IntoIterator<Item = PartSum>) -> Self {
+        let mut hash = blake3::Hasher::new();
+        parts.into_iter().for_each(|part| _ = hash.update(&part.0));
+        Self(*hash.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+/// As a string of bytes, which is one value in a request's ration of them.
+impl Serialize for BlockSum {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for BlockSum {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_bytes(Self::default())
+    }
+}
+
+impl de::Visitor<'_> for BlockSum {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a block's checksum")
+    }
+
+    /// One of another length is cut or padded. Like any other wrong sum, it then matches no block.
+    fn visit_bytes<E>(mut self, bytes: &[u8]) -> Result<Self, E> {
+        self.0.iter_mut().zip(bytes).for_each(|(ours, byte)| *ours = *byte);
+        Ok(self)
+    }
 }
 
 /// The whole chunks that hold `range` of a block of `block_bytes`.

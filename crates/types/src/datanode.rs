@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::checksum::Chunk;
+use crate::checksum::{BlockSum, Chunk};
 use crate::ticket::{ReadTicket, Receipt, Signed, WriteTicket};
 use crate::{NodeName, wire};
 
@@ -40,7 +40,7 @@ pub enum Request {
 pub struct Put {
     pub ticket: Signed<WriteTicket>,
     pub block_bytes: u32,
-    pub block_sum: u32,
+    pub block_sum: BlockSum,
     pub offset: u32,
     pub chunks: Vec<Chunk>,
 }

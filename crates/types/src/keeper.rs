@@ -28,6 +28,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::checksum::BlockSum;
 use crate::ticket::{ReadTicket, Signed};
 use crate::{BlockId, CopyId, FilesystemId, Incarnation, NodeName, Position, Reign, TxnId};
 
@@ -102,7 +103,7 @@ pub struct News {
 pub struct StoredCopy {
     pub copy: CopyId,
     pub bytes: u32,
-    pub checksum: u32,
+    pub checksum: BlockSum,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -174,7 +175,7 @@ pub struct Fetch {
     pub block: BlockId,
     /// For a repair, whose one range is the whole of `block` itself, the checksum that the copy must have.
     /// Compaction gathers a new block, and knows none.
-    pub checksum: Option<u32>,
+    pub checksum: Option<BlockSum>,
     pub sources: Vec<Source>,
     pub ranges: Vec<SourceRange>,
 }

@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::checksum::BlockSum;
 use crate::{BlockId, CopyId, Incarnation, NodeName, Reign, wire};
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,7 +111,7 @@ pub struct ReadTicket {
 pub struct Receipt {
     pub copy: CopyId,
     pub bytes: u32,
-    pub checksum: u32,
+    pub checksum: BlockSum,
     pub datanode: NodeName,
     pub incarnation: Incarnation,
 }

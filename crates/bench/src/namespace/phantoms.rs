@@ -54,7 +54,13 @@ impl Notary {
         (first_rack..first_rack + COPIES).map(move |rack| {
             let (datanode, key) = &self.0[rand::random_range(0..PHANTOMS / RACKS) * RACKS + rack % RACKS];
             let copy = CopyId { block, nonce: rand::random() };
-            key.sign(Receipt { copy, bytes, checksum: block.index, datanode: *datanode, incarnation: INCARNATION })
+            key.sign(Receipt {
+                copy,
+                bytes,
+                checksum: Default::default(),
+                datanode: *datanode,
+                incarnation: INCARNATION,
+            })
         })
     }
 }

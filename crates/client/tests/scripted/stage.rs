@@ -201,7 +201,7 @@ async fn act_datanode(world: Arc<Mutex<World>>, place: usize, call: Call<Datanod
 impl Disk {
     fn sign(&self, datanode: NodeName, block: BlockId) -> Result<datanode::Response, datanode::Refusal> {
         let stored = self.blocks.get(&block).ok_or(datanode::Refusal::NoCopy)?;
-        let checksum = checksum::block_sum(&stored.table);
+        let checksum = checksum::BlockSum::of([checksum::PartSum::of(&stored.table, &stored.body)]);
         let (copy, incarnation) = (CopyId { block, nonce: 0 }, Incarnation(self.incarnation));
         let receipt = Receipt { copy, bytes: stored.bytes, checksum, datanode, incarnation };
         Ok(datanode::Response::Stored(KEY.sign(receipt)))

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
+use pactfs_types::checksum::BlockSum;
 use pactfs_types::datanode::Refusal;
 use pactfs_types::keeper::StoredCopy;
 use pactfs_types::{BlockId, CopyId};
@@ -36,7 +37,7 @@ pub struct Events {
 #[derive(Clone, Copy)]
 struct Entry {
     nonce: u32,
-    checksum: u32,
+    checksum: BlockSum,
     place: Place,
     condition: Condition,
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use pactfs_host::{File, Instant};
-use pactfs_types::checksum::{self, CHUNK_BYTES, Chunk};
+use pactfs_types::checksum::{BlockSum, PartSum};
 use pactfs_types::datanode::{PART_BYTES, Refusal, SMALL_BLOCK_BYTES_MAX};
 use pactfs_types::keeper::StoredCopy;
 use pactfs_types::{BlockId, CopyId};
@@ -26,7 +26,7 @@ use super::{BlockStore, warn_if_unfreed};
 /// One for small blocks, so that their fsync does not wait for megabytes, and two for the rest, so that one can fill
 /// the page cache while the other waits for the disk.
 pub const LANES: usize = 3;
-/// Each holds the table of its block in memory: 16 KiB at most.
+/// Each holds the sums of its parts in memory: 2 KiB at most.
 const UPLOADS_MAX: usize = 4096;
 
 /// The copy, if the part's block is now whole and durable.
@@ -72,7 +72,7 @@ struct Upload {
     whole: Whole,
     place: Place,
     file: Arc<dyn File>,
-    table: Vec<Chunk>,
+    sums: Vec<PartSum>,
     pages_written: u16,
     /// A bit for each part that has yet to come.
     parts_missing: u64,
@@ -226,10 +226,10 @@ impl Writer<'_> {
             self.store.index.lock().end_upload(block, size);
             self.store.refuse_write(error)
         })?;
-        let table = vec![Chunk::default(); bytes.div_ceil(CHUNK_BYTES) as usize];
+        let sums = vec![PartSum::default(); bytes.div_ceil(PART_BYTES) as usize];
         let parts_missing = u64::MAX >> (u64::BITS - bytes.div_ceil(PART_BYTES));
         let touched = self.store.host.now();
-        let upload = Upload { whole, place, file, table, pages_written: 0, parts_missing, touched, unflushed: false };
+        let upload = Upload { whole, place, file, sums, pages_written: 0, parts_missing, touched, unflushed: false };
         self.uploads.insert(block, upload);
         Ok(None)
     }
@@ -243,11 +243,11 @@ impl Writer<'_> {
     fn commit(&mut self, waiting: Vec<(BlockId, oneshot::Sender<Outcome>)>) {
         let mut reserved = Vec::new();
         let finish = |(block, _): &(BlockId, _)| {
-            let Upload { mut place, file, table, pages_written, .. } = self.uploads.remove(block)?;
+            let Upload { mut place, file, sums, pages_written, .. } = self.uploads.remove(block)?;
             reserved.push((*block, place.size));
             place.size.pages = pages_written;
             let copy = CopyId { block: *block, nonce: self.store.host.random() as u32 };
-            Some((Record { copy, checksum: checksum::block_sum(&table), place }, file))
+            Some((Record { copy, checksum: BlockSum::of(sums), place }, file))
         };
         let mut copies: Vec<_> = waiting.iter().filter_map(finish).collect();
         copies.sort_unstable_by_key(|(record, _)| record.place);
@@ -284,7 +284,7 @@ impl Upload {
     /// Whether this part has yet to be written. A repeat must be the same as the first.
     fn is_new(&self, part: &Part) -> Result<bool, Refusal> {
         let missing = self.parts_missing & bit(part) != 0;
-        if part.whole == self.whole && (missing || self.table[first_chunk(part)..].starts_with(part.chunks.table())) {
+        if part.whole == self.whole && (missing || self.sums[number(part)] == part.sum) {
             Ok(missing)
         } else {
             Err(other_content(part.whole.block))
@@ -293,11 +293,11 @@ impl Upload {
 
     fn write(&mut self, part: &Part, refuse: impl Fn(io::Error) -> Refusal) -> Result<(), Refusal> {
         self.place.write(&*self.file, part).map_err(refuse)?;
-        self.table[first_chunk(part)..][..part.chunks.table().len()].copy_from_slice(part.chunks.table());
+        self.sums[number(part)] = part.sum;
         self.pages_written += pages_of(part);
         self.parts_missing &= !bit(part);
         self.unflushed = true;
-        let is_wrong = |checksum| checksum != checksum::block_sum(&self.table);
+        let is_wrong = |checksum| checksum != BlockSum::of(self.sums.iter().copied());
         if self.parts_missing == 0 && self.whole.checksum.is_some_and(is_wrong) {
             return Err(wrong_checksum(self.whole.block));
         }
@@ -307,9 +307,9 @@ impl Upload {
 
 fn bit(part: &Part) -> u64 {
     const { assert!(pactfs_types::config::BLOCK_BYTES_MAX / PART_BYTES <= u64::BITS) };
-    1 << (part.offset() / PART_BYTES)
+    1 << number(part)
 }
 
-fn first_chunk(part: &Part) -> usize {
-    (part.offset() / CHUNK_BYTES) as usize
+fn number(part: &Part) -> usize {
+    (part.offset() / PART_BYTES) as usize
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use pactfs_compression::StoredChunks;
 use pactfs_net::Caller;
 use pactfs_types::BlockId;
-use pactfs_types::checksum::{self, Chunk};
+use pactfs_types::checksum::{BlockSum, Chunk, PartSum};
 use pactfs_types::config::BLOCK_BYTES_MAX;
 use pactfs_types::datanode::{PART_BYTES, Refusal};
 
@@ -14,13 +14,14 @@ pub struct Whole {
     pub block: BlockId,
     pub bytes: u32,
     /// Unknown only while compaction gathers a block.
-    pub checksum: Option<u32>,
+    pub checksum: Option<BlockSum>,
 }
 
 #[derive(Clone, Debug)]
 pub struct Part {
     pub(super) whole: Whole,
     pub(super) chunks: StoredChunks,
+    pub(super) sum: PartSum,
     sender: Option<Caller>,
 }
 
@@ -39,10 +40,11 @@ impl Part {
         if !chunks.fills_range() {
             return Err(Refusal::Invalid(format!("the part of block {block} has a chunk of the wrong length")));
         }
-        if bytes <= PART_BYTES && checksum.is_some_and(|checksum| checksum != checksum::block_sum(chunks.table())) {
+        let sum = chunks.part_sum();
+        if bytes <= PART_BYTES && checksum.is_some_and(|checksum| checksum != BlockSum::of([sum])) {
             return Err(wrong_checksum(block));
         }
-        Ok(Self { whole, chunks, sender: None })
+        Ok(Self { whole, chunks, sum, sender: None })
     }
 
     /// As [`Part::new`], for chunks that are to be stored just as they are.

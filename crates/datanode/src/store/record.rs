@@ -13,7 +13,7 @@ use std::ops::Range;
 
 use pactfs_host::File;
 use pactfs_types::CopyId;
-use pactfs_types::checksum::{self, CHUNK_BYTES, Chunk};
+use pactfs_types::checksum::{self, BlockSum, CHUNK_BYTES, Chunk, PartSum};
 use pactfs_types::datanode::PART_BYTES;
 
 use super::part::Part;
@@ -26,7 +26,7 @@ const PART_STRIDE: u64 = PART_BYTES as u64 + PAGE_BYTES;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Record {
     pub copy: CopyId,
-    pub checksum: u32,
+    pub checksum: BlockSum,
     pub place: Place,
 }
 
@@ -117,12 +117,13 @@ impl Record {
 
     /// Reads the whole copy, a part at a time.
     pub fn verify(&self, file: &dyn File) -> io::Result<()> {
-        let (bytes, mut table, mut part) = (self.place.size.bytes, Vec::new(), Vec::new());
+        let (bytes, mut sums, mut part) = (self.place.size.bytes, Vec::new(), Vec::new());
         for offset in (0..bytes).step_by(PART_BYTES as usize) {
             part.clear();
-            table.extend(self.read_in_part(file, offset..bytes.min(offset + PART_BYTES), Reach::Disk, &mut part)?);
+            let table = self.read_in_part(file, offset..bytes.min(offset + PART_BYTES), Reach::Disk, &mut part)?;
+            sums.push(PartSum::of(&table, &part));
         }
-        if checksum::block_sum(&table) == self.checksum { Ok(()) } else { Err(mismatch()) }
+        if BlockSum::of(sums) == self.checksum { Ok(()) } else { Err(mismatch()) }
     }
 
     fn read_in_part(

@@ -1,18 +1,20 @@
 //! The table at the head of a segment, which has a slot for each copy.
 //!
 //! ```text
-//!  0        8     16      20      24         28      32     36        38      40         63      64
-//!  │session │ seq │ index │ nonce │ checksum │ bytes │ page │ version │ pages │ crc, pad │ mark  │
+//!  0        8     16      20      24          28      32     36        38      40    44         63      64
+//!  │session │ seq │ index │ nonce │ inner crc │ bytes │ page │ version │ pages │ crc │ checksum │ mark  │
 //! ```
 //!
 //! Numbers are little-endian. The CRC covers what comes before it, and the slot's own segment and number. A slot
-//! that fails it is empty, so a flipped bit or a torn write costs one copy at most.
+//! that fails it is empty, so a flipped bit or a torn write costs one copy at most. It has the same place in every
+//! version, so that each can tell another's slot from an empty one. The inner CRC brings the checksum under it.
 //!
 //! The mark is set once the copy's bytes are known to be durable. It lies outside the CRC because no fsync covers it
 //! when the receipt is given: however that write is torn, the slot stays good.
 
 use std::io;
 
+use pactfs_types::checksum::BlockSum;
 use pactfs_types::{BlockId, CopyId, SessionId, TxnId};
 
 use super::record::{Place, Record, Size};
@@ -24,8 +26,9 @@ pub const EMPTY: [u8; SLOT_BYTES] = [0; SLOT_BYTES];
 /// Eight bits away from an unset mark.
 pub const MARK: u8 = 0xff;
 
-const VERSION: u16 = 2;
+const VERSION: u16 = 3;
 const CRC_AT: usize = 40;
+const CHECKSUM_AT: usize = 44;
 const MARK_AT: usize = SLOT_BYTES - 1;
 
 pub struct Slot {
@@ -47,8 +50,9 @@ pub fn encode(&Record { copy: CopyId { block, nonce }, checksum, place }: &Recor
     slot[..8].copy_from_slice(&block.txn.session.0.to_le_bytes());
     slot[8..16].copy_from_slice(&block.txn.seq.to_le_bytes());
     let version_and_pages = u32::from(VERSION) | u32::from(place.size.pages) << 16;
-    let words = [block.index, nonce, checksum, place.size.bytes, place.page, version_and_pages];
+    let words = [block.index, nonce, crc32fast::hash(&checksum.0), place.size.bytes, place.page, version_and_pages];
     slot[16..CRC_AT].copy_from_slice(words.map(u32::to_le_bytes).as_flattened());
+    slot[CHECKSUM_AT..MARK_AT].copy_from_slice(&checksum.0);
     let crc = crc(place.segment, place.slot, &slot);
     slot[CRC_AT..][..4].copy_from_slice(&crc.to_le_bytes());
     slot
@@ -66,9 +70,13 @@ pub fn decode(segment: u32, number: u32, slot: &[u8; SLOT_BYTES]) -> io::Result<
         let why = format!("segment {segment} has format {version}, not {VERSION}; run the pactfs that wrote it");
         return Err(io::Error::other(why));
     }
+    let checksum = BlockSum(*slot[CHECKSUM_AT..MARK_AT].first_chunk().expect("a slot has room for it"));
+    if word(24) != crc32fast::hash(&checksum.0) {
+        return Ok(None);
+    }
     let block = BlockId { txn: TxnId { session: SessionId(long(0)), seq: long(8) }, index: word(16) };
     let place = Place { segment, slot: number, page: word(32), size: Size { bytes: word(28), pages } };
-    let record = Record { copy: CopyId { block, nonce: word(20) }, checksum: word(24), place };
+    let record = Record { copy: CopyId { block, nonce: word(20) }, checksum, place };
     Ok(Some(Slot { record, marked: slot[MARK_AT] == MARK }))
 }
 

@@ -169,7 +169,7 @@ async fn a_fetch_with_the_wrong_checksum_or_impossible_ranges_stores_nothing() {
     let (holder, node) = (cluster.ready_node("dn1").await, cluster.ready_node("dn2").await);
     holder.put(&block).await.unwrap();
     let good = repair(&block, &node, &[&holder.addr]);
-    assert!(!run_fetch(&node, Fetch { checksum: Some(0), ..good.clone() }).await);
+    assert!(!run_fetch(&node, Fetch { checksum: Some(Default::default()), ..good.clone() }).await);
     for (source, offset, bytes) in [(1, 0, 9000), (0, 1, 9000), (0, u32::MAX, 2), (0, 0, 0)] {
         assert!(
             !run_fetch(

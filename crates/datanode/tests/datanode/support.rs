@@ -44,8 +44,8 @@ impl Block {
     }
 
     pub fn whole(&self) -> Whole {
-        let stored = StoredChunks::compress(self.id, 0, self.data.clone());
-        Whole { block: self.id, bytes: self.data.len() as u32, checksum: Some(checksum::block_sum(stored.table())) }
+        let sums = (0..self.data.len().div_ceil(MIB)).map(|number| self.stored(number).part_sum());
+        Whole { block: self.id, bytes: self.data.len() as u32, checksum: Some(checksum::BlockSum::of(sums)) }
     }
 
     pub fn part_data(&self, number: usize) -> Bytes {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use pactfs_datanode::Tunables;
-use pactfs_types::checksum::{CHUNK_BYTES, Chunk};
+use pactfs_types::checksum::{BlockSum, CHUNK_BYTES, Chunk};
 use pactfs_types::datanode::{BlockRange, GET_BYTES_MAX, Put, ReadPermit, Refusal, Request, Response};
 use pactfs_types::keeper::{Cue, Orders};
 use pactfs_types::ticket::{Bearer, Key, Signed, TICKET_LIFE_MS, Validity, WriteTicket};
@@ -147,7 +147,7 @@ async fn malformed_puts_and_gets_are_refused_and_store_nothing() {
     let puts = [
         Put { block_bytes: 0, ..good.clone() },
         Put { block_bytes: u32::MAX, ..good.clone() },
-        Put { block_sum: !good.block_sum, ..good.clone() },
+        Put { block_sum: BlockSum(good.block_sum.0.map(|byte| !byte)), ..good.clone() },
         Put { offset: u32::MAX, ..good.clone() },
         Put { chunks: Vec::new(), ..good.clone() },
         Put { chunks: good.chunks.iter().map(|&chunk| Chunk { sum: 1, ..chunk }).collect(), ..good.clone() },

@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use pactfs_types::checksum::BlockSum;
 use pactfs_types::keeper::{Check, Checked, Cue, Location, News, Orders, Report, StoredCopy, Verdict, Vitals};
 use pactfs_types::{BlockId, CopyId, Incarnation};
 use tokio::sync::watch;
 
 pub const BLOCK_BYTES: u32 = 1 << 20;
-pub const CHECKSUM: u32 = 77;
+pub const CHECKSUM: BlockSum = BlockSum([77; _]);
 const DISK_BYTES: u64 = 1 << 30;
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -132,7 +132,7 @@ async fn a_copy_of_other_bytes_is_not_adopted() {
     let block = rig.store_block("a b c");
     assert!(rig.commit(block, "a b"));
     let mut report = rig.write_report("c");
-    report.news.stored[0].checksum += 1;
+    report.news.stored[0].checksum.0[0] += 1;
     assert_eq!(rig.send("c", report).await.unwrap().verdicts, [Verdict::Delete]);
 }
 

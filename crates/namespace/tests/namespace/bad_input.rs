@@ -99,12 +99,24 @@ fn a_commit_needs_two_copies_of_every_byte_that_it_names() {
     let fs = &mut script.play("now create /f").fs;
     let mut txn = fs.begin("admin");
     txn.run(&[write(WriteAt::End, 5, 5)]).unwrap();
-    let block = |index, bytes, count| [NewBlock { index, bytes, checksum: 0, copies: copies(count) }];
+    let block = |index, bytes, count| [NewBlock { index, bytes, checksum: Default::default(), copies: copies(count) }];
     for blocks in [block(1, 10, 2), block(0, 9, 2), block(0, 10, 1)] {
         assert_eq!(fs.draft().commit(&txn, &blocks).unwrap_err().kind, Invalid);
         assert!(fs.draft().is_empty());
     }
     fs.draft().commit(&txn, &block(0, 10, 2)).unwrap();
+}
+
+/// The second row would replace the first, and with it the count of the files that use the block.
+#[test]
+fn a_block_that_has_a_row_cannot_be_committed_as_new() {
+    let mut script = Script::new();
+    let fs = &mut script.play("now create /f").fs;
+    let mut txn = fs.begin("admin");
+    txn.run(&[write(WriteAt::End, 0, 5)]).unwrap();
+    let blocks = [NewBlock { index: 0, bytes: 5, checksum: Default::default(), copies: copies(2) }];
+    fs.draft().commit(&txn, &blocks).unwrap();
+    assert_eq!(fs.draft().commit(&txn, &blocks).unwrap_err().kind, Invalid);
 }
 
 #[test]
@@ -143,7 +155,9 @@ fn a_file_too_fragmented_to_truncate_in_one_commit_can_still_be_removed() {
         let mut txn = fs.begin("admin");
         let pieces = vec![Piece { block_index: 0, offset: 0, bytes: 1 }; 70_000];
         txn.run(&[Op::Write { path: path("/f"), at: WriteAt::End, pieces }]).unwrap();
-        fs.draft().commit(&txn, &[NewBlock { index: 0, bytes: 1, checksum: 0, copies: copies(2) }]).unwrap();
+        fs.draft()
+            .commit(&txn, &[NewBlock { index: 0, bytes: 1, checksum: Default::default(), copies: copies(2) }])
+            .unwrap();
     }
     script.play("now truncate /f 0 => no_space \n now rm /f");
 }
@@ -162,8 +176,12 @@ fn a_commit_that_would_overfill_a_batch_is_taken_back() {
     let pieces = (0..50_000).map(|block_index| Piece { block_index, offset: 0, bytes: 1 }).collect();
     large.run(&[Op::Write { path: path("/f"), at: WriteAt::End, pieces }]).unwrap();
     let copies: Copies = (0..8).map(|node| (format!("{node:020}").parse().unwrap(), u32::MAX)).collect();
-    let blocks =
-        Vec::from_iter((0..50_000).map(|index| NewBlock { index, bytes: 1, checksum: 0, copies: copies.clone() }));
+    let blocks = Vec::from_iter((0..50_000).map(|index| NewBlock {
+        index,
+        bytes: 1,
+        checksum: Default::default(),
+        copies: copies.clone(),
+    }));
     assert_eq!(fs.draft().commit(&large, &blocks).unwrap_err().kind, NoSpace);
     assert_eq!((fs.draft().bytes(), fs.draft().counters()), (bytes, counters));
     fs.decide_all();
@@ -178,8 +196,12 @@ fn later_commits_do_not_build_on_the_extents_of_one_that_was_taken_back() {
     let pieces = (0..50_000).map(|block_index| Piece { block_index, offset: 0, bytes: 1 }).collect();
     large.run(&[Op::Write { path: path("/f"), at: WriteAt::Offset(1), pieces }]).unwrap();
     let copies: Copies = (0..8).map(|node| (format!("{node:020}").parse().unwrap(), u32::MAX)).collect();
-    let blocks =
-        Vec::from_iter((0..50_000).map(|index| NewBlock { index, bytes: 1, checksum: 0, copies: copies.clone() }));
+    let blocks = Vec::from_iter((0..50_000).map(|index| NewBlock {
+        index,
+        bytes: 1,
+        checksum: Default::default(),
+        copies: copies.clone(),
+    }));
     assert_eq!(script.fs.draft().commit(&large, &blocks).unwrap_err().kind, NoSpace);
     script.play("now write /f 0 x \n reader commit \n now write /f 1 y \n now cat /f => xyc");
 }

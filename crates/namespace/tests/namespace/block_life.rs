@@ -42,7 +42,9 @@ fn a_block_overwritten_in_the_batch_that_made_it_is_doomed_by_that_batch() {
         fs.commit(&txn).unwrap();
     }
     let unused = fs.begin("admin");
-    fs.draft().commit(&unused, &[NewBlock { index: 0, bytes: 10, checksum: 0, copies: copies(2) }]).unwrap();
+    fs.draft()
+        .commit(&unused, &[NewBlock { index: 0, bytes: 10, checksum: Default::default(), copies: copies(2) }])
+        .unwrap();
     fs.decide_all();
     assert_eq!((fs.view().counters().blocks, fs.view().counters().doomed_bytes), (1, 26));
 }

@@ -163,7 +163,7 @@ impl Filesystem {
                 NewBlock {
                     index: named.index,
                     bytes: bytes + padding,
-                    checksum: 0,
+                    checksum: Default::default(),
                     copies: copies(named.copies.into()),
                 }
             })
@@ -236,7 +236,12 @@ impl Filesystem {
             [&self.stored[&e.block][e.block_offset as usize..][..e.bytes as usize], &vec![0; zeros as usize]].concat()
         });
         self.stored.insert(BlockId { txn, index: 0 }, bytes.collect());
-        let block = NewBlock { index: 0, bytes: run.bytes(), checksum: 0, copies: copies(run.copies_wanted().into()) };
+        let block = NewBlock {
+            index: 0,
+            bytes: run.bytes(),
+            checksum: Default::default(),
+            copies: copies(run.copies_wanted().into()),
+        };
         self.draft().compact(run, txn, &block, oldest_snapshot)
     }
 

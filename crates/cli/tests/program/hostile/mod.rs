@@ -3,8 +3,10 @@
 mod decoders;
 mod exhaustion;
 mod forgery;
+mod ledger;
 mod nonsense;
 mod side_reads;
+mod twins;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -134,7 +136,7 @@ impl Peer<'_> {
 
 fn put(ticket: &Signed<WriteTicket>, data: &[u8]) -> datanode::Request {
     let chunks = StoredChunks::uncompressed(ticket.claim.block, 0, data.to_vec().into()).table().to_vec();
-    let (block_bytes, block_sum) = (data.len() as u32, checksum::block_sum(&chunks));
+    let (block_bytes, block_sum) = (data.len() as u32, checksum::BlockSum::of([checksum::PartSum::of(&chunks, data)]));
     datanode::Request::Put(Put { ticket: ticket.clone(), block_bytes, block_sum, offset: 0, chunks })
 }
 
