@@ -41,6 +41,9 @@ impl Transaction {
         if new != old && !self.owns(&old) {
             return Err(Error::denied(format!("only its owner, {}, may change the attributes of {path}", old.owner)));
         }
+        if (new.mode, &new.owner, &new.group) != (old.mode, &old.owner, &old.group) && !self.made(id) {
+            self.check_not_misled(&place, &old)?;
+        }
         // Or others could be led to put files there, which a scheduler will remove with an administrator's rights.
         if new.mode != old.mode && !self.user.superuser && self.is_top_of_jobs_folder(&place)? {
             return Err(Error::denied(format!("{path} is a job's own folder, and stays closed to other users")));
@@ -61,6 +64,17 @@ impl Transaction {
             self.regrade(id, Some(Removers::of(&old)), &place.ancestors);
         }
         Ok(())
+    }
+
+    /// A superuser can give anything away, so a user's link may lead one only to what is that user's own.
+    fn check_not_misled(&self, place: &Place<'_>, inode: &Inode) -> Result<()> {
+        match place.link_owners.iter().find(|&owner| *owner != self.user.name && *owner != inode.owner) {
+            Some(stranger) if self.user.superuser => Err(Error::denied(format!(
+                "{} leads through a link of {stranger}'s to something of {}'s; if you mean that, use its own path",
+                place.path, inode.owner
+            ))),
+            _ => Ok(()),
+        }
     }
 
     /// Whether `place` leads to something of the user's that pactfs keeps in a folder of its own.

@@ -50,6 +50,8 @@ pub(super) struct Place<'p> {
     pub entry: Option<Entry>,
     /// Whether a `mkdir -p` is the first to look up this name.
     pub is_first_look: bool,
+    /// Who owns the symbolic links that were followed, and so chose where the path leads.
+    pub link_owners: Vec<String>,
 }
 
 impl Place<'_> {
@@ -106,7 +108,8 @@ impl Transaction {
         let ancestors: SmallVec<_> = iter::once(InodeId::ROOT).chain(self.writes.trail.along(path)).collect();
         let (mut links_followed, mut names_followed) = (0, ancestors.len() - 1);
         let folder = self.read_folder(ancestors[names_followed])?;
-        let mut place = Place { path, ancestors, folder, name: None, entry: None, is_first_look: false };
+        let link_owners = Vec::new();
+        let mut place = Place { path, ancestors, folder, name: None, entry: None, is_first_look: false, link_owners };
         // The names still to follow, the next one last.
         let mut names: SmallVec<[Cow<'p, str>; 8]> = path.names().rev().map(Cow::Borrowed).collect();
         names.truncate(names.len() - names_followed);
@@ -132,7 +135,7 @@ impl Transaction {
             let next = match place.entry {
                 Some(Entry { inode, kind: Kind::Symlink }) if !last || walk != Walk::ToName => {
                     links_followed += 1;
-                    let target = self.read_link(inode, &place)?;
+                    let target = self.read_link(inode, &mut place)?;
                     let parts = target.rsplit('/').filter(|part| !matches!(*part, "" | "."));
                     names.extend(parts.map(|part| Cow::Owned(part.to_owned())));
                     if links_followed > LINKS_FOLLOWED_MAX || names_followed + names.len() > NAMES_FOLLOWED_MAX {
@@ -163,7 +166,7 @@ impl Transaction {
 
     /// The target of the link at `place`. As with Linux's `protected_symlinks`, not even a superuser follows a link that
     /// anybody could have planted to catch them.
-    fn read_link(&mut self, link: InodeId, place: &Place<'_>) -> Result<String> {
+    fn read_link(&mut self, link: InodeId, place: &mut Place<'_>) -> Result<String> {
         let link = self.read_inode(link)?;
         if self.may_be_planted(&link, place) {
             let (path, name, owner) = (place.path, place.name.as_deref().unwrap_or_default(), link.owner);
@@ -172,6 +175,7 @@ impl Transaction {
                  if you trust it, use the path that it points to"
             )));
         }
+        place.link_owners.push(link.owner);
         Ok(link.target.expect("a symbolic link has a target"))
     }
 

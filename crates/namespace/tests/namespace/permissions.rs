@@ -154,6 +154,29 @@ fn a_link_planted_in_a_sticky_folder_is_followed_only_for_its_owner() {
 }
 
 #[test]
+fn a_users_link_cannot_lead_an_administrator_to_give_away_what_is_anothers() {
+    check(
+        "
+        now/ann mkdir /private; put /private/file x; chmod /private 700
+        now/bob mkdir /home; ln-s /private /home/bob; put /home/own x; ln-s own /home/alias
+        now chown /home/bob bob => denied
+        now chgrp /home/bob lab => denied
+        now chmod /home/bob 777 => denied
+        now chown /home/bob/file bob => denied
+        now ln-s /home/bob /official
+        now chown /official bob => denied
+        now/bob cat /private/file => denied
+        now cat /home/bob/file => x
+        now chmod /home/alias 600; stat /home/own => file 1 600 bob
+        now mkdir /home/bob/new; chmod /home/bob/new 500
+        now ln-s /private /direct
+        now/ann chmod /direct/file 600
+        now chown /direct bob
+    ",
+    );
+}
+
+#[test]
 fn a_copy_takes_its_originals_mode_and_is_never_left_more_open() {
     check(
         "
