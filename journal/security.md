@@ -73,7 +73,7 @@ All by reading, unless a figure is given.
   snapshots that users share. There have since been bounds on [long links](removing-a-tree.md#relatives), [tasks in all](job-inputs.md) and
   [what one task uses](outputs-and-limits.md), and [users take turns](admission.md) at an overloaded coordinator.
 - **Nothing is revoked.** Certificates do not expire, and groups are written in them. To shut someone out, or to recover
-  from a stolen key, takes a new authority.
+  from a stolen key, takes a new authority. [That is mended](bugs/stolen-key-cannot-be-shut-out.md).
 - **A worker's or scheduler's key is a superuser's**, and a datanode's can read every block. Without `--task-accounts`,
   as on a local cluster, a task can read its worker's key.
 - A named snapshot kept the modes that it was made with, so a later `chmod` did not reach it. [That is mended](snapshot-rights.md).

@@ -8,6 +8,7 @@ mod batch;
 mod commands;
 mod context;
 mod daemon;
+mod local_tree;
 mod math;
 mod output;
 mod panics;

@@ -68,6 +68,10 @@ impl Blueprint {
         read_toml(&dir.join(FILE))
     }
 
+    pub(crate) fn file(dir: &Path) -> PathBuf {
+        dir.join(FILE)
+    }
+
     pub fn client_file(dir: &Path) -> PathBuf {
         dir.join("client.toml")
     }
@@ -121,6 +125,28 @@ impl Blueprint {
         Ok(removed)
     }
 
+    /// Nodes that are started with files saved from now on refuse every key that the user has been given so far.
+    pub fn revoke_user(&mut self, name: &str) -> Result<()> {
+        ensure!(name != "admin", "the administrator's file can make any other key, so run `pactfs node rekey`");
+        Ok(self.authority.revoke(&Identity::new(Role::User, name))?)
+    }
+
+    /// The same for a node, whose own next file has a key that is good.
+    pub fn revoke_node(&mut self, name: &str) -> Result<()> {
+        let role = self.node(name)?.role;
+        ensure!(
+            !matches!(role, Role::Namenode | Role::Datanode),
+            "{name}'s file also has the key to all blocks, which other nodes share, so run `pactfs node rekey`"
+        );
+        Ok(self.authority.revoke(&Identity::new(role, name))?)
+    }
+
+    /// Replaces the keys from which all others are made. Nothing in the nodes' folders depends on them.
+    pub fn rekey(&mut self) -> Result<()> {
+        (self.master_key, self.authority) = (Key(rand::random()), self.authority.successor()?);
+        Ok(())
+    }
+
     pub fn roster(&self) -> Roster {
         let addresses = |role| {
             self.nodes_of(role).filter_map(|node| Some(Address { name: node.name, addr: node.addr.clone()? })).collect()
@@ -144,7 +170,7 @@ impl Blueprint {
         self.timeouts.check().map(drop).with_context(|| format!("cannot use {}", dir.join(FILE).display()))
     }
 
-    /// Writes every file, unless one holds another cluster's keys. Certificates that were issued earlier stay good.
+    /// Writes every file, unless one holds another cluster's keys. Certificates that were issued earlier stay good, unless they have been revoked.
     pub fn save(&self, dir: &Path) -> Result<()> {
         self.check(dir)?;
         self.check_holds_no_other_keys(dir)?;

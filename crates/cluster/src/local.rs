@@ -17,6 +17,7 @@ use rustix::process::Signal;
 use serde::Serialize;
 
 use crate::files::lock;
+use crate::own_folder::{check_own, make_own_folder};
 use crate::ports::Ports;
 use crate::process::{Process, Starting};
 use crate::{Blueprint, NodePlan, ready};
@@ -86,7 +87,7 @@ impl LocalCluster {
     /// Opens the cluster in `dir`, first making it from `settings` if there is none. It starts nothing.
     /// `program` is the `pactfs` that its nodes will run.
     pub fn open_or_create(dir: &Path, program: &Path, settings: &Settings) -> Result<Self> {
-        fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
+        make_own_folder(dir)?;
         let _lock = lock(dir)?;
         if !Blueprint::exists_in(dir) {
             plan(&dir.canonicalize()?, settings)?.save(dir)?;
@@ -97,6 +98,8 @@ impl LocalCluster {
     pub fn open(dir: &Path, program: &Path) -> Result<Self> {
         let blueprint = Blueprint::load(dir)?;
         ensure!(blueprint.local, "{} was made by `pactfs init`; start each node on its own machine", dir.display());
+        check_own(dir)?;
+        check_own(&Blueprint::file(dir))?;
         Ok(Self { dir: std::path::absolute(dir)?, program: std::path::absolute(program)?, blueprint })
     }
 
@@ -306,7 +309,7 @@ fn plan(dir: &Path, settings: &Settings) -> Result<Blueprint> {
     Ok(blueprint)
 }
 
-/// Workers give out accounts independently, so no two may have the same one.
+/// An account's bound on processes is reckoned from one worker's slots, so each worker gets its own.
 fn share_accounts(ids: Option<Range<u32>>, workers: u32) -> Result<impl Iterator<Item = Range<u32>>> {
     let share = ids.as_ref().map_or(1, |ids| ids.len() / workers.max(1) as usize);
     ensure!(share > 0, "each worker needs task accounts of its own; give at least {workers}");

@@ -14,6 +14,10 @@ use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 use x509_parser::prelude::{AttributeTypeAndValue, FromDer, X509Certificate};
 
+use crate::revoked::Revoked;
+
+/// `dnQualifier`, in which a subject states its generation.
+const GENERATION: [u64; 4] = [2, 5, 4, 46];
 /// The host name in every node's certificate. Callers check a server's role, not its address, which may change.
 pub(crate) const NODE_HOST_NAME: &str = "node.pactfs.invalid";
 
@@ -27,19 +31,29 @@ impl BadCredentials {
     }
 }
 
-/// Whoever holds this can make any identity in the cluster. All fields are PEM.
+/// Whoever holds this can make any identity in the cluster. Certificates and keys are PEM.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Authority {
     certificate: String,
     key: String,
+    /// The cluster's id, once that is no longer the fingerprint of its authority.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    cluster: Option<String>,
+    #[serde(default, skip_serializing_if = "Revoked::is_empty")]
+    revoked: Revoked,
 }
 
-/// Proof of one identity. All fields are PEM.
+/// Proof of one identity. Certificates and keys are PEM.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Credentials {
     pub(crate) authority: String,
     pub(crate) certificate: String,
     pub(crate) key: String,
+    /// The cluster's id, once that is no longer the fingerprint of its authority.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) cluster: Option<String>,
+    #[serde(default, skip_serializing_if = "Revoked::is_empty")]
+    pub(crate) revoked: Revoked,
 }
 
 impl Authority {
@@ -49,7 +63,24 @@ impl Authority {
         params.distinguished_name.push(DnType::CommonName, "pactfs cluster");
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         let certificate = params.self_signed(&key).map_err(BadCredentials::from)?;
-        Ok(Self { certificate: certificate.pem(), key: key.serialize_pem() })
+        Ok(Self {
+            certificate: certificate.pem(),
+            key: key.serialize_pem(),
+            cluster: None,
+            revoked: Revoked::default(),
+        })
+    }
+
+    /// A new authority for the same cluster, whose nodes keep their folders. It honours no certificate of this one's.
+    pub fn successor(&self) -> Result<Self, BadCredentials> {
+        Ok(Self { cluster: Some(self.cluster_id()), ..Self::generate()? })
+    }
+
+    /// Credentials that are issued from now on refuse every certificate that this role and name have had so far.
+    pub fn revoke(&mut self, identity: &Identity) -> Result<(), BadCredentials> {
+        check_account_name(&identity.name)?;
+        self.revoked.add(identity);
+        Ok(())
     }
 
     pub fn issue(&self, identity: &Identity) -> Result<Credentials, BadCredentials> {
@@ -57,26 +88,28 @@ impl Authority {
         let issue = || {
             let serves = !matches!(identity.role, Role::User | Role::Admin);
             let mut params = CertificateParams::new(Vec::from_iter(serves.then(|| NODE_HOST_NAME.to_owned())))?;
-            params.distinguished_name = subject_of(identity);
+            params.distinguished_name = subject_of(identity, self.revoked.generation_of(identity));
             params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
             params.extended_key_usages.extend(serves.then_some(ExtendedKeyUsagePurpose::ServerAuth));
             let issuer = Issuer::from_ca_cert_pem(&self.certificate, KeyPair::from_pem(&self.key)?)?;
             let key = KeyPair::generate_for(&PKCS_ED25519)?;
             let certificate = params.signed_by(&key, &issuer)?.pem();
-            Ok(Credentials { authority: self.certificate.clone(), certificate, key: key.serialize_pem() })
+            let Self { certificate: authority, cluster, revoked, .. } = self.clone();
+            Ok(Credentials { authority, certificate, key: key.serialize_pem(), cluster, revoked })
         };
         issue().map_err(|error: rcgen::Error| BadCredentials::from(error))
     }
 
     /// A short name that no other cluster has.
     pub fn cluster_id(&self) -> String {
-        fingerprint(&self.certificate)
+        self.cluster.clone().unwrap_or_else(|| fingerprint(&self.certificate))
     }
 }
 
 impl Credentials {
     pub fn identity(&self) -> Result<Identity, BadCredentials> {
-        identity_in(&CertificateDer::from_pem_slice(self.certificate.as_bytes()).map_err(BadCredentials::from)?)
+        let certificate = CertificateDer::from_pem_slice(self.certificate.as_bytes()).map_err(BadCredentials::from)?;
+        identity_in(&certificate, &self.revoked)
     }
 
     /// The authority's certificate, this identity's, and its key, for other programs that speak TLS.
@@ -91,7 +124,7 @@ impl Credentials {
 
     /// The same as its authority's.
     pub fn cluster_id(&self) -> String {
-        fingerprint(&self.authority)
+        self.cluster.clone().unwrap_or_else(|| fingerprint(&self.authority))
     }
 }
 
@@ -121,18 +154,21 @@ fn check_account_name(name: &str) -> Result<(), BadCredentials> {
     }
 }
 
-fn subject_of(identity: &Identity) -> DistinguishedName {
+fn subject_of(identity: &Identity, generation: u64) -> DistinguishedName {
     let mut subject = DistinguishedName::new();
     subject.push(DnType::CommonName, &identity.name);
     subject.push(DnType::OrganizationName, identity.role.name());
     if !identity.groups.is_empty() {
         subject.push(DnType::OrganizationalUnitName, identity.groups.join(","));
     }
+    if generation > 0 {
+        subject.push(DnType::from_oid(&GENERATION), generation.to_string());
+    }
     subject
 }
 
-/// Reads back what [`subject_of`] wrote. It does not check who signed the certificate.
-pub(crate) fn identity_in(certificate: &[u8]) -> Result<Identity, BadCredentials> {
+/// Reads back what [`subject_of`] wrote, unless it is revoked. It does not check who signed the certificate.
+pub(crate) fn identity_in(certificate: &[u8], revoked: &Revoked) -> Result<Identity, BadCredentials> {
     fn first<'a>(mut values: impl Iterator<Item = &'a AttributeTypeAndValue<'a>>) -> Option<&'a str> {
         values.next()?.as_str().ok()
     }
@@ -140,10 +176,14 @@ pub(crate) fn identity_in(certificate: &[u8]) -> Result<Identity, BadCredentials
     let subject = certificate.subject();
     let role = first(subject.iter_organization()).and_then(|name| Role::ALL.into_iter().find(|r| r.name() == name));
     let groups = first(subject.iter_organizational_unit()).into_iter().flat_map(|groups| groups.split(','));
-    match (role, first(subject.iter_common_name())) {
-        (Some(role), Some(name)) => {
-            Ok(Identity { role, name: name.to_owned(), groups: groups.map(str::to_owned).collect() })
-        }
-        _ => Err(BadCredentials::from("the certificate names no pactfs role")),
+    let (Some(role), Some(name)) = (role, first(subject.iter_common_name())) else {
+        return Err(BadCredentials::from("the certificate names no pactfs role"));
+    };
+    let identity = Identity { role, name: name.to_owned(), groups: groups.map(str::to_owned).collect() };
+    let is_generation = |it: &&AttributeTypeAndValue| it.attr_type().iter().is_some_and(|arcs| arcs.eq(GENERATION));
+    let generation = first(subject.iter_attributes().filter(is_generation)).and_then(|text| text.parse().ok());
+    if generation.unwrap_or(0) < revoked.generation_of(&identity) {
+        return Err(BadCredentials(format!("this key of {} {name} has been revoked", role.name())));
     }
+    Ok(identity)
 }

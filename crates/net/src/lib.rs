@@ -11,6 +11,7 @@ mod cut;
 mod framing;
 mod link;
 mod pass;
+mod revoked;
 mod server;
 mod socket;
 mod tls;

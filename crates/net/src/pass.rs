@@ -19,7 +19,7 @@ use crate::credentials::{BadCredentials, Credentials, identity_in};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadPass {
-    #[error("this pass is incomplete, or is not from this cluster")]
+    #[error("this pass is incomplete, or is not from a key that is good in this cluster")]
     Forged,
     #[error("this pass has expired")]
     Expired,
@@ -53,7 +53,7 @@ impl Credentials {
             // The authority signs every certificate itself, so a chain has this one link.
             let issued = has_signed(&authority, holder.tbs_certificate.as_ref(), &holder.signature_value.data);
             (issued && has_signed(&holder, &signed_text(pass.expires_s), &pass.signature)).then_some(())?;
-            Some((identity_in(&pass.certificate).ok()?, pass.expires_s))
+            Some((identity_in(&pass.certificate, &self.revoked).ok()?, pass.expires_s))
         };
         let (identity, expires_s) = genuine().ok_or(BadPass::Forged)?;
         if now_s() < expires_s { Ok(identity) } else { Err(BadPass::Expired) }
@@ -70,7 +70,7 @@ fn has_signed(signer: &X509Certificate, text: &[u8], signature: &[u8]) -> bool {
     key.verify(text, signature).is_ok()
 }
 
-fn now_s() -> u64 {
+pub(crate) fn now_s() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
 }
 

@@ -21,6 +21,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::credentials::{BadCredentials, Credentials, NODE_HOST_NAME, identity_in};
 use crate::framing;
+use crate::revoked::Revoked;
 use crate::socket::Socket;
 use crate::visitor::{Approach, Stream, Visitor};
 
@@ -46,6 +47,7 @@ const SOCKET_WRITE_BYTES: usize = 256 << 10;
 
 pub struct TlsNetwork {
     identity: Identity,
+    revoked: Arc<Revoked>,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
     runtime: Handle,
@@ -63,6 +65,7 @@ impl TlsNetwork {
         let (client, server) = configs(credentials).map_err(BadCredentials::from)?;
         Ok(Self {
             identity: credentials.identity()?,
+            revoked: Arc::new(credentials.revoked.clone()),
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
             runtime,
@@ -90,7 +93,7 @@ impl TlsNetwork {
         config.alpn_protocols = vec![TUNNEL.to_vec()];
         let dialing = dial(Arc::new(config).into(), addr, self.detects_cuts, &[]);
         let stream = timeout(HANDSHAKE_TIME_MAX, dialing).await??;
-        if peer_of(&stream)?.role != role {
+        if peer_of(&stream, &self.revoked)?.role != role {
             return Err(io::Error::other(format!("{addr} is not a {}", role.name())));
         }
         Ok(stream)
@@ -107,7 +110,8 @@ impl TlsNetwork {
     }
 
     fn door(&self, ordinary: Lane, vital: Lane) -> Arc<Door> {
-        Arc::new(Door { acceptor: self.acceptor.clone(), visitors: self.visitors.clone(), ordinary, vital })
+        let (acceptor, revoked) = (self.acceptor.clone(), self.revoked.clone());
+        Arc::new(Door { acceptor, revoked, visitors: self.visitors.clone(), ordinary, vital })
     }
 
     fn connect_on(
@@ -117,9 +121,10 @@ impl TlsNetwork {
         addr: &str,
     ) -> BoxFuture<'static, io::Result<Connection>> {
         let (connector, addr, detects_cuts) = (self.connector.clone(), addr.to_owned(), self.detects_cuts);
-        let time_max = self.dial_time_max();
-        let dialing = runtime
-            .spawn(async move { established(timeout(time_max, dial(connector, &addr, detects_cuts, mark)).await??) });
+        let (time_max, revoked) = (self.dial_time_max(), self.revoked.clone());
+        let dialing = runtime.spawn(async move {
+            established(timeout(time_max, dial(connector, &addr, detects_cuts, mark)).await??, &revoked)
+        });
         Box::pin(async move { dialing.await? })
     }
 }
@@ -228,6 +233,7 @@ impl Lane {
 /// All who come to one port.
 struct Door {
     acceptor: TlsAcceptor,
+    revoked: Arc<Revoked>,
     visitors: Option<mpsc::Sender<Visitor>>,
     ordinary: Lane,
     vital: Lane,
@@ -276,7 +282,7 @@ impl Door {
         // A socket belongs to the runtime that it was made in.
         let socket = socket.into_std()?;
         let greeting = lane.runtime.spawn(async move {
-            match timeout(time_max, greet(TcpStream::from_std(socket)?, self.acceptor.clone())).await?? {
+            match timeout(time_max, greet(TcpStream::from_std(socket)?, &self.acceptor, &self.revoked)).await?? {
                 Arrival::Peer(connection) => _ = lane.proved.send(connection).await,
                 // Never waited for, so that a crowd of visitors keeps no peer out.
                 Arrival::Visitor(visitor) => _ = self.visitors.as_ref().map(|visitors| visitors.try_send(visitor)),
@@ -292,7 +298,7 @@ enum Arrival {
     Visitor(Visitor),
 }
 
-async fn greet(socket: TcpStream, acceptor: TlsAcceptor) -> io::Result<Arrival> {
+async fn greet(socket: TcpStream, acceptor: &TlsAcceptor, revoked: &Revoked) -> io::Result<Arrival> {
     let mut first_byte = [0];
     socket.peek(&mut first_byte).await?;
     let from_here = socket.peer_addr()?.ip().to_canonical().is_loopback();
@@ -304,9 +310,9 @@ async fn greet(socket: TcpStream, acceptor: TlsAcceptor) -> io::Result<Arrival> 
     let stream: TlsStream<_> =
         acceptor.accept_with(socket, |tls| tls.set_buffer_limit(Some(SOCKET_WRITE_BYTES))).await?.into();
     let approach = match stream.get_ref().1.alpn_protocol() {
-        Some(WIRE_VERSION) => return established(stream).map(Arrival::Peer),
-        Some(TUNNEL) => Approach::Private,
-        _ => Approach::Certified(peer_of(&stream)?),
+        Some(WIRE_VERSION) => return established(stream, revoked).map(Arrival::Peer),
+        Some(TUNNEL) => peer_of(&stream, revoked).map(|_| Approach::Private)?,
+        _ => Approach::Certified(peer_of(&stream, revoked)?),
     };
     Ok(Arrival::Visitor(Visitor { stream: Box::new(stream), approach }))
 }
@@ -325,17 +331,17 @@ async fn dial(connector: TlsConnector, addr: &str, detects_cuts: bool, mark: &[u
     })
 }
 
-fn established(stream: TlsStream<Socket>) -> io::Result<Connection> {
+fn established(stream: TlsStream<Socket>, revoked: &Revoked) -> io::Result<Connection> {
     if stream.get_ref().1.alpn_protocol() != Some(WIRE_VERSION) {
         return Err(io::Error::other(OTHER_VERSION));
     }
-    let (peer, detects_cuts) = (peer_of(&stream)?, stream.get_ref().0.detects_cuts());
+    let (peer, detects_cuts) = (peer_of(&stream, revoked)?, stream.get_ref().0.detects_cuts());
     Ok(Connection { detects_cuts, ..framing::connection(stream, peer) })
 }
 
-fn peer_of(stream: &TlsStream<Socket>) -> io::Result<Identity> {
+fn peer_of(stream: &TlsStream<Socket>, revoked: &Revoked) -> io::Result<Identity> {
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    identity_in(certificate.ok_or_else(|| io::Error::other("the peer showed no certificate"))?)
+    identity_in(certificate.ok_or_else(|| io::Error::other("the peer showed no certificate"))?, revoked)
         .map_err(io::Error::other)
 }
 

@@ -320,6 +320,11 @@ impl Node {
         let disk = self.claim(&flags.data)?;
         if flags.task_accounts.is_some() {
             std::fs::set_permissions(&flags.data, PermissionsExt::from_mode(0o711))?;
+        } else {
+            tracing::warn!(
+                "without --task-accounts any user's task can read this worker's key, and with it everybody's files; \
+                 give that flag unless all who can submit a job may be administrators"
+            );
         }
         let (slots, host) = (flags.slots.unwrap_or(cores() as u32), flags.host.clone().unwrap_or_else(host_name));
         let folder = std::path::absolute(flags.data.join("tasks"))?;
@@ -328,6 +333,7 @@ impl Node {
         config.memory_bytes = flags.memory.unwrap_or(config.memory_bytes);
         config.timeout = context.timeout;
         config.task_accounts.clone_from(&flags.task_accounts);
+        config.cluster = self.config.credentials.cluster_id();
         (config.task_processes, config.task_scratch_bytes) = (flags.task_processes, flags.task_scratch);
         config.owns_cgroup = flags.own_cgroup;
         // A worker's folder is claimed for as long as the process lives.

@@ -5,7 +5,7 @@
 
 use std::cell::Cell;
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io::{self, Read, Seek};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -16,8 +16,10 @@ use indicatif::ProgressBar;
 use pactfs_client::{Change, Courier, Files};
 use pactfs_types::op::{AttributeChange, IfExists, Op, WriteAt};
 use pactfs_types::{Error, FsPath};
+use rustix::fs::FileType;
 
 use crate::context::joined_socket;
+use crate::local_tree::{LocalTree, names_in, read_link_in, stat_in};
 use crate::{output, streams, units};
 
 const CHUNK_BYTES: usize = 1 << 20;
@@ -47,7 +49,6 @@ enum Item {
     File {
         local: PathBuf,
         bytes: u64,
-        kept: Kept,
     },
     /// Follows all that is in the folder, which would change its time, and which its mode might keep out.
     FolderEnd(Kept),
@@ -86,7 +87,8 @@ impl Put {
         match metadata.map_err(|error| unreadable(&self.local, error))? {
             Some(metadata) if metadata.is_file() || metadata.is_dir() => {
                 ensure!(self.recursive || metadata.is_file(), "{} is a folder; add -r", self.local.display());
-                Ok(self.put_items(files, &make_parents, &survey(&self.local, metadata, &self.path)?).await?)
+                let tree = &LocalTree::open(&self.local).map_err(|error| unreadable(&self.local, error))?;
+                Ok(self.put_items(files, &make_parents, tree, &survey(tree, &self.local, &self.path)?).await?)
             }
             Some(_) => self.put_stream(files, make_parents, &open(&self.local)?).await,
             None => self.put_stream(files, make_parents, &streams::stdin()?).await,
@@ -128,7 +130,13 @@ impl Put {
         self.destination(&self.path).take_stream(files, first, source).await
     }
 
-    async fn put_items(&self, files: &Files, make_parents: &Op, items: &[(FsPath, Item)]) -> Result<(), Error> {
+    async fn put_items(
+        &self,
+        files: &Files,
+        make_parents: &Op,
+        tree: &LocalTree,
+        items: &[(FsPath, Item)],
+    ) -> Result<(), Error> {
         let sizes = items.iter().map(|(_, item)| if let Item::File { bytes, .. } = item { *bytes } else { 0 });
         let progress = &output::byte_progress(Some(sizes.sum()));
         let entries_per_step = if joined_socket().is_some() { usize::MAX } else { ENTRIES_PER_STEP };
@@ -140,24 +148,31 @@ impl Put {
                 if number > 0 && number % entries_per_step == 0 {
                     std::mem::replace(&mut change, files.change().await?).apply().await?;
                 }
-                self.add(&mut change, path, item, progress).await?;
+                self.add(&mut change, tree, path, item, progress).await?;
             }
             finish(change).await
         };
         files.atomically(put_all).await
     }
 
-    async fn add(&self, change: &mut Change, path: &FsPath, item: &Item, progress: &ProgressBar) -> Result<(), Error> {
+    async fn add(
+        &self,
+        change: &mut Change,
+        tree: &LocalTree,
+        path: &FsPath,
+        item: &Item,
+        progress: &ProgressBar,
+    ) -> Result<(), Error> {
         match item {
             Item::Folder(kept) => {
                 change.push(Op::Mkdir { path: path.clone(), parents: false, mode: Some(kept.mode | 0o700) })
             }
             Item::FolderEnd(kept) => change.push(kept.last_op(path, true)),
             Item::Link { target } => change.push(Op::Symlink { target: target.clone(), path: path.clone() }),
-            Item::File { local, kept, .. } => {
-                let mut file = open(local)?;
+            Item::File { local, .. } => {
+                let (mut file, kept) = open_surveyed(tree, local).map_err(|error| unreadable(local, error))?;
                 let mut source = || read_chunk(&mut file).map_err(|error| unreadable(local, error));
-                change.extend(self.create(path, Some(*kept)));
+                change.extend(self.create(path, Some(kept)));
                 self.destination(path).stage(change, source()?, &mut source, progress).await?;
                 change.push(kept.last_op(path, false));
             }
@@ -176,31 +191,49 @@ impl Put {
 }
 
 /// All that is to be stored, each folder before what it holds, so that a bad name is refused before any byte is sent.
-fn survey(top: &Path, metadata: fs::Metadata, path: &FsPath) -> Result<Vec<(FsPath, Item)>> {
+fn survey(tree: &LocalTree, top: &Path, path: &FsPath) -> Result<Vec<(FsPath, Item)>> {
     let not_utf8 = |local: &Path| format!("{local:?} is not UTF-8, as names and links in pactfs must be; rename it");
+    let stat = tree.stat_of_top().map_err(|error| unreadable(top, error))?;
+    if FileType::from_raw_mode(stat.st_mode) != FileType::Directory {
+        return Ok(vec![(path.clone(), Item::File { local: top.to_owned(), bytes: stat.st_size as u64 })]);
+    }
     let (mut items, mut ends) = (Vec::new(), Vec::new());
-    let mut unseen = vec![(top.to_owned(), metadata, path.clone())];
-    while let Some((local, metadata, path)) = unseen.pop() {
-        let item = if metadata.is_dir() {
-            for entry in fs::read_dir(&local).map_err(|error| unreadable(&local, error))? {
-                let entry = entry.map_err(|error| unreadable(&local, error))?;
-                let below = path.join(entry.file_name().to_str().with_context(|| not_utf8(&entry.path()))?)?;
-                unseen.push((entry.path(), entry.metadata().map_err(|error| unreadable(&entry.path(), error))?, below));
+    let mut unseen = vec![(top.to_owned(), path.clone())];
+    while let Some((local, path)) = unseen.pop() {
+        let list = |folder: File| Ok((Kept::of(&folder.metadata()?), names_in(&folder)?, folder));
+        let (kept, names, folder) =
+            tree.open_below(&local).and_then(list).map_err(|error| unreadable(&local, error))?;
+        items.push((path.clone(), Item::Folder(kept)));
+        for name in names {
+            let local = local.join(&name);
+            let below = path.join(name.to_str().with_context(|| not_utf8(&local))?)?;
+            let stat = stat_in(&folder, &name).map_err(|error| unreadable(&local, error))?;
+            match FileType::from_raw_mode(stat.st_mode) {
+                FileType::Directory => unseen.push((local, below)),
+                FileType::RegularFile => items.push((below, Item::File { local, bytes: stat.st_size as u64 })),
+                FileType::Symlink => {
+                    let target = read_link_in(&folder, &name).map_err(|error| unreadable(&local, error))?;
+                    let target = target.to_str().with_context(|| not_utf8(&local))?.to_owned();
+                    items.push((below, Item::Link { target }));
+                }
+                _ => bail!("{} is not a file, a folder or a link; move it out of the tree", local.display()),
             }
-            ends.push((path.clone(), Item::FolderEnd(Kept::of(&metadata))));
-            Item::Folder(Kept::of(&metadata))
-        } else if metadata.is_symlink() {
-            let target = fs::read_link(&local).map_err(|error| unreadable(&local, error))?;
-            Item::Link { target: target.to_str().with_context(|| not_utf8(&local))?.to_owned() }
-        } else if metadata.is_file() {
-            Item::File { local, bytes: metadata.len(), kept: Kept::of(&metadata) }
-        } else {
-            bail!("{} is not a file, a folder or a link; move it out of the tree", local.display());
-        };
-        items.push((path, item));
+        }
+        ends.push((path, Item::FolderEnd(kept)));
     }
     items.extend(ends.into_iter().rev());
     Ok(items)
+}
+
+/// A file that was surveyed, from its start, with the mode and time of what has its name now.
+fn open_surveyed(tree: &LocalTree, local: &Path) -> io::Result<(File, Kept)> {
+    let mut file = tree.open_below(local)?;
+    let metadata = file.metadata()?;
+    if !metadata.is_file() {
+        return Err(io::Error::other("it is no longer a file"));
+    }
+    file.rewind()?;
+    Ok((file, Kept::of(&metadata)))
 }
 
 #[derive(Args)]

@@ -77,7 +77,7 @@ impl Init {
             (0..count).try_for_each(|_| blueprint.add(role, None, None).map(drop))?;
         }
         blueprint.check(dir)?;
-        std::fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
+        pactfs_cluster::make_own_folder(dir)?;
         let _lock = lock(dir)?;
         ensure!(!Blueprint::exists_in(dir), "{} already holds a cluster; `pactfs node add` adds to it", dir.display());
         blueprint.save(dir)?;
@@ -95,7 +95,11 @@ impl Init {
 fn start_command(dir: &Path, node: &NodePlan) -> String {
     let has_disk = matches!(node.role, Role::Namenode | Role::Datanode | Role::Worker);
     let data = if has_disk { format!(" --data /var/lib/pactfs/{}", node.name) } else { String::new() };
-    let place = node.addr.as_ref().map(|addr| format!("   # on {addr}")).unwrap_or_default();
+    let place = match &node.addr {
+        _ if node.role == Role::Worker => " --task-accounts 60000-60999   # as root, with ids that are unused".into(),
+        Some(addr) => format!("   # on {addr}"),
+        None => String::new(),
+    };
     format!("  pactfs {} --config {}{data}{place}\n", node.role.name(), Blueprint::node_file(dir, node.name).display())
 }
 
@@ -118,13 +122,28 @@ pub enum Node {
         #[arg(long, value_name = "HOST[:PORT]")]
         addr: Option<String>,
     },
-    /// Take a stopped node out. Its certificate stays good, so destroy its file
+    /// Take a stopped node out. Its key stays good unless you `revoke` it first, so destroy its file
     #[command(after_help = "Example:\n  pactfs node remove --dir keys sched3")]
     Remove {
         /// The folder that `init` or `cluster up` wrote
         #[arg(long)]
         dir: PathBuf,
         name: String,
+    },
+    /// Replace the key of a worker, scheduler or arbiter. Other nodes refuse the old one once they restart
+    #[command(after_help = "Example:\n  pactfs node revoke --dir keys worker7")]
+    Revoke {
+        /// The folder that `init` or `cluster up` wrote
+        #[arg(long)]
+        dir: PathBuf,
+        name: String,
+    },
+    /// Replace every key of a stopped cluster, and keep its data. All nodes and users need new files
+    #[command(after_help = "Example:\n  pactfs node rekey --dir keys")]
+    Rekey {
+        /// The folder that `init` or `cluster up` wrote
+        #[arg(long)]
+        dir: PathBuf,
     },
     /// Check cluster.toml after you have edited its timeouts, and write every node's file again
     #[command(after_help = "Example:\n  pactfs node rewrite --dir keys")]
@@ -143,7 +162,11 @@ fn node_role() -> impl TypedValueParser<Value = Role> {
 
 impl Node {
     pub fn run(self, context: &Context) -> Result<()> {
-        let (Self::Add { dir, .. } | Self::Remove { dir, .. } | Self::Rewrite { dir }) = &self;
+        let (Self::Add { dir, .. }
+        | Self::Remove { dir, .. }
+        | Self::Revoke { dir, .. }
+        | Self::Rekey { dir }
+        | Self::Rewrite { dir }) = &self;
         let local =
             Blueprint::load(dir)?.local.then(|| LocalCluster::open(dir, &std::env::current_exe()?)).transpose()?;
         // Adding to a local cluster takes the lock itself.
@@ -172,6 +195,21 @@ impl Node {
                 std::fs::remove_file(Blueprint::node_file(dir, node.name))?;
                 (node, format!("Removed {name}.\n"))
             }
+            (Self::Revoke { name, .. }, _) => {
+                blueprint.revoke_node(name)?;
+                blueprint.save(dir)?;
+                return context
+                    .report(&blueprint.node(name)?, || not_yet_obeyed(name, &format!("{name}, the namenodes")));
+            }
+            (Self::Rekey { .. }, local) => {
+                let is_up = local.is_some_and(|cluster| cluster.ps().iter().any(|node| node.pid.is_some()));
+                ensure!(!is_up, "this cluster is running; stop it first with `pactfs cluster down`");
+                blueprint.rekey()?;
+                blueprint.save(dir)?;
+                let advice = "Every key is new. Stop all nodes, hand out their files, and start them. Then make each \
+                    user a new file with `pactfs user add`.";
+                return context.report(&blueprint.nodes(), || advice.to_owned());
+            }
             (Self::Rewrite { .. }, _) => {
                 blueprint.save(dir)?;
                 let advice = "Hand out the namenodes' and arbiters' files, and restart those nodes one at a time.";
@@ -186,7 +224,14 @@ impl Node {
     }
 }
 
-/// Give people access
+fn not_yet_obeyed(name: &str, first: &str) -> String {
+    format!(
+        "The keys that {name} has had are revoked in every node's file, but each node takes them until it restarts. \
+         Hand out the files, and restart all nodes one at a time, beginning with {first} and the schedulers."
+    )
+}
+
+/// Give people access, or take it away
 #[derive(Subcommand)]
 #[command(after_help = "Example:\n  pactfs user add ada --group genomics --out ada.toml")]
 #[command(defer = true)]
@@ -202,6 +247,14 @@ pub enum User {
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
+    /// Shut out every key that someone has been given. Nodes refuse them once they restart
+    #[command(after_help = "Example:\n  pactfs user revoke --dir keys ada")]
+    Revoke {
+        /// The folder that `init` or `cluster up` wrote
+        #[arg(long)]
+        dir: PathBuf,
+        name: String,
+    },
     /// Write your own credentials as the PEM files that Prometheus and curl take
     #[command(after_help = "Example:\n  pactfs user pem --cluster prometheus.toml --dir /etc/prometheus/pactfs")]
     Pem {
@@ -214,6 +267,13 @@ impl User {
     pub fn run(self, context: &Context) -> Result<()> {
         match self {
             Self::Add { name, groups, out } => Self::add(context, name, groups, out),
+            Self::Revoke { dir, name } => {
+                let _lock = lock(&dir)?;
+                let mut blueprint = Blueprint::load(&dir)?;
+                blueprint.revoke_user(&name)?;
+                blueprint.save(&dir)?;
+                context.report(&json!({"name": name}), || not_yet_obeyed(&name, "the namenodes"))
+            }
             Self::Pem { dir } => Self::write_pem(context, &dir),
         }
     }

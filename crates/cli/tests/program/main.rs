@@ -16,6 +16,8 @@ mod maintenance;
 mod mount;
 mod namenode_disks;
 mod operations;
+mod revoking;
 mod run;
 mod snapshots;
+mod strangers;
 mod support;

@@ -10,11 +10,12 @@
 //! | `data` | the read-only folder that shows a job's snapshot |
 //! | `heartbeat` | showing that it lives, however busy it is |
 //! | `holdings`, `glimpses` | what the scheduler must be told, and what it is shown for people to read |
-//! | `premises`, with `program` and `trees` | local folders, and the accounts that keep users apart |
+//! | `premises`, with `accounts`, `program` and `trees` | local folders, and the accounts that keep users apart |
 //! | `warden`, with `process`, `launch` and `shell` | starting a command's processes |
 //! | `descendants`, `strays` | when they have ended, and making sure that they do |
 //! | `meter`, with `cgroup` and `procfs` | what they use, and their limits |
 
+mod accounts;
 mod attempt;
 mod cgroup;
 mod data;
@@ -88,9 +89,11 @@ pub struct WorkerConfig {
     pub host: String,
     /// Where other workers reach its listener.
     pub addr: String,
-    /// On a shared cluster: user and group ids that nothing else on this machine uses, other workers included. Each
+    /// On a shared cluster: user and group ids that nothing on this machine uses but workers. Each
     /// submitter's tasks run under one of their own. The worker must then run as root.
     pub task_accounts: Option<Range<u32>>,
+    /// The cluster's id, by which workers that share those ids tell their submitters from another cluster's.
+    pub cluster: String,
     /// The most processes and threads that one task may have.
     pub task_processes: u32,
     /// The most that one task may keep in its working folder. By default, half of that disk.
@@ -120,6 +123,7 @@ impl WorkerConfig {
             host,
             addr,
             task_accounts: None,
+            cluster: String::new(),
             timeout: Options::default().timeout,
             task_processes: Self::TASK_PROCESSES,
             task_scratch_bytes: None,

@@ -1,7 +1,6 @@
 //! The worker's own disk, and the accounts and environment that commands run in.
 //!
 //! ```text
-//! FOLDER/accounts         the submitters seen so far, one a line; the line's number picks the account
 //! FOLDER/bin/             first on the tasks' PATH: see `program`
 //! FOLDER/data/N/          one attempt's `$PACTFS_DATA`, in a mount that the worker serves and so must never enter
 //! FOLDER/runs/            maps' output that does not fit in memory: see `shuffle`
@@ -26,8 +25,8 @@ use std::time::Duration;
 
 use pactfs_host::Host;
 use pactfs_types::{Error, check_name};
-use parking_lot::Mutex;
 
+use super::accounts::Accounts;
 use super::launch::Account;
 use super::meter::Limits;
 use super::program::{OwnProgram, closed_to_others};
@@ -49,8 +48,7 @@ pub(super) struct Premises {
     /// The cgroup below which commands get theirs.
     pub cgroups: Option<PathBuf>,
     slots: u32,
-    /// The ids to use, and who has the first few.
-    accounts: Option<(Range<u32>, Mutex<Vec<String>>)>,
+    accounts: Option<Accounts>,
     job_folders_made: AtomicU64,
 }
 
@@ -99,7 +97,8 @@ impl Premises {
             std::env::vars_os().filter(|(name, _)| is_inherited(&name.to_string_lossy())).collect();
         environment.push(("PATH".into(), task_path.map_err(io::Error::other)?));
 
-        let accounts = config.task_accounts.clone().map(|ids| load_accounts(&folder, ids)).transpose()?;
+        let accounts =
+            config.task_accounts.clone().map(|ids| open_accounts(&folder, ids, &config.cluster)).transpose()?;
         let disk = rustix::fs::statvfs(&folder)?;
         let half_of_disk = Some(disk.f_blocks * disk.f_frsize / 2).filter(|&bytes| bytes > 0);
         let scratch_bytes = config.task_scratch_bytes.or(half_of_disk).unwrap_or(u64::MAX);
@@ -139,7 +138,7 @@ impl Premises {
 
     /// It blocks.
     pub fn job_folder(&self, user: &str, bundle: Bundle) -> io::Result<JobFolder> {
-        let account = self.account_of(user)?;
+        let account = self.accounts.as_ref().map(|accounts| accounts.of(user)).transpose()?;
         let path = self.folder.join(format!("jobs/{}", self.job_folders_made.fetch_add(1, Ordering::Relaxed)));
         let folder = Scratch::create(&self.host, path)?;
         for (name, file) in &bundle {
@@ -157,26 +156,9 @@ impl Premises {
         }
         Ok(JobFolder { folder, account, shipped: bundle.into_keys().collect() })
     }
-
-    /// A submitter keeps an account for good, so that nobody else inherits what their tasks left in `/tmp`.
-    fn account_of(&self, user: &str) -> io::Result<Option<u32>> {
-        let Some((ids, users)) = &self.accounts else { return Ok(None) };
-        let (mut users, user) = (users.lock(), user.escape_default().to_string());
-        let index = users.iter().position(|known| *known == user).unwrap_or(users.len());
-        let id =
-            ids.clone().nth(index).ok_or_else(|| io::Error::other("out of task accounts; give this worker more"))?;
-        if index == users.len() {
-            // A crash here loses at most an account that nobody has used yet.
-            let mut file = fs::File::options().append(true).create(true).open(self.folder.join("accounts"))?;
-            file.write_all(format!("\n{user}").as_bytes())?;
-            file.sync_all()?;
-            users.push(user);
-        }
-        Ok(Some(id))
-    }
 }
 
-fn load_accounts(folder: &Path, ids: Range<u32>) -> io::Result<(Range<u32>, Mutex<Vec<String>>)> {
+fn open_accounts(folder: &Path, ids: Range<u32>, cluster: &str) -> io::Result<Accounts> {
     if !rustix::process::geteuid().is_root() || ids.start == 0 {
         return Err(io::Error::other("task accounts need a worker that runs as root, and ids above 0"));
     }
@@ -185,11 +167,7 @@ fn load_accounts(folder: &Path, ids: Range<u32>) -> io::Result<(Range<u32>, Mute
         let closed = closed.display();
         return Err(io::Error::other(format!("task accounts cannot pass through {closed}; run `chmod o+x {closed}`")));
     }
-    let known = match fs::read_to_string(folder.join("accounts")) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
-        known => known?,
-    };
-    Ok((ids, Mutex::new(known.lines().skip(1).map(str::to_owned).collect())))
+    Accounts::open(ids, cluster)
 }
 
 /// Names that cannot be on a disk together are the job's fault, and anything else is the worker's.

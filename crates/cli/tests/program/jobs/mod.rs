@@ -1,5 +1,6 @@
 //! Jobs, run by the real program on clusters of real processes.
 
+mod accounts;
 mod answers;
 mod blocking;
 #[cfg(target_arch = "x86_64")]

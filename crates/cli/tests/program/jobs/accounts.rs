@@ -1,0 +1,103 @@
+//! No two submitters' tasks get one user id on a machine.
+
+use std::ops::Range;
+use std::process::Child;
+
+use pactfs_cluster::Settings;
+use pactfs_types::Role;
+
+use super::rig::Rig;
+use crate::support::{Cluster, small};
+
+/// Workers that are started by hand, as their unit starts them: all with the same accounts.
+struct Machine {
+    rig: Rig,
+    accounts: Range<u32>,
+    workers: Vec<Child>,
+}
+
+impl Machine {
+    fn new(accounts: Range<u32>) -> Self {
+        let rig = Rig::without_accounts(2, 1);
+        rig.nodes(Role::Worker).iter().for_each(|worker| rig.kill(worker).unwrap());
+        rig.put("/in", "x\n");
+        rig.sh("pactfs mkdir /out; pactfs chmod 777 /out; pactfs user add ann --out ann.toml; pactfs user add bob --out bob.toml");
+        Self { rig, accounts, workers: Vec::new() }
+    }
+
+    fn start(&mut self, worker: &str, data: &str) {
+        let (addr, Range { start, end }) = (self.rig.node(worker).unwrap().addr, &self.accounts);
+        self.workers.push(self.rig.spawn(&format!(
+            "exec pactfs worker --config cluster/nodes/{worker}.toml --listen {addr} --data {data} \
+             --task-accounts {start}-{} >/dev/null 2>&1",
+            end - 1
+        )));
+    }
+
+    fn stop(&mut self) {
+        for mut worker in self.workers.drain(..) {
+            _ = worker.kill();
+            _ = worker.wait();
+        }
+    }
+
+    fn account_of(&self, user: &str, job: &str) -> u32 {
+        let spec = self.rig.spec(job, "/in", "map.command = 'id -u'");
+        self.rig.sh(&format!("pactfs --cluster {user}.toml job run {spec}"));
+        self.rig.output(job).trim().parse().unwrap()
+    }
+}
+
+impl Drop for Machine {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+fn unused_accounts() -> Option<Range<u32>> {
+    let first = 200_000_000 + 10 * rand::random_range(0..100_000_000);
+    let is_root = rustix::process::geteuid().is_root();
+    if !is_root {
+        eprintln!("not checked: only root can run tasks under other accounts");
+    }
+    is_root.then_some(first..first + 10)
+}
+
+#[test]
+fn another_worker_or_a_new_scratch_disk_hands_on_no_account() {
+    let Some(mut machine) = unused_accounts().map(Machine::new) else { return };
+    machine.start("worker1", "first");
+    let anns = machine.account_of("ann", "a");
+    machine.stop();
+    machine.start("worker2", "second");
+    let bobs = machine.account_of("bob", "b");
+    assert_ne!(bobs, anns);
+    machine.stop();
+    machine.start("worker1", "new-disk");
+    assert_eq!([machine.account_of("bob", "c"), machine.account_of("ann", "d")], [bobs, anns]);
+}
+
+#[test]
+fn namesakes_in_two_running_clusters_get_different_accounts() {
+    let Some(accounts) = unused_accounts() else { return };
+    let mut clusters = [Machine::new(accounts.clone()), Machine::new(accounts)];
+    clusters.iter_mut().for_each(|cluster| cluster.start("worker1", "data"));
+    assert_ne!(clusters[0].account_of("ann", "a"), clusters[1].account_of("ann", "a"));
+}
+
+#[test]
+fn the_printed_command_of_a_worker_has_accounts() {
+    let cluster = Cluster::stopped(small());
+    let made = cluster.sh("pactfs init --dir keys --namenode a,b --workers 1");
+    for printed in [made, cluster.sh("pactfs node add --dir keys worker")] {
+        let command = printed.lines().find(|line| line.contains("pactfs worker")).unwrap();
+        assert!(command.contains("--task-accounts 60000-60999"), "{command}");
+    }
+}
+
+#[test]
+fn a_worker_without_accounts_says_what_that_gives_away() {
+    let cluster = Cluster::with(Settings { schedulers: 1, workers: 1, ..small() });
+    let log = std::fs::read_to_string(cluster.node("worker1").unwrap().log).unwrap();
+    assert!(log.lines().any(|line| line.contains("WARN") && line.contains("--task-accounts")), "{log}");
+}

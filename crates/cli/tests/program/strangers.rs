@@ -1,0 +1,56 @@
+//! Commands that work in local folders which somebody else can change.
+
+use std::net::TcpListener;
+use std::process::Stdio;
+
+use crate::support::{Cluster, small};
+
+#[test]
+fn a_cluster_folder_that_another_account_could_have_planted_is_refused() {
+    let cluster = Cluster::stopped(small());
+    let assert_refused = |dir: &str| {
+        for command in ["up", "ps", "down"] {
+            cluster.try_sh(&format!("pactfs cluster {command} --dir {dir}")).failed(1, "could have planted");
+        }
+    };
+    cluster.sh("chmod 777 cluster");
+    assert_refused("cluster");
+    cluster.sh("chmod 755 cluster; pactfs cluster ps --dir cluster");
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("not checked further: only root can give a folder away");
+    }
+    for planted in ["cluster", "cluster/cluster.toml"] {
+        cluster.sh(&format!("chown 65534 {planted}"));
+        assert_refused("cluster");
+        cluster.sh(&format!("chown 0 {planted}"));
+    }
+    cluster.sh("mkdir -m 1777 tmp; mkdir tmp/{empty,above}; ln -s ../cluster tmp/link; chown -h 65534 tmp/*");
+    assert_refused("tmp/link");
+    for dir in ["tmp/empty", "tmp/above/demo"] {
+        cluster.try_sh(&format!("pactfs init --dir {dir} --namenode a,b")).failed(1, "could have planted");
+        cluster.try_sh(&format!("pactfs cluster up --dir {dir}")).failed(1, "could have planted");
+    }
+    assert_eq!(cluster.sh("find tmp -type f"), "");
+}
+
+/// `put` calls no namenode until it has looked at the whole tree, and reads no file until one has answered.
+#[test]
+fn put_follows_no_link_that_comes_into_a_tree_after_it_has_looked() {
+    let cluster = Cluster::new();
+    cluster.sh("mkdir -m 700 private; echo secret > private/notes");
+    let swaps = ["ln -sf ../../private/notes tree/folder/notes", "rm -r tree/folder; ln -s ../private tree/folder"];
+    for swap in swaps {
+        cluster.sh("rm -rf tree; mkdir -p tree/folder; echo harmless > tree/folder/notes");
+        cluster.down().unwrap();
+        let in_its_place = TcpListener::bind(cluster.node("nn1").unwrap().addr).unwrap();
+        let mut put = cluster.command(["--timeout", "5m", "put", "-r", "tree", "/tree"]);
+        let put = put.stderr(Stdio::piped()).spawn().unwrap();
+        in_its_place.accept().unwrap();
+        drop(in_its_place);
+        cluster.sh(swap);
+        cluster.up().unwrap();
+        let said = String::from_utf8(put.wait_with_output().unwrap().stderr).unwrap();
+        assert_eq!(cluster.sh("pactfs cat /tree/folder/notes || true"), "");
+        assert!(said.contains("cannot read tree/folder/notes"), "{said}");
+    }
+}
