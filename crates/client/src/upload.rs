@@ -298,7 +298,8 @@ pub async fn restore(
             cluster.add_holders(id, &mut holders).await?;
         }
         let ticket = tickets.get_new(id.index, copies, deadline).await?;
-        let signed = sign_again(holders.iter().filter_map(|&name| cluster.datanodes.peer(name)), &ticket).await;
+        let mut signed = sign_again(holders.iter().filter_map(|&name| cluster.datanodes.peer(name)), &ticket).await;
+        signed.retain(|Signed { claim, .. }| (claim.copy.block, claim.bytes, claim.checksum) == (id, bytes, checksum));
         let any_new = signed.iter().any(|receipt| !old.contains(receipt));
         if any_new && signed.len() >= COPIES_MIN.into() {
             return Ok(signed);

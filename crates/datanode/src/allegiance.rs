@@ -22,6 +22,14 @@ pub fn swear(disk: &dyn Disk, filesystem: FilesystemId) -> io::Result<()> {
     replace_file(disk, FILE, line(filesystem).repeat(LINES).as_bytes())
 }
 
+/// Writes the file again if it has been damaged or removed, or the next start would be refused.
+pub fn renew(disk: &dyn Disk, filesystem: FilesystemId) -> io::Result<()> {
+    match disk.open(FILE).and_then(|file| file.read_all()) {
+        Ok(content) if content == line(filesystem).repeat(LINES).as_bytes() => Ok(()),
+        _ => swear(disk, filesystem),
+    }
+}
+
 pub fn recover(disk: &dyn Disk, holds_copies: bool) -> io::Result<Option<FilesystemId>> {
     let content = match disk.open(FILE) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),

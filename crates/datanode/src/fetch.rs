@@ -49,8 +49,8 @@ impl Fetcher {
 
     /// Returns once the copy is durable, or says why it was given up.
     pub async fn fetch(&self, fetch: &Fetch) -> Result<(), String> {
-        if let Some(held) = self.store.held(fetch.block) {
-            return held.vouch().map(drop).map_err(|refusal| refusal.to_string());
+        if self.store.held(fetch.block).is_some() {
+            return self.store.vouch(fetch.block).await.map(drop).map_err(|refusal| refusal.to_string());
         }
         let (whole, pieces) = plan(fetch).ok_or("the order's ranges lie outside their sources, or make no block")?;
         // A fragmented file has thousands of pieces in one chunk, which is read once for those in a row.

@@ -6,7 +6,7 @@
 //!                └────────► store ◄──── scrub, fetch ◄────────────┘
 //! ```
 //!
-//! `vitals` measures how fast it is, for the reports.
+//! `vitals` measures how fast it is, for the reports, and `probe` finds out whether its disk is still there.
 //!
 //! It decides nothing about the life of a block: it never deletes a copy unbidden, and knows nothing of files.
 
@@ -15,6 +15,7 @@ mod config;
 mod fetch;
 mod gate;
 mod outbox;
+mod probe;
 mod redaction;
 mod reporter;
 mod scrub;
@@ -87,6 +88,7 @@ impl Datanode {
             serve(&host, listener, move |call| served.clone().answer(call)),
             host.vital().spawn(reporter.run()),
             host.spawn(store.clone().tidy()),
+            host.spawn(probe::keep_trying(host.clone(), store.clone())),
             host.vital().spawn(store.meter.clone().watch_waking(host.vital())),
             host.spawn(store.meter.clone().try_disk_while_sick(host.clone(), disk)),
         ];

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use pactfs_types::keeper::{Check, Checked, ITEMS_MAX, News, Orders, Verdict};
+use pactfs_types::keeper::{Check, Checked, ITEMS_MAX, News, Orders, Probe, StoredCopy, Verdict};
 use pactfs_types::{BlockId, CopyId};
 
 use crate::store::{BlockStore, Condition};
@@ -24,6 +24,7 @@ pub struct Outbox {
     rotten: BTreeSet<CopyId>,
     unfetched: BTreeSet<BlockId>,
     checked: Option<Checked>,
+    pub probed: Option<Probe>,
 }
 
 /// What reading the listed copies of a check has found.
@@ -45,6 +46,7 @@ impl Outbox {
             rotten: BTreeSet::new(),
             unfetched: BTreeSet::new(),
             checked: None,
+            probed: None,
         }
     }
 
@@ -71,6 +73,7 @@ impl Outbox {
             corrupt: first_items(&self.corrupt),
             unfetched: first_items(&self.unfetched),
             checked: self.checked.filter(|_| self.missing.len().max(self.corrupt.len()) <= ITEMS_MAX),
+            probed: self.probed,
             has_more,
         }
     }
@@ -113,14 +116,7 @@ impl Outbox {
 
     /// Makes new the kept copies in the range of `check` that it does not list, and returns their size.
     pub fn find_unlisted(&mut self, check: &Check) -> u64 {
-        let in_range = self.store.copies(check.after);
-        let in_range = in_range.take_while(|held| check.through.is_none_or(|last| held.stored.copy.block <= last));
-        let unlisted: Vec<_> = in_range
-            .filter(|held| {
-                held.condition != Condition::Doomed && check.listed.binary_search(&held.stored.copy).is_err()
-            })
-            .map(|held| held.stored)
-            .collect();
+        let unlisted = unlisted(&self.store, check);
         // Only now, so that a copy stored during the scan is known to be new.
         self.take_store_events();
         let kept =
@@ -147,6 +143,16 @@ impl Outbox {
         self.new.extend(events.stored);
         self.corrupt.extend(events.corrupt);
     }
+}
+
+/// The copies in the range of `check` that it does not list, such as those of open transactions.
+pub fn unlisted(store: &BlockStore, check: &Check) -> Vec<StoredCopy> {
+    let in_range = store.copies(check.after);
+    in_range
+        .take_while(|held| check.through.is_none_or(|last| held.stored.copy.block <= last))
+        .filter(|held| held.condition != Condition::Doomed && check.listed.binary_search(&held.stored.copy).is_err())
+        .map(|held| held.stored)
+        .collect()
 }
 
 fn first_items<'a, T: Copy + 'a>(items: impl IntoIterator<Item = &'a T>) -> Vec<T> {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use pactfs_host::{Disk, Host, Task};
 use pactfs_net::{CoordinatorLink, LinkError};
 use pactfs_types::coordinator::{Request, Response};
-use pactfs_types::keeper::{Check, Checked, Cue, Fetch, ITEMS_MAX, Location, News, Orders, Report};
+use pactfs_types::keeper::{Check, Checked, Cue, Fetch, ITEMS_MAX, Location, News, Orders, Probe, Report};
 use pactfs_types::{BlockId, FilesystemId, Incarnation};
 use tokio::sync::mpsc;
 
@@ -17,7 +17,7 @@ use crate::fetch::Fetcher;
 use crate::gate::Gate;
 use crate::outbox::{Findings, Outbox};
 use crate::store::BlockStore;
-use crate::{allegiance, scrub};
+use crate::{allegiance, probe, scrub};
 
 /// After this long without an answer the report is written afresh.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -43,6 +43,7 @@ pub struct Reporter {
 enum Event {
     FetchEnded { block: BlockId, succeeded: bool },
     CheckEnded(Checked, Findings),
+    ProbePassed(Probe),
 }
 
 struct Reporting {
@@ -51,6 +52,7 @@ struct Reporting {
     cue: Option<Cue>,
     fetches: BTreeMap<BlockId, Task>,
     check: Option<(u64, Task)>,
+    probe: Option<Task>,
     events: mpsc::Sender<Event>,
     /// The last thing that went wrong, which is logged only once.
     trouble: Option<String>,
@@ -61,8 +63,16 @@ impl Reporter {
         let (events, mut inbox) = mpsc::channel(64);
         let (host, store) = (self.host.clone(), self.store.clone());
         let outbox = Outbox::new(store.clone());
-        let mut reporting =
-            Reporting { node: self, outbox, cue: None, fetches: BTreeMap::new(), check: None, events, trouble: None };
+        let mut reporting = Reporting {
+            node: self,
+            outbox,
+            cue: None,
+            fetches: BTreeMap::new(),
+            check: None,
+            probe: None,
+            events,
+            trouble: None,
+        };
         loop {
             let pause = reporting.report().await;
             tokio::select! {
@@ -131,6 +141,9 @@ impl Reporting {
             self.start_check(check);
         }
         self.outbox.heard(news, &orders);
+        if let Some(probe) = orders.probe.filter(|&probe| self.probe.is_none() && self.outbox.probed != Some(probe)) {
+            self.start_probe(probe, orders.filesystem);
+        }
         orders.fetch.into_iter().for_each(|fetch| self.start_fetch(fetch));
     }
 
@@ -153,11 +166,20 @@ impl Reporting {
         let (id, unlisted_bytes) = (check.id, self.outbox.find_unlisted(&check));
         let (host, store, events) = (self.node.work_host.clone(), self.node.store.clone(), self.events.clone());
         let checking = async move {
-            let findings = scrub::examine(&host, &store, check.listed, check.read).await;
+            let findings = scrub::examine(&host, &store, check).await;
             let checked = Checked { id, corrupt_copies: findings.corrupt.len() as u64, unlisted_bytes };
             _ = events.send(Event::CheckEnded(checked, findings)).await;
         };
         self.check = Some((id, self.node.work_host.spawn(checking)));
+    }
+
+    fn start_probe(&mut self, probe: Probe, filesystem: FilesystemId) {
+        let Reporter { work_host, disk, store, .. } = &self.node;
+        let (host, disk, store, events) = (work_host.clone(), disk.clone(), store.clone(), self.events.clone());
+        self.probe = Some(work_host.spawn(async move {
+            probe::probe(&host, &disk, &store, filesystem).await;
+            _ = events.send(Event::ProbePassed(probe)).await;
+        }));
     }
 
     fn start_fetch(&mut self, fetch: Fetch) {
@@ -175,6 +197,7 @@ impl Reporting {
                 self.fetches.remove(&block);
                 self.outbox.fetch_ended(block, succeeded);
             }
+            Event::ProbePassed(probe) => (self.probe, self.outbox.probed) = (None, Some(probe)),
             Event::CheckEnded(checked, findings) => {
                 if self.check.take_if(|(id, _)| *id == checked.id).is_some() {
                     self.outbox.check_ended(checked, findings);

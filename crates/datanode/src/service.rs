@@ -35,7 +35,7 @@ impl Service {
         let bearer = Bearer::of(&call.peer);
         match call.request {
             Request::Put(put) => Reply::new(self.put(bearer, put, call.body, call.connection).await),
-            Request::SignAgain(ticket) => Reply::new(self.sign_again(bearer, &ticket)),
+            Request::SignAgain(ticket) => Reply::new(self.sign_again(bearer, &ticket).await),
             Request::Get(ranges) => self.get(bearer, &ranges, call.connection).await,
             Request::AskAfter(ticket) => Reply::new(self.ask_after(bearer, &ticket)),
         }
@@ -49,9 +49,9 @@ impl Service {
         Ok(self.store.put(part).await?.map_or(Response::PartTaken, |stored| self.receipt(stored)))
     }
 
-    fn sign_again(&self, bearer: Bearer, ticket: &Signed<WriteTicket>) -> Result<Response, Refusal> {
+    async fn sign_again(&self, bearer: Bearer, ticket: &Signed<WriteTicket>) -> Result<Response, Refusal> {
         let block = self.gate.admit_owner(ticket, bearer, self.host.now())?;
-        Ok(self.receipt(self.store.held(block).ok_or(Refusal::NoCopy)?.vouch()?))
+        Ok(self.receipt(self.store.vouch(block).await?))
     }
 
     fn ask_after(&self, bearer: Bearer, ticket: &Signed<WriteTicket>) -> Result<Response, Refusal> {

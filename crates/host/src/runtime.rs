@@ -101,6 +101,15 @@ impl Host {
         self.0.random()
     }
 
+    /// Where to go on from with a counter that was found at `last`, if no number may ever come twice.
+    ///
+    /// Its disk may have been restored from a backup, after the numbers that follow `last` were used. The wall clock is
+    /// past those, since it counts a thousand to the millisecond. Where it is wrong, chance keeps them apart.
+    pub fn leap_from(&self, last: u64) -> u64 {
+        let by_clock = self.wall_clock().as_micros() as u64;
+        if by_clock > last { by_clock + self.random() % 1000 } else { last + 1 + self.random() % (1 << 40) }
+    }
+
     /// See [`Runtime::halt`].
     pub fn halt(&self, why: &str) -> ! {
         self.0.halt(why)

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::stream::{self, FuturesUnordered, StreamExt};
+use pactfs_host::Host;
 use pactfs_namespace::{Draft, Fragmented, Key, Run, Table, View};
 use pactfs_types::keeper::{Fetch, SourceRange};
 use pactfs_types::ticket::Receipt;
@@ -40,8 +41,9 @@ pub struct Gatherings {
 }
 
 impl Gatherings {
-    pub fn load(view: View) -> Self {
-        Self { next_seq: view.get(&Key::new(Table::Gatherings)).unwrap_or(FIRST_SEQ), open: BTreeMap::new() }
+    pub fn load(view: View, host: &Host) -> Self {
+        let next_seq = view.get(&Key::new(Table::Gatherings)).unwrap_or(FIRST_SEQ);
+        Self { next_seq: host.leap_from(next_seq), open: BTreeMap::new() }
     }
 
     pub fn owns(txn: TxnId) -> bool {

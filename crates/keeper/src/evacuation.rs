@@ -13,7 +13,7 @@ use pactfs_host::Instant;
 use pactfs_namespace::{Draft, View};
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::keeper::Response;
-use pactfs_types::{BlockId, CopyId, Error, NodeName};
+use pactfs_types::{BlockId, CopyId, NodeName};
 
 use crate::registry::{Datanode, Presence};
 use crate::repair::{Cursor, Relief, TopUp};
@@ -149,7 +149,7 @@ impl Shared {
         let mut kept = 0;
         for &copy in copies {
             if self.is_held_elsewhere(draft.view(), name, copy) {
-                draft.drop_copy(name, copy);
+                self.unlist(draft, name, copy);
             } else {
                 kept += 1;
             }
@@ -157,62 +157,12 @@ impl Shared {
         kept
     }
 
-    /// One page of the work of forgetting a datanode.
-    pub async fn forget_page(self: &Arc<Self>, name: NodeName, force: bool) -> Result<Response, Refusal> {
-        Ok(self.sequence(move |shared, draft| shared.forget(draft, name, force)).await??)
-    }
-
-    fn forget(&self, draft: &mut Draft, name: NodeName, force: bool) -> Result<Response, Error> {
-        {
-            let mut registry = self.registry.write();
-            let Some(datanode) = registry.get(name) else { return Ok(Response::Done) };
-            match datanode.presence {
-                Presence::Down => registry.edit_row(draft, name, |row| row.written_off = true),
-                Presence::Presumed => return Ok(Response::Waiting(format!("{name} may still be running"))),
-                Presence::Reporting => {
-                    let why = format!("{name} is still reporting; drain it, stop it, wait 2 s, and forget it");
-                    return Err(Error::invalid(why));
-                }
-            }
+    /// Stops listing a copy that a written-off datanode may well hold still.
+    pub fn unlist(&self, draft: &mut Draft, name: NodeName, copy: CopyId) {
+        let mut registry = self.registry.write();
+        if draft.drop_copy(name, copy) && registry.is(name, |datanode| !datanode.row.has_unlisted) {
+            registry.edit_row(draft, name, |row| row.has_unlisted = true);
         }
-        let copies: Vec<_> = draft.view().copies_on(name, None).take(self.config.page).collect();
-        for &copy in &copies {
-            if !force && let Some(doubt) = self.doubt_about_others(draft.view(), name, copy)? {
-                return Ok(Response::Waiting(doubt));
-            }
-            draft.drop_copy(name, copy);
-        }
-        let doomed: Vec<_> = draft.view().doomed_on(name, None).take(self.config.page).collect();
-        doomed.iter().for_each(|&copy| draft.clear_doomed(name, copy));
-        if !(copies.is_empty() && doomed.is_empty()) {
-            return Ok(Response::Waiting(format!("the copies on {name} are being given up")));
-        }
-        tracing::info!(datanode = %name, "datanode is forgotten");
-        self.registry.write().remove_row(draft, name);
-        Ok(Response::Done)
-    }
-
-    /// `None` if another datanode surely has the block, or else what must be learnt first. Fails if waiting cannot help.
-    fn doubt_about_others(&self, view: View, name: NodeName, copy: CopyId) -> Result<Option<String>, Error> {
-        let Some(block) = view.block(copy.block) else { return Ok(None) };
-        let intact = self.bad_copies.lock().intact(copy.block, &block.copies);
-        let registry = self.registry.read();
-        let others = || intact.iter().filter(|&&other| other != name).filter_map(|&other| registry.get(other));
-        if others().any(Datanode::is_accounted_for) {
-            return Ok(None);
-        }
-        // One that has come back may have a copy that the rows no longer list.
-        if let Some(doubt) = registry.all().filter(|it| it.is_live()).find_map(Datanode::doubt) {
-            return Ok(Some(doubt));
-        }
-        Err(Error::invalid(match others().next().map(|other| other.name) {
-            Some(other) => {
-                format!("some blocks are only on {name} and on others that are down, such as {other}; start one")
-            }
-            None => format!(
-                "{name} holds the last copy of some blocks; bring it back and drain it, or give them up with --force"
-            ),
-        }))
     }
 
     /// Keeps a rebalance going, and says how much is still out of place.
@@ -245,7 +195,7 @@ impl Shared {
             return Ok(Response::Rebalancing { bytes_to_move });
         }
         // The others may look balanced only because the emptiest is away.
-        let mut expected = registry.all().filter(|it| !it.row.written_off && !it.row.draining);
+        let mut expected = registry.all().filter(|it| it.stays());
         Ok(expected.find_map(Datanode::doubt).map_or(Response::Done, Response::Waiting))
     }
 }

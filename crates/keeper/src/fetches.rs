@@ -51,6 +51,7 @@ impl Fetches {
         // It may be the only place that there is for a copy.
         let fetches_max = if target.sickness().is_some() { 1 } else { config.fetches_max as usize };
         target.presence == Presence::Reporting
+            && fetches_max > 0
             && self.intakes.get(&target.name).is_none_or(|intake| {
                 intake.running.len() < ITEMS_MAX.min(fetches_max)
                     && intake.running_bytes < config.fetching_bytes_max

@@ -18,6 +18,7 @@ use tokio::sync::watch;
 use crate::inventory::Tally;
 use crate::registry::Datanode;
 use crate::shared::Shared;
+use crate::spread::could_be_wider;
 
 /// How long a request waits for the end before it answers with the figures so far.
 const WAIT: Duration = Duration::from_secs(1);
@@ -90,12 +91,15 @@ impl Shared {
             let shared = self.clone();
             let blocks: Vec<_> = self.host.blocking(move || shared.view().blocks(after).take(page).collect()).await;
             progress.send_modify(|figures| {
-                let bad_copies = self.bad_copies.lock();
+                let (registry, bad_copies) = (self.registry.read(), self.bad_copies.lock());
                 for (id, block) in &blocks {
                     figures.blocks += 1;
                     match bad_copies.intact(*id, &block.copies).iter().filter(|name| read.contains(name)).count() {
                         0 => note_missing(figures, *id),
-                        copies => figures.under_replicated_blocks += u64::from(copies < block.wanted.into()),
+                        copies if copies < block.wanted.into() || could_be_wider(&registry, block) => {
+                            figures.under_replicated_blocks += 1;
+                        }
+                        _ => {}
                     }
                 }
             });

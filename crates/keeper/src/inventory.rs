@@ -66,7 +66,7 @@ impl Inventory {
         let Some(slice) = self.slice.take_if(|slice| slice.id == checked.id) else { return false };
         if self.reading {
             self.tally.copies_read += slice.copies;
-            self.tally.corrupt_copies += checked.corrupt_copies.min(slice.copies);
+            self.tally.corrupt_copies = self.tally.corrupt_copies.saturating_add(checked.corrupt_copies);
             self.tally.unlisted_bytes = self.tally.unlisted_bytes.saturating_add(checked.unlisted_bytes);
         }
         self.after = slice.through;

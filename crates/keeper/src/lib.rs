@@ -9,7 +9,7 @@
 //! - **A copy is deleted only on a decided, irreversible fact**: a row dooms it, or its transaction has ended for good
 //!   and its block has no row. Silence, age and absence from a scan delete nothing.
 //! - **The keeper dooms a good copy only in the batch that sees enough others**, on datanodes that are reporting and
-//!   have been inventoried since they started.
+//!   have been inventoried since they started, and that are spread as widely.
 //! - **All that safety rests on is in rows.** The rest (who is live, cursors, fetches in flight) is lost with the
 //!   reign, and costs the next keeper only time.
 //! - **An operator is never told that all is well on incomplete knowledge**: a new reign, or a datanode that has restarted,
@@ -22,9 +22,9 @@
 //! | `receipts` | which copies a commit may count on |
 //! | `reports`, `verdicts`, `watches` | the dialogue with each datanode; what becomes of each copy that it reports |
 //! | `inventory`, `fsck` | comparing disks with rows |
-//! | `fetches`, `repair`, `evacuation`, `compaction` | making new copies, and the reasons to |
+//! | `fetches`, `repair`, `spread`, `evacuation`, `compaction` | making new copies, and the reasons to |
 //! | `uncommitted` | where the blocks of open transactions are, so that those are repaired too |
-//! | `admin`, `census`, `survey` | administrators' requests; the figures of `pactfs status`; whether a disk may be taken |
+//! | `admin`, `census`, `survey`, `forgetting` | administrators' requests; the figures of `pactfs status`; whether a disk may be taken, or wiped |
 
 mod admin;
 mod census;
@@ -32,6 +32,7 @@ mod compaction;
 mod config;
 mod evacuation;
 mod fetches;
+mod forgetting;
 mod fsck;
 mod health;
 mod inventory;
@@ -41,6 +42,7 @@ mod registry;
 mod repair;
 mod reports;
 mod shared;
+mod spread;
 mod survey;
 mod uncommitted;
 mod verdicts;
@@ -99,7 +101,7 @@ pub struct Setup {
 /// One reign's keeper. It works in the background until it is dropped.
 pub struct Keeper {
     shared: Arc<Shared>,
-    _passes: [Task; 6],
+    _passes: [Task; 7],
 }
 
 impl Keeper {
@@ -110,6 +112,7 @@ impl Keeper {
             host.spawn(shared.clone().notice_absences()),
             host.spawn(shared.clone().sweep()),
             host.spawn(shared.clone().repair()),
+            host.spawn(shared.clone().spread()),
             host.spawn(shared.clone().evacuate()),
             host.spawn(shared.clone().compact()),
             host.spawn(shared.clone().count_stranded()),

@@ -8,6 +8,8 @@
 //! This is *copyset* placement: the other copies stay in the first one's group of a few dozen hosts. So a worker writes
 //! to few datanodes, and two or three that fail together seldom share a block. Racks and free space come before groups.
 
+use std::collections::BTreeSet;
+
 use pactfs_types::config::COPIES_MIN;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::{Error, NodeName};
@@ -63,16 +65,48 @@ impl Distance {
 
     /// The farthest that a new copy is sure to be able to get from `others`.
     pub fn attainable_from(registry: &Registry, others: &[Site]) -> Self {
-        Self::attainable(registry, breadth(others))
+        let Breadth { racks, hosts } = Breadth::of(others);
+        Self::attainable(registry, (racks, hosts))
     }
 }
 
-/// How many racks, and how many hosts.
-fn breadth(sites: &[Site]) -> (usize, usize) {
-    let distinct = |key: fn(&Site) -> u64| {
-        (0..sites.len()).filter(|&nth| sites[..nth].iter().all(|earlier| key(earlier) != key(&sites[nth]))).count()
-    };
-    (distinct(|site| site.rack), distinct(|site| site.host))
+/// Over how many racks, and how many hosts, some sites are spread.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Breadth {
+    pub racks: usize,
+    pub hosts: usize,
+}
+
+impl Breadth {
+    pub fn of(sites: &[Site]) -> Self {
+        let apart = |least| (0..sites.len()).filter(|&nth| Distance::from(&sites[..nth], sites[nth]) >= least).count();
+        Self { racks: apart(Distance::OtherRack), hosts: apart(Distance::SameRack) }
+    }
+
+    pub fn of_many(sites: impl Iterator<Item = Site> + Clone) -> Self {
+        let racks = BTreeSet::from_iter(sites.clone().map(|site| site.rack)).len();
+        Self { racks, hosts: BTreeSet::from_iter(sites.map(|site| (site.rack, site.host))).len() }
+    }
+
+    /// What the `wanted` copies of a block should span, which is on `holders` now: as much as they do, and two at least.
+    /// Datanodes that are down or full count towards what can be had, so no copy is given up in a hurry.
+    pub fn goal(registry: &Registry, holders: &[NodeName], wanted: u8) -> Self {
+        let (now, all) = (Self::of_holders(registry, holders), registry.staying_breadth());
+        let goal = |now: usize, all| now.max(COPIES_MIN.into()).min(wanted.into()).min(all);
+        Self { racks: goal(now.racks, all.racks), hosts: goal(now.hosts, all.hosts) }
+    }
+
+    fn of_holders(registry: &Registry, holders: &[NodeName]) -> Self {
+        let holders = holders.iter().filter_map(|&name| registry.get(name)).filter(|it| !it.row.written_off);
+        Self::of(&holders.map(|datanode| datanode.site).collect::<Sites>())
+    }
+
+    /// How far from the others a new copy must be to bring this nearer to `goal`. `None` if it is there.
+    pub fn lack(self, goal: Self) -> Option<Distance> {
+        (self.hosts < goal.hosts)
+            .then_some(Distance::SameRack)
+            .or((self.racks < goal.racks).then_some(Distance::OtherRack))
+    }
 }
 
 pub struct Wish<'a> {
@@ -149,17 +183,23 @@ pub fn draw<'a>(takers: Takers<'a>, suitable: impl Fn(&Datanode) -> bool, rng: &
     Some(if rng.random::<f64>() * (weight(first) + weight(second)) < weight(first) { first } else { second })
 }
 
-/// Which of `holders` should give up its copy, if `wanted` copies that can be trusted would remain without it.
+/// Which of `holders` should give up its copy, if `wanted` copies that can be trusted would remain without it,
+/// and those are spread as widely.
 ///
 /// A draining or doubtful datanode goes first, then whichever leaves the rest most widely spread, then the one that
 /// a rebalance is `relieving`, then the fullest.
 pub fn surplus(registry: &Registry, holders: &[NodeName], wanted: u8, relieving: Option<NodeName>) -> Option<NodeName> {
     let stays = |name| registry.get(name).filter(|datanode| datanode.is_trusted() && !datanode.row.draining);
+    let (now, goal) = (Breadth::of_holders(registry, holders), Breadth::goal(registry, holders, wanted));
+    let floor = Breadth { racks: now.racks.min(goal.racks), hosts: now.hosts.min(goal.hosts) };
     let merit = |&leaver: &NodeName| {
         let rest: Sites =
             holders.iter().filter(|&&name| name != leaver).filter_map(|&name| Some(stays(name)?.site)).collect();
+        if Breadth::of(&rest).lack(floor).is_some() {
+            return None;
+        }
         let fullness = registry.get(leaver).map_or(0, |datanode| (datanode.gauges.fullness() * 1e9) as u64);
-        let merit = (rest.len(), breadth(&rest), relieving == Some(leaver), fullness);
+        let merit = (rest.len(), Breadth::of(&rest), relieving == Some(leaver), fullness);
         (rest.len() >= wanted.into()).then_some((merit, leaver))
     };
     holders.iter().filter_map(merit).max().map(|(_, leaver)| leaver)
@@ -167,7 +207,7 @@ pub fn surplus(registry: &Registry, holders: &[NodeName], wanted: u8, relieving:
 
 #[cfg(test)]
 mod tests {
-    use std::collections::{BTreeMap, BTreeSet};
+    use std::collections::BTreeMap;
 
     use pactfs_types::ErrorKind;
     use rand::SeedableRng;
@@ -188,7 +228,8 @@ mod tests {
     }
 
     fn spread(registry: &Registry, datanodes: &[NodeName]) -> (usize, usize) {
-        breadth(&datanodes.iter().map(|&name| registry.get(name).unwrap().site).collect::<Sites>())
+        let Breadth { racks, hosts } = Breadth::of_holders(registry, datanodes);
+        (racks, hosts)
     }
 
     fn shares(placements: &[Vec<NodeName>], copies: usize) -> BTreeMap<String, usize> {

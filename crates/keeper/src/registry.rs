@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Config;
 use crate::health::{Health, Norm};
+use crate::placement::Breadth;
 
 /// A datanode may be silent for so many times the lateness that most share, on top of the usual limit.
 const LATENESS_MARGIN: u32 = 4;
@@ -39,6 +40,8 @@ pub struct DatanodeRow {
     pub draining: bool,
     /// It stayed down for the whole grace, so its copies are being taken out of the rows.
     pub written_off: bool,
+    /// Some have been taken out since it last reported, so it may hold a copy of any block.
+    pub has_unlisted: bool,
 }
 
 fn row_key(name: NodeName) -> Key {
@@ -117,6 +120,8 @@ pub struct Datanode {
     pub gauges: Gauges,
     /// Since this mark it has written a report that left nothing untold. `None` until this process has, in this reign.
     pub told_all_in: Option<Mark>,
+    /// Since this mark it has probed its disk, and told what it found.
+    probed_in: Option<Mark>,
     health: Health,
     silent_for: Duration,
     /// For how long it had been silent when its last report came.
@@ -138,9 +143,14 @@ impl Datanode {
         self.sickness() == Some(Sickness::DiskHangs)
     }
 
+    /// Whether its copies are meant to stay on it, though it may be down or full.
+    pub fn stays(&self) -> bool {
+        !self.row.draining && !self.row.written_off
+    }
+
     /// Whether a copy here helps a commit.
     pub fn is_in_service(&self) -> bool {
-        self.is_live() && !self.row.draining && !self.row.written_off
+        self.is_live() && self.stays()
     }
 
     /// Whether a copy that the rows list here is known to exist, so that another may be given up for it.
@@ -165,6 +175,12 @@ impl Datanode {
         Some(format!("{} {why}", self.name))
     }
 
+    /// The same, if it has not passed a probe that began in `mark` or later.
+    pub fn doubt_about_disk(&self, mark: Mark) -> Option<String> {
+        let why = "has yet to find its disk in order; if that lasts, see its log";
+        (self.probed_in < Some(mark)).then(|| format!("{} {why}", self.name))
+    }
+
     /// Whether it has been down for the whole grace, and is yet to be written off.
     pub fn is_overdue(&self, config: &Config) -> bool {
         !self.is_live() && !self.row.written_off && self.silent_for >= config.grace
@@ -185,10 +201,15 @@ pub struct Registry {
     taker_hosts: usize,
     /// Of all datanodes, so that failures change no group.
     hosts: usize,
+    staying_breadth: Breadth,
+    /// How often any of the above has changed.
+    changes: u64,
     /// Of the takers, as of the last tick.
     mean_fullness: f64,
     norm: Norm,
     mark: Mark,
+    /// The last in which somebody asked for probes.
+    probe_mark: Option<Mark>,
 }
 
 impl Registry {
@@ -203,9 +224,12 @@ impl Registry {
             taker_racks: 0,
             taker_hosts: 0,
             hosts: 0,
+            staying_breadth: Breadth::default(),
+            changes: 0,
             mean_fullness: 0.0,
             norm: Norm::default(),
             mark: 0,
+            probe_mark: None,
         };
         registry.reindex();
         registry
@@ -219,6 +243,7 @@ impl Registry {
             row,
             gauges: Gauges::UNKNOWN,
             told_all_in: None,
+            probed_in: None,
             health: Health::default(),
             silent_for: Duration::ZERO,
             last_silence: Duration::ZERO,
@@ -241,14 +266,16 @@ impl Registry {
         self.taker_racks = distinct(|site| site.rack);
         self.taker_hosts = distinct(|site| site.host);
         self.hosts = datanodes.iter().map(|datanode| datanode.site.host).collect::<BTreeSet<_>>().len();
+        self.staying_breadth = Breadth::of_many(datanodes.iter().filter(|it| it.stays()).map(|it| it.site));
+        self.changes += 1;
     }
 
     fn update(&mut self, name: NodeName, change: impl FnOnce(&mut Datanode)) {
         let Some(&index) = self.by_name.get(&name) else { return };
         let datanode = &mut self.datanodes[index];
-        let before = (datanode.takes_copies(self.block_bytes), datanode.site);
+        let before = (datanode.takes_copies(self.block_bytes), datanode.stays(), datanode.site);
         change(datanode);
-        if before != (datanode.takes_copies(self.block_bytes), datanode.site) {
+        if before != (datanode.takes_copies(self.block_bytes), datanode.stays(), datanode.site) {
             self.reindex();
         }
     }
@@ -263,7 +290,7 @@ impl Registry {
     }
 
     /// In order of name.
-    pub fn all(&self) -> impl Iterator<Item = &Datanode> {
+    pub fn all(&self) -> impl Iterator<Item = &Datanode> + Clone {
         self.by_name.values().map(|&index| &self.datanodes[index])
     }
 
@@ -282,9 +309,32 @@ impl Registry {
         self.mark
     }
 
+    /// Has every datanode probe its disk, and returns the mark from before they begin.
+    pub fn order_probes(&mut self) -> Mark {
+        let mark = self.new_mark();
+        *self.probe_mark.insert(mark)
+    }
+
+    pub fn due_probe(&self, name: NodeName) -> Option<Mark> {
+        self.probe_mark.filter(|&mark| self.is(name, |datanode| datanode.probed_in < Some(mark)))
+    }
+
+    pub fn probed(&mut self, name: NodeName, mark: Mark) {
+        self.update(name, |datanode| datanode.probed_in = Some(mark));
+    }
+
+    pub fn changes(&self) -> u64 {
+        self.changes
+    }
+
+    /// Of the datanodes whose copies stay.
+    pub fn staying_breadth(&self) -> Breadth {
+        self.staying_breadth
+    }
+
     /// Whether it takes copies, or will if it returns within its grace as it was last heard of.
     pub fn would_take_copies(&self, datanode: &Datanode) -> bool {
-        !datanode.row.draining && !datanode.row.written_off && datanode.gauges.free_bytes >= self.block_bytes.into()
+        datanode.stays() && datanode.gauges.free_bytes >= self.block_bytes.into()
     }
 
     pub fn takers(&self) -> Takers<'_> {
@@ -318,6 +368,7 @@ impl Registry {
         if self.by_name.contains_key(&name) {
             self.update(name, |datanode| {
                 datanode.told_all_in.take_if(|_| !row.inventoried);
+                datanode.probed_in.take_if(|_| !row.inventoried);
                 (datanode.site, datanode.row) = (Self::site(&row.location), row);
             });
         } else {
@@ -464,7 +515,14 @@ impl Registry {
             let [name, rack, host] = word.split(['@', '/']).collect::<Vec<_>>()[..] else { panic!("bad {word}") };
             let location = Location { addr: name.into(), host: host.into(), rack: rack.into() };
             let incarnation = Incarnation(1);
-            let row = DatanodeRow { location, incarnation, inventoried: true, draining: false, written_off: false };
+            let row = DatanodeRow {
+                location,
+                incarnation,
+                inventoried: true,
+                draining: false,
+                written_off: false,
+                has_unlisted: false,
+            };
             let name = name.parse().unwrap();
             registry.set_row(name, row);
             registry.heard(name, Gauges::UNKNOWN);

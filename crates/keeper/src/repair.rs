@@ -16,7 +16,7 @@ use pactfs_types::{BlockId, NodeName, Position};
 use smallvec::SmallVec;
 
 use crate::fetches::addresses;
-use crate::placement::{Distance, REPAIR_GROUP_HOSTS_MIN, Sites, draw, has_its_share_free};
+use crate::placement::{Breadth, Distance, REPAIR_GROUP_HOSTS_MIN, Sites, draw, has_its_share_free};
 use crate::registry::Datanode;
 use crate::shared::Shared;
 
@@ -148,7 +148,7 @@ impl Shared {
         }
     }
 
-    /// Orders the fetches that give a block all its copies, not counting those on datanodes that are being emptied.
+    /// Orders the fetches that give a block all its copies and their spread, not counting those on datanodes that are being emptied.
     pub fn top_up(&self, id: BlockId, relief: Option<Relief>) -> TopUp {
         let Some(block) = self.view().block(id) else { return TopUp::Ordered(0) };
         let Block { bytes, checksum, wanted, ref copies, .. } = block;
@@ -164,14 +164,20 @@ impl Shared {
             return TopUp::Ordered(0);
         }
         let relieving = relief.map(|relief| relief.of);
-        let stays = |it: &&Datanode| !it.row.draining && !it.row.written_off && Some(it.name) != relieving;
+        let stays = |it: &&Datanode| it.stays() && Some(it.name) != relieving;
         let holders = intact.iter().chain(fetches.targets(id)).filter_map(|&name| registry.get(name));
         let mut sites: Sites = holders.filter(stays).map(|datanode| datanode.site).collect();
         // A repair takes whatever distance it can get. A rebalance must not leave the block worse spread.
         let nearest = relieving.and_then(|name| registry.get(name)).map(|it| Distance::from(&sites, it.site));
 
+        let goal = Breadth::goal(&registry, intact, block.wanted);
+        let lack = |sites: &Sites| {
+            let is_short = sites.len() < block.wanted.into();
+            if is_short { Some(Distance::SameHost) } else { Breadth::of(sites).lack(goal) }
+        };
+
         let mut ordered_bytes = 0;
-        while sites.len() < block.wanted.into() {
+        while let Some(lack) = lack(&sites) {
             let suits = |it: &Datanode, least| {
                 Distance::from(&sites, it.site) >= least
                     && relief.is_none_or(|relief| it.gauges.fullness() < relief.fullness_max)
@@ -180,7 +186,7 @@ impl Shared {
             };
             let Some(least) = Distance::FARTHEST_FIRST
                 .into_iter()
-                .filter(|&least| nearest.is_none_or(|nearest| least >= nearest))
+                .filter(|&least| least >= lack && nearest.is_none_or(|nearest| least >= nearest))
                 .find(|&least| draw(registry.takers(), |it| suits(it, least), rng).is_some())
             else {
                 break;

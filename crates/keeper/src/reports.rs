@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use pactfs_namespace::Draft;
 use pactfs_types::coordinator::Refusal;
-use pactfs_types::keeper::{Cue, ITEMS_MAX, Location, News, Orders, Report, StoredCopy, Verdict};
+use pactfs_types::keeper::{Cue, ITEMS_MAX, Location, News, Orders, Probe, Report, StoredCopy, Verdict};
 use pactfs_types::ticket::Receipt;
 use pactfs_types::{CopyId, Error, Identity, Incarnation, NodeName, Position, Role};
 
@@ -32,6 +32,8 @@ pub struct Dialogue {
     /// The registry may show this datanode's row before it is decided, if the report that changed it was abandoned.
     row_in_doubt: bool,
     revocations_told: u64,
+    /// Its last report ended a fetch. The next tick may have another for it, which should not wait for a heartbeat.
+    has_fetched: bool,
     /// Nothing on this datanode was doomed when the store was at this position.
     nothing_doomed_at: Option<Position>,
 }
@@ -79,9 +81,13 @@ impl Shared {
         self.hangups.lock().insert(name, Box::new(has_hung_up));
 
         let (is_idle, has_more) = (news.stored.is_empty() && news.deleted.is_empty(), news.has_more);
+        let probed = news.probed.filter(|probe| probe.reign == self.reign);
+        dialogue.has_fetched = news.stored.iter().any(|it| self.fetches.lock().targets(it.copy.block).contains(&name));
         let verdicts = self.hear(name, incarnation, news).await?;
         if !has_more {
-            self.registry.write().told_all(name, written_in);
+            let mut registry = self.registry.write();
+            registry.told_all(name, written_in);
+            probed.into_iter().for_each(|probe| registry.probed(name, probe.mark));
         }
         self.coordinator.confirm().await?;
         Ok(self.orders(&mut dialogue, name, verdicts, is_idle).await)
@@ -131,7 +137,14 @@ impl Shared {
             tracing::info!(datanode = %name, addr = location.addr, "datanode has joined; taking its inventory");
             let mut registry = shared.registry.write();
             let draining = registry.is(name, |datanode| datanode.row.draining);
-            let row = DatanodeRow { location, incarnation, inventoried: false, draining, written_off: false };
+            let row = DatanodeRow {
+                location,
+                incarnation,
+                inventoried: false,
+                draining,
+                written_off: false,
+                has_unlisted: false,
+            };
             registry.write_row(draft, name, row);
             registry.heard(name, gauges);
         })
@@ -219,7 +232,7 @@ impl Shared {
         };
         let (fetch, is_repairing) = {
             let mut fetches = self.fetches.lock();
-            (fetches.take_orders(name), fetches.is_busy(name))
+            (fetches.take_orders(name), fetches.is_busy(name) || dialogue.has_fetched)
         };
         let more_to_come = is_repairing || delete.len() == ITEMS_MAX || ended.len() == ITEMS_MAX;
         let heartbeat_ms = (self.config.heartbeat.as_millis() as u32).max(1);
@@ -232,6 +245,7 @@ impl Shared {
             heartbeat_ms
         };
         let is_sick = self.registry.read().is(name, |datanode| datanode.sickness().is_some());
+        let probe = self.registry.read().due_probe(name).map(|mark| Probe { reign: self.reign, mark });
         Orders {
             heard: true,
             pause_ms,
@@ -242,6 +256,7 @@ impl Shared {
             delete,
             fetch,
             check,
+            probe,
             ..self.no_orders(dialogue)
         }
     }

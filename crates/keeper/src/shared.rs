@@ -22,6 +22,7 @@ use crate::census::Stranded;
 use crate::compaction::Gatherings;
 use crate::evacuation::Rebalance;
 use crate::fetches::Fetches;
+use crate::forgetting::Forgetting;
 use crate::fsck::Run;
 use crate::inventory::{Inventory, SLICE_READERS};
 use crate::receipts::BadCopies;
@@ -54,6 +55,7 @@ pub struct Shared {
     pub fetches: Mutex<Fetches>,
     pub gatherings: Mutex<Gatherings>,
     pub rebalance: Mutex<Rebalance>,
+    pub forgettings: Mutex<BTreeMap<NodeName, Forgetting>>,
     pub stranded: Mutex<Stranded>,
     pub fsck: Mutex<Option<Run>>,
 }
@@ -65,7 +67,7 @@ impl Shared {
         Self {
             registry: RwLock::new(Registry::load(view, layout.block_bytes)),
             bad_copies: Mutex::new(BadCopies::load(view)),
-            gatherings: Mutex::new(Gatherings::load(view)),
+            gatherings: Mutex::new(Gatherings::load(view, &host)),
             dialogues: Mutex::default(),
             hangups: Mutex::default(),
             inventories: Mutex::default(),
@@ -74,6 +76,7 @@ impl Shared {
             uncommitted: Mutex::default(),
             fetches: Mutex::default(),
             rebalance: Mutex::default(),
+            forgettings: Mutex::default(),
             stranded: Mutex::default(),
             fsck: Mutex::default(),
             ticket_key: key.for_tickets(),

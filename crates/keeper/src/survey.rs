@@ -1,12 +1,13 @@
 //! A barrier for operators: has every loss from before this moment been made up for?
 //!
 //! Counters cannot say so. They miss losses that no datanode has reported yet and the blocks of open transactions, and
-//! under load they never reach zero, since third copies are always on their way. So a survey goes in three stages.
+//! under load they never reach zero, since third copies are always on their way. So a survey goes in four stages.
 //!
-//! 1. Each datanode tells all that it knows, in a report written after the survey began, or else is written off and
+//! 1. Each datanode probes its disk and tells all that it knows, after the survey began, or else is written off and
 //!    leaves the rows. Every earlier loss now shows. No block may be left with a single copy.
 //! 2. Each block of an open transaction that is known by then gets two copies that a commit could count on.
 //! 3. Each committed block that is short by then gets all its copies.
+//! 4. No block is left on one machine if the cluster has several, nor in one rack if another has room.
 //!
 //! Later blocks are not waited for, so it ends under any load. They have two copies, or they could not commit.
 //!
@@ -20,9 +21,14 @@ use pactfs_types::coordinator::Refusal;
 use pactfs_types::keeper::{Horizon, Response, Survey};
 use pactfs_types::{Error, NodeName};
 
-use crate::registry::{Datanode, Mark};
+use crate::placement::Breadth;
+use crate::registry::{Datanode, Mark, Registry};
 use crate::repair::TopUp;
 use crate::shared::Shared;
+use crate::spread::{could_be_wider, is_on_one_machine};
+
+/// How many pages of rows a request reads, where it must look at every block.
+pub const PAGES_PER_REQUEST: usize = 16;
 
 /// What is not safe yet.
 type Hazard = String;
@@ -35,7 +41,7 @@ impl Shared {
         }
         let mut survey = so_far.filter(|survey| survey.reign == self.reign).unwrap_or_else(|| Survey {
             reign: self.reign,
-            began: self.registry.write().new_mark(),
+            began: self.registry.write().order_probes(),
             horizon: None,
         });
         // In the sequencer the registry and the rows agree, and the answer is known to be the true coordinator's.
@@ -45,14 +51,14 @@ impl Shared {
         let outcome = datanodes.and_then(|()| {
             let horizon = survey.horizon.insert(horizon.unwrap_or_else(|| self.horizon()));
             self.survey_uncommitted(only, horizon)?;
-            if only.is_none() { self.survey_short(horizon) } else { Ok(()) }
+            if only.is_none() { self.survey_short(horizon).and_then(|()| self.survey_spread(horizon)) } else { Ok(()) }
         });
         Ok(outcome.map_or_else(|hazard| Response::Surveying { hazard, so_far: Some(survey) }, |()| Response::Done))
     }
 
     fn horizon(&self) -> Horizon {
         let (mark, position) = (self.registry.write().new_mark(), self.store.applied());
-        Horizon { mark, position, uncommitted_after: None, short_after: None }
+        Horizon { mark, position, uncommitted_after: None, short_after: None, spread_after: None }
     }
 
     fn survey_datanodes(&self, view: View, only: Option<NodeName>, began: Mark) -> Result<(), Hazard> {
@@ -66,9 +72,17 @@ impl Shared {
             }
             datanode.doubt().map_or(Ok(()), Err)?;
             require(datanode.told_all_in >= Some(began), || format!("{name} has yet to report"))?;
-            require(only.is_none() || !has_copies(), || format!("copies are being moved off {name}"))?;
+            require(only.is_none() || !has_copies(), || self.state_of_drain(&registry, view, name))?;
+            datanode.doubt_about_disk(began).filter(|_| only.is_none()).map_or(Ok(()), Err)?;
         }
         if only.is_none() {
+            // What is committed meanwhile is on that machine alone.
+            if let Some(dead) = registry.all().find(|it| it.row.written_off && !it.row.draining) {
+                let in_all = Breadth::of_many(registry.all().filter(|it| !it.row.draining).map(|it| it.site));
+                require(registry.staying_breadth().hosts > 1 || in_all.hosts == 1, || {
+                    format!("the datanodes in service are on one machine; start another, such as {}'s", dead.name)
+                })?;
+            }
             if let Some(((copies, id), _)) = view.short_blocks(0..COPIES_MIN, None).next() {
                 let left = if copies == 0 { "no copy; see `pactfs fsck`" } else { "only one copy" };
                 return Err(format!("block {id} has {left}"));
@@ -78,6 +92,22 @@ impl Shared {
             }
         }
         Ok(())
+    }
+
+    /// Why a draining datanode still has copies.
+    fn state_of_drain(&self, registry: &Registry, view: View, name: NodeName) -> Hazard {
+        let is_moving = registry.all().any(|datanode| self.fetches.lock().is_busy(datanode.name));
+        let Some(first) = view.copies_on(name, None).next().filter(|_| !is_moving) else {
+            return format!("copies are being moved off {name}");
+        };
+        let block = first.block;
+        if self.bad_copies.lock().rotten.contains(&(first, name)) {
+            return format!("block {block} is corrupt, and {name} has the best copy; see `pactfs fsck`");
+        }
+        format!(
+            "block {block} has yet to move off {name}; if that lasts it has nowhere to go, \
+             since the datanodes that it needs are down, full or too few (see `pactfs df`)"
+        )
     }
 
     /// Checks one page, and has its blocks copied without waiting for the background pass.
@@ -109,6 +139,28 @@ impl Shared {
             horizon.short_after = Some(key);
         }
         Err("blocks that are short of copies are being checked".to_owned())
+    }
+
+    /// Checks some pages.
+    fn survey_spread(&self, horizon: &mut Horizon) -> Result<(), Hazard> {
+        if self.registry.read().staying_breadth().hosts <= 1 {
+            return Ok(());
+        }
+        let mut blocks = self.view().blocks(horizon.spread_after);
+        for _ in 0..self.config.page * PAGES_PER_REQUEST {
+            let Some((id, block)) = blocks.next() else { return Ok(()) };
+            let registry = self.registry.read();
+            let (is_alone, has_room) = (is_on_one_machine(&registry, &block), could_be_wider(&registry, &block));
+            drop(registry);
+            if is_alone || has_room {
+                self.top_up(id, None);
+                let place = if is_alone { "on one machine" } else { "in one rack" };
+                let why = if has_room { "is being spread" } else { "no other has room; see `pactfs df`" };
+                return Err(format!("block {id} is {place}, and {why}"));
+            }
+            horizon.spread_after = Some(id);
+        }
+        Err("the spread of every block is being checked".to_owned())
     }
 }
 

@@ -4,6 +4,7 @@
 //! good, when it gets a bit in an outcome row, when a renewal leaves it out, or when its session ends. Outcome rows
 //! hold 64 transactions each, so a batch of commits mostly shares a few.
 
+use pactfs_host::Host;
 use pactfs_namespace::{Draft, Key, Table, View};
 use pactfs_types::coordinator::Outcome;
 use pactfs_types::ticket::Bearer;
@@ -123,8 +124,13 @@ fn last_session(view: View) -> SessionId {
     view.get(&Own::LastSession.key()).unwrap_or_default()
 }
 
-pub(crate) fn new_session_id(draft: &mut Draft) -> SessionId {
-    let id = SessionId(last_session(draft.view()).0 + 1);
+/// The first of a reign, which must be none that was given out before the namenodes were rolled back: blocks are named by it.
+pub(crate) fn first_session_id(view: View, host: &Host) -> SessionId {
+    SessionId(host.leap_from(last_session(view).0))
+}
+
+pub(crate) fn new_session_id(draft: &mut Draft, first: SessionId) -> SessionId {
+    let id = SessionId(last_session(draft.view()).0 + 1).max(first);
     draft.set(Own::LastSession.key(), &id);
     id
 }
@@ -262,7 +268,7 @@ mod tests {
         let mut sequencer = Sequencer::new(Store::in_memory());
         let draft = sequencer.draft(0);
         let ada = Identity::new(Role::User, "ada");
-        let session = new_session_id(draft);
+        let session = new_session_id(draft, SessionId(1));
         let txn = |seq| TxnId { session, seq };
         let row = SessionRow { opener: Bearer::of(&ada), user: ada.user().unwrap(), marks: Marks::default() };
         put_session(draft, session, &row);

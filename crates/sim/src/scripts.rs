@@ -3,6 +3,7 @@
 //! A script runs on a calm cluster. It is still run from several seeds, for their shapes, settings and schedules.
 
 mod jobs;
+mod repair;
 mod sick;
 
 use std::sync::Arc;

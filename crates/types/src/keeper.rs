@@ -95,6 +95,8 @@ pub struct News {
     pub unfetched: Vec<BlockId>,
     /// Sent with, or after, the last of the `missing` and `corrupt` copies that the check found.
     pub checked: Option<Checked>,
+    /// The last [`Orders::probe`] that has passed. Sent with, or after, the `corrupt` copies that it found.
+    pub probed: Option<Probe>,
     /// Some list was cut short, and the next report follows at once.
     pub has_more: bool,
 }
@@ -134,6 +136,8 @@ pub struct Orders {
     pub fetch: Vec<Fetch>,
     /// Replaces any check that is still running.
     pub check: Option<Check>,
+    /// Ordered again until it is in [`News::probed`]. One that is still running ends first.
+    pub probe: Option<Probe>,
 }
 
 impl Orders {
@@ -152,6 +156,7 @@ impl Orders {
             delete: Vec::new(),
             fetch: Vec::new(),
             check: None,
+            probe: None,
         }
     }
 }
@@ -213,14 +218,22 @@ pub struct Check {
     pub through: Option<BlockId>,
     /// In order of block.
     pub listed: Vec<CopyId>,
-    /// Also read each listed copy from the disk, and put in [`News::corrupt`] all that fail, even if reported before.
+    /// Also read each copy in the range, listed or not, from the disk, and put in [`News::corrupt`] all that fail, even if reported before.
     pub read: bool,
+}
+
+/// Has a datanode make sure, on its disk and not from memory, that a restart would find the copies that it holds.
+/// Their bytes are not read. A datanode whose disk is dead or emptied stops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Probe {
+    pub reign: Reign,
+    pub mark: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checked {
     pub id: u64,
-    /// How many listed copies failed to read.
+    /// How many copies failed to read.
     pub corrupt_copies: u64,
     /// The size of the kept copies that were not listed.
     pub unlisted_bytes: u64,
@@ -284,6 +297,7 @@ pub struct Horizon {
     pub position: Position,
     pub uncommitted_after: Option<BlockId>,
     pub short_after: Option<(u8, BlockId)>,
+    pub spread_after: Option<BlockId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -315,7 +329,8 @@ pub struct Fsck {
     /// The first few of them.
     pub missing: Vec<BlockId>,
     pub corrupt_copies: u64,
-    /// Blocks with fewer intact copies on live datanodes than they want, but not none.
+    /// Blocks with fewer intact copies on live datanodes than they want, but not none; or all on one machine, or in
+    /// one rack, though another takes copies.
     pub under_replicated_blocks: u64,
     /// Of copies that no row lists and no open transaction owns. They are on their way out.
     pub orphan_bytes: u64,

@@ -2,12 +2,14 @@
 //!
 //! The coordinator checks who is asking; nothing here does.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use clap::Subcommand;
 use pactfs_client::Client;
 use pactfs_types::coordinator::{Request, Response};
+use pactfs_types::datanode::DatanodeInfo;
 use pactfs_types::{NodeName, keeper};
 use serde_json::json;
 
@@ -34,6 +36,8 @@ pub enum Admin {
         withdraw: bool,
     },
     /// Wait until it is safe to take away any one disk or machine: a datanode's, a namenode's or an arbiter's
+    ///
+    /// If all datanodes are on one machine, that machine can never be taken, but one of its disks can.
     #[command(after_help = "Example:\n  systemctl start pactfs-datanode@dn7 && pactfs admin wait-safe")]
     WaitSafe,
     /// Move all copies off a datanode, and wait until that is done. It goes on if you stop waiting
@@ -61,10 +65,11 @@ pub enum Admin {
 
 impl Admin {
     pub async fn run(self, context: &Context, client: &Client) -> Result<()> {
-        if !matches!(self, Self::WaitSafe) {
+        let is_wait_safe = matches!(self, Self::WaitSafe);
+        if !is_wait_safe {
             crate::context::refuse_under_transaction("a change to the cluster's nodes")?;
         }
-        let (request, done) = match self {
+        let (request, mut done) = match self {
             Self::DeclareLost { namenode, .. } => return declare_lost(context, client, namenode).await,
             Self::Drain { datanode } => {
                 ask_keeper(client, keeper::Request::Drain(datanode)).await?;
@@ -86,8 +91,16 @@ impl Admin {
             }
         };
         see_through(client, request).await?;
+        if is_wait_safe && is_one_machine(&client.datanodes().await.unwrap_or_default()) {
+            done = "it is safe to take one disk, or a machine without datanodes; those are all on one".to_owned();
+        }
         context.report(&json!({"done": true}), || done)
     }
+}
+
+fn is_one_machine(datanodes: &[DatanodeInfo]) -> bool {
+    let in_service = datanodes.iter().filter(|datanode| datanode.live && !datanode.draining);
+    BTreeSet::from_iter(in_service.map(|datanode| (&datanode.rack, &datanode.host))).len() == 1
 }
 
 /// Repeats `request` until the keeper says that its work is done, and shows what it waits for.

@@ -4,6 +4,7 @@ mod bad_input;
 mod batch;
 mod block_life;
 mod careless;
+mod datanode_disks;
 mod files;
 mod hostile;
 mod jobs;

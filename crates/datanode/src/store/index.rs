@@ -40,6 +40,8 @@ struct Entry {
     checksum: BlockSum,
     place: Place,
     condition: Condition,
+    /// Whether this process has written its bytes, or read them all.
+    is_seen: bool,
 }
 
 impl Entry {
@@ -84,6 +86,12 @@ impl Index {
         self.copies.get(&block).filter(|entry| entry.condition != Condition::Doomed).map(|entry| entry.record(block))
     }
 
+    /// The copy of `block`, if it is taken to be good on the word of an earlier process.
+    pub fn unseen(&self, block: BlockId) -> Option<CopyId> {
+        let entry = self.copies.get(&block).filter(|entry| !entry.is_seen && entry.condition == Condition::Good)?;
+        Some(entry.record(block).copy)
+    }
+
     pub fn after(&self, after: Option<BlockId>) -> impl Iterator<Item = Held> {
         let start = after.map_or(Bound::Unbounded, Bound::Excluded);
         self.copies.range((start, Bound::Unbounded)).map(|(block, entry)| entry.held(*block))
@@ -98,7 +106,7 @@ impl Index {
     }
 
     pub fn insert(&mut self, Record { copy, checksum, place }: Record) {
-        let entry = Entry { nonce: copy.nonce, checksum, place, condition: Condition::Good };
+        let entry = Entry { nonce: copy.nonce, checksum, place, condition: Condition::Good, is_seen: false };
         self.copies_bytes += place.size.footprint();
         self.uncompressed_bytes += u64::from(place.size.bytes);
         // Only a disk that lost a synced write holds two. One of them stays unused until the other is deleted.
@@ -124,6 +132,7 @@ impl Index {
     /// Notes how a read of `copy` went. If it has been doomed meanwhile, the read may have met its hole.
     pub fn judge(&mut self, copy: CopyId, intact: bool) -> Result<(), Refusal> {
         let entry = self.undoomed(copy).ok_or(Refusal::NoCopy)?;
+        entry.is_seen |= intact;
         let condition = if intact { Condition::Good } else { Condition::Corrupt };
         if std::mem::replace(&mut entry.condition, condition) == Condition::Good && !intact {
             self.events.corrupt.push(copy);

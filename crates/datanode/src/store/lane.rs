@@ -258,6 +258,7 @@ impl Writer<'_> {
         reserved.into_iter().for_each(|(block, size)| index.end_upload(block, size));
         for (record, _) in &copies {
             index.insert(*record);
+            index.judge(record.copy, true).expect("it has just been inserted");
             index.events.stored.push(record.copy);
         }
         let stored = |(block, answer)| (index.get(block).map(|held| held.stored), answer);

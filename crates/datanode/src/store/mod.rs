@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use pactfs_host::{Disk, Host, Instant};
+use pactfs_host::{Disk, File, Host, Instant};
 use pactfs_net::Caller;
 use pactfs_types::checksum::{CHUNK_BYTES, Chunk};
 use pactfs_types::datanode::Refusal;
@@ -34,7 +34,7 @@ use self::index::Index;
 pub use self::index::{Condition, Events, Held};
 use self::lane::{LANES, Lane, lane_of};
 pub use self::part::{Part, Whole};
-use self::record::Reach;
+use self::record::{Reach, Record};
 use self::segments::Segments;
 pub use self::slot::TABLE_BYTES;
 use crate::Tunables;
@@ -109,6 +109,8 @@ impl BlockStore {
 
     /// Stores a part. Returns the copy if the block is now whole and durable, or was already.
     pub async fn put(self: &Arc<Self>, part: Part) -> Result<Option<StoredCopy>, Refusal> {
+        // The lane would vouch for a copy that is here already.
+        self.read_if_unseen(part.whole.block).await?;
         let lane = lane_of(&part.whole);
         let (answer, outcome) = oneshot::channel();
         let _waiting = self.lanes[lane].count_waiting(part.whole.block);
@@ -157,12 +159,57 @@ impl BlockStore {
         .await
     }
 
-    /// Reads all of a copy. One that was thought corrupt and now reads well is good again.
+    /// The copy of `block`, if the datanode may give its word for it.
+    pub async fn vouch(self: &Arc<Self>, block: BlockId) -> Result<StoredCopy, Refusal> {
+        self.read_if_unseen(block).await?;
+        self.held(block).ok_or(Refusal::NoCopy)?.vouch()
+    }
+
+    /// Anything may have happened to a copy while no process was running. Its condition then tells.
+    async fn read_if_unseen(self: &Arc<Self>, block: BlockId) -> Result<(), Refusal> {
+        let Some(copy) = self.index.lock().unseen(block) else { return Ok(()) };
+        if self.verify(copy).await == Err(Refusal::Busy) { Err(Refusal::Busy) } else { Ok(()) }
+    }
+
+    /// Halts if the disk is dead or has been emptied. One that is only full passes. It blocks the caller.
+    pub fn try_disk(&self) {
+        if let Err(error) = self.segments.try_disk()
+            && !(is_full(&error) || is_shortage(&error))
+        {
+            self.or_halt("answer a probe", Err(error))
+        }
+    }
+
+    /// Mends every copy's slot, and finds corrupt those whose segment is gone or cut short. It blocks the caller.
+    pub fn check_tables(&self) -> Result<(), Refusal> {
+        let readable = |held: Held| self.index.lock().readable(held.stored.copy.block);
+        let mut records = Vec::from_iter(self.copies(None).filter_map(readable));
+        records.sort_unstable_by_key(|record| record.place);
+        for of_segment in records.chunk_by(|a, b| a.place.segment == b.place.segment) {
+            let file = self.mend(of_segment);
+            for record in of_segment.iter().rev() {
+                let refusal = match file.as_ref().map(|file| record.verify_end(&**file)) {
+                    Ok(Ok(())) => break,
+                    Ok(Err(ref error)) | Err(&ref error) => self.refuse_read(record.copy, error),
+                };
+                if refusal == Refusal::Busy {
+                    return Err(refusal);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn mend(&self, of_segment: &[Record]) -> io::Result<Arc<dyn File>> {
+        self.segments.mend(of_segment, |record| self.index.lock().readable(record.copy.block) == Some(*record))
+    }
+
+    /// Reads all of a copy, as a restart would find it. One that was thought corrupt and now reads well is good again.
     pub async fn verify(self: &Arc<Self>, copy: CopyId) -> Result<(), Refusal> {
         self.wait_for_disk(move |store| {
             let record = store.index.lock().readable(copy.block).filter(|record| record.copy == copy);
             let record = record.ok_or(Refusal::NoCopy)?;
-            match store.segments.file(record.place.segment).and_then(|file| record.verify(&*file)) {
+            match store.mend(&[record]).and_then(|file| record.verify(&*file)) {
                 Ok(()) => store.index.lock().judge(copy, true),
                 Err(error) => Err(store.refuse_read(copy, &error)),
             }
@@ -285,8 +332,8 @@ impl BlockStore {
     }
 
     fn refuse_write(&self, error: io::Error) -> Refusal {
-        match error.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Refusal::Full,
+        match error {
+            _ if is_full(&error) => Refusal::Full,
             _ if is_shortage(&error) => Refusal::Busy,
             _ => self.or_halt("write a copy", Err(error)),
         }
@@ -297,8 +344,9 @@ impl BlockStore {
     }
 
     /// Measures what the disk has free beyond the reserve, which on a small disk is a twentieth of it.
+    /// A folder that a restart would not find has no room.
     fn disk_free_bytes(&self) -> u64 {
-        let free_bytes = self.disk.space().map_or(0, |space| {
+        let free_bytes = self.disk.space().ok().filter(|_| self.disk.is_in_place()).map_or(0, |space| {
             space.free_bytes.saturating_sub(self.tunables.reserved_bytes.min(space.total_bytes / 20))
         });
         self.disk_free_bytes.store(free_bytes, Ordering::Relaxed);
@@ -320,6 +368,10 @@ fn warn_if_unfreed(freed: io::Result<()>) {
 fn is_whole_chunks(range: &Range<u32>, block_bytes: u32) -> bool {
     let ends_well = range.end == block_bytes || range.end < block_bytes && range.end.is_multiple_of(CHUNK_BYTES);
     range.start <= range.end && range.start.is_multiple_of(CHUNK_BYTES) && ends_well
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 /// Whether the machine is out of memory or descriptors, which says nothing against the disk.

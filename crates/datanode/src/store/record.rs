@@ -118,12 +118,20 @@ impl Record {
     /// Reads the whole copy, a part at a time.
     pub fn verify(&self, file: &dyn File) -> io::Result<()> {
         let (bytes, mut sums, mut part) = (self.place.size.bytes, Vec::new(), Vec::new());
+        let span = self.place.span();
+        file.forget_cached(span.start, span.end - span.start);
         for offset in (0..bytes).step_by(PART_BYTES as usize) {
             part.clear();
             let table = self.read_in_part(file, offset..bytes.min(offset + PART_BYTES), Reach::Disk, &mut part)?;
             sums.push(PartSum::of(&table, &part));
         }
         if BlockSum::of(sums) == self.checksum { Ok(()) } else { Err(mismatch()) }
+    }
+
+    /// Reads the last chunk, which a file that was cut short loses first.
+    pub fn verify_end(&self, file: &dyn File) -> io::Result<()> {
+        let bytes = self.place.size.bytes;
+        self.read(file, (bytes - 1) / CHUNK_BYTES * CHUNK_BYTES..bytes, Reach::Disk, &mut Vec::new()).map(drop)
     }
 
     fn read_in_part(

@@ -21,6 +21,7 @@ use super::record::{PAGE_BYTES, Place, Record, Size};
 use super::slot::{self, SLOTS, Slot, TABLE_BYTES};
 
 const FOLDER: &str = "segments";
+const PROBE_FILE: &str = "probe";
 /// With blocks of 64 MiB, 18 TB is then 4,500 tables to read at a restart.
 const SEGMENT_BYTES_MAX: u64 = 4 << 30;
 const OPEN_FILES_MAX: usize = 128;
@@ -31,6 +32,8 @@ pub struct Segments {
     /// The segment that each lane is filling.
     filling: [Mutex<Option<Filling>>; LANES],
     state: Mutex<State>,
+    /// Held while slots are emptied or mended, so that no deleted copy gets its slot back.
+    rewriting: Mutex<()>,
 }
 
 struct Filling {
@@ -82,7 +85,13 @@ impl Segments {
             records.into_iter().for_each(&mut found);
         }
         disk.sync_folder(FOLDER)?;
-        Ok(Self { disk, copies_max: copies_max.min(SLOTS), filling: Default::default(), state: Mutex::new(state) })
+        Ok(Self {
+            disk,
+            copies_max: copies_max.min(SLOTS),
+            filling: Default::default(),
+            state: Mutex::new(state),
+            rewriting: Mutex::default(),
+        })
     }
 
     /// Gives back the space of whatever recovery found half written or half deleted.
@@ -117,6 +126,11 @@ impl Segments {
             }
             of_segment[0].1.sync()?;
         }
+        for (_, file) in copies {
+            if file.is_removed()? {
+                return Err(io::Error::other("a segment has been removed from the data folder"));
+            }
+        }
         // Before anyone can know of a copy and delete it, or the mark could land on its emptied slot.
         copies.iter().for_each(|(record, file)| mark(&**file, &record.place));
         Ok(())
@@ -126,11 +140,44 @@ impl Segments {
     ///
     /// A crash in here leaves each whole or gone, since no hole is punched until its slot is durably empty.
     pub fn forget(&self, places: &[Place]) -> io::Result<()> {
+        let _rewriting = self.rewriting.lock();
         // A descriptor hears of a failed write only once, so sharing a lane's could hide one from that lane.
         unless_gone(self.disk.open(&name(places[0].segment)).and_then(|file| {
             places.iter().try_for_each(|place| file.write_at(slot::offset(place), &slot::EMPTY))?;
             file.sync()
         }))
+    }
+
+    /// Opens a segment as a restart would, and makes sure that it would find these copies, unless they are no longer wanted.
+    ///
+    /// A crash in here leaves a slot as damaged as it was, or mended.
+    pub fn mend(&self, records: &[Record], is_wanted: impl Fn(&Record) -> bool) -> io::Result<Arc<dyn File>> {
+        let (file, mut table) = (self.disk.open(&name(records[0].place.segment))?, Vec::new());
+        file.forget_cached(0, TABLE_BYTES as u64);
+        file.read_onto(0, TABLE_BYTES, &mut table)?;
+        let is_damaged = |record: &&Record| {
+            let Place { segment, slot, .. } = record.place;
+            let found = slot::decode(segment, slot, &table.as_chunks().0[slot as usize]);
+            !found.is_ok_and(|found| found.is_some_and(|found| found.record == **record))
+        };
+        for record in records.iter().filter(is_damaged) {
+            let _rewriting = self.rewriting.lock();
+            if is_wanted(record) {
+                tracing::warn!(block = %record.copy.block, "a copy's slot is damaged; writing it again");
+                file.write_at(slot::offset(&record.place), &slot::encode(record))?;
+                file.sync()?;
+                mark(&*file, &record.place);
+            }
+        }
+        Ok(file)
+    }
+
+    /// Fails if the disk takes no writes, or the segments' folder is gone. A crash leaves a file that the next try replaces.
+    pub fn try_disk(&self) -> io::Result<()> {
+        self.disk.sync_folder(FOLDER)?;
+        let file = self.disk.create(PROBE_FILE)?;
+        let written = file.write_at(0, &[1]).and_then(|()| file.sync());
+        written.and(unless_gone(self.disk.remove(PROBE_FILE)))
     }
 
     /// Gives back the space of forgotten or abandoned places, which are in order and of one segment.
@@ -181,11 +228,14 @@ impl Segments {
 
     /// A crash in here leaves a file without a good slot, which recovery removes.
     fn start_segment(&self) -> io::Result<Filling> {
-        let segment = {
+        let next = || {
             let mut state = self.state.lock();
             state.next_segment += 1;
             state.next_segment - 1
         };
+        // Somebody may have put segments here since recovery. They are for the next start to find.
+        let is_free = |segment: &u32| self.disk.open(&name(*segment)).is_err();
+        let segment = std::iter::repeat_with(next).find(is_free).expect("the numbers do not end");
         let file = self.disk.create(&name(segment))?;
         // With the table's space taken now, a full disk cannot keep us from recording a deletion.
         if let Err(error) = file.write_at(0, &vec![0; TABLE_BYTES]).and_then(|()| self.disk.sync_folder(FOLDER)) {

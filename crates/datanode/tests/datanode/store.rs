@@ -339,3 +339,15 @@ async fn a_failed_fsync_halts_without_a_receipt() {
     assert!(runtime.1.lock().as_ref().is_some_and(|why| why.contains("the disk is failing")));
     assert_eq!(store.last_block(), None);
 }
+
+#[tokio::test]
+async fn an_idle_disk_that_is_dead_halts_the_store_and_a_full_one_does_not() {
+    let (runtime, disk) = (Arc::new(Halting(Host::current(), Mutex::default())), TestDisk::default());
+    let store = TestStore::open_with(Host::new(runtime.clone()), disk.clone(), None, Tunables::default());
+    let halts_on = |failure| {
+        disk.state().fail_writes = Some(failure);
+        std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| store.try_disk())).is_err()
+    };
+    assert!(!halts_on(std::io::ErrorKind::StorageFull));
+    assert!(halts_on(std::io::ErrorKind::Other) && runtime.1.lock().is_some());
+}

@@ -124,6 +124,7 @@ impl Datanode {
         }
         orders.delete.iter().for_each(|&copy| self.delete(copy));
         self.news.deleted = orders.delete.clone();
+        self.news.probed = orders.probe;
         orders.check.iter().for_each(|check| self.check(check));
     }
 

@@ -1,9 +1,11 @@
 //! The keeper against real rows and scripted datanodes, whose reports arrive exactly when a test says.
 
 mod datanode;
+mod forgetting;
 mod log;
 mod operators;
 mod rig;
+mod spread;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -1,0 +1,64 @@
+//! A datanode that was written off has copies that no row lists. They may be the last.
+
+use std::time::Duration;
+
+use pactfs_types::keeper::{Request, Response};
+
+use crate::FOUR;
+use crate::rig::{Rig, name};
+
+fn forget(datanode: &str, force: bool) -> Request {
+    Request::Forget { datanode: name(datanode), force }
+}
+
+/// Writes `a` off, and repairs nothing. So the rows have one block on `b` alone, and `a` still holds it.
+async fn write_off_a() -> Rig {
+    let mut rig = Rig::start(FOUR).await;
+    (rig.config.grace, rig.config.fetches_max) = (Duration::ZERO, 0);
+    rig.fail_over();
+    rig.rounds(3).await;
+    rig.committed_blocks(99, "b c d").await;
+    let block = rig.committed_block("a b").await;
+    rig.stop("a").await;
+    rig.until("it is written off", |rig| rig.listed(block) == "b").await;
+    rig
+}
+
+async fn refusal(rig: &mut Rig, request: Request) -> String {
+    for _ in 0..5000 {
+        match rig.ask(request.clone()).await {
+            Ok(Response::Waiting(_)) => rig.rounds(1).await,
+            answer => return format!("{:?}", answer.unwrap_err()),
+        }
+    }
+    panic!("it waits for ever");
+}
+
+#[tokio::test]
+async fn a_datanode_is_not_forgotten_while_it_may_hold_a_block_that_the_others_have_lost() {
+    let mut rig = write_off_a().await;
+    rig.stop("b").await;
+    assert!(refusal(&mut rig, forget("a", false)).await.contains("--force"));
+    rig.wipe("b");
+    rig.restart("b");
+    rig.fail_over();
+    assert!(refusal(&mut rig, forget("a", false)).await.contains("--force"));
+    rig.ask_until(forget("a", true)).await;
+}
+
+#[tokio::test]
+async fn a_lost_block_does_not_keep_a_drained_datanode_from_being_forgotten() {
+    let mut rig = Rig::start("a@r/h b@r/h c@r/h d@r/h e@r/h").await;
+    rig.committed_block("a b c").await;
+    rig.committed_block("c d e").await;
+    for datanode in ["a", "b", "c"] {
+        rig.stop(datanode).await;
+        rig.wipe(datanode);
+    }
+    ["a", "b", "c"].into_iter().for_each(|datanode| rig.restart(datanode));
+    rig.rounds(3).await;
+    rig.ask(Request::Drain(name("e"))).await.unwrap();
+    rig.ask_until(Request::Survey { only: Some(name("e")), so_far: None }).await;
+    rig.stop("e").await;
+    rig.ask_until(forget("e", false)).await;
+}

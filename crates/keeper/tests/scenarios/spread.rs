@@ -1,0 +1,120 @@
+//! No block is left on one machine or in one rack, whichever way it came to be there.
+
+use std::time::Duration;
+
+use pactfs_types::BlockId;
+use pactfs_types::keeper::{Request, Response};
+
+use crate::rig::{Rig, name};
+
+const TWO_MACHINES: &str = "a@l/l b@l/l c@l/l x@r/r y@r/r z@r/r";
+const WAIT_SAFE: Request = Request::Survey { only: None, so_far: None };
+
+fn is_on_both(rig: &Rig, block: BlockId) -> bool {
+    let holders = rig.listed(block);
+    holders.contains(['a', 'b', 'c']) && holders.contains(['x', 'y', 'z']) && rig.on_disks(block) == holders
+}
+
+fn is_at_rest(rig: &Rig, block: BlockId) -> bool {
+    is_on_both(rig, block) && rig.listed(block).split(' ').count() == 3
+}
+
+async fn stop_all(rig: &mut Rig, datanodes: &str) {
+    for datanode in datanodes.split(' ') {
+        rig.stop(datanode).await;
+    }
+}
+
+/// What a survey that must not end is waiting for.
+async fn hazard(rig: &mut Rig, mut survey: Request) -> String {
+    for _ in 0..50 {
+        assert!(rig.ask_again(&mut survey).is_none(), "an operator is told to go ahead");
+        rig.rounds(1).await;
+    }
+    format!("{:?}", rig.ask(survey).await)
+}
+
+#[tokio::test]
+async fn a_machine_that_returns_after_it_was_written_off_keeps_a_copy_of_each_block() {
+    let mut rig = Rig::start(TWO_MACHINES).await;
+    let blocks = rig.committed_blocks(11, "a x y").await;
+    rig.config.grace = Duration::ZERO;
+    rig.fail_over();
+    rig.rounds(3).await;
+    stop_all(&mut rig, "a b c").await;
+    rig.until("all is repaired", |rig| blocks.iter().all(|&block| rig.listed(block) == "x y z")).await;
+    let said = hazard(&mut rig, WAIT_SAFE).await;
+    assert!(said.contains("on one machine"), "{said}");
+
+    // With no fetches, only the copies that have come back can spread the blocks.
+    rig.config.fetches_max = 0;
+    rig.fail_over();
+    ["a", "b", "c"].into_iter().for_each(|datanode| rig.restart(datanode));
+    rig.until("the surplus is gone", |rig| blocks.iter().all(|&block| is_at_rest(rig, block))).await;
+}
+
+#[tokio::test]
+async fn a_rebalance_gives_up_no_copy_of_a_rack_that_is_restarting() {
+    let mut rig = Rig::start("a@1/1 new@1/1 b@2/2 c@3/3").await;
+    let blocks = rig.committed_blocks(40, "a b c").await;
+    rig.stop("b").await;
+    for _ in 0..200 {
+        rig.ask_again(&mut Request::Rebalance { within_percent: 0 });
+        rig.rounds(1).await;
+    }
+    rig.until("some have moved", |rig| !rig.fetched.is_empty()).await;
+    rig.restart("b");
+    rig.until("the surplus is gone", |rig| blocks.iter().all(|&it| rig.on_disks(it).split(' ').count() == 3)).await;
+    assert!(blocks.iter().all(|&block| ["a b c", "b c new"].contains(&&*rig.on_disks(block))));
+}
+
+/// Returns blocks that were committed while one of the machines was restarting.
+async fn write_during_a_restart(rig: &mut Rig) -> Vec<BlockId> {
+    stop_all(rig, "a b c").await;
+    let blocks = rig.committed_blocks(11, "x y z").await;
+    ["a", "b", "c"].into_iter().for_each(|datanode| rig.restart(datanode));
+    blocks
+}
+
+#[tokio::test]
+async fn blocks_that_were_written_during_an_outage_are_spread_unasked() {
+    let mut rig = Rig::start(TWO_MACHINES).await;
+    let blocks = write_during_a_restart(&mut rig).await;
+    rig.until("all are spread", |rig| blocks.iter().all(|&block| is_at_rest(rig, block))).await;
+}
+
+#[tokio::test]
+async fn neither_a_survey_nor_fsck_passes_over_a_block_on_one_machine() {
+    let mut rig = Rig::start(TWO_MACHINES).await;
+    rig.config.fetches_max = 0;
+    rig.fail_over();
+    rig.rounds(3).await;
+    let blocks = write_during_a_restart(&mut rig).await;
+    let said = hazard(&mut rig, WAIT_SAFE).await;
+    assert!(said.contains("on one machine"), "{said}");
+    let Response::Fsck(found) = rig.ask_until(Request::Fsck { id: 1 }).await else { panic!() };
+    assert_eq!(found.under_replicated_blocks, 11);
+
+    rig.config.fetches_max = 1;
+    rig.fail_over();
+    rig.ask_until(WAIT_SAFE).await;
+    assert!(blocks.iter().all(|&block| rig.listed(block).contains(['a', 'b', 'c'])));
+}
+
+#[tokio::test]
+async fn a_drain_waits_for_the_rest_of_its_rack_and_a_whole_rack_can_be_drained() {
+    let mut rig = Rig::start("a@l/l b@l/l x@r/r y@r/r z@r/r").await;
+    let blocks = rig.committed_blocks(11, "a x y").await;
+    let drained = |datanode| Request::Survey { only: Some(name(datanode)), so_far: None };
+    rig.stop("b").await;
+    rig.ask(Request::Drain(name("a"))).await.unwrap();
+    let said = hazard(&mut rig, drained("a")).await;
+    assert!(said.contains("nowhere to go"), "{said}");
+    rig.restart("b");
+    rig.ask_until(drained("a")).await;
+    assert!(blocks.iter().all(|&block| rig.listed(block).contains('b')));
+
+    rig.ask(Request::Drain(name("b"))).await.unwrap();
+    rig.ask_until(drained("b")).await;
+    rig.ask_until(WAIT_SAFE).await;
+}
