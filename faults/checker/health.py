@@ -8,6 +8,8 @@ PROGRESS_S = 30  # From healing to the next commit.
 MASKED_STALL_S = 15  # Under one fault that the design hides.
 RECLAIM_S = 90  # From removing every file to empty disks.
 RESIDUE_BYTES_PER_DATANODE = 2 << 20
+# All but the first come only with `--harsh`. To stop is the safe answer to each.
+REASONS_TO_STOP = ["corrupt bytes", "disk errors", "its folder was taken", "another filesystem's disk"]
 
 
 def stalls(history):
@@ -56,9 +58,9 @@ def check_storage(history):
 
 
 def check_deaths(history):
-    """A node may stop at corrupt bytes, and at a failed fsync on a full disk."""
+    """A node may stop when its disk has gone wrong, and at a failed fsync on a full disk."""
     for death in history.events["death"]:
-        if not (death["excuse"] == "corrupt bytes" or death["excuse"] == "full disk" and "sync" in death["log"][-400:]):
+        if not (death["excuse"] in REASONS_TO_STOP or death["excuse"] == "full disk" and "sync" in death["log"][-400:]):
             yield (
                 "alive",
                 f"{death['node']} exited with {death['code']} at {death['at']:.1f}: {death['log'][-500:]}",

@@ -19,6 +19,7 @@ WHOLE = "".join(content.PARTS)
 def check_races(history):
     judges = {"grow": _grow, "replace": _replace, "remove": _remove, "usurp": _usurp, "claim": _claim}
     judges |= {"grow_sent": _grow, "grow_mapped": _grow, "trickle": _grow, "paint": _paint, "count": _count}
+    judges |= dict.fromkeys(["write_through", "start_afresh", "paint_beside", "seek_end"], _confirmed)
     for race in history.events["race"]:
         for seen in race["seen"]:
             if problem := judges[race["name"]](race["seed"], **seen):
@@ -61,6 +62,11 @@ def _grow(seed, least, most, size, crc):
 def _paint(_seed, painted, read):
     if read != painted:
         return "`msync` succeeded, but the other mount read something else"
+
+
+def _confirmed(_seed, confirmed, read):
+    if read != confirmed:
+        return "the file is not what the confirmed writes made it"
 
 
 def _count(_seed, lock, least, most, found):

@@ -4,6 +4,7 @@ import collections
 import gc
 
 from checker import health
+from checker.harsh import check_harsh
 from checker.history import History, check_answers, check_outcomes
 from checker.jobs import check_jobs
 from checker.mounts import check_races, check_waits
@@ -48,6 +49,7 @@ CHECKS = [
     check_merges,
     check_races,
     check_waits,
+    check_harsh,
     health.check_progress,
     health.check_storage,
     health.check_deaths,

@@ -12,10 +12,11 @@ from load.analysts import Analysts
 from load.clients import Client, PythonClient
 from load.flood import flood
 from load.generation import Generation
+from load.harsh import Harsh
 from load.jobs import Job
 from load.ledgers import Ledgers
 from load.lull import Lull
-from load.mounts import PAGE_AND_LOCK_RACES, RACES, Mount, race
+from load.mounts import HARSH_RACES, PAGE_AND_LOCK_RACES, RACES, Mount, race
 from load.patching import Patching
 from load.table import OWNERS
 from load.transaction import Alone, AtSnapshot, Labelled, Mounted, OnMount, UnderRun
@@ -59,7 +60,7 @@ class Load:
         ]
         self.mounts = [Mount(name, runs, recorder) for name, runs in mounting.items()]
         self.observer = Client("observer", keys.program(MAIN_USER, program), recorder)
-        self._administrator, self._prober = Client("admin", program, recorder), Client("prober", program, recorder)
+        self.administrator, self._prober = Client("admin", program, recorder), Client("prober", program, recorder)
         self._sleepers = [Client(f"sleeper{n + 1}", program, recorder) for n in range(SLEEPERS)]
         self.last_probe_sent, self.lull = 0, Lull()
         self._running_jobs, self._newest_job = set(), 0
@@ -73,7 +74,7 @@ class Load:
         self._ledgers = Ledgers(f"{self.root}/ledgers")
         self._generation_numbers, self._race_numbers = itertools.count(), itertools.count()
 
-    def start(self):
+    def start(self, harsh=False):
         self.recorder.add("load", mounts=len(self.mounts), clients=[client.name for client in self.clients])
         self._first = self._current = self._new_generation()
         self._build_ledgers()
@@ -109,8 +110,10 @@ class Load:
             self._repeat(work)
         analysts = Analysts(self)
         analysts.build()
-        for work in analysts.workloads():
+        for work in analysts.workloads() + Harsh(self).workloads() * harsh:
             self._repeat(work)
+        if harsh and self.mounts:
+            self._repeat(self._race, HARSH_RACES)
 
     def rush(self, seconds):
         """Drops the pauses between transactions, so that a fault finds many commits in flight."""
@@ -140,7 +143,7 @@ class Load:
 
     def remove(self, path):
         """Whoever owns it."""
-        self.insist("remove", self._administrator, path=path, recursive=True)
+        self.insist("remove", self.administrator, path=path, recursive=True)
 
     def job_state(self, name):
         return (self.observer.program.report("job", "status", name) or {}).get("state")
@@ -166,7 +169,7 @@ class Load:
     def close(self):
         self._stopping.set()
         self._given_up.set()
-        unexposed = [*self._sleepers, self.observer, self._prober, self._administrator]
+        unexposed = [*self._sleepers, self.observer, self._prober, self.administrator]
         for client in [*self.clients, *self.mounts, *self.users.values(), *unexposed]:
             client.kill()
 

@@ -117,6 +117,77 @@ class Race:
         if SHARES_MAPPINGS:
             self._repeat(stroke)
 
+    def write_through(self):
+        """One mount writes with `O_SYNC` or its like, and does not close. The other reads as soon as that returns."""
+        flags, write_flags = self._draw.choice([(os.O_SYNC, 0), (os.O_DSYNC, 0), (0, os.RWF_DSYNC)])
+        expected = bytearray()
+
+        def extend():
+            data = self._draw.randbytes(self._draw.randint(1, 3000))
+            expected.extend(data[: os.pwritev(file, [data], len(expected), write_flags)])
+            self._compare(expected)
+
+        with opened("file", CREATE | flags, self.near) as file:
+            self._repeat(extend)
+
+    def start_afresh(self):
+        """One mount opens a log with `O_TRUNC`. The other then appends to it and closes, and the first appends too."""
+
+        def contend():
+            with opened("file", os.O_WRONLY | os.O_APPEND | os.O_TRUNC, self.near) as log:
+                with opened("file", os.O_WRONLY | os.O_APPEND, self.far) as other:
+                    write_all(other, b"confirmed\n")
+                write_all(log, b"last\n")
+            self._compare(b"confirmed\nlast\n")
+
+        self._put("file", b"yesterday\n", self.near)
+        self._repeat(contend)
+
+    def paint_beside(self):
+        """A mapping stays in use while either mount writes elsewhere in its pages. They take turns."""
+        draw, size = self._draw, 3 * 4096 + 100
+        expected = bytearray(size)
+
+        def stroke(parity):
+            start, data = 16 * draw.randrange(size // 16) + 8 * parity, draw.randbytes(8)
+            expected[start : start + 8] = data
+            return start, data
+
+        def take_turns():
+            _load(pages)
+            with opened("file", os.O_WRONLY, draw.choice([self.near, self.far])) as other:
+                start, data = stroke(1)
+                os.pwrite(other, data, start)
+            _store(pages, *stroke(0))
+            pages.flush()
+            self._compare(expected)
+
+        self._put("file", bytes(size), self.near)
+        if SHARES_MAPPINGS:
+            with opened("file", os.O_RDWR, self.near) as file, mmap.mmap(file, size) as pages:
+                self._repeat(take_turns)
+
+    def seek_end(self):
+        """Two descriptors on one mount take turns at the end of a file, by `O_APPEND`, `lseek` or `RWF_APPEND`."""
+        expected = bytearray()
+
+        def take_turns():
+            first, second = self._draw.randbytes(7), self._draw.randbytes(5)
+            with opened("file", os.O_WRONLY | os.O_APPEND, self.near) as other:
+                write_all(other, first)
+            if self._draw.random() < 0.5:
+                os.lseek(file, 0, os.SEEK_END)
+                write_all(file, second)
+            else:
+                os.pwritev(file, [second], 0, os.RWF_APPEND)
+            os.fsync(file)
+            expected.extend(first + second)
+            self._compare(expected)
+
+        with opened("file", CREATE, self.near) as file:
+            os.utime("file", dir_fd=self.near)
+            self._repeat(take_turns)
+
     def count(self):
         """Threads add to a counter under a lock: `flock` or `fcntl` on one mount, or a lock file between both."""
         lock = self._draw.choice([self._flock, self._range_lock, self._lock_file])
@@ -309,6 +380,11 @@ class Race:
     def _text(self, name):
         with opened(name, os.O_RDONLY, self.far) as file:
             return read_on(file).decode("latin-1")
+
+    def _compare(self, confirmed):
+        with opened("file", os.O_RDONLY, self.far) as file:
+            data = read_on(file)
+        self._note(confirmed=[len(confirmed), zlib.crc32(confirmed)], read=[len(data), zlib.crc32(data)])
 
     def _note(self, **sighting):
         if sighting not in self.seen[-10:]:

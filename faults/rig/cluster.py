@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import os
+import random
 import shutil
 import signal
 import struct
@@ -35,6 +36,8 @@ SLOTS, FIRST_ACCOUNT = 4, 61000
 # Where only root may open /dev/fuse, a task under an account cannot mount. Then these workers run tasks as root, and
 # stages that mount ask for more memory than the others have.
 ROOT_WORKERS, MEMORY_GIB = ["worker3", "worker4"], {"small": 1, "mounting": 2, "large": 16}
+READS_FAIL, SYNCS_FAIL, READS_HANG = 1, 2, 4  # As in disk.c.
+FOREIGN_MARK = b"held-by-another-filesystem"
 CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
 
 # Nodes are told to die with the thread that started them, so that none outlives a harness that is killed.
@@ -106,12 +109,14 @@ class Node:
 class Cluster:
     """Make this before any thread starts. `features` says which faults this machine can do."""
 
-    def __init__(self, binary, recorder, isolate, python, racks):
+    def __init__(self, binary, recorder, isolate, python, racks, harsh, block_size):
         self.features, self._recorder, self._racks = set(), recorder, RACKS if racks else {}
         self._scratch = Path(tempfile.mkdtemp(prefix="pactfs-faults-"))
         self._closed = threading.Event()
         self._isolated = isolate and self._isolate()
         self._find_features()
+        if harsh:
+            self._find_harsh_features()
         is_split = {"accounts", "fuse"} <= self.features and not _works_under_account("open('/dev/fuse', 'r+b', 0)")
         self._root_workers = ROOT_WORKERS if is_split else []
         self.keys_of_mounting_stage = f'memory = "{MEMORY_GIB["mounting"]}GiB"' if is_split else ""
@@ -131,9 +136,12 @@ class Cluster:
             for w in (f"--{r}", self.network.address(n))
         ]
         counts = ["--datanodes", len(names["datanode"]), "--workers", len(names["worker"])]
-        shell(binary, "init", "--dir", keys, "--block-size", "64KiB", *addresses, *counts)
+        shell(binary, "init", "--dir", keys, "--block-size", block_size, *addresses, *counts)
         self.program = Program(binary, keys / "client.toml")
         self.client_programs = {name: Program(binary, keys / "client.toml", self._prefix(name)) for name in clients}
+        if "throttle" in self.features:
+            self.network.add("afar")
+            self.program_afar = Program(binary, keys / "client.toml", self.network.prefix("afar"))
         mounts = MOUNTS if "fuse" in self.features else []
         self.mount_programs = {name: Program(binary, keys / "client.toml", self._prefix(name)) for name in mounts}
 
@@ -142,6 +150,7 @@ class Cluster:
             disk = self._make_disk(name, role)
             command = [
                 *self._prefix(name),
+                *self._ailing_prefix(name, role, disk),
                 binary,
                 role,
                 "--config",
@@ -156,6 +165,23 @@ class Cluster:
         threading.Thread(target=self._watch, daemon=True).start()
         census = [self._scratch, SLOTS, self._recorder, self._closed]
         threading.Thread(target=keep_census, args=census, daemon=True).start()
+
+    def make_foreign_disks(self):
+        """Runs a filesystem with the same keys for a moment, and keeps its folders. Call it before `start`."""
+        nodes = [node for node in self.nodes if node.role in ("namenode", "arbiter", "datanode")]
+        for node in nodes:
+            node.start()
+        with tempfile.NamedTemporaryFile() as file:
+            noise = random.Random(0)
+            file.write(b"".join(noise.randbytes(32 << 10) + FOREIGN_MARK for _ in range(8)))
+            file.flush()
+            while self.program.run("put", "--copies", 5, file.name, f"/{FOREIGN_MARK.decode()}")[0] != 0:
+                time.sleep(0.5)
+        self.program.run("admin", "wait-safe")
+        for node in nodes:
+            node.kill()
+        for node in (node for node in nodes if node.disk):
+            node.disk.set_foreign_aside()
 
     def close(self):
         self._closed.set()
@@ -183,6 +209,14 @@ class Cluster:
     def shift_clock(self, host, seconds):
         with open(self._clock_file(host), "r+b") as file:
             file.write(struct.pack("q", seconds))
+
+    @contextlib.contextmanager
+    def ailing(self, node, ailments):
+        """The node's reads or syncs fail or hang, through any restarts."""
+        with open(self._scratch / f"{node.name}.ailments", "r+b", buffering=0) as file:
+            os.pwrite(file.fileno(), bytes([ailments]), 0)
+            yield
+            os.pwrite(file.fileno(), bytes(1), 0)
 
     def _isolate(self):
         """Moves this process into a mount namespace of its own, with the scratch folder in memory."""
@@ -228,6 +262,16 @@ class Cluster:
             if ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0:
                 self.features |= {"network", "delay"} if os.path.exists("/dev/net/tun") else {"network"}
 
+    def _find_harsh_features(self):
+        self.features |= {"racks"} if self._racks else set()
+        if "clock" in self.features:
+            shell("cc", "-shared", "-fPIC", "-O2", "-o", self._scratch / "disk.so", Path(__file__).with_name("disk.c"))
+            self.features.add("ailments")
+        if "network" in self.features:
+            with contextlib.suppress(OSError):
+                shell("unshare", "--net", *"tc qdisc add dev lo root tbf rate 1mbit burst 8kb latency 1ms".split())
+                self.features.add("throttle")
+
     def _make_disk(self, name, role):
         if role not in DISK_BYTES:
             return None
@@ -254,6 +298,13 @@ class Cluster:
     def _prefix(self, host):
         clock = ["env", f"LD_PRELOAD={self._scratch}/clock.so", f"CLOCK_SHIFT_FILE={self._clock_file(host)}"]
         return self.network.prefix(host) + (clock if "clock" in self.features else [])
+
+    def _ailing_prefix(self, name, role, disk):
+        if "ailments" not in self.features or role not in ("namenode", "datanode"):
+            return []
+        (state := self._scratch / f"{name}.ailments").write_bytes(bytes(1))
+        libraries = f"{self._scratch}/clock.so:{self._scratch}/disk.so"
+        return ["env", f"LD_PRELOAD={libraries}", f"DISK_STATE_FILE={state}", f"DISK_FOLDER={disk.root}/"]
 
     def _clock_file(self, host):
         return self._scratch / f"{host}.clock"

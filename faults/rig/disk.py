@@ -33,6 +33,15 @@ class Folder:
         shell("cp", "-a", "--sparse=always", self._backup, self.data)
         shell("sync", "--file-system", self.data)
 
+    def set_foreign_aside(self):
+        """Keeps what it holds as another filesystem's, and empties it. The node must be stopped."""
+        shell("cp", "-a", "--sparse=always", self.data, self.root.with_suffix(".foreign"))
+        self.empty()
+        shell("sync", "--file-system", self.data)
+
+    def bring_foreign(self):
+        shell("cp", "-a", "--sparse=always", self.root.with_suffix(".foreign"), self.data)
+
     def empty(self):
         shutil.rmtree(self.data, ignore_errors=True)
         self.data.mkdir(exist_ok=True)
@@ -101,6 +110,11 @@ class Volume(Folder):
                     if error.errno != errno.ENOSPC:
                         raise
                     step //= 4
+
+    def leave_free(self, free_bytes):
+        """Takes all other space, and is undone as `fill` is."""
+        with open(self.root / "ballast", "wb") as ballast:
+            os.posix_fallocate(ballast.fileno(), 0, max(1, shutil.disk_usage(self.root).free - free_bytes))
 
     def make_room(self):
         (self.root / "ballast").unlink()

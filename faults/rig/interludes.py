@@ -71,15 +71,15 @@ def replace_disks(scene, _role):
     scene.spend_storage(datanodes[0])
     scene.spend_storage(namenodes[0])
     drained = datanodes if scene.draw.random() < 0.3 else []
-    with _fragile_file(scene):
+    with fragile_file(scene):
         for node in [*scene.draw.sample(datanodes, len(datanodes)), *scene.draw.sample(namenodes, len(namenodes))]:
-            if not _administer(scene, "wait-safe") or node in drained and not _administer(scene, "drain", node.name):
+            if not administer(scene, "wait-safe") or node in drained and not administer(scene, "drain", node.name):
                 return
             scene.victims.append(node.name)
             with dead(node):
                 node.disk.empty()
             if node in drained:
-                _administer(scene, "undrain", node.name)
+                administer(scene, "undrain", node.name)
             if scene.draw.random() < 0.3:
                 scene.hold(0, 1)
                 coordinator = scene.cluster.status().get("coordinator")
@@ -88,7 +88,7 @@ def replace_disks(scene, _role):
 
 
 @contextlib.contextmanager
-def _fragile_file(scene):
+def fragile_file(scene):
     """With three copies, repair here is so quick that even an operator who never waits may lose nothing."""
     load, path, data = scene.load, f"{scene.load.root}/fragile", scene.draw.randbytes(FRAGILE_BYTES)
     with tempfile.NamedTemporaryFile() as file:
@@ -96,13 +96,13 @@ def _fragile_file(scene):
         file.flush()
         if load.program.run("put", "--copies", 2, file.name, path)[0] != 0:
             load.recorder.add("stuck", what=f"{path} could not be stored in a whole cluster")
-    yield
+    yield path
     if load.program.run("cat", path)[1] != data:
         load.recorder.add("unreadable", path=path)
     load.remove(path)
 
 
-def _administer(scene, *words):
+def administer(scene, *words):
     code, output, said = scene.load.program.run("admin", *words, timeout=REPAIR_S)
     if code != 0:
         what = f"`admin {' '.join(words)}` gave {code} after {scene.victims} were replaced: {(output + said)[-400:]}"

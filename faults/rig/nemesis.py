@@ -13,11 +13,12 @@ from concurrent.futures import ThreadPoolExecutor
 from load.aftermath import REPAIR_S, await_repair
 from record import now
 from rig.faults import CATALOGUE, LONG_PAUSE_S, long_pause
+from rig.harsh import HARSH_FAULTS, HARSH_INTERLUDES
 from rig.interludes import INTERLUDES
 
 PROGRESS_WAIT_S = 120
 WHOLE_WAIT_S = 5
-BETWEEN_INTERLUDES_S = 60
+BETWEEN_INTERLUDES_S, BETWEEN_HARSH_INTERLUDES_S = 60, 15
 
 
 class Taken(Exception):
@@ -101,22 +102,24 @@ class Scene:
 
 
 class Nemesis:
-    def __init__(self, cluster, load, recorder, seed, only, is_long):
+    def __init__(self, cluster, load, recorder, seed, only, is_long, harsh):
         """Only a run that `is_long` has long pauses, and sick machines and interludes that `only` does not name."""
         self._cluster, self._load, self._recorder = cluster, load, recorder
         self._draw = random.Random(seed)
         wanted = [
             f
-            for f in CATALOGUE
+            for f in CATALOGUE + HARSH_FAULTS * harsh
             if (not only or any(word in f.kind for word in only)) and (is_long or f.do is not long_pause)
         ]
         wanted = [f for f in wanted if is_long or only or not f.name.startswith("sick:")]
         self._faults = [fault for fault in wanted if fault.is_possible(cluster.features)]
         possible = {fault.name for fault in self._faults}
         missing = {f.kind if f.name in possible else f.name for f in wanted if f not in self._faults}
-        interludes = [it for it in INTERLUDES if (any(word in it.kind for word in only) if only else is_long)]
+        interludes = INTERLUDES + HARSH_INTERLUDES * harsh
+        interludes = [it for it in interludes if (any(word in it.kind for word in only) if only else is_long)]
         self._interludes = [it for it in interludes if it.is_possible(cluster.features)]
-        self._interlude_draw, self._next_interlude = random.Random(f"interludes {seed}"), now() + BETWEEN_INTERLUDES_S
+        self._between_s = BETWEEN_HARSH_INTERLUDES_S if harsh else BETWEEN_INTERLUDES_S
+        self._interlude_draw, self._next_interlude = random.Random(f"interludes {seed}"), now() + self._between_s
         self._interlude_draw.shuffle(self._interludes)
         missing |= {it.name for it in interludes if it not in self._interludes}
         missing |= set() if "accounts" in cluster.features else {"tasks under accounts"}
@@ -158,7 +161,7 @@ class Nemesis:
         self._play(interlude, 0, stage, self._interlude_draw.random())
         self._recorder.add("interlude", kind=interlude.kind)
         recovered = self._await_progress() and self._await_recovery(stage.damaged_roles)
-        self._next_interlude = now() + BETWEEN_INTERLUDES_S
+        self._next_interlude = now() + self._between_s
         return recovered
 
     def _deal(self, name):

@@ -74,6 +74,14 @@ class Bridged:
             yield
 
     @contextlib.contextmanager
+    def throttle(self, host, mbit):
+        """Limits what a host sends."""
+        limit = ["tbf", "rate", f"{mbit}mbit", "burst", "128kb", "latency", "20ms"]
+        shell(*self.prefix(host), "tc", "qdisc", "add", "dev", "eth0", "root", *limit)
+        yield
+        shell(*self.prefix(host), "tc", "qdisc", "delete", "dev", "eth0", "root")
+
+    @contextlib.contextmanager
     def _drop(self, hosts, match):
         table = f"fault{next(self._tables)}"
         rules = f"table ip {table} {{\nchain input {{\ntype filter hook input priority 0;\n{match} drop\n}}\n}}\n"
