@@ -57,7 +57,7 @@ the likely cause: its rows scatter over datanodes, and each dirties a page.
 ## What redb lacks, and we added
 
 - **It does not verify checksums as it reads** (its issue 1334). `checked_file.rs` keeps one for each page. With that
-  check taken out, our test of flipped bits fails. A write that the disk drops together with its checksum goes unseen.
+  check taken out, our test of flipped bits fails. A write that the disk drops together with its checksum went unseen, [until we checked parents too](bugs/lost-page-write-reads-as-zeros.md).
 - **One failed write fails every later read** until it is reopened. `patient_file.rs` holds a full disk's refused writes
   in memory, in order, so that the replica goes on answering and only `flush` fails.
 - **After a crash it walks the whole file**, unless each commit uses quick repair. Ours do.

@@ -189,4 +189,4 @@ A namenode that had missed 2 s of such commits was a member again 190 to 235 ms 
 - A batch must fit one frame, so it is limited to 32 MiB.
 - A checkpoint starts again if its connection breaks. Its source's store and log grow for as long as it takes, and nothing stops that before the disk is full.
 - A joiner with less than a third of the load's speed waits for the load to ease.
-- Rot in the log is found at start, or when a peer fetches that part. Nothing scrubs it in between.
+- Rot in the log is found at start, or when a peer fetches that part. [A scrub](bugs/scattered-rot-erases-filesystem.md) now looks for it in between.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use pactfs_types::NodeName;
 
 use crate::message::{DiskReport, Fitness};
-use crate::{MEMBERS_MIN, Namenode, Process, View};
+use crate::{Damage, MEMBERS_MIN, Namenode, Past, Process, Standing, View, past};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Status {
@@ -18,6 +18,8 @@ pub struct Status {
     pub is_steady: bool,
     /// Prepared and not yet decided, as far as this namenode knows.
     pub in_doubt_batches: u64,
+    /// The running namenodes that have found their own disks damaged.
+    pub damaged: Vec<NodeName>,
     /// What is missing and what to do about it, a sentence each.
     pub advice: Vec<String>,
 }
@@ -28,6 +30,7 @@ impl Namenode {
         let writable = self.serving().or(heard.max_by_key(|view| view.epoch));
         let view = writable.or(self.coordinator.as_ref().map(|coordinator| coordinator.view()));
         let log = self.member.stored();
+        let is_damaged = |name: &NodeName| self.disk_of(*name).is_some_and(|disk| disk.damage.is_some());
         Status {
             coordinator: view.map(|view| view.coordinator),
             members: view.map(View::member_names).unwrap_or_default(),
@@ -38,6 +41,7 @@ impl Namenode {
                 Some(coordinator) => coordinator.in_doubt_batches(),
                 None => log.length().0 - log.decided().0,
             },
+            damaged: self.cx.names.namenodes.iter().copied().filter(is_damaged).collect(),
             advice: self.advice(writable),
         }
     }
@@ -63,25 +67,65 @@ impl Namenode {
         let names = &self.cx.names;
         let is_missing = |name: &NodeName| *name != self.cx.me.name && self.detector.reach(*name).is_none();
         let missing: Vec<_> = names.namenodes.iter().copied().filter(is_missing).collect();
-        let mut advice = Vec::new();
+        let mut advice = Vec::from_iter(self.two_filesystems().or_else(|| self.commits_lacking(writable, &missing)));
         match writable {
+            None if !advice.is_empty() => {}
             None => advice.push(self.why_writes_wait(&missing, names.arbiters.iter().any(is_missing))),
             Some(view) if view.arbiter.is_none_or(|arbiter| is_missing(&arbiter.name)) => advice.push(
                 "The view has no arbiter, so writes would wait if a name-replica failed now: start an arbiter.".into(),
             ),
             Some(_) => {}
         }
-        for name in names.all().filter(is_missing) {
+        for name in names.all().filter(is_missing).filter(|name| self.pasts().all(|(heard, _)| heard != *name)) {
             advice.push(format!(
                 "{name} is down, paused or cut off from {}: start it again, or mend the network.",
                 self.cx.me.name
             ));
         }
         advice.extend(names.namenodes.iter().filter_map(|name| self.trouble_with(*name, writable)));
-        advice.extend(self.declared_lost.map(|lost| {
-            format!("{lost} is declared lost, until it is a member again or `pactfs admin declare-lost --withdraw`.")
+        advice.extend(self.declared_lost().map(|lost| {
+            format!(
+                "{lost} is declared lost, until it is a member again, another namenode restarts, or \
+                 `pactfs admin declare-lost --withdraw`."
+            )
         }));
         advice
+    }
+
+    fn two_filesystems(&self) -> Option<String> {
+        let pasts = self.pasts().filter(|(_, past)| self.pasts().any(|(_, other)| other.is_foreign_to(*past)));
+        let describe = |(name, Past { origin, position }): (NodeName, Past)| {
+            let hours = (self.cx.wall_clock.as_millis() as u64).saturating_sub(origin.counter) / 3_600_000;
+            format!("{name} has {origin}, begun {hours} hours ago, with {} batches", position.0)
+        };
+        let held: Vec<_> = pasts.map(describe).collect();
+        (!held.is_empty()).then(|| {
+            format!(
+                "The namenodes hold different filesystems, and none joins another's: {}. Stop those that have the \
+                 wrong one, move their folders away, and start them on the right folders or on empty ones.",
+                held.join("; ")
+            )
+        })
+    }
+
+    fn commits_lacking(&self, writable: Option<&View>, missing: &[NodeName]) -> Option<String> {
+        let disks = self.cx.names.namenodes.iter().filter_map(|name| Some((*name, self.disk_of(*name)?)));
+        if writable.is_some() || !missing.is_empty() {
+            return None;
+        }
+        let no_history = Default::default();
+        match past::objectors(disks.clone().map(|(name, disk)| (name, &no_history, Some(disk)))).as_slice() {
+            [] if self.election.has_heard_of_a_view && disks.clone().all(|(_, disk)| disk.standing == Standing::default()) => Some(
+                "Writes wait: every namenode's folder is empty, but this cluster has had a filesystem. Stop them and \
+                 put their folders back; or, to begin a new one, restart the arbiters too."
+                    .into(),
+            ),
+            [] => None,
+            objectors => Some(format!(
+                "Writes wait: {objectors:?} had commits that no namenode can now supply, so more than one disk has been \
+                 damaged or restored. Delete nothing; see \"More than one disk is damaged\" in docs/runbooks.md."
+            )),
+        }
     }
 
     fn why_writes_wait(&self, missing: &[NodeName], lacks_arbiter: bool) -> String {
@@ -92,7 +136,7 @@ impl Namenode {
                 format!("Writes wait: they need {MEMBERS_MIN} namenodes that can write, and there is {can_write}.")
             }
             [] => "Writes wait while a view forms; every namenode is here, so that should take a moment.".into(),
-            [lost] if self.declared_lost == Some(*lost) && lacks_arbiter => {
+            [lost] if self.declared_lost() == Some(*lost) && lacks_arbiter => {
                 format!("Writes wait: going on without {lost} needs every arbiter to be running.")
             }
             [lost] => format!(
@@ -107,7 +151,20 @@ impl Namenode {
         let disk = self.disk_of(name)?;
         let is_outside = writable.is_some_and(|view| !view.member_names().contains(&name));
         let behind = self.member.stored().decided().0.saturating_sub(disk.standing.decided.position.0);
+        let is_ahead = self.serving().is_some() && disk.past.position > self.member.stored().length();
         match disk.fitness {
+            _ if disk.damage == Some(Damage::Removed) => Some(format!(
+                "{name}'s files have been removed or moved while it ran. It stops once the others can do without it: \
+                 then start it again. Until then its process may hold the only copy, so do not stop it."
+            )),
+            _ if disk.damage.is_some() => Some(format!(
+                "{name} has found damage on its disk. It mends that from the others, if they can do without it \
+                 meanwhile; see its log, and look at the disk."
+            )),
+            _ if is_outside && is_ahead => Some(format!(
+                "{name} had commits that the others lack, and does not join them. Delete nothing; see \"More than one \
+                 disk is damaged\" in docs/runbooks.md."
+            )),
             Fitness::Full => Some(format!("{name} has a full disk: free some space, and it rejoins by itself.")),
             Fitness::Slow => Some(format!("{name} is much slower than the others, or losing packets: see its log.")),
             _ if is_outside && disk.write_time > self.planner(None).stall_limit / 2 => Some(format!(

@@ -137,7 +137,7 @@ impl Coordinator {
                 let prepare = Message::Prepare { epoch, position, batch: batch.clone(), decided: self.decided };
                 cx.send(voter.process.name, prepare);
             }
-            self.prepared = Mark { position, born: epoch };
+            self.prepared = self.prepared.next(epoch);
             self.in_flight_bytes += weight(&batch);
             self.in_flight.extend(self.waiting.pop_front().map(|(batch, _)| batch));
         }

@@ -76,6 +76,13 @@ impl Detector {
         peer.heard = Some(Heard { process, report, since, at: cx.now, sequence, hears_us });
     }
 
+    /// As if it had never spoken.
+    pub fn forget(&mut self, name: NodeName) {
+        if let Some(peer) = self.peers.get_mut(&name) {
+            (peer.heard, peer.disk, peer.pauses) = (None, None, Pauses::default());
+        }
+    }
+
     pub fn note_message(&mut self, from: Process, message: &Message, cx: &Context) {
         let Some(peer) = self.peers.get_mut(&from.name) else { return };
         if let Some(heard) = peer.heard.as_mut().filter(|heard| heard.process == from) {

@@ -16,7 +16,7 @@ use crate::pace::{Sickness, stall_limit};
 use crate::plan::Planner;
 use crate::proposer::{Installing, Phase, Probing, Sealing};
 use crate::view::newest_active;
-use crate::{Effect, Epoch, Namenode, Process, View, cover};
+use crate::{Effect, Epoch, Namenode, Process, View, cover, past};
 
 #[derive(Default)]
 pub struct Election {
@@ -29,6 +29,8 @@ pub struct Election {
     /// When we last heard someone lead, sealed for another, or could not have led. Our place in line counts from then.
     stood_by_at: Duration,
     highest_refusal: Epoch,
+    /// Whether those who answered our last PROBE knew of an active view. It is only for advice.
+    pub has_heard_of_a_view: bool,
 }
 
 struct Round {
@@ -114,8 +116,8 @@ impl Namenode {
     /// Whether a view has decided batches without us, which we can fetch. That comes first, and proposing interrupts it.
     fn has_missed_batches(&self) -> bool {
         let ours = self.member.stored().standing();
-        self.sources_ahead_of(ours)
-            .any(|(_, theirs)| theirs.log_epoch > ours.log_epoch && theirs.decided.position > ours.last.position)
+        let mut sources = self.sources_ahead_of(ours).map(|(_, disk)| disk.standing);
+        sources.any(|theirs| theirs.log_epoch > ours.log_epoch && theirs.decided.position > ours.last.position)
     }
 
     /// How many namenodes should try before us. Lengths change too fast for all to agree on them, so they do not count.
@@ -149,12 +151,13 @@ impl Namenode {
             round.awaiting = (awaited.len(), self.cx.now);
         }
         let waited = self.cx.since(round.awaiting.1);
+        let declared_lost = self.declared_lost_for(round.phase.repliers());
         match round.phase {
             Phase::Probing(probing) if waited >= self.patience_with(&probing) => {
                 return self.seal_if_promising(&probing);
             }
-            Phase::Sealing(mut sealing) if awaited.is_empty() && sealing.is_covered(self.declared_lost, &self.cx) => {
-                sealing.leave_out(|name| self.is_shunned(name), self.declared_lost, &self.cx);
+            Phase::Sealing(mut sealing) if awaited.is_empty() && sealing.is_covered(declared_lost, &self.cx) => {
+                sealing.leave_out(|name| self.is_shunned(name), declared_lost, &self.cx);
                 return self.install(&sealing);
             }
             Phase::Sealing(sealing) if awaited.is_empty() && sealing.has_heard_all(&self.detector) => {
@@ -172,6 +175,9 @@ impl Namenode {
         // While the disks that we cannot do without are busy, starting again would only give them more to write.
         let laggards = round.phase.laggards();
         let awaits_disks = laggards.is_empty() && awaited.iter().any(|it| self.cx.names.namenodes.contains(&it.name));
+        if awaits_disks && self.can_do_without_stalled(&awaited) {
+            return Err("a disk that it waits for has stalled, and another namenode is here");
+        }
         let settings = &self.cx.settings;
         let patience =
             if laggards.is_empty() { settings.round_timeout } else { stall_limit(self.usual_write_time(), &self.cx) };
@@ -188,6 +194,17 @@ impl Namenode {
         }
         self.election.round = Some(round);
         Ok(())
+    }
+
+    /// Whether one of `awaited` has a stalled disk, and a new plan would have none such.
+    fn can_do_without_stalled(&self, awaited: &[Process]) -> bool {
+        let planner = self.planner(self.acceptor.history().active.as_ref());
+        let is_stalled = |process: &Process| {
+            let disk = self.detector.reach(process.name).and_then(|heard| heard.report.disk);
+            disk.is_some_and(|disk| disk.busy_for > planner.stall_limit)
+        };
+        let peers: Vec<_> = self.detector.reachable().map(|heard| (heard.process, &heard.report)).collect();
+        awaited.iter().any(is_stalled) && planner.plan(&peers).is_some_and(|plan| !plan.members.iter().any(is_stalled))
     }
 
     /// A namenode that we would rather do without, and so should not wait for.
@@ -213,9 +230,17 @@ impl Namenode {
         if !self.is_leading() && answers.clone().any(|(_, answer)| answer.report.is_leading) {
             return Err("another leads");
         }
+        self.election.has_heard_of_a_view = answers.clone().any(|(_, answer)| answer.history.active.is_some());
+        let theirs = answers.clone().map(|(process, answer)| (process.name, &answer.history, answer.report.disk));
+        let objectors = past::objectors(theirs.chain([(self.cx.me.name, self.acceptor.history(), self.report().disk)]));
+        if objectors.contains(&self.cx.me.name) {
+            return Err("the best log lacks commits that are known of");
+        }
+        let answers = answers.filter(|(process, _)| !objectors.contains(&process.name));
         let histories = answers.clone().map(|(process, answer)| (*process, &answer.history));
         let group: Vec<_> = histories.chain([(self.cx.me, self.acceptor.history())]).collect();
-        if !cover::may_go_on(&group, &self.cx.names, self.declared_lost) {
+        let declared_lost = self.declared_lost_for(group.iter().map(|(process, _)| *process));
+        if !cover::may_go_on(&group, &self.cx.names, declared_lost) {
             return Err("those who answer do not cover the last view");
         }
         let mut peers: Vec<_> = answers.map(|(process, answer)| (*process, &answer.report)).collect();

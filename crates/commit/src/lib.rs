@@ -14,6 +14,7 @@
 //! | `no_rule_a`, `no_rule_b`, `arbiter_alone`, `member_alone`, `cover_any_incarnation` | `cover::covers_view` |
 //! | `no_view_is_covered`, `ignore_pending` | `cover::covers_history` |
 //! | `no_rule_c`, `cold_all_but_one`, `lost_without_arbiters` | `cover::has_every_namenode` |
+//! | `lost_outlives_restart` | `Namenode::declared_lost_for` |
 //! | `longest_log` | [`Standing::rank`] |
 //! | `one_member` | [`MEMBERS_MIN`] |
 //! | `install_members_only`, `active_early` | `Sealing::choose` |
@@ -29,6 +30,8 @@ mod arbiter;
 mod context;
 mod coordinator;
 mod cover;
+mod damage;
+mod declaration;
 mod detector;
 mod election;
 mod log;
@@ -37,6 +40,7 @@ mod member;
 mod message;
 mod namenode;
 mod pace;
+mod past;
 mod plan;
 mod proposer;
 mod reach;
@@ -49,9 +53,11 @@ mod yielding;
 pub use advice::Status;
 pub use arbiter::Arbiter;
 pub use context::{Effect, Event, Write};
+pub use damage::Damage;
 pub use log::{BATCH_BYTES_MAX, Entry, Mark, Splice, Standing, Tail};
 pub use member::Stored;
 pub use message::Message;
 pub use namenode::Namenode;
+pub use past::Past;
 pub use settings::{Names, Settings};
 pub use view::{Epoch, MEMBERS_MIN, Process, View};

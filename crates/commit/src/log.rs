@@ -12,7 +12,7 @@ use bytes::Bytes;
 use pactfs_types::Position;
 use serde::{Deserialize, Serialize};
 
-use crate::Epoch;
+use crate::{Epoch, Past};
 
 pub const BATCH_BYTES_MAX: usize = 32 << 20;
 /// A tail travels in one frame.
@@ -25,6 +25,16 @@ const ENTRY_OVERHEAD_BYTES: usize = 1 << 10;
 pub struct Mark {
     pub position: Position,
     pub born: Epoch,
+    /// The epoch in which the log's first batch was born. It tells one filesystem from another.
+    pub origin: Epoch,
+}
+
+impl Mark {
+    /// The mark of a batch that follows this one.
+    pub fn next(self, born: Epoch) -> Self {
+        let origin = if self.origin == Epoch::default() { born } else { self.origin };
+        Self { position: Position(self.position.0.saturating_add(1)), born, origin }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,11 +57,8 @@ pub struct Tail {
 impl Tail {
     /// `after`, and then the mark of each entry.
     pub fn marks(&self) -> impl Iterator<Item = Mark> + use<'_> {
-        let mark = |(entry, step): (&Entry, u64)| Mark {
-            position: Position(self.after.position.0.saturating_add(step)),
-            born: entry.born,
-        };
-        std::iter::once(self.after).chain(self.entries.iter().zip(1..).map(mark))
+        let mut entries = self.entries.iter();
+        std::iter::successors(Some(self.after), move |mark| Some(mark.next(entries.next()?.born)))
     }
 
     pub fn last(&self) -> Mark {
@@ -85,8 +92,12 @@ impl Standing {
 
     /// Whether this log may be caught up to `decided`. A store whose own log was lost stands at a mark that no log
     /// holds, so taking it would cut the batches that follow, voted for or not. Only a log that never voted may.
+    /// And only such a store may be taken back to an earlier position.
     pub fn may_catch_up_to(&self, decided: Mark) -> bool {
-        decided.born != Epoch::default() || decided.position == Position(0) || self.log_epoch == Epoch::default()
+        let has_log = decided.born != Epoch::default() || decided.position == Position(0);
+        (has_log || self.log_epoch == Epoch::default())
+            && (decided.position >= self.decided.position || self.decided.born == Epoch::default())
+            && !Past::from(self.decided).is_foreign_to(decided.into())
     }
 }
 
@@ -127,7 +138,10 @@ impl Log {
     fn mark_at(&self, position: Position) -> Option<Mark> {
         match position.0.checked_sub(self.base.position.0)? {
             0 => Some(self.base),
-            count => self.entries.get(count as usize - 1).map(|entry| Mark { position, born: entry.born }),
+            count => {
+                let born = self.entries.get(count as usize - 1)?.born;
+                Some(Mark { position, born, ..self.base.next(self.entries[0].born) })
+            }
         }
     }
 
@@ -183,7 +197,7 @@ impl Log {
         while self.recent_bytes > recent_bytes_max {
             let oldest = self.entries.pop_front().expect("recent bytes belong to entries");
             self.recent_bytes -= weight(&oldest.batch);
-            self.base = Mark { position: self.base.position.next(), born: oldest.born };
+            self.base = self.base.next(oldest.born);
         }
     }
 }

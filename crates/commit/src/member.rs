@@ -18,7 +18,7 @@ use crate::context::Context;
 use crate::log::Log;
 use crate::message::{DiskReport, Fitness, SealReply};
 use crate::pace::Peak;
-use crate::{Effect, Entry, Epoch, Mark, Message, Splice, Standing, Tail, View, Write};
+use crate::{Damage, Effect, Entry, Epoch, Mark, Message, Past, Splice, Standing, Tail, View, Write};
 
 /// What a namenode finds on its disk. Its store has applied everything before `undecided`.
 #[derive(Clone, Debug, Default)]
@@ -26,6 +26,8 @@ pub struct Stored {
     pub promise: Epoch,
     pub log_epoch: Epoch,
     pub undecided: Tail,
+    /// How far it had got before it set a damaged store or log aside.
+    pub set_aside: Past,
 }
 
 pub struct Member {
@@ -43,6 +45,8 @@ pub struct Member {
     owes_reply: Option<(NodeName, Standing)>,
     is_full: bool,
     is_importing: bool,
+    set_aside: Past,
+    pub damage: Option<Damage>,
 }
 
 #[derive(Clone, Copy)]
@@ -67,11 +71,17 @@ impl Member {
             owes_reply: None,
             is_full: false,
             is_importing: false,
+            set_aside: stored.set_aside,
+            damage: None,
         }
     }
 
     pub fn stored(&self) -> &Log {
         &self.stored
+    }
+
+    pub fn past(&self) -> Past {
+        Past::from(self.stored.standing().decided).and(self.set_aside)
     }
 
     pub fn fitness(&self) -> Fitness {
@@ -85,7 +95,8 @@ impl Member {
     pub fn report(&self, cx: &Context) -> DiskReport {
         let busy_for = self.writes.front().map_or(Duration::ZERO, |(_, began)| cx.since(*began));
         let write_time = self.write_time.get(cx).max(busy_for);
-        DiskReport { standing: self.stored.standing(), fitness: self.fitness(), busy_for, write_time }
+        let (standing, past, fitness) = (self.stored.standing(), self.past(), self.fitness());
+        DiskReport { standing, past, fitness, damage: self.damage, busy_for, write_time }
     }
 
     /// Writes what the disk already holds, to see how long that takes.
@@ -241,6 +252,9 @@ impl Member {
     pub fn end_import(&mut self, mark: Option<Mark>) {
         self.is_importing = false;
         let Some(mark) = mark else { return };
+        self.damage.take_if(|damage| *damage == Damage::Store);
+        // A store that was given up, or had lost its log, may have gone back.
+        self.set_aside = self.past();
         if self.stored.holds(mark) && mark.position >= self.stored.decided() {
             self.stored.decide(mark.position, 0, |_, _| {});
         } else {

@@ -7,7 +7,7 @@ use pactfs_types::{Incarnation, NodeName, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::view::History;
-use crate::{Epoch, Standing, Tail, View};
+use crate::{Damage, Epoch, Past, Standing, Tail, View};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -141,7 +141,9 @@ pub struct Report {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct DiskReport {
     pub standing: Standing,
+    pub past: Past,
     pub fitness: Fitness,
+    pub damage: Option<Damage>,
     /// The age of its oldest write that is not yet durable.
     pub busy_for: Duration,
     /// The longest that its writes have lately taken, that one included.

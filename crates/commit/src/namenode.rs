@@ -1,15 +1,17 @@
 //! A namenode's whole part in the protocol. This file routes events to its roles; the rules are theirs.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pactfs_types::{Error, Incarnation, NodeName, Position, Result};
+use pactfs_types::{Incarnation, NodeName, Position};
 
 use crate::acceptor::{Acceptor, Install};
 use crate::admission::Admission;
 use crate::context::Context;
 use crate::coordinator::Coordinator;
+use crate::declaration::Declaration;
 use crate::detector::{Detector, Heard};
 use crate::election::Election;
 use crate::log::weight;
@@ -18,10 +20,13 @@ use crate::message::{Answer, DiskReport, Fitness, Report};
 use crate::reach::Reach;
 use crate::starvation::Starvation;
 use crate::{
-    BATCH_BYTES_MAX, Effect, Entry, Event, Mark, Message, Names, Process, Settings, Standing, Stored, Tail, View,
+    BATCH_BYTES_MAX, Damage, Effect, Entry, Event, Mark, Message, Names, Past, Process, Settings, Standing, Stored,
+    Tail, View,
 };
 
 const STAND_DOWN_TIME: Duration = Duration::from_secs(3);
+/// A disk that has been at one write for this long is no place to fetch from.
+const HUNG_TIME: Duration = Duration::from_secs(3);
 
 pub struct Namenode {
     pub(crate) cx: Context,
@@ -31,7 +36,10 @@ pub struct Namenode {
     pub(crate) election: Election,
     pub(crate) detector: Detector,
     pub(crate) admission: Admission,
-    pub(crate) declared_lost: Option<NodeName>,
+    pub(crate) declaration: Option<Declaration>,
+    /// Namenodes that hold another filesystem, and when each last spoke.
+    pub(crate) strangers: BTreeMap<NodeName, (Past, Duration)>,
+    failed_source: Option<NodeName>,
     pub(crate) reach: Reach,
     pub(crate) starvation: Starvation,
     stands_down_until: Duration,
@@ -48,7 +56,9 @@ impl Namenode {
             election: Election::default(),
             detector: Detector::new(&cx),
             admission: Admission::default(),
-            declared_lost: None,
+            declaration: None,
+            strangers: BTreeMap::new(),
+            failed_source: None,
             reach: Reach::default(),
             starvation: Starvation::default(),
             stands_down_until: Duration::ZERO,
@@ -74,6 +84,7 @@ impl Namenode {
                 self.retry_soon();
                 self.review();
             }
+            Event::Received { from, message } if self.is_from_stranger(from.name, &message) => {}
             Event::Received { from, message } => {
                 self.detector.note_message(from, &message, &self.cx);
                 self.receive(from, message);
@@ -125,31 +136,6 @@ impl Namenode {
         self.detector.heard().any(|heard| heard.process.name == name)
     }
 
-    /// Lets rule (c) omit this namenode, until it is a member again or this process ends.
-    pub fn declare_lost(&mut self, lost: Option<NodeName>) -> Result<()> {
-        let mut declared =
-            self.detector.heard().filter_map(|heard| heard.report.declared_lost).chain(self.declared_lost);
-        if let Some(lost) = lost {
-            if !self.cx.names.namenodes.contains(&lost) {
-                return Err(Error::invalid(format!(
-                    "{lost} is not a namenode; the roster has {:?}",
-                    self.cx.names.namenodes
-                )));
-            }
-            if lost == self.cx.me.name || self.hears(lost) {
-                return Err(Error::invalid(format!("{lost} is running, so there is no need to declare it lost")));
-            }
-            if let Some(other) = declared.find(|other| *other != lost) {
-                return Err(Error::invalid(format!(
-                    "{other} is already declared lost, and going on without two could lose commits; \
-                     bring one back, or withdraw that with `pactfs admin declare-lost --withdraw`"
-                )));
-            }
-        }
-        self.declared_lost = lost;
-        Ok(())
-    }
-
     /// Whom to ask for decided batches, and the log to ask with, if we are behind and free to catch up.
     pub fn catch_up_source(&self) -> Option<(NodeName, Standing)> {
         let promise = self.acceptor.promise();
@@ -162,14 +148,54 @@ impl Namenode {
         }
         let ours = self.member.stored().standing();
         // The same one each time, so that its connection lasts; and not the coordinator, which has most to do.
-        let fittest = |(heard, theirs): &(&Heard, Standing)| (theirs.log_epoch, !heard.report.is_leading);
-        self.sources_ahead_of(ours).max_by_key(fittest).map(|(heard, _)| (heard.process.name, ours))
+        let fittest = |(heard, disk): &(&Heard, DiskReport)| {
+            let is_willing = self.failed_source != Some(heard.process.name);
+            (
+                disk.busy_for < HUNG_TIME,
+                is_willing,
+                disk.damage.is_none(),
+                disk.standing.log_epoch,
+                !heard.report.is_leading,
+            )
+        };
+        let sound = self.sources_for(ours).filter(|(heard, _)| self.needs_checkpoint_from(heard.process.name));
+        let source = sound.max_by_key(fittest).or_else(|| self.sources_ahead_of(ours).max_by_key(fittest));
+        source.map(|(heard, _)| (heard.process.name, ours))
     }
 
-    pub(crate) fn sources_ahead_of(&self, ours: Standing) -> impl Iterator<Item = (&Heard, Standing)> {
-        let peers = self.detector.reachable().filter_map(|heard| Some((heard, heard.report.disk?.standing)));
-        peers.filter(move |(_, theirs)| ours.may_catch_up_to(theirs.decided)).filter(move |(_, theirs)| {
-            // With a later log epoch and less decided, it may be that we hold another history altogether.
+    /// Whether our store is damaged, and that of `source` is not.
+    pub fn needs_checkpoint_from(&self, source: NodeName) -> bool {
+        let theirs = self.detector.reach(source).and_then(|heard| heard.report.disk);
+        self.damage() == Some(Damage::Store) && theirs.is_some_and(|disk| disk.damage != Some(Damage::Store))
+    }
+
+    /// Another is tried next, if there is one.
+    pub fn note_failed_source(&mut self, source: NodeName) {
+        self.failed_source = Some(source);
+    }
+
+    /// Whether to give up waiting for `source`, because its disk hangs and another could serve.
+    pub fn should_leave_source(&self, source: NodeName) -> bool {
+        let theirs = self.detector.reach(source).and_then(|heard| heard.report.disk);
+        theirs.is_some_and(|disk| disk.busy_for >= HUNG_TIME)
+            && self
+                .catch_up_source()
+                .and_then(|(other, _)| self.detector.reach(other)?.report.disk)
+                .is_some_and(|disk| disk.busy_for < HUNG_TIME)
+    }
+
+    fn sources_for(&self, ours: Standing) -> impl Iterator<Item = (&Heard, DiskReport)> {
+        let peers = self.detector.reachable().filter_map(|heard| Some((heard, heard.report.disk?)));
+        peers.filter(move |(_, DiskReport { standing: theirs, past, .. })| {
+            self.may_copy(*past)
+                && ours.may_catch_up_to(theirs.decided)
+                && theirs.last.position >= ours.decided.position
+        })
+    }
+
+    pub(crate) fn sources_ahead_of(&self, ours: Standing) -> impl Iterator<Item = (&Heard, DiskReport)> {
+        self.sources_for(ours).filter(move |(_, DiskReport { standing: theirs, .. })| {
+            // With a later log epoch and no more decided, it may be that our store has lost its log.
             theirs.decided.position > ours.decided.position
                 || (theirs.log_epoch > ours.log_epoch && theirs.decided != ours.decided)
         })
@@ -202,6 +228,11 @@ impl Namenode {
         may_begin
     }
 
+    /// Whether the store may be emptied, to make room for a checkpoint. If so it is as after [`Self::begin_import`].
+    pub fn begin_emptying(&mut self, asked_with: &Standing) -> bool {
+        self.is_outlived() && self.begin_import(asked_with)
+    }
+
     /// The store now stands at `mark`, or with `None` is as it was.
     pub fn end_import(&mut self, mark: Option<Mark>) {
         self.member.end_import(mark);
@@ -222,7 +253,7 @@ impl Namenode {
 
     pub(crate) fn fitness(&self) -> Fitness {
         match self.member.fitness() {
-            Fitness::Fit if self.cx.now < self.stands_down_until => Fitness::Slow,
+            Fitness::Fit if self.cx.now < self.stands_down_until || self.must_leave_for_repair() => Fitness::Slow,
             Fitness::Fit if !self.admission.admits(self.cx.me.name, Default::default(), &self.cx) => Fitness::Slow,
             fitness => fitness,
         }
@@ -234,7 +265,7 @@ impl Namenode {
             is_leading: self.is_leading(),
             serving: self.serving().cloned(),
             disk: Some(DiskReport { fitness: self.fitness(), ..self.member.report(&self.cx) }),
-            declared_lost: self.declared_lost,
+            declared_lost: self.declared_lost(),
             learned_bytes: self.learned_bytes,
             stuttering: self.detector.stuttering(&self.cx),
             datanodes_in_touch: self.reach.datanodes,
@@ -322,7 +353,7 @@ impl Namenode {
             }
             Message::Install { view, to, tail } => self.accept(&view, to, tail),
             Message::Active { view } => {
-                self.declared_lost.take_if(|lost| view.member_names().contains(lost));
+                self.declaration.take_if(|declaration| view.member_names().contains(&declaration.lost));
                 self.acceptor.hear_active(*view, &mut self.cx);
             }
             Message::Probed { attempt, answer } => self.hear_probed(from, attempt, answer),

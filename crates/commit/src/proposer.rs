@@ -9,7 +9,7 @@ use crate::detector::Detector;
 use crate::log::Log;
 use crate::message::{Answer, SealReply};
 use crate::plan::Plan;
-use crate::{Epoch, MEMBERS_MIN, Message, Process, Standing, Tail, View, cover};
+use crate::{Epoch, MEMBERS_MIN, Message, Process, Standing, Tail, View, cover, past};
 
 pub enum Phase {
     Probing(Probing),
@@ -46,6 +46,12 @@ impl Phase {
             Self::Sealing(sealing) => Some(sealing.epoch),
             Self::Installing(installing) => Some(installing.view.epoch),
         }
+    }
+
+    /// Those who have sealed, while that is the phase.
+    pub fn repliers(&self) -> impl Iterator<Item = Process> {
+        let sealing = if let Self::Sealing(sealing) = self { Some(sealing) } else { None };
+        sealing.into_iter().flat_map(|sealing| sealing.replies.values()).map(|(process, _)| *process)
     }
 
     /// Sends this phase's message to all who have not answered it.
@@ -99,9 +105,15 @@ impl Sealing {
         detector.reachable().all(|heard| self.replies.contains_key(&heard.process.name))
     }
 
-    /// Step 2. The group is everyone who has replied.
+    fn objectors(&self) -> Vec<NodeName> {
+        past::objectors(self.replies.iter().map(|(name, (_, reply))| (*name, &reply.history, reply.disk)))
+    }
+
+    /// Step 2. The group is everyone who has replied, and does not object.
     pub fn is_covered(&self, declared_lost: Option<NodeName>, cx: &Context) -> bool {
-        let group: Vec<_> = self.replies.values().map(|(process, reply)| (*process, &reply.history)).collect();
+        let objectors = self.objectors();
+        let willing = self.replies.values().filter(|(process, _)| !objectors.contains(&process.name));
+        let group: Vec<_> = willing.map(|(process, reply)| (*process, &reply.history)).collect();
         cover::may_go_on(&group, &cx.names, declared_lost)
     }
 
@@ -113,6 +125,7 @@ impl Sealing {
         if !self.is_covered(declared_lost, cx) {
             self.replies.extend(left_out);
         }
+        self.objectors().iter().for_each(|name| _ = self.replies.remove(name));
     }
 
     /// Steps 3 and 4, for a group that is covered. `own` is the log that we replied with.

@@ -183,8 +183,8 @@ impl Coordinator {
             Request::Keeper(request) => self.keeper.serve(peer, request).await.map(Response::Keeper),
             Request::CompareReplicas => {
                 require_admin(peer)?;
-                let agree = self.leadership.compare_replicas().await;
-                agree.map(Response::ReplicasAgree).map_err(|error| Refusal::Busy(error.message))
+                let comparison = self.leadership.compare_replicas().await;
+                comparison.map(Response::Compared).map_err(|error| Refusal::Busy(error.message))
             }
             Request::Query { .. }
             | Request::Room

@@ -29,12 +29,15 @@ impl Node {
     pub(crate) async fn survey(&self, peer: &Identity, so_far: Option<Survey>) -> Result<Response, Refusal> {
         let coordinator = self.coordinator().ok_or(Refusal::NotCoordinator)?;
         let blocks = coordinator.keeper.serve(peer, Request::Survey { only: None, so_far }).await?;
+        let mut doubt = None;
         if matches!(blocks, Response::Done) {
             // A member stays in the view for a moment after losing its disk, but only a sound one can vote on a new batch.
             coordinator.change(|this, draft| ledger::set_served_time(draft, this.served_time())).await?;
+            // Even so, it may have voted into a file that has no name.
+            doubt = coordinator.leadership.doubt_about_disks().await;
         }
         // This is told first, since it may need the operator, and blocks mostly mend themselves.
-        let Some(hazard) = self.hazard_to_metadata() else { return Ok(blocks) };
+        let Some(hazard) = self.hazard_to_metadata().or(doubt) else { return Ok(blocks) };
         let so_far = if let Response::Surveying { so_far, .. } = blocks { so_far } else { None };
         Ok(Response::Surveying { hazard, so_far })
     }

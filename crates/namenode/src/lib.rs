@@ -183,8 +183,7 @@ impl Node {
             }
             Request::DeclareLost { namenode } => {
                 require_admin(&call.peer)?;
-                self.replica.declare_lost(namenode)?;
-                Ok(Response::Done)
+                Ok(Response::Declared(self.replica.declare_lost(namenode)?))
             }
             Request::Query { as_user, at, steps } => {
                 let (coordinator, applicant) = (self.coordinator(), Applicant { class, caller: &call.connection });

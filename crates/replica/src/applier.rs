@@ -25,7 +25,11 @@ fn apply(store: &Store, position: Position, batch: &[u8]) {
 
 /// At start: applies the decided batches that the store had not flushed, and returns the rest of the log.
 pub fn replay(log: &DiskLog, store: &Store, config: &Config) -> io::Result<Stored> {
-    let stored = log.stored()?;
+    let mut stored = log.stored()?;
+    if store.was_damaged() && stored.log_epoch == Default::default() {
+        // Though nothing tells how far it had got, there was a filesystem here.
+        stored.set_aside.position = stored.set_aside.position.max(Position(1));
+    }
     while store.applied() < stored.undecided.after.position {
         let tail = log.read(store.applied(), stored.undecided.after.position, config.fetch_bytes)?;
         for (mark, entry) in tail.marks().skip(1).zip(&tail.entries) {

@@ -12,7 +12,7 @@ use pactfs_store::{Digest, Page, PageCursor};
 use pactfs_types::{NodeName, Position, wire};
 use serde::{Deserialize, Serialize};
 
-use crate::peers::Node;
+use crate::scrub::Condition;
 use crate::shared::Shared;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -24,6 +24,9 @@ pub enum Request {
     /// Of what was frozen.
     Page(PageCursor),
     Digest,
+    /// Answered by `Condition`, after reading the whole disk or only looking at it.
+    Scrub,
+    Look,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -33,6 +36,7 @@ pub enum Response {
     Frozen(Mark),
     Page(Page),
     Digest(Digest),
+    Condition(Condition),
     Unable,
 }
 
@@ -48,13 +52,16 @@ impl Caller {
         Some(Self { shared: shared.clone(), peer, connection: shared.peers.dial(peer).await?, call: 0 })
     }
 
-    /// Repeats `request` until it is answered. Gives up after `limit`, or sooner if the peer's heartbeats stop.
+    /// Repeats `request` until it is answered. Gives up after `limit`, or sooner if the peer's heartbeats stop, or if
+    /// we are catching up and its disk hangs.
     pub async fn call(&mut self, request: &Request, limit: Duration) -> Option<Response> {
         let Self { shared, peer, connection, call } = self;
         *call += 1;
         let frame = Frame { call: *call, head: wire::encode(request), ..Frame::default() };
         let repeating = async {
-            for attempt in (1..).take_while(|_| shared.hears(*peer)) {
+            let is_worth_asking =
+                || shared.with(|core| core.node.hears(*peer) && !core.node.should_leave_source(*peer));
+            for attempt in (1..).take_while(|_| is_worth_asking()) {
                 if connection.sender.has_room() {
                     connection.sender.send(frame.clone());
                 }

@@ -9,10 +9,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pactfs_commit::{Mark, Standing};
-use pactfs_store::{Import, Page, PageCursor};
+use pactfs_store::{Import, Page, PageCursor, Store};
+use pactfs_types::Position;
 use tokio::sync::mpsc;
 
 use crate::call::{Caller, Request, Response};
+use crate::scrub;
 use crate::shared::Shared;
 use crate::writer::is_full;
 
@@ -39,6 +41,7 @@ pub async fn keep_up(shared: Arc<Shared>) {
         };
         if stepped.is_none() {
             caller = None;
+            shared.with(|core| core.node.note_failed_source(source));
             host.sleep(settings.resend).await;
         }
         last_used = host.now();
@@ -46,37 +49,58 @@ pub async fn keep_up(shared: Arc<Shared>) {
 }
 
 async fn step(shared: &Arc<Shared>, caller: &mut Caller, ours: &Standing) -> Option<()> {
+    if shared.with(|core| core.node.needs_checkpoint_from(caller.peer)) {
+        return take_checkpoint(shared, caller, ours).await;
+    }
     // Were the log to run ahead of the store we would be admitted too soon, and all commits would wait for the store.
     shared.until(|core| (core.unapplied_bytes <= shared.config.fetch_bytes).then_some(())).await;
     match caller.call(&Request::Fetch(*ours), shared.config.fetch_timeout).await? {
         Response::Batches(tail) if tail.entries.is_empty() => shared.host.sleep(shared.config.settings.tick).await,
         Response::Batches(tail) => shared.with(|core| core.node.learn(ours, &tail)),
-        Response::NeedCheckpoint => {
-            // The source may have restarted without its log since we chose it.
-            let (import, mark) = download(shared, caller).await.filter(|(_, mark)| ours.may_catch_up_to(*mark))?;
-            replace_store(shared, import, mark, ours).await?;
-        }
+        Response::NeedCheckpoint => take_checkpoint(shared, caller, ours).await?,
         _ => return None,
     }
     Some(())
 }
 
-/// Receives a checkpoint beside the store. A crash leaves the store as it was.
-async fn download(shared: &Arc<Shared>, caller: &mut Caller) -> Option<(Import, Mark)> {
-    let limit = shared.config.fetch_timeout;
-    let Response::Frozen(mark) = caller.call(&Request::Freeze(None), limit).await? else { return None };
+async fn take_checkpoint(shared: &Arc<Shared>, caller: &mut Caller, ours: &Standing) -> Option<()> {
+    let Response::Frozen(mark) = caller.call(&Request::Freeze(None), shared.config.fetch_timeout).await? else {
+        return None;
+    };
+    // The source may have restarted on another disk since we chose it.
+    ours.may_catch_up_to(mark).then_some(())?;
     tracing::info!(source = %caller.peer, position = %mark.position, "fetching a checkpoint");
-    let complain = |error: &io::Error| tracing::warn!("cannot store a checkpoint: {error}");
-    let mut import =
-        shared.blocking(move |shared| shared.store.import(mark.position)).await.inspect_err(complain).ok()?;
+    let replaced = match download(shared, caller, mark).await {
+        Ok(import) => {
+            shared.with(|core| core.node.begin_import(ours)).then_some(())?;
+            replace_store(shared, mark, |_| import.finish()).await
+        }
+        Err(error) => Err(error),
+    };
+    let Err(error) = replaced else { return Some(()) };
+    tracing::warn!("cannot store a checkpoint: {error}");
+    if is_full(&error) && shared.with(|core| core.node.is_outlived()) {
+        // Two stores do not fit on this disk, and ours is not the last copy of anything.
+        scrub::discard_damaged(shared).await;
+        if ours.decided.position > Position(0) && shared.with(|core| core.node.begin_emptying(ours)) {
+            tracing::warn!("giving up the old store, to make room for the checkpoint");
+            _ = replace_store(shared, Mark::default(), |store| store.wipe()).await;
+        }
+    }
+    None
+}
+
+/// Receives a checkpoint beside the store. A crash leaves the store as it was.
+async fn download(shared: &Arc<Shared>, caller: &mut Caller, mark: Mark) -> io::Result<Import> {
+    let limit = shared.config.fetch_timeout;
+    let mut import = shared.blocking(move |shared| shared.store.import(mark.position)).await?;
     let (fetched, mut pages) = mpsc::channel(PAGES_AHEAD);
     let storing = async move {
         while import.wanted().is_some() {
-            let page = pages.recv().await?;
-            import =
-                shared.host.blocking(move || import.add(&page).map(|()| import)).await.inspect_err(complain).ok()?;
+            let page = pages.recv().await.ok_or_else(|| io::Error::other("its source has stopped sending"))?;
+            import = shared.host.blocking(move || import.add(&page).map(|()| import)).await?;
         }
-        Some((import, mark))
+        Ok(import)
     };
     futures::future::join(fetch_pages(caller, limit, fetched), storing).await.1
 }
@@ -90,19 +114,24 @@ async fn fetch_pages(caller: &mut Caller, limit: Duration, fetched: mpsc::Sender
     }
 }
 
-async fn replace_store(shared: &Arc<Shared>, import: Import, mark: Mark, asked_with: &Standing) -> Option<()> {
-    shared.with(|core| core.node.begin_import(asked_with)).then_some(())?;
+/// Ends the import that the state machine has begun. It fails only if the disk is full.
+async fn replace_store(
+    shared: &Arc<Shared>,
+    mark: Mark,
+    replace: impl FnOnce(&Store) -> io::Result<()> + Send + 'static,
+) -> io::Result<()> {
     shared.until(|core| (core.applied() == core.node.decided()).then_some(())).await;
     let _turn = shared.store_turn.lock().await;
-    let replacing = shared.blocking(move |shared| shared.log.import(mark, || import.finish()));
-    let imported = match replacing.await {
-        Ok(()) => Some(mark),
-        Err(error) if is_full(&error) => None,
-        Err(error) => shared.host.halt(&format!("cannot replace the store: {error}")),
-    };
+    let replaced = shared.blocking(move |shared| shared.log.import(mark, || replace(&shared.store))).await;
+    if let Some(error) = replaced.as_ref().err().filter(|error| !is_full(error)) {
+        shared.host.halt(&format!("cannot replace the store: {error}"));
+    }
     shared.with(|core| {
-        core.node.end_import(imported);
+        core.node.end_import(replaced.is_ok().then_some(mark));
         core.set_applied(shared.store.applied());
+        if replaced.is_ok() {
+            core.findings.note_import();
+        }
     });
-    imported.map(drop)
+    replaced
 }

@@ -39,6 +39,8 @@ pub struct Config {
     pub fetch_timeout: Duration,
     /// The longest that comparing replicas may hold commits back.
     pub compare_hold: Duration,
+    /// Between two readings of the whole store and log, which look for rot.
+    pub scrub_pause: Duration,
 }
 
 impl Default for Config {
@@ -60,6 +62,7 @@ impl Default for Config {
             fetch_bytes: 2 << 20,
             fetch_timeout: Duration::from_secs(30),
             compare_hold: Duration::from_secs(1),
+            scrub_pause: Duration::from_secs(6 * 3600),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use pactfs_types::batch::Batch;
-use pactfs_types::coordinator::Refusal;
+use pactfs_types::coordinator::{Comparison, Refusal};
 use pactfs_types::{Position, Reign, wire};
 use tokio::sync::{Notify, SetOnce};
 
@@ -134,8 +134,13 @@ impl Leadership {
         self.tenure.is_writable.load(Ordering::Relaxed)
     }
 
-    /// Whether every member's store has the same digest at one position. Fails if a member does not answer.
-    pub async fn compare_replicas(&self) -> pactfs_types::Result<bool> {
+    /// Why some member's files cannot be counted on, if they cannot. This reads none of them.
+    pub async fn doubt_about_disks(&self) -> Option<String> {
+        compare::doubt_about_disks(self).await
+    }
+
+    /// Has every member read its disk, and compares their stores at one position. Fails if a member does not answer.
+    pub async fn compare_replicas(&self) -> pactfs_types::Result<Comparison> {
         compare::compare_replicas(self).await
     }
 }

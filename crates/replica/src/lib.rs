@@ -16,6 +16,7 @@ mod config;
 mod leadership;
 mod log;
 mod peers;
+mod scrub;
 mod shared;
 mod source;
 mod writer;
@@ -38,6 +39,11 @@ pub use pactfs_commit::{BATCH_BYTES_MAX, Settings, Status as ReplicaStatus};
 use crate::log::DiskLog;
 use crate::peers::Peers;
 use crate::shared::Shared;
+
+/// Fails if `disk` holds a namenode's log in another format. Call it before anything there is opened: it writes nothing.
+pub fn check_format(disk: &dyn Disk) -> io::Result<()> {
+    DiskLog::check_format(disk)
+}
 
 /// Runs until dropped.
 pub struct Replica {
@@ -66,6 +72,8 @@ impl Replica {
         tasks.push(host.spawn(applier::apply_decided(shared.clone())));
         tasks.push(host.spawn(applier::flush_and_trim(shared.clone())));
         tasks.push(host.spawn(catch_up::keep_up(shared.clone())));
+        tasks.push(host.spawn(scrub::scrub_forever(shared.clone())));
+        tasks.push(host.spawn(scrub::look_forever(shared.clone())));
         Ok(Self { shared, _tasks: tasks })
     }
 
@@ -102,8 +110,8 @@ impl Replica {
     }
 
     /// Lets views form without this namenode, or with `None` withdraws that. It is enough to tell one namenode that can
-    /// write. It lasts until the lost one is a member again, or this process ends.
-    pub fn declare_lost(&self, namenode: Option<NodeName>) -> pactfs_types::Result<()> {
+    /// write. It lasts until the lost one is a member again, or another namenode restarts. Returns who was declared before.
+    pub fn declare_lost(&self, namenode: Option<NodeName>) -> pactfs_types::Result<Option<NodeName>> {
         self.shared.with(|core| core.node.declare_lost(namenode))
     }
 }

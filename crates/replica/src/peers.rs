@@ -59,7 +59,8 @@ pub struct Dialer {
 
 impl Links {
     pub fn send(&self, to: NodeName, message: Message) {
-        let enqueue = |for_heartbeats, message| _ = self.0.get(&(to, for_heartbeats)).map(|it| it.try_send(message));
+        let enqueue =
+            |for_heartbeats, message| _ = self.0.get(&(to, for_heartbeats)).map(|it| it.try_send(message).is_ok());
         if let Some(copy) = message.express_copy() {
             enqueue(true, copy);
         }

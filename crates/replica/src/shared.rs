@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
-use pactfs_commit::{Effect, Event, Namenode, Write};
+use pactfs_commit::{Effect, Event, Namenode, Settings, Write};
 use pactfs_host::{Frame, Host};
 use pactfs_store::Store;
 use pactfs_types::{NodeName, Position};
@@ -16,8 +17,12 @@ use crate::brake::Brake;
 use crate::leadership::Tenure;
 use crate::log::DiskLog;
 use crate::peers::{Links, Node, Peers};
+use crate::scrub::Findings;
 use crate::source::Session;
 use crate::{Config, Deposed};
+
+/// A read hangs once it has taken this many times what counts as a stalled write.
+const HUNG_READ_STALLS: u32 = 4;
 
 pub struct Shared {
     pub host: Host,
@@ -57,6 +62,9 @@ pub struct Core {
     /// Of `decided`, and of what the applier has taken from it and not finished.
     pub unapplied_bytes: usize,
     pub brake: Brake,
+    pub findings: Findings,
+    /// The store's oldest read, and for how long it has been that.
+    oldest_read: Option<(u64, Duration)>,
     applied: Position,
     tenure: Option<Arc<Tenure>>,
     is_tenure_claimed: bool,
@@ -82,6 +90,8 @@ impl Shared {
             decided: VecDeque::new(),
             unapplied_bytes: 0,
             brake: Brake::default(),
+            findings: Findings::default(),
+            oldest_read: None,
             applied: store.applied(),
             tenure: None,
             is_tenure_claimed: false,
@@ -233,6 +243,15 @@ impl Node for Shared {
     fn step(&self, event: Event) {
         self.with(|core| {
             let is_tick = matches!(event, Event::Tick { .. });
+            if is_tick {
+                // Counted in ticks, so that a pause of the whole process accuses no disk.
+                let Settings { tick, stall, .. } = self.config.settings;
+                let age = |read| core.oldest_read.filter(|(was, _)| *was == read).map_or(tick, |(_, age)| age + tick);
+                core.oldest_read = self.store.oldest_read().map(|read| (read, age(read)));
+                if core.oldest_read.is_some_and(|(_, age)| age > stall.saturating_mul(HUNG_READ_STALLS)) {
+                    core.node.note_hung_read();
+                }
+            }
             core.node.step(event);
             if let Some(tenure) = core.tenure.as_ref().filter(|_| is_tick) {
                 tenure.set_writable(core.node.serving().is_some());

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use pactfs_commit::{Mark, Standing, Tail};
+use pactfs_commit::{Epoch, Mark, Standing, Tail};
 use pactfs_host::Frame;
 use pactfs_store::Checkpoint;
 use pactfs_types::{Position, wire};
 
 use crate::call::{Request, Response};
 use crate::log::{Hold, Lookup};
+use crate::scrub;
 use crate::shared::Shared;
 
 #[derive(Default)]
@@ -45,6 +46,14 @@ impl Session {
                 let frozen = frozen.clone();
                 Box::new(move |_| Response::Digest(frozen.digest()))
             }
+            (Request::Scrub, _) => {
+                let condition = scrub::scrub(shared, 0).await;
+                Box::new(move |_| Response::Condition(condition))
+            }
+            (Request::Look, _) => {
+                let condition = scrub::look(shared).await;
+                Box::new(move |_| Response::Condition(condition))
+            }
             (Request::Page(_) | Request::Digest, None) => Box::new(|_| Response::Unable),
         };
         let head = shared.blocking(|shared| wire::encode(&work(shared))).await;
@@ -57,9 +66,10 @@ fn fetch(shared: &Shared, theirs: &Standing) -> Response {
     match shared.log.fetch(theirs.decided, shared.config.fetch_bytes) {
         Lookup::Found(tail) => Response::Batches(tail),
         Lookup::Gone => Response::NeedCheckpoint,
-        // Their history is not ours. That takes more lost disks than we promise to survive, or a damaged log beside a
-        // sound store; either way the later log epoch wins.
-        Lookup::Unknown { log_epoch } if log_epoch > theirs.log_epoch => Response::NeedCheckpoint,
+        // Their store has lost its log. Any other that we do not know holds commits that we lack, and must keep them.
+        Lookup::Unknown { log_epoch } if log_epoch > theirs.log_epoch && theirs.decided.born == Epoch::default() => {
+            Response::NeedCheckpoint
+        }
         Lookup::Unknown { .. } => Response::Batches(Tail { after: theirs.decided, entries: Vec::new() }),
     }
 }

@@ -51,8 +51,8 @@ impl Trial {
     async fn stores_agree(&self) -> bool {
         loop {
             self.cluster.whole().await;
-            if let Ok(agree) = self.cluster.leader().await.1.compare_replicas().await {
-                return agree;
+            if let Ok(found) = self.cluster.leader().await.1.compare_replicas().await {
+                return found == Default::default();
             }
         }
     }

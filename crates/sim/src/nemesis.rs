@@ -379,10 +379,12 @@ impl Nemesis {
     }
 
     async fn inspect(&self) {
-        use pactfs_types::coordinator::Response::ReplicasAgree;
+        use pactfs_types::coordinator::Response::Compared;
         _ = self.operator.request(&Request::Keeper(keeper::Request::Rebalance { within_percent: 0 })).await;
-        if let Ok(ReplicasAgree(false)) = self.operator.request(&Request::CompareReplicas).await {
-            self.world.fail("the members' stores differ".into());
+        if let Ok(Compared(found)) = self.operator.request(&Request::CompareReplicas).await
+            && found != Default::default()
+        {
+            self.world.fail(format!("the members' stores differ: {found:?}"));
         }
     }
 

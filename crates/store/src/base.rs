@@ -59,6 +59,10 @@ impl Base {
         Ok(Self::new(snapshot, position))
     }
 
+    pub fn snapshot(&self) -> &Arc<dyn Snapshot> {
+        &self.snapshot
+    }
+
     pub fn reusable_bytes(&self) -> u64 {
         self.snapshot.reusable_bytes()
     }

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use crate::base::Base;
 use crate::checkpoint::{Checkpoint, Import};
-use crate::engine::{BtreeEngine, Engine, ImageEngine, Opened};
+use crate::engine::{BtreeEngine, Engine, ImageEngine, Opened, Scrub};
 use crate::layer::Layer;
 use crate::span::Span;
 use crate::version::{Key, Row, Superseded};
@@ -23,7 +23,7 @@ use crate::view::View;
 /// Reads are synchronous, may come from many threads at once, and never wait for a flush. A read at a position up to
 /// [`Store::applied`] is exact. A read beyond it, or of rows written by `Set`, may see part of the batch being applied.
 ///
-/// A read that the disk fails panics, and if the cause is damage the next open starts empty.
+/// A read that the disk fails panics, and if the cause is damage the next open sets the database aside and starts empty.
 #[derive(Clone)]
 pub struct Store(Arc<Shared>);
 
@@ -57,9 +57,32 @@ impl Store {
         Ok(Self(Arc::new(Shared { view, writer: Mutex::new(()), engine: Mutex::new(engine), was_damaged })))
     }
 
-    /// Whether opening found the database damaged, and so started it afresh at position 0.
+    /// Whether, when it was opened, a damaged database had been set aside. This one then began afresh at position 0.
     pub fn was_damaged(&self) -> bool {
         self.0.was_damaged
+    }
+
+    /// Deletes what was set aside. Blocks.
+    pub fn discard_damaged(&self) -> io::Result<()> {
+        self.0.engine.lock().discard_damaged()
+    }
+
+    /// Reads the next few MiB of the database from the disk, past every cache, and says where to go on, if anywhere.
+    /// Blocks. An error stops nothing: until somebody needs the bad page, the store is as good as before.
+    pub fn scrub(&self, scrub: Scrub) -> io::Result<Option<Scrub>> {
+        let snapshot = self.0.view.load().base.snapshot().clone();
+        snapshot.scrub(scrub)
+    }
+
+    /// The serial number of the oldest read that is waiting for the disk. If that stays the same, the disk hangs.
+    pub fn oldest_read(&self) -> Option<u64> {
+        self.0.view.load().base.snapshot().oldest_read()
+    }
+
+    /// Whether a restart would find the database that we are writing to. Blocks.
+    pub fn is_in_place(&self) -> bool {
+        let snapshot = self.0.view.load().base.snapshot().clone();
+        snapshot.is_in_place()
     }
 
     /// The row as the snapshot `at` sees it.

@@ -71,9 +71,9 @@ pub enum Request {
     /// Answered by `Transactions`. Users see their own.
     Transactions,
 
-    /// Answered by `ReplicasAgree`. For administrators.
+    /// Answered by `Compared`. For administrators.
     CompareReplicas,
-    /// Any namenode takes this. For administrators.
+    /// Answered by `Declared`. Any namenode takes this. For administrators.
     DeclareLost { namenode: Option<NodeName> },
 
     /// From a datanode. Answered by `Orders`.
@@ -107,7 +107,9 @@ pub enum Response {
     Tickets(Vec<Signed<WriteTicket>>),
     Outcome(Outcome),
     Transactions(Vec<OpenTransaction>),
-    ReplicasAgree(bool),
+    Compared(Comparison),
+    /// Who was declared lost before.
+    Declared(Option<NodeName>),
     Orders(Box<keeper::Orders>),
     Keeper(keeper::Response),
     /// `None` if only the coordinator can tell.
@@ -296,4 +298,13 @@ pub struct Room {
     pub growth_bytes: i64,
     /// Before taking removed trees apart must wait too.
     pub upkeep_bytes: i64,
+}
+
+/// What reading the namenodes' disks showed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Comparison {
+    /// Their disks do not hold what they wrote. If there are any, the stores were not compared.
+    pub damaged: Vec<NodeName>,
+    /// Their stores differ from those of most members.
+    pub odd: Vec<NodeName>,
 }

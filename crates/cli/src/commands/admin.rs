@@ -10,7 +10,7 @@ use clap::Subcommand;
 use pactfs_client::Client;
 use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::datanode::DatanodeInfo;
-use pactfs_types::{NodeName, keeper};
+use pactfs_types::{Error, NodeName, keeper};
 use serde_json::json;
 
 use crate::context::Context;
@@ -131,15 +131,25 @@ async fn see_through(client: &Client, mut request: keeper::Request) -> Result<()
 async fn declare_lost(context: &Context, client: &Client, namenode: Option<NodeName>) -> Result<()> {
     let roster = context.config()?.roster;
     let answers = client.request_of_each_namenode(&Request::DeclareLost { namenode }).await;
-    let (mut told, mut refusals) = (Vec::new(), Vec::new());
+    let (mut told, mut refusals, mut declared) = (Vec::new(), Vec::new(), Vec::new());
     for (asked, answer) in roster.namenodes.iter().zip(answers) {
         match answer {
-            Ok(_) => told.push(asked.name),
+            Ok(Response::Declared(before)) => {
+                told.push(asked.name);
+                declared.extend(before);
+            }
+            Ok(_) => bail!(UNEXPECTED),
             Err(error) => refusals.push(format!("{}: {error}", asked.name)),
         }
     }
     if told.is_empty() {
         bail!("no namenode took the declaration:\n  {}", refusals.join("\n  "));
+    }
+    // The lost one cannot have declared itself.
+    let is_settled = |name| told.contains(name) || declared.contains(name);
+    if namenode.is_none() && !roster.namenodes.iter().all(|it| is_settled(&it.name)) {
+        let why = format!("a namenode that was not told may still hold the declaration:\n  {}", refusals.join("\n  "));
+        bail!(Error::unknown(why));
     }
     context.report(&json!({"told": told, "not_told": refusals}), || {
         let not_told: String = refusals.iter().map(|refusal| format!("\nnot told: {refusal}")).collect();

@@ -133,9 +133,8 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
 }
 
 async fn fsck(context: &Context, client: &Client) -> Result<()> {
-    let Response::ReplicasAgree(replicas_agree) = client.request(&Request::CompareReplicas).await? else {
-        bail!(UNEXPECTED)
-    };
+    let Response::Compared(replicas) = client.request(&Request::CompareReplicas).await? else { bail!(UNEXPECTED) };
+    let replicas_agree = replicas.damaged.is_empty() && replicas.odd.is_empty();
     let (id, progress) = (rand::random(), output::progress(None, "{spinner} {human_pos} copies read"));
     let found = loop {
         match ask_keeper(client, keeper::Request::Fsck { id }).await? {
@@ -156,10 +155,19 @@ async fn fsck(context: &Context, client: &Client) -> Result<()> {
         "under_replicated_blocks": found.under_replicated_blocks,
         "orphan_bytes": found.orphan_bytes,
         "replicas_agree": replicas_agree,
+        "replicas_damaged": replicas.damaged,
+        "replicas_odd": replicas.odd,
         "missing": found.missing.iter().map(ToString::to_string).collect::<Vec<_>>(),
         "datanodes_unread": found.datanodes_unread,
     });
     context.report(&report, || {
+        let verdict = if replicas_agree {
+            "agree"
+        } else if replicas.odd.is_empty() {
+            "DAMAGED"
+        } else {
+            "DIFFER"
+        };
         let rows = [
             row!["healthy", if healthy { "yes" } else { "NO" }],
             row!["checked", format!("{} files, {} blocks, {} copies", found.files, found.blocks, found.copies_read)],
@@ -167,13 +175,20 @@ async fn fsck(context: &Context, client: &Client) -> Result<()> {
             row!["corrupt copies", found.corrupt_copies],
             row!["under-replicated", found.under_replicated_blocks],
             row!["orphans", size(found.orphan_bytes)],
-            row!["name-replicas", if replicas_agree { "agree" } else { "DIFFER" }],
+            row!["name-replicas", verdict],
         ];
         table(rows.into_iter().chain(found.datanodes_unread.iter().map(|datanode| row!["not read", datanode])))
     })?;
     ensure!(
+        replicas.damaged.is_empty(),
+        "the files of {} are damaged; `pactfs admin wait-safe` returns once that is mended, and then run fsck again",
+        list(&replicas.damaged)
+    );
+    ensure!(
         replicas_agree,
-        "the name-replicas differ; keep a copy of each namenode's data folder before changing anything"
+        "the name-replicas differ, with {} at odds with the rest; keep a copy of each namenode's data folder before \
+         changing anything",
+        list(&replicas.odd)
     );
     ensure!(
         found.missing_blocks == 0,

@@ -268,6 +268,7 @@ impl Node {
     fn start_namenode(&self, data: &Path, peer_listen: Option<&str>) -> Result<Running> {
         let Some(Secrets::Namenode { master_key }) = self.config.secrets.clone() else { bail!(NO_KEYS) };
         let disk = self.claim(data)?;
+        pactfs_replica::check_format(&*disk).with_context(|| format!("cannot use {}", data.display()))?;
         let store =
             Store::open(data.join("store")).with_context(|| format!("cannot open the store in {}", data.display()))?;
         // So that votes and heartbeats never queue behind clients.

@@ -10,6 +10,7 @@ mod hostile;
 mod jobs;
 mod joining;
 mod keys;
+mod last_copy;
 mod library;
 mod limits;
 mod local_cluster;

@@ -25,7 +25,8 @@ pub struct Disk {
 impl Disk {
     pub fn mark(&self, length: usize) -> Option<Mark> {
         let born = if length == 0 { Epoch::default() } else { self.log.get(length - 1)?.born };
-        Some(Mark { position: Position(length as u64), born })
+        let origin = if length == 0 { born } else { self.log[0].born };
+        Some(Mark { position: Position(length as u64), born, origin })
     }
 
     pub fn holds(&self, mark: Mark) -> bool {
@@ -37,7 +38,8 @@ impl Disk {
     }
 
     pub fn stored(&self) -> Stored {
-        Stored { promise: self.promise, log_epoch: self.log_epoch, undecided: self.tail(self.decided, self.log.len()) }
+        let undecided = self.tail(self.decided, self.log.len());
+        Stored { promise: self.promise, log_epoch: self.log_epoch, undecided, ..Stored::default() }
     }
 
     pub fn write(&mut self, write: Write) {

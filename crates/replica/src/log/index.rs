@@ -30,7 +30,10 @@ impl Index {
     pub fn mark_at(&self, position: Position) -> Option<Mark> {
         match position.0.checked_sub(self.base.position.0)? {
             0 => Some(self.base),
-            count => self.entries.get(count as usize - 1).map(|(born, _)| Mark { position, born: *born }),
+            count => {
+                let (born, _) = *self.entries.get(count as usize - 1)?;
+                Some(Mark { position, born, ..self.base.next(self.entries[0].0) })
+            }
         }
     }
 
@@ -64,9 +67,16 @@ impl Index {
         self.places_after(position).next().unwrap_or(self.newest_record).segment
     }
 
+    /// The last record in `segment` that the log rests on.
+    pub fn last_record_in(&self, segment: u64) -> Option<Place> {
+        let through = self.entries.partition_point(|(_, place)| place.segment <= segment);
+        let last = through.checked_sub(1).map(|nth| self.entries[nth].1);
+        [Some(self.newest_record), last].into_iter().flatten().find(|place| place.segment == segment)
+    }
+
     pub fn forget_segment(&mut self, segment: u64) {
         while let Some((born, _)) = self.entries.front().filter(|(_, place)| place.segment <= segment) {
-            self.base = Mark { position: self.base.position.next(), born: *born };
+            self.base = self.base.next(*born);
             self.entries.pop_front();
         }
     }

@@ -3,7 +3,8 @@
 //! The log is only ever added to. Each record is a whole [`Splice`]: what it follows, its batches, and the log epoch.
 //! So installing a log together with its epoch is one checksummed record, which is there or is not, and cutting a tail
 //! rewrites nothing. Every prefix of the records is a log that this namenode once had: torn or rotten records leave
-//! an older disk, which the protocol allows for. If what is left does not reach the store, it is an empty one.
+//! an older disk, which the protocol allows for. If what is left does not fit the store, it is set aside
+//! until the namenode has rejoined, and an empty one is begun.
 
 mod index;
 mod promise;
@@ -15,14 +16,14 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Weak};
 
-use pactfs_commit::{Epoch, Mark, Splice, Stored, Tail, Write};
+use pactfs_commit::{Epoch, Mark, Past, Splice, Stored, Tail, Write};
 use pactfs_host::{Disk, File, replace_file};
 use pactfs_types::{Position, wire};
 use parking_lot::Mutex;
 
 use self::index::Index;
 use self::promise::PromiseFile;
-use self::record::{OpenSegment, Place, segment_name};
+use self::record::{ASIDE_SUFFIX, OpenSegment, Place, SUFFIX, file_name, segment_name};
 use crate::Config;
 
 const FOLDER: &str = "log";
@@ -39,6 +40,8 @@ pub struct DiskLog {
     reserve_bytes: u64,
     retained_bytes: u64,
     absence_bytes_max: u64,
+    set_aside: Past,
+    promise_file: (String, Arc<dyn File>),
     /// Held through fsyncs, by the one writer.
     appender: Mutex<Appender>,
     /// Never held through I/O.
@@ -58,6 +61,8 @@ struct Contents {
     segments: BTreeMap<u64, (Arc<dyn File>, u64)>,
     holds: Vec<Weak<Position>>,
     is_full: bool,
+    /// The newest segment in which a scrub has found damage. It is trimmed as soon as the store allows.
+    damaged_segment: u64,
 }
 
 /// Keeps the batches after a position from being trimmed, until it is dropped or the disk fills.
@@ -74,13 +79,23 @@ pub enum Lookup {
 }
 
 impl DiskLog {
+    /// Fails if `disk` holds a log in another format. It writes nothing.
+    pub fn check_format(disk: &dyn Disk) -> io::Result<()> {
+        if !disk.list("")?.iter().any(|name| name == FOLDER) {
+            return Ok(());
+        }
+        let check = |number| record::check_format(number, &*disk.open(&segment_name(number))?);
+        record::segment_numbers(disk, SUFFIX)?.into_iter().try_for_each(check)
+    }
+
     /// Recovers the log of a store that has applied `applied`.
     pub fn open(disk: Arc<dyn Disk>, applied: Position, config: &Config) -> io::Result<Self> {
+        Self::check_format(&*disk)?;
         disk.create_folder(FOLDER)?;
         let promise = PromiseFile::open(&*disk)?;
         let mut contents = Contents::default();
         let Contents { index, segments, .. } = &mut contents;
-        for number in record::segment_numbers(&*disk)? {
+        for number in record::segment_numbers(&*disk, SUFFIX)? {
             let file = disk.open(&segment_name(number))?;
             // The last process may have died between a write and its fsync, and we are about to vouch for it.
             record::sync(&*file)?;
@@ -90,24 +105,42 @@ impl DiskLog {
             })?;
             segments.insert(number, (file.clone(), file.size()?));
         }
-        let next_number = segments.last_key_value().map_or(1, |(number, _)| number + 1);
-        if let Some(mark) = read_import(&*disk).filter(|mark| mark.position == applied && !index.holds(*mark)) {
+        let numbers = segments.keys().copied().chain(record::segment_numbers(&*disk, ASIDE_SUFFIX)?);
+        let next_number = numbers.max().map_or(1, |number| number + 1);
+        if let Some(mark) = read_import(&*disk)?.filter(|mark| mark.position == applied && !index.holds(*mark)) {
             index.start_afresh(mark);
         }
-        if index.mark_at(applied).is_none() {
-            tracing::warn!(%applied, "the log does not fit the store, so one is damaged; starting with an empty log");
-            std::mem::take(segments).into_keys().try_for_each(|number| disk.remove(&segment_name(number)))?;
+        let fits = index.mark_at(applied).is_some();
+        if !fits {
+            tracing::warn!(%applied, "the log does not fit the store, so one is damaged; setting the log aside");
+            let set_aside = |number| disk.rename(&segment_name(number), &file_name(number, ASIDE_SUFFIX));
+            std::mem::take(segments).into_keys().try_for_each(set_aside)?;
+        }
+        let set_aside = read_set_aside(&*disk)?;
+        if !fits {
             *index = Index::default();
             // No other log holds this mark, so unless the store is empty too, catch-up will replace it.
-            index.start_afresh(Mark { position: applied, born: Epoch::default() });
+            let origin = if applied == Position(0) { Epoch::default() } else { set_aside.origin };
+            index.start_afresh(Mark { position: applied, born: Epoch::default(), origin });
         }
         index.decided = index.decided.clamp(applied, index.length());
         disk.sync_folder(FOLDER)?;
         disk.sync_folder("")?;
         let Config { segment_bytes, reserve_bytes, retained_bytes, absence_bytes_max, .. } = *config;
+        let promise_file = promise.file();
         let appender = Mutex::new(Appender { promise, segment: None, next_number });
         let contents = Mutex::new(contents);
-        Ok(Self { disk, segment_bytes, reserve_bytes, retained_bytes, absence_bytes_max, appender, contents })
+        Ok(Self {
+            disk,
+            segment_bytes,
+            reserve_bytes,
+            retained_bytes,
+            absence_bytes_max,
+            set_aside,
+            promise_file,
+            appender,
+            contents,
+        })
     }
 
     /// What the state machine starts from.
@@ -117,7 +150,7 @@ impl DiskLog {
         while undecided.last().position < self.contents.lock().index.length() {
             undecided.entries.extend(self.read(undecided.last().position, Position::NEWEST, usize::MAX)?.entries);
         }
-        Ok(Stored { promise: self.appender.lock().promise.promise, log_epoch, undecided })
+        Ok(Stored { promise: self.appender.lock().promise.promise, log_epoch, undecided, set_aside: self.set_aside })
     }
 
     /// Makes `writes` durable. After an error that says the disk is full, none of the splices counts.
@@ -154,7 +187,9 @@ impl DiskLog {
     }
 
     fn segment_with_room<'a>(&self, appender: &'a mut Appender) -> io::Result<&'a mut OpenSegment> {
-        let segment = match appender.segment.take().filter(|segment| segment.used_bytes < self.segment_bytes) {
+        let damaged = self.contents.lock().damaged_segment;
+        let is_usable = |segment: &OpenSegment| segment.used_bytes < self.segment_bytes && segment.number > damaged;
+        let segment = match appender.segment.take().filter(is_usable) {
             Some(segment) => segment,
             None => {
                 let segment = OpenSegment::create(&*self.disk, appender.next_number)?;
@@ -229,6 +264,46 @@ impl DiskLog {
         Ok(())
     }
 
+    /// Deletes the segments that were set aside.
+    pub fn discard_damaged(&self) -> io::Result<()> {
+        let numbers = record::segment_numbers(&*self.disk, ASIDE_SUFFIX)?;
+        numbers.into_iter().try_for_each(|number| self.disk.remove(&file_name(number, ASIDE_SUFFIX)))
+    }
+
+    /// Reads the first segment after `after` from the disk itself, and returns its number.
+    pub fn scrub(&self, after: u64) -> Option<u64> {
+        let contents = self.contents.lock();
+        let (&number, (file, _)) = contents.segments.range(after + 1..).next()?;
+        let (file, last) = (file.clone(), contents.index.last_record_in(number));
+        drop(contents);
+        if last.is_some_and(|last| !record::is_intact_through(&*file, last).is_ok_and(|is_intact| is_intact)) {
+            tracing::error!(segment = segment_name(number), "the log is damaged, or cannot be read");
+            let damaged = &mut self.contents.lock().damaged_segment;
+            *damaged = number.max(*damaged);
+        }
+        Some(number)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.contents.lock().is_full
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.contents.lock().is_damaged()
+    }
+
+    /// Whether a restart would find the files that we are writing to.
+    pub fn is_in_place(&self) -> bool {
+        let is_there =
+            |name: &str, file: &dyn File| !is_gone(self.disk.open(name)) && file.is_removed().ok() != Some(true);
+        let segments = self.contents.lock().segments.clone();
+        // One may have been trimmed meanwhile.
+        let is_kept = |number| self.contents.lock().segments.contains_key(number);
+        self.disk.is_in_place()
+            && is_there(&self.promise_file.0, &*self.promise_file.1)
+            && segments.iter().all(|(number, (file, _))| is_there(&segment_name(*number), &**file) || !is_kept(number))
+    }
+
     pub fn hold(&self, after: Position) -> Hold {
         let hold = Arc::new(after);
         let holds = &mut self.contents.lock().holds;
@@ -246,7 +321,7 @@ impl DiskLog {
         let absence_bytes_max = self.absence_bytes_max.min(free_bytes);
         let retained_bytes = self.retained_bytes.min(free_bytes / 4);
         let mut contents = self.contents.lock();
-        let is_short = contents.is_full || is_store_full;
+        let is_short = contents.is_full || is_store_full || contents.is_damaged();
         let held = contents.holds.iter().filter_map(Weak::upgrade).map(|hold| *hold);
         let awaited = others.iter().copied().filter(|other| contents.can_keep(*other, absence_bytes_max));
         let wanted = held.chain(awaited).filter(|_| !is_short);
@@ -267,9 +342,29 @@ impl DiskLog {
     }
 }
 
-fn read_import(disk: &dyn Disk) -> Option<Mark> {
-    let note = disk.open(IMPORT_FILE).ok()?.read_all().ok()?;
-    wire::decode(record::parse_record(Place::default(), &note)?).ok()
+fn is_gone<T>(opened: io::Result<T>) -> bool {
+    opened.is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+}
+
+fn read_import(disk: &dyn Disk) -> io::Result<Option<Mark>> {
+    let note = match disk.open(IMPORT_FILE) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        file => file?.read_all()?,
+    };
+    Ok(record::parse_record(Place::default(), &note).and_then(|mark| wire::decode(mark).ok()))
+}
+
+/// What the segments that were set aside show to have been decided.
+fn read_set_aside(disk: &dyn Disk) -> io::Result<Past> {
+    let mut past = Past::default();
+    for number in record::segment_numbers(disk, ASIDE_SUFFIX)? {
+        record::scan_segment(number, &*disk.open(&file_name(number, ASIDE_SUFFIX))?, |_, splice| {
+            if splice.decided > Position(0) {
+                past = past.and(Past { origin: splice.tail.last().origin, position: splice.decided });
+            }
+        })?;
+    }
+    Ok(past)
 }
 
 /// Batches that have been looked up, to be read without the lock.
@@ -280,6 +375,10 @@ struct Reading {
 }
 
 impl Contents {
+    fn is_damaged(&self) -> bool {
+        self.segments.first_key_value().is_some_and(|(first, _)| *first <= self.damaged_segment)
+    }
+
     /// Whether the batches that follow `after` are all here, and within the bounds on an absence.
     fn can_keep(&self, after: Position, bytes_max: u64) -> bool {
         let segments = self.segments.range(self.index.first_segment_needed(after)..);

@@ -43,6 +43,10 @@ impl PromiseFile {
         Ok(Self { file, promise: slots[0].max(slots[1]).unwrap_or_default(), spare: (slots[0] > slots[1]).into() })
     }
 
+    pub fn file(&self) -> (String, Arc<dyn File>) {
+        (NAME.into(), self.file.clone())
+    }
+
     pub fn write(&mut self, promise: Epoch) -> io::Result<()> {
         let mut record = Vec::new();
         put_record(place(self.spare), &wire::encode(&promise), &mut record);

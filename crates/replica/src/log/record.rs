@@ -14,8 +14,10 @@ use pactfs_types::wire;
 use super::FOLDER;
 
 const HEADER_BYTES: usize = 8;
-const FORMAT: &[u8] = b"pactfs log 2";
-const SUFFIX: &str = ".segment";
+const FORMAT: &[u8] = b"pactfs log 3";
+pub const SUFFIX: &str = ".segment";
+/// Of a segment that did not fit the store.
+pub const ASIDE_SUFFIX: &str = ".aside";
 
 /// Where a record is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -51,11 +53,36 @@ pub fn sync(file: &dyn File) -> io::Result<()> {
 }
 
 pub fn segment_name(number: u64) -> String {
-    format!("{FOLDER}/{number:012}{SUFFIX}")
+    file_name(number, SUFFIX)
 }
 
-pub fn segment_numbers(disk: &dyn Disk) -> io::Result<Vec<u64>> {
-    Ok(disk.list(FOLDER)?.iter().filter_map(|name| name.strip_suffix(SUFFIX)?.parse().ok()).collect())
+pub fn file_name(number: u64, suffix: &str) -> String {
+    format!("{FOLDER}/{number:012}{suffix}")
+}
+
+pub fn segment_numbers(disk: &dyn Disk, suffix: &str) -> io::Result<Vec<u64>> {
+    Ok(disk.list(FOLDER)?.iter().filter_map(|name| name.strip_suffix(suffix)?.parse().ok()).collect())
+}
+
+/// Fails if a segment says that it is in another format. It writes nothing.
+pub fn check_format(number: u64, file: &dyn File) -> io::Result<()> {
+    let mut start = vec![0; file.size()?.min(512) as usize];
+    file.read_at(0, &mut start)?;
+    if parse_record(Place { segment: number, offset: 0 }, &start).is_some_and(|format| format != FORMAT) {
+        let name = segment_name(number);
+        return Err(io::Error::other(format!("{name} is in another format; run the pactfs that wrote it")));
+    }
+    Ok(())
+}
+
+/// Whether the disk itself holds every record up to `last`.
+pub fn is_intact_through(file: &dyn File, last: Place) -> io::Result<bool> {
+    file.forget_cached(0, file.size()?);
+    let (content, mut place) = (file.read_all()?, Place { offset: 0, ..last });
+    while let Some(payload) = parse_record(place, &content[place.offset as usize..]) {
+        place.offset += (HEADER_BYTES + payload.len()) as u64;
+    }
+    Ok(place.offset > last.offset)
 }
 
 /// Passes each intact splice of a segment to `each`, up to the first that is not.
@@ -66,9 +93,6 @@ pub fn scan_segment(number: u64, file: &dyn File, mut each: impl FnMut(Place, Sp
         if place.offset > 0 {
             let Ok(splice) = wire::decode(payload) else { break };
             each(place, splice);
-        } else if payload != FORMAT {
-            let name = segment_name(number);
-            return Err(io::Error::other(format!("{name} is in another format; run the pactfs that wrote it")));
         }
         place.offset += (HEADER_BYTES + payload.len()) as u64;
     }

@@ -11,7 +11,9 @@ fn epoch(counter: u64) -> Epoch {
 }
 
 fn mark(position: u64, born: u64) -> Mark {
-    Mark { position: Position(position), born: epoch(born) }
+    // The first batch of each log here is born in epoch 7 if any is, and otherwise in epoch 1.
+    let origin = epoch(if born == 7 { 7 } else { born.min(1) });
+    Mark { position: Position(position), born: epoch(born), origin }
 }
 
 /// Batches born in `log_epoch`, each holding one of `words`.

@@ -42,7 +42,7 @@ impl Decisions {
         let (view, installed) = self.views.get(&epoch).ok_or("a view is active that was installed on nobody")?;
         let mut mark = *installed;
         if through > installed.position {
-            mark = Mark { position: through, born: epoch };
+            mark = Mark { position: through, ..installed.next(epoch) };
             let has_voted = |member: &&Process| self.votes.get(&(epoch, **member)) >= Some(&through);
             // The coordinator's own vote crosses no network.
             if let Some(member) = view.members.iter().find(|it| it.name != view.coordinator && !has_voted(it)) {

@@ -1,6 +1,7 @@
 //! The engine of a real namenode: redb, a copy-on-write B-tree in one file. journal/database.md says why.
 //!
 //! A successor is built under another name and renamed into place, so the file `rows` is always a whole database.
+//! A damaged one is renamed too, since most of it is sound, and the other namenodes may be no better off.
 
 use std::io;
 use std::sync::Arc;
@@ -13,10 +14,12 @@ use redb::{Database, ReadableDatabase};
 use super::checked_file::CheckedFile;
 use super::patient_file::PatientFile;
 use super::trees::{self, Trees};
-use super::{Edit, Engine, Entries, Opened, Snapshot, Span, damage, is_damage};
+use super::{Edit, Engine, Entries, Opened, Scrub, Snapshot, Span, damage, is_damage};
+use crate::layout;
 
 const FILE: &str = "rows";
 const SUCCESSOR_PREFIX: &str = "rows.next-";
+const ASIDE_PREFIX: &str = "rows.aside-";
 /// Meant for branch pages and hot leaves. The kernel caches the rest, and gives that memory back when it is needed.
 const CACHE_BYTES: usize = 512 << 20;
 
@@ -33,35 +36,38 @@ struct BtreeSnapshot {
     /// Dropping the database would close it under the trees.
     database: Arc<Database>,
     file: PatientFile,
+    disk: Arc<dyn Disk>,
 }
 
 impl BtreeEngine {
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Opened> {
-        for abandoned in disk.list("")?.iter().filter(|name| name.starts_with(SUCCESSOR_PREFIX)) {
-            disk.remove(abandoned)?;
-        }
-        let was_damaged = match Self::reopen(disk.clone()) {
-            Ok(engine) => return Ok(Opened { engine: Box::new(engine), was_damaged: false }),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => false,
+        let reopened = match Self::reopen(disk.clone()) {
+            Ok(engine) => Some(engine),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             Err(error) if is_damage(&error) => {
-                tracing::error!(%error, "the database is damaged; starting an empty one");
-                true
+                let taken = names_with(&*disk, ASIDE_PREFIX)?;
+                let mut names = (0..).map(|number| format!("{ASIDE_PREFIX}{number}"));
+                let name = names.find(|name| !taken.contains(name)).expect("numbers do not run out");
+                tracing::error!(%error, "the database is damaged; keeping it as {name} until this namenode has rejoined");
+                disk.rename(FILE, &name)?;
+                disk.sync_folder("")?;
+                None
             }
             Err(error) => return Err(error),
         };
-        let mut engine = Self::create(disk, Arc::default())?;
-        engine.succeed()?;
-        Ok(Opened { engine: Box::new(engine), was_damaged })
+        names_with(&*disk, SUCCESSOR_PREFIX)?.iter().try_for_each(|abandoned| disk.remove(abandoned))?;
+        let was_damaged = !names_with(&*disk, ASIDE_PREFIX)?.is_empty();
+        let afresh = || Self::create(disk, Arc::default()).and_then(|mut engine| engine.succeed().map(|()| engine));
+        Ok(Opened { engine: Box::new(reopened.map_or_else(afresh, Ok)?), was_damaged })
     }
 
     fn reopen(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let file = PatientFile::new(CheckedFile::open(disk.open(FILE)?)?);
-        // The last process may have died just before a sync, and we must not call durable what only the kernel holds.
-        redb::StorageBackend::sync_data(&file).map_err(from_backend)?;
+        let file = PatientFile::held(CheckedFile::open(disk.open(FILE)?)?);
+        let latest = BtreeSnapshot::take(open_database(&file)?, file, disk.clone())?;
+        latest.get(layout::HEADER_KEY)?.map(|header| layout::decode_header(&header)).transpose()?;
+        // If the disk is full, what redb has written goes on waiting.
+        _ = latest.file.settle();
         disk.sync_folder("")?;
-        let latest = BtreeSnapshot::take(open_database(&file)?, file)?;
-        // The store reads its header next, and could not start afresh on finding that damaged.
-        latest.get(crate::layout::HEADER_KEY)?;
         Ok(Self { disk, latest, successor_name: None, successors_made: Arc::default() })
     }
 
@@ -70,7 +76,8 @@ impl BtreeEngine {
         let file = PatientFile::new(CheckedFile::over_empty(disk.create(&name)?));
         let database = open_database(&file)?;
         commit(&database, &[]).map_err(from_redb)?;
-        Ok(Self { disk, latest: BtreeSnapshot::take(database, file)?, successor_name: Some(name), successors_made })
+        let latest = BtreeSnapshot::take(database, file, disk.clone())?;
+        Ok(Self { disk, latest, successor_name: Some(name), successors_made })
     }
 }
 
@@ -85,7 +92,7 @@ impl Engine for BtreeEngine {
         // The disk's refusals never reach redb, so this is a failed read, after which redb serves nothing more.
         self.latest.or_stop(commit(database, edits).map_err(from_redb));
         file.settle().map_err(from_backend)?;
-        self.latest = self.latest.or_stop(BtreeSnapshot::take(database.clone(), file.clone()));
+        self.latest = self.latest.or_stop(BtreeSnapshot::take(database.clone(), file.clone(), self.disk.clone()));
         Ok(())
     }
 
@@ -102,6 +109,10 @@ impl Engine for BtreeEngine {
         self.latest.or_stop(self.disk.sync_folder(""));
         Ok(())
     }
+
+    fn discard_damaged(&mut self) -> io::Result<()> {
+        names_with(&*self.disk, ASIDE_PREFIX)?.iter().try_for_each(|name| self.disk.remove(name))
+    }
 }
 
 impl Drop for BtreeEngine {
@@ -115,9 +126,9 @@ impl Drop for BtreeEngine {
 }
 
 impl BtreeSnapshot {
-    fn take(database: Arc<Database>, file: PatientFile) -> io::Result<Arc<Self>> {
+    fn take(database: Arc<Database>, file: PatientFile, disk: Arc<dyn Disk>) -> io::Result<Arc<Self>> {
         let trees = Trees::open(&database.begin_read().map_err(from_redb)?).map_err(from_redb)?;
-        Ok(Arc::new(Self { trees, database, file }))
+        Ok(Arc::new(Self { trees, database, file, disk }))
     }
 
     fn or_stop<T>(&self, result: io::Result<T>) -> T {
@@ -141,6 +152,23 @@ impl Snapshot for BtreeSnapshot {
     fn condemn(&self) {
         self.file.checked().condemn();
     }
+
+    fn scrub(&self, scrub: Scrub) -> io::Result<Option<Scrub>> {
+        self.file.checked().scrub(scrub)
+    }
+
+    fn oldest_read(&self) -> Option<u64> {
+        self.file.checked().oldest_read()
+    }
+
+    fn is_in_place(&self) -> bool {
+        let is_gone = self.disk.open(FILE).is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
+        self.disk.is_in_place() && !is_gone && self.file.checked().is_removed().ok() != Some(true)
+    }
+}
+
+fn names_with(disk: &dyn Disk, prefix: &str) -> io::Result<Vec<String>> {
+    Ok(disk.list("")?.into_iter().filter(|name| name.starts_with(prefix)).collect())
 }
 
 fn open_database(file: &PatientFile) -> io::Result<Arc<Database>> {

@@ -10,7 +10,10 @@
 //! A crash may keep a page and lose its checksum, or the reverse. That is harmless: redb never overwrites a page that
 //! the last durable commit can reach, and syncs new pages before it points to them. The exception is its header, which
 //! therefore carries its checksum in its own sector. We rely on the disk to write a sector whole or not at all.
+//!
+//! A page that passes is then held against [what it is expected to be](super::expected).
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -18,11 +21,13 @@ use pactfs_host::File;
 use parking_lot::Mutex;
 use redb::{BackendError, StorageBackend};
 
-use super::{damage, is_damage};
+use super::expected::{Expectations, Expected};
+use super::{Scrub, damage, is_damage};
 
 const PAGE: u64 = 4096;
 const SUM_BYTES: usize = 4;
-const PAGES_PER_RUN: u64 = PAGE / SUM_BYTES as u64;
+pub(super) const PAGES_PER_RUN: u64 = PAGE / SUM_BYTES as u64;
+const RUN_BYTES: u64 = (PAGES_PER_RUN + 1) * PAGE;
 const SECTOR_BYTES: usize = 512;
 const HEADER_BYTES_MAX: usize = SECTOR_BYTES - SUM_BYTES;
 /// Nothing uses the checksum of page 0, so its place can mark the file as condemned. That takes no new disk space.
@@ -30,15 +35,26 @@ const CONDEMNED_OFFSET: u64 = 0;
 /// A sync gives the disk this many at a time, since the log's fsync waits behind all that the disk has been given.
 const PAGES_PER_PIECE: usize = 512;
 
+pub(super) type Sum = [u8; SUM_BYTES];
+/// Fills a buffer from an offset in the file.
+type Source<'a> = &'a dyn Fn(u64, &mut [u8]) -> io::Result<()>;
+
 pub(super) struct CheckedFile {
     file: Arc<dyn File>,
+    /// Never held across I/O.
+    expected: Mutex<Expectations>,
+    /// Held across each change of the file, so that a scrub can look at it between two.
+    changing: Mutex<()>,
+    /// How many reads have begun, and the numbers of those that have not ended.
+    reads: Mutex<(u64, BTreeSet<u64>)>,
     /// The numbers of the pages written since the last sync.
     unsynced: Mutex<Vec<u64>>,
 }
 
 impl CheckedFile {
     pub fn over_empty(file: Arc<dyn File>) -> Self {
-        Self { file, unsynced: Mutex::default() }
+        let (expected, changing, reads, unsynced) = Default::default();
+        Self { file, expected, changing, reads, unsynced }
     }
 
     pub fn open(file: Arc<dyn File>) -> io::Result<Self> {
@@ -49,8 +65,30 @@ impl CheckedFile {
             return Err(damage("an earlier process found it damaged"));
         }
         // redb would take a file without a header for a new database.
-        file.read_header(&mut [])?;
+        let (header, sum) = header_from(&|offset, out| file.read_at(offset, out))?;
+        file.expected.lock().start_from(&header).ok_or_else(|| damage("its header makes no sense"))?;
+        file.expected.lock().note_written(0, sum);
         Ok(file)
+    }
+
+    pub fn oldest_read(&self) -> Option<u64> {
+        self.reads.lock().1.first().copied()
+    }
+
+    fn counted<T>(&self, read: impl FnOnce() -> T) -> T {
+        let number = {
+            let (begun, unended) = &mut *self.reads.lock();
+            *begun += 1;
+            unended.insert(*begun);
+            *begun
+        };
+        let result = read();
+        self.reads.lock().1.remove(&number);
+        result
+    }
+
+    pub fn is_removed(&self) -> io::Result<bool> {
+        self.file.is_removed()
     }
 
     /// If a crash loses the mark, the next process finds the damage again when it reads that page.
@@ -60,57 +98,105 @@ impl CheckedFile {
         }
     }
 
-    fn read_page(&self, number: u64, page: &mut [u8]) -> io::Result<()> {
-        let mut stored = [0; SUM_BYTES];
-        self.read_at(sum_offset(number), &mut stored)?;
-        self.read_at(page_offset(number), page)?;
-        verify(number, page, &stored)
+    /// Reads one run from the disk itself, and checks each page in it that may be in use. It holds no snapshot, so it
+    /// keeps no page from being used again.
+    pub fn scrub(&self, scrub: Scrub) -> io::Result<Option<Scrub>> {
+        // A page may lie before its parent, so after the first sweep we go round again for those that were passed.
+        let is_due = |expected: &Expected| match expected {
+            Expected::Named(_) => true,
+            Expected::Seen(_) => !scrub.has_swept,
+            Expected::Unknown | Expected::Within => false,
+        };
+        let Some(run) = self.expected.lock().next_run(scrub.run, is_due) else {
+            return Ok((scrub.run > 0).then_some(Scrub { run: 0, has_swept: true }));
+        };
+        let (start, mut content) = (run * RUN_BYTES, Vec::new());
+        // The kernel forgets only whole folios.
+        self.file.forget_cached(start.saturating_sub(RUN_BYTES), 3 * RUN_BYTES);
+        _ = self.file.read_onto(start, self.file.size()?.saturating_sub(start).min(RUN_BYTES) as usize, &mut content);
+        let from_run = |offset: u64, out: &mut [u8]| {
+            let held = content.get((offset - start) as usize..).and_then(|rest| rest.get(..out.len()));
+            held.map(|held| out.copy_from_slice(held)).map_or_else(|| self.read_at(offset, out), Ok)
+        };
+        let check = |number, source: Source| {
+            let expected = self.expected.lock().get(number);
+            match expected {
+                _ if !is_due(&expected) => Ok(()),
+                _ if number == 0 => self.read_header(&mut [], source),
+                Expected::Named(node) => self.read_pages(number, &mut vec![0; (node.pages() * PAGE) as usize], source),
+                _ => self.read_pages(number, &mut [0; PAGE as usize], source),
+            }
+        };
+        for number in run * PAGES_PER_RUN..(run + 1) * PAGES_PER_RUN {
+            if check(number, &from_run).is_err() {
+                // It may only have been written since.
+                let _changing = self.changing.lock();
+                check(number, &|offset, out| self.read_at(offset, out))?;
+            }
+        }
+        Ok(Some(Scrub { run: run + 1, ..scrub }))
     }
 
-    fn read_header(&self, out: &mut [u8]) -> io::Result<()> {
-        let mut sector = [0; SECTOR_BYTES];
-        self.read_at(page_offset(0), &mut sector)?;
-        let (header, stored) = sector.split_at(HEADER_BYTES_MAX);
-        verify(0, header, stored)?;
+    fn read_pages(&self, first: u64, out: &mut [u8], source: Source) -> io::Result<()> {
+        let read_page = |(number, page): (u64, &mut [u8])| {
+            let mut stored = Sum::default();
+            source(sum_offset(number), &mut stored)?;
+            source(page_offset(number), page)?;
+            verify(number, page, &stored).map(|()| stored)
+        };
+        let sums = (first..).zip(out.chunks_mut(PAGE as usize)).map(read_page).collect::<io::Result<Vec<_>>>()?;
+        self.expected.lock().check(first, out, &sums)
+    }
+
+    fn read_header(&self, out: &mut [u8], source: Source) -> io::Result<()> {
+        let (header, sum) = header_from(source)?;
         out.copy_from_slice(&header[..out.len()]);
-        Ok(())
+        self.expected.lock().check(0, &header, &[sum])
     }
 
     fn write_header(&self, header: &[u8]) -> io::Result<()> {
         let mut sector = [0; SECTOR_BYTES];
         sector[..header.len()].copy_from_slice(header);
-        let (header, stored) = sector.split_at_mut(HEADER_BYTES_MAX);
-        stored.copy_from_slice(&sum(0, header));
-        self.file.write_at(page_offset(0), &sector)
+        let sum = sum(0, &sector[..HEADER_BYTES_MAX]);
+        sector[HEADER_BYTES_MAX..].copy_from_slice(&sum);
+        self.file.write_at(page_offset(0), &sector)?;
+        self.expected.lock().note_written(0, sum);
+        Ok(())
     }
 
+    /// A file cut short has lost data. Any other error may pass, and says nothing of what the disk holds.
     fn read_at(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
-        // A file cut short and a sector that cannot be read are both lost data.
-        const EIO: i32 = 5;
-        self.file.read_at(offset, out).map_err(|error| {
-            if error.kind() == io::ErrorKind::UnexpectedEof || error.raw_os_error() == Some(EIO) {
-                damage(error)
-            } else {
-                error
-            }
-        })
+        let is_short = |error: &io::Error| error.kind() == io::ErrorKind::UnexpectedEof;
+        self.file.read_at(offset, out).map_err(|error| if is_short(&error) { damage(error) } else { error })
     }
+}
+
+fn header_from(source: Source) -> io::Result<([u8; HEADER_BYTES_MAX], Sum)> {
+    let mut sector = [0; SECTOR_BYTES];
+    source(page_offset(0), &mut sector)?;
+    let (header, stored) = sector.split_first_chunk().expect("a sector holds a header");
+    verify(0, header, stored)?;
+    Ok((*header, sum(0, header)))
 }
 
 impl StorageBackend for CheckedFile {
     fn len(&self) -> Result<u64, BackendError> {
         let size = self.file.size()?;
-        Ok(size.saturating_sub(size.div_ceil((PAGES_PER_RUN + 1) * PAGE) * PAGE))
+        Ok(size.saturating_sub(size.div_ceil(RUN_BYTES) * PAGE))
     }
 
     fn set_len(&self, len: u64) -> Result<(), BackendError> {
+        let (_changing, before) = (self.changing.lock(), self.len()?);
+        (len / PAGE..before / PAGE).for_each(|number| self.expected.lock().forget(number));
         Ok(self.file.set_size(len + len.div_ceil(PAGES_PER_RUN * PAGE) * PAGE)?)
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
-        let Some(first) = first_page(offset, out.len()) else { return Ok(self.read_header(out)?) };
-        let read =
-            (first..).zip(out.chunks_mut(PAGE as usize)).try_for_each(|(number, page)| self.read_page(number, page));
+        let source: Source = &|offset, out| self.read_at(offset, out);
+        let read = self.counted(|| match first_page(offset, out.len()) {
+            Some(first) => self.read_pages(first, out, source),
+            None => self.read_header(out, source),
+        });
         // Once redb hears of this it fails every reader, and another may stop the process before this one has a say.
         if read.as_ref().is_err_and(is_damage) {
             self.condemn();
@@ -119,10 +205,14 @@ impl StorageBackend for CheckedFile {
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        let _changing = self.changing.lock();
         let Some(first) = first_page(offset, data.len()) else { return Ok(self.write_header(data)?) };
         for (number, page) in (first..).zip(data.chunks(PAGE as usize)) {
-            self.file.write_at(sum_offset(number), &sum(number, page))?;
+            let sum = sum(number, page);
+            self.expected.lock().forget(number);
+            self.file.write_at(sum_offset(number), &sum)?;
             self.file.write_at(page_offset(number), page)?;
+            self.expected.lock().note_written(number, sum);
             self.unsynced.lock().push(number);
         }
         Ok(())
@@ -164,11 +254,11 @@ fn page_offset(number: u64) -> u64 {
 }
 
 fn sum_offset(number: u64) -> u64 {
-    number / PAGES_PER_RUN * (PAGES_PER_RUN + 1) * PAGE + number % PAGES_PER_RUN * SUM_BYTES as u64
+    number / PAGES_PER_RUN * RUN_BYTES + number % PAGES_PER_RUN * SUM_BYTES as u64
 }
 
 /// The page's number takes part, which catches a run that is sound but in the wrong place.
-fn sum(number: u64, page: &[u8]) -> [u8; SUM_BYTES] {
+fn sum(number: u64, page: &[u8]) -> Sum {
     let mut hasher = crc32fast::Hasher::new_with_initial(number as u32);
     hasher.update(page);
     hasher.finalize().to_le_bytes()

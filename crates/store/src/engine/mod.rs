@@ -4,6 +4,7 @@
 
 mod btree;
 mod checked_file;
+mod expected;
 mod image;
 mod patient_file;
 mod trees;
@@ -27,14 +28,30 @@ pub trait Engine: Send + 'static {
     fn successor(&mut self) -> io::Result<Box<dyn Engine>>;
     /// Atomically makes this successor the map that a restart opens. Snapshots of the old one stay readable.
     fn succeed(&mut self) -> io::Result<()>;
+    /// Deletes the damaged maps that were set aside.
+    fn discard_damaged(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 pub trait Snapshot: Send + Sync + 'static {
     fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>>;
     /// The span is not empty.
     fn scan(&self, span: Span) -> Entries<'_>;
-    /// Sees to it, as far as the disk allows, that the next open discards this map.
+    /// Sees to it, as far as the disk allows, that the next open sets this map aside.
     fn condemn(&self);
+    /// See [`crate::Store::scrub`].
+    fn scrub(&self, _scrub: Scrub) -> io::Result<Option<Scrub>> {
+        Ok(None)
+    }
+    /// See [`crate::Store::oldest_read`].
+    fn oldest_read(&self) -> Option<u64> {
+        None
+    }
+    /// Whether the next open would find this map, or a later state of it.
+    fn is_in_place(&self) -> bool {
+        true
+    }
     /// About how much can be added before the map takes more of the disk.
     fn reusable_bytes(&self) -> u64 {
         0
@@ -42,6 +59,13 @@ pub trait Snapshot: Send + Sync + 'static {
 }
 
 pub type Entries<'a> = Box<dyn Iterator<Item = io::Result<(Bytes, Bytes)>> + 'a>;
+
+/// How far a reading of the whole disk has got. The default is its start.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Scrub {
+    run: u64,
+    has_swept: bool,
+}
 
 pub struct Edit {
     pub key: RowKey,
@@ -51,7 +75,7 @@ pub struct Edit {
 
 pub struct Opened {
     pub engine: Box<dyn Engine>,
-    /// What the disk held was damaged, and the map is empty instead.
+    /// A damaged map has been set aside, by this open or an earlier one, and an empty one was started in its place.
     pub was_damaged: bool,
 }
 
@@ -60,7 +84,7 @@ pub(crate) fn damage(cause: impl ToString) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, cause.to_string())
 }
 
-/// Running out of space, memory or descriptors is not damage, and must not cost a replica its data.
+/// A failed read, or running out of space, memory or descriptors, is not damage, and must not cost a replica its data.
 pub(crate) fn is_damage(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::InvalidData
 }

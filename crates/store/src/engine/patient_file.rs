@@ -46,6 +46,14 @@ impl PatientFile {
         Self(Arc::new(Shared { file, backlog: Mutex::default(), outcome: RwLock::default() }))
     }
 
+    /// Nothing reaches the disk before the first [`Self::settle`], so a file that we then refuse is left untouched.
+    /// That begins with a sync: the last process may have died just before one.
+    pub fn held(file: CheckedFile) -> Self {
+        let file = Self::new(file);
+        file.0.backlog.lock().push_back(Step::Sync);
+        file
+    }
+
     pub fn checked(&self) -> &CheckedFile {
         &self.0.file
     }

@@ -24,6 +24,7 @@ struct State {
     /// While this is `Some`, it gathers what a loss of power just before each sync could leave.
     wrecks: Option<Vec<FaultyDisk>>,
     most_pages_at_once: usize,
+    reads_until_failing: Option<usize>,
 }
 
 #[derive(Clone, Default)]
@@ -43,6 +44,15 @@ impl FaultyDisk {
 
     pub fn fill_after(&self, writes: Option<usize>) {
         self.0.lock().writes_until_full = writes;
+    }
+
+    pub fn fail_reads_after(&self, reads: Option<usize>) {
+        self.0.lock().reads_until_failing = reads;
+    }
+
+    pub fn content(&self, name: &str) -> Vec<u8> {
+        let state = self.0.lock();
+        state.files[state.names[name]].latest.clone()
     }
 
     /// The most that one call has given the disk to write.
@@ -158,6 +168,10 @@ impl File for Handle {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if let Some(reads) = &mut self.0.0.lock().reads_until_failing {
+            const EIO: i32 = 5;
+            *reads = reads.checked_sub(1).ok_or(io::Error::from_raw_os_error(EIO))?;
+        }
         let range = offset as usize..offset as usize + buffer.len();
         buffer.copy_from_slice(self.0.0.lock().files[self.1].latest.get(range).ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())

@@ -3,6 +3,7 @@
 mod concurrency;
 mod disk;
 mod faults;
+mod last_copy;
 mod model;
 mod random;
 mod versions;

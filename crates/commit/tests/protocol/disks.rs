@@ -1,0 +1,66 @@
+//! Disks that are lost or hung while another namenode is away. `a` coordinates `abc` with arbiter `X`.
+
+use pactfs_commit::Settings;
+
+use crate::node::Disk;
+use crate::world::World;
+
+fn cluster() -> World {
+    let mut world = World::new("abc", Settings { recent_bytes: 64 << 10, ..Settings::default() }, 1);
+    world.work(1.0);
+    assert_eq!(world.view(), "a:abc+X");
+    world
+}
+
+#[test]
+fn a_declaration_does_not_outlive_the_restart_of_another_namenode() {
+    let mut world = cluster();
+    world.kill('c');
+    assert!(world.serves());
+    world.node('b').namenode().declare_lost(Some("c".parse().unwrap())).unwrap();
+
+    // `b` misses the return of `c`, and the commits that follow it.
+    world.catch(|packet| packet.to == 'b' || packet.from() == 'b');
+    world.start('c');
+    world.work(5.0);
+    assert_eq!(world.view(), "a:ac+X");
+    "acXY".chars().for_each(|letter| world.kill(letter));
+    world.node('a').disk = Disk::default();
+    "aXY".chars().for_each(|letter| world.start(letter));
+    world.catch(|_| false);
+    world.run(5.0);
+    assert!(!world.serves(), "only c holds the last commits");
+    world.start('c');
+    world.run(2.0);
+    assert!(world.serves());
+}
+
+#[test]
+fn a_failover_stops_waiting_for_a_hung_disk_once_another_namenode_is_here() {
+    let mut world = cluster();
+    world.node('c').ticks_per_sync = u64::MAX;
+    world.append('a');
+    world.run(5.0);
+    assert_eq!(world.view(), "a:ab+X");
+    world.run(1.0);
+    world.kill('a');
+    world.run(1.0);
+    world.start('a');
+    world.run(2.0);
+    assert!(world.serves());
+}
+
+#[test]
+fn a_namenode_does_not_catch_up_from_a_hung_disk() {
+    let mut world = cluster();
+    world.kill('c');
+    world.work(2.0);
+    world.node('b').ticks_per_sync = u64::MAX;
+    world.work(4.0);
+    world.start('c');
+    // So slowly that it stays behind.
+    world.node('c').learns = Some((1, u64::MAX));
+    world.run(1.0);
+    let (source, _) = world.node('c').namenode().catch_up_source().unwrap();
+    assert_eq!(&*source, "a");
+}

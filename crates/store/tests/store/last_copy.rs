@@ -1,0 +1,135 @@
+//! The real engine's file may be the last good copy, and may hold pages that are sound but stale.
+
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use pactfs_store::engine::{BtreeEngine, Edit, Scrub};
+use pactfs_store::{Digest, Store};
+
+use crate::disk::FaultyDisk;
+use crate::{BTREE, apply, put, set};
+
+const PAGE: usize = 4096;
+
+fn fill(store: &Store, value: &str) -> Digest {
+    apply(store, (0..2000).map(|row| set(&format!("row {row}"), value)).chain([set("large", &value.repeat(3000))]));
+    store.flush().unwrap();
+    store.checkpoint().digest()
+}
+
+fn digest(store: &Store) -> Option<Digest> {
+    catch_unwind(AssertUnwindSafe(|| store.checkpoint().digest())).ok()
+}
+
+fn scrub(store: &Store) -> io::Result<()> {
+    let mut next = Some(Scrub::default());
+    while let Some(scrub) = next {
+        next = store.scrub(scrub)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_read_that_fails_condemns_nothing() {
+    let disk = FaultyDisk::default();
+    let store = BTREE(disk.shared()).unwrap();
+    let written = fill(&store, "old");
+    for reads in 0..60 {
+        let flaky = disk.wreck();
+        flaky.fail_reads_after(Some(reads));
+        _ = BTREE(flaky.shared()).map(|store| digest(&store));
+        flaky.fail_reads_after(None);
+        assert_eq!(digest(&BTREE(flaky.shared()).unwrap()), Some(written), "after {reads} reads");
+    }
+}
+
+#[test]
+fn a_damaged_database_is_kept_until_it_is_discarded() {
+    let disk = FaultyDisk::default();
+    let mut damaged = Vec::new();
+    for value in ["first", "second"] {
+        fill(&BTREE(disk.shared()).unwrap(), value);
+        disk.edit("rows", |content| content[PAGE] ^= 1);
+        damaged.push(disk.content("rows"));
+    }
+    drop(BTREE(disk.shared()));
+    let store = BTREE(disk.shared()).unwrap();
+    assert!(store.was_damaged());
+    assert!(damaged == ["rows.aside-0", "rows.aside-1"].map(|name| disk.content(name)));
+    store.discard_damaged().unwrap();
+    assert_eq!(disk.shared().list("").unwrap(), ["rows"]);
+}
+
+#[test]
+fn a_database_of_another_format_is_not_written_to() {
+    let disk = FaultyDisk::default();
+    let mut engine = BtreeEngine::open(disk.shared()).unwrap().engine;
+    engine.write(&[Edit { key: vec![0].into(), value: Some(vec![2, 7].into()) }]).unwrap();
+    let crashed = disk.wreck();
+    let before = crashed.content("rows");
+    assert!(BTREE(crashed.shared()).is_err());
+    assert!(crashed.content("rows") == before);
+}
+
+#[test]
+fn a_page_whose_write_was_lost_with_its_checksum_is_never_served() {
+    let disk = FaultyDisk::default();
+    let store = BTREE(disk.shared()).unwrap();
+    (0..4).for_each(|round| _ = fill(&store, &format!("old {round}")));
+    let old = disk.content("rows");
+    let written = fill(&store, "new 4");
+    let new = disk.content("rows");
+    let mut noticed = 0;
+    for page in 1..(old.len().min(new.len()) / PAGE).min(1024) - 1 {
+        let places = [(page + 1) * PAGE..(page + 2) * PAGE, 4 * page..4 * page + 4];
+        if old[places[0].clone()] == new[places[0].clone()] {
+            continue;
+        }
+        let reopened = || {
+            let stale = disk.wreck();
+            stale.edit("rows", |content| {
+                places.iter().for_each(|at| content[at.clone()].copy_from_slice(&old[at.clone()]))
+            });
+            Some(BTREE(stale.shared()).unwrap()).filter(|store| !store.was_damaged())
+        };
+        match reopened().and_then(|store| digest(&store)) {
+            Some(served) => assert_eq!(served, written, "page {page}"),
+            None => {
+                assert!(reopened().is_none_or(|store| scrub(&store).is_err()), "a scrub passes page {page}");
+                noticed += 1;
+            }
+        }
+    }
+    assert!(noticed > 10, "only {noticed} lost writes hit anything");
+}
+
+#[test]
+fn a_scrub_finds_rot_that_the_caches_hide_and_stops_nothing() {
+    let disk = FaultyDisk::default();
+    let store = BTREE(disk.shared()).unwrap();
+    // Only a superseded version holds this, so no digest of current rows would.
+    apply(&store, [put("key", "superseded")]);
+    apply(&store, [put("key", "current")]);
+    let written = fill(&store, "old");
+    scrub(&store).unwrap();
+    disk.edit("rows", |content| {
+        let at = content.windows(10).position(|window| window == b"superseded").unwrap();
+        content[at] ^= 1;
+    });
+    assert!(scrub(&store).is_err());
+    assert_eq!(digest(&store), Some(written));
+}
+
+#[test]
+fn a_scrub_beside_flushes_accuses_no_sound_page() {
+    let disk = FaultyDisk::default();
+    fill(&BTREE(disk.shared()).unwrap(), &"large".repeat(1000));
+    let store = BTREE(disk.shared()).unwrap();
+    std::thread::scope(|scope| {
+        let flushing = scope.spawn(|| (0..12).for_each(|round| _ = fill(&store, &"x".repeat(1 << round))));
+        while !flushing.is_finished() {
+            scrub(&store).unwrap();
+        }
+    });
+    scrub(&store).unwrap();
+}

@@ -1,0 +1,14 @@
+# A namenode that was restored from a backup of its running self gave wrong answers
+
+**Showed.** The end of its store was newer than the start. It became a member, and as coordinator read thousands of files wrongly.
+
+**Cause.** As in [lost-page-write-reads-as-zeros](lost-page-write-reads-as-zeros.md): each page was sound, but they were not of one age.
+
+**Fix.** The same check of each page against its parent, so neither an answer nor a checkpoint can rest on such a page. A namenode also reads its
+whole disk once after it starts, and `wait-safe` waits for that. `fsck` names a replica that is damaged, or differs from the rest.
+
+**Test.** The same test in `store/tests/store/last_copy.rs`, which also requires that a scrub finds each stale page. The reproduction exits 0.
+
+**Cost.** After a namenode starts, `wait-safe` takes as long as that reading, which uses a quarter of the disk's time.
+
+**Attempt to break it.** None yet.
