@@ -245,3 +245,19 @@ notification with an unreadable address: the kernel raises the size, and then fa
 | refuse the page, not the write | a mapping would get `SIGBUS` whenever the file was also open for writing |
 | a node for every `open` | shared mappings of one file would no longer agree |
 | a grace period, as in RCU: wait until every runnable thread has slept or used some CPU | it refuses nothing, but scans `/proc` at each growth, and "some CPU" is slack again |
+
+## One node for each file again
+
+Several nodes for one file closed a race that nobody had seen, and opened losses that happened every time: each node had a size and pages of its own,
+and the kernel writes at the one and writes back the other. [Six reproductions](bugs/write-at-end-overwrites-append.md) showed it. A file now has one node, so the kernel keeps
+one mount coherent and serves its locks, and the mount deals only with what others commit.
+
+| choice | why |
+|---|---|
+| drop all pages after any commit, our own too | a commit's answer does not say its position, so we cannot tell ours from one that came just after |
+| keep a twin of each page, and commit what differs | the kernel writes back whole pages, and no invalidation can come before a commit that we have not heard of |
+| commit those bytes by reading and writing runs in one transaction | byte by byte, an array of small integers would become an extent for each |
+| wait up to a second for a thread that was told a size | to keep the old size until it had moved on is what made `lseek` to the end overwrite an append |
+
+**The race in `sendfile` is open again**, as is the slack in that wait. The designs under "Trying to provoke what was left" still fail for the reasons given there, and
+the only one that closed it kept an old size on some node, which loses writes. We chose the race that has not shown in 30 million copies.

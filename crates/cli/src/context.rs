@@ -57,10 +57,11 @@ impl Context {
     }
 
     pub fn client(&self) -> Result<Client, Error> {
-        Client::connect(
-            &self.config()?,
-            Options { timeout: self.timeout, near: Some(host_name()), ..Options::from_env() },
-        )
+        self.client_with(Options::from_env())
+    }
+
+    pub fn client_with(&self, options: Options) -> Result<Client, Error> {
+        Client::connect(&self.config()?, Options { timeout: self.timeout, near: Some(host_name()), ..options })
     }
 
     pub fn jobs(&self, timeout: Duration) -> Result<JobClient> {

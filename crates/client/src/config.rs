@@ -104,6 +104,8 @@ pub struct Options {
     pub upload_bytes_max: u32,
     /// Whether to compress what this client writes. It reads either kind.
     pub compress: bool,
+    /// Whether a commit waits up to `timeout` while the namenodes' disks are too full, rather than fail at once.
+    pub waits_for_room: bool,
 }
 
 impl Options {
@@ -131,6 +133,7 @@ impl Default for Options {
             buffer_bytes_max: 64 << 20,
             upload_bytes_max: 48 << 20,
             compress: true,
+            waits_for_room: false,
         }
     }
 }

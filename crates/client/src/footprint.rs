@@ -105,9 +105,10 @@ impl Trace {
             |path: &FsPath, aspects: &[Aspect]| self.looks.extend(aspects.iter().map(|it| (path.clone(), *it)));
         let mut write = |path: &FsPath, end| self.writes.push((path.clone(), end));
         match op {
-            Op::Stat { path, follow: false } | Op::Expect { path, .. } | Op::ExpectLastLink { path } => {
-                look(path, &[Name])
-            }
+            Op::Stat { path, follow: false }
+            | Op::Expect { path, .. }
+            | Op::ExpectLastLink { path }
+            | Op::Hold { path } => look(path, &[Name]),
             Op::Stat { path, follow: true } | Op::Locate { path, .. } | Op::HasRead { path, .. } => {
                 look(path, &[Target])
             }

@@ -3,7 +3,7 @@
 //! Every request is kept, those that only read or that failed included: they make up the read set, and a replay
 //! without them would admit write skew.
 
-use pactfs_net::LinkError;
+use pactfs_net::{LinkError, backoff};
 use pactfs_types::coordinator::{Execute, Executed, Grant, Request, Response, Start};
 use pactfs_types::op::{Step, StepResult};
 use pactfs_types::ticket::{Receipt, Signed};
@@ -59,6 +59,7 @@ impl RequestLog {
     pub async fn execute(&mut self, cluster: &Cluster, entry: Entry, commit: bool) -> Result<Reply, Failure> {
         let newest = self.answered.len();
         let (mut number, mut furthest, mut deadline) = (newest, 0, cluster.deadline());
+        let (room_deadline, mut shortages) = (cluster.deadline(), 0);
         loop {
             let sent = self.answered.get(number).unwrap_or(&entry);
             let commit = commit && number == newest;
@@ -69,6 +70,7 @@ impl RequestLog {
                 steps: sent.steps.clone(),
                 receipts: sent.receipts.clone(),
                 commit,
+                waits_for_room: cluster.options.waits_for_room && cluster.host.now() < room_deadline,
             });
             let answer = cluster.link.call(&request, deadline).await;
             self.commit_possibly_sent |= commit && !matches!(answer, Err(LinkError::NotSent(_)));
@@ -80,6 +82,11 @@ impl RequestLog {
             };
             let (grant, reply) = match executed {
                 Executed::Committed { .. } => return Ok(Reply::Committed),
+                Executed::NoRoom if commit => {
+                    cluster.host.sleep(backoff::pause(&cluster.host, shortages)).await;
+                    (shortages, deadline) = (shortages + 1, cluster.deadline());
+                    continue;
+                }
                 // It may lie ahead: a replay can go on to a deposed coordinator, and return to one that has more of it.
                 Executed::Replay { from } if from as usize != number && from as usize <= newest => {
                     number = from as usize;
@@ -97,7 +104,9 @@ impl RequestLog {
                     (grant, Reply::Open(results))
                 }
                 Executed::NeedCopies { grant, block_indexes, .. } => (grant, Reply::NeedCopies(block_indexes)),
-                Executed::Open { .. } | Executed::Replay { .. } => return Err(Failure::GaveUp(unexpected())),
+                Executed::Open { .. } | Executed::Replay { .. } | Executed::NoRoom => {
+                    return Err(Failure::GaveUp(unexpected()));
+                }
             };
             self.start = Start::Granted(grant);
             self.answered.push(entry);

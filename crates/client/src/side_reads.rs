@@ -13,7 +13,7 @@ use pactfs_host::{Host, Instant};
 use pactfs_net::{Channel, CoordinatorLink};
 use pactfs_types::NodeName;
 use pactfs_types::coordinator::{Coordinator, Grant, Request, Response, SIDE_READ_BYTES_MAX, SideRead};
-use pactfs_types::op::{IfExists, Located, Op, Step, WriteAt};
+use pactfs_types::op::{IfExists, Located, Op, Step, WriteAt, is_held_path};
 use pactfs_types::ticket::{ReadTicket, Signed};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
@@ -132,6 +132,8 @@ impl Untouched {
     pub fn allows(&self, range: &FileRange) -> bool {
         let is_small = (1..=SIDE_READ_BYTES_MAX).contains(&range.length);
         let end = range.offset.checked_add(range.length).filter(|_| is_small);
-        self.promising && !self.upset && end.is_some_and(|end| !self.written.overlaps(&(range.offset..end)))
+        // Only the coordinator knows what a transaction holds.
+        let is_plain = !self.upset && !is_held_path(&range.path);
+        self.promising && is_plain && end.is_some_and(|end| !self.written.overlaps(&(range.offset..end)))
     }
 }

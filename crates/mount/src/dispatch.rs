@@ -170,12 +170,6 @@ impl Filesystem for Dispatch {
         open(ino: INodeNo, flags: OpenFlags, kills_set_id: bool, reply: ReplyOpen);
         flush(ino: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty);
         fsync(ino: INodeNo, handle: FileHandle, data_only: bool, reply: ReplyEmpty);
-        getlk(ino: INodeNo, handle: FileHandle, owner: LockOwner, start: u64, end: u64, kind: LockType,
-            reply: ReplyLock);
-        setlk(ino: INodeNo, handle: FileHandle, owner: LockOwner, start: u64, end: u64, kind: LockType, process: u32,
-            waits: bool, reply: ReplyEmpty);
-        flock(ino: INodeNo, handle: FileHandle, owner: LockOwner, kind: LockType, process: u32, waits: bool,
-            reply: ReplyEmpty);
         opendir(ino: INodeNo, flags: OpenFlags, reply: ReplyOpen);
         readdir(ino: INodeNo, handle: FileHandle, offset: u64, reply: ReplyDirectory);
         releasedir(ino: INodeNo, handle: FileHandle, flags: OpenFlags, reply: ReplyEmpty);

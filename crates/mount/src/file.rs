@@ -3,50 +3,64 @@
 //! A file is read at a [`Version`], which on an everyday mount is a transaction that never commits. It is replaced
 //! whenever we learn that the file has changed, and kept if the file has gone: so whoever removes or replaces a file,
 //! its readers read on. A file removed through this mount is written in that transaction too, where nobody can see
-//! it and from where a crash leaves nothing.
+//! it and from where a crash leaves nothing. A mounted transaction has no second one, and instead [holds](Op::Hold) the
+//! files that are open.
 //!
-//! Writes gather in a [`Draft`], which is *settled* at close, at fsync, before a read, and after a few seconds. If
-//! that fails the writes are lost, and every handle that might have made them fails from then on.
+//! Writes gather in a [`Draft`], which is *settled* at close, at fsync, before a read, and after a few seconds. What is
+//! stored through mappings gathers in [`Stores`], and only one of the two waits at a time, which keeps them in order. If
+//! settling fails the writes are lost, and every handle that might have made them fails from then on.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fuser::{Errno, SetAttr};
 use pactfs_client::Files;
-use pactfs_types::op::{AttributeChange, FILE_BYTES_MAX, Kind, Op, Removal, Stat, WriteAt};
-use pactfs_types::{FsPath, InodeId};
+use pactfs_types::op::{AttributeChange, FILE_BYTES_MAX, Kind, Op, Stat, WriteAt, held_path};
+use pactfs_types::{ErrorKind, FsPath};
 use parking_lot::Mutex;
 use tokio::sync::RwLockReadGuard;
 
-use crate::attributes::Accounts;
+use crate::attributes::{Accounts, now_ns};
 use crate::draft::Draft;
 use crate::fault::{Fault, Result};
 use crate::nodes::Node;
 use crate::read_ahead::{ReadAhead, Source};
-use crate::tree::{Tree, last_stat, stat_op};
+use crate::stores::Stores;
+use crate::tree::{Pinned, Tree, last_stat, stat_op};
 
 /// How long a file that is already open may go without noticing another's commit. At zero, every read(2) would cost
 /// a request to the coordinator.
 pub const STAT_TIME: Duration = Duration::from_millis(20);
 const DRAFT_AGE_MAX: Duration = Duration::from_secs(5);
+/// A transaction remembers each of its requests, so a version is replaced after this many even if it is still current.
+const VERSION_READS_MAX: u64 = 1024;
 
-/// What we hold of one file, which all its nodes share. Its lock comes before the tree's lock on names.
+/// What we hold of one file. Its lock comes before the tree's lock on names.
 pub struct State {
     /// It is replaced only by one that was asked for under this lock, and so never goes back in time. It is that of
     /// `version`, if there is one.
     stat: Stat,
     refreshed_at: Instant,
     pub handles: usize,
+    /// Those of them that can read.
+    readers: usize,
     /// `None` unless the file is open, and after its own writes have outdated it.
     version: Option<Arc<Version>>,
     /// Whether the file has no name left, and exists only in `version`.
     pub is_private: bool,
     draft: Option<Draft>,
+    stores: Stores,
+    /// When the first of the writes or stores that are waiting was made.
     drafted_at: u64,
+    /// For each handle that made some of those, whether it has since closed or been told of a loss.
+    authors: Vec<Arc<AtomicBool>>,
     /// When writes were last lost, and why.
     loss: Option<(u64, Fault)>,
+    /// The authors of lost writes.
+    losers: Vec<Arc<AtomicBool>>,
 }
 
 impl State {
@@ -55,11 +69,15 @@ impl State {
             stat,
             refreshed_at: Instant::now(),
             handles: 0,
+            readers: 0,
             version: None,
             is_private: false,
             draft: None,
+            stores: Stores::default(),
             drafted_at: 0,
+            authors: Vec::new(),
             loss: None,
+            losers: Vec::new(),
         }
     }
 
@@ -72,9 +90,28 @@ impl State {
         Stat { links: if self.is_private { 0 } else { stat.links }, ..stat }
     }
 
+    /// Fails while a writer still takes lost writes for made, and so expects everybody to see them. If they were lost
+    /// because the file has gone, its readers read on.
+    pub fn check_no_hidden_loss(&self) -> Result<()> {
+        let is_hidden = self.losers.iter().any(|knows| !knows.load(Ordering::SeqCst));
+        self.loss.filter(|&(_, fault)| is_hidden && fault != Fault::STALE).map_or(Ok(()), |(_, fault)| Err(fault))
+    }
+
+    fn add_author(&mut self, file: &OpenFile) {
+        if !self.authors.iter().any(|author| Arc::ptr_eq(author, &file.knows_of_loss)) {
+            self.authors.push(file.knows_of_loss.clone());
+        }
+    }
+
     fn adopt(&mut self, node: &Node, version: Version, stat: Stat) {
-        (self.version, self.stat, self.refreshed_at) = (Some(Arc::new(version)), stat, Instant::now());
-        node.pages.note_size(self.shown().size);
+        (self.version, self.refreshed_at) = (Some(Arc::new(version)), Instant::now());
+        self.set_stat(node, stat);
+    }
+
+    fn set_stat(&mut self, node: &Node, stat: Stat) {
+        let has_changed = !self.is_private && !same_bytes(&stat, &self.stat);
+        self.stat = stat;
+        node.pages.note_state(self.shown().size, has_changed);
     }
 
     fn private_version(&self) -> Option<&Arc<Version>> {
@@ -83,14 +120,13 @@ impl State {
 }
 
 /// Where one state of a file's bytes can be read.
-#[derive(Clone)]
 pub struct Version {
-    pub serial: u64,
-    pub size: u64,
+    serial: u64,
+    size: u64,
     files: Files,
+    /// It leads to no other file in `files`, whatever happens.
     path: FsPath,
-    /// Set if others can change what `path` leads to in `files`.
-    expected: Option<InodeId>,
+    reads: AtomicU64,
 }
 
 impl Source for Version {
@@ -99,11 +135,8 @@ impl Source for Version {
     }
 
     async fn read(&self, range: Range<u64>) -> pactfs_types::Result<Bytes> {
-        let data = self.files.read_range(&self.path, range.start, range.end - range.start).await?;
-        if let Some(inode) = self.expected {
-            self.files.run(vec![Op::Expect { path: self.path.clone(), inode }]).await?;
-        }
-        Ok(data)
+        self.reads.fetch_add(1, Ordering::Relaxed);
+        self.files.read_range(&self.path, range.start, range.end - range.start).await
     }
 }
 
@@ -114,6 +147,11 @@ pub struct Access {
 }
 
 impl Access {
+    /// Whether it is enough for a shared mapping that can be written.
+    pub fn may_store(self) -> bool {
+        self.read && self.write
+    }
+
     /// Operations that need this access to a file, but neither read nor change its bytes.
     fn probes(self, path: &FsPath) -> impl Iterator<Item = Op> {
         let read = self.read.then(|| Op::Locate { path: path.clone(), offset: 0, length: 0 });
@@ -130,19 +168,27 @@ pub struct Opening {
     pub truncates: bool,
     /// Whether the caller has had the file open since it looked it up, and so may have it even if it has gone.
     pub is_reserved: bool,
-    /// Whether the kernel will look the name up again if it is told that this node is stale.
-    pub is_first_try: bool,
 }
 
 pub struct OpenFile {
     pub node: Arc<Node>,
     pub access: Access,
     opened_at: u64,
+    knows_of_loss: Arc<AtomicBool>,
     /// With the serial of its version.
     read_ahead: Mutex<(u64, ReadAhead)>,
 }
 
 impl OpenFile {
+    /// For a call whose error its caller will see. A flush is none, since any child that inherits the handle causes one.
+    pub fn tell_of_loss(&self, state: &State) -> Result<()> {
+        self.check_no_loss(state).inspect_err(|_| self.knows_of_loss.store(true, Ordering::SeqCst))
+    }
+
+    pub fn note_closed(&self) {
+        self.knows_of_loss.store(true, Ordering::SeqCst);
+    }
+
     fn check_no_loss(&self, state: &State) -> Result<()> {
         state
             .loss
@@ -166,6 +212,13 @@ impl Tree {
         unless_gone(self.ask_again(node, state).await).map(|()| state.refreshed_at = asked_at)
     }
 
+    /// As `refresh`, unless that has just been done or cannot tell anything new.
+    pub async fn poll(&self, node: &Node) -> Result<()> {
+        let state = &mut *self.lock(node).await?;
+        let is_due = state.handles > 0 && !state.is_private && state.refreshed_at.elapsed() >= STAT_TIME / 2;
+        if is_due { self.refresh(node, state).await } else { Ok(()) }
+    }
+
     /// Makes `state` as new as a stat that was asked for without its lock, and which may thus be the older of the two.
     /// Fails as stale if the file has gone meanwhile.
     pub async fn catch_up(&self, node: &Node, state: &mut State, stat: Stat) -> Result<()> {
@@ -184,8 +237,7 @@ impl Tree {
 
     async fn learn(&self, node: &Node, state: &mut State, stat: Stat) -> Result<()> {
         if state.version.is_none() || state.is_private || same_bytes(&stat, &state.stat) {
-            state.stat = stat;
-            node.pages.note_size(state.shown().size);
+            state.set_stat(node, stat);
             return Ok(());
         }
         self.renew_version(node, state).await
@@ -200,12 +252,13 @@ impl Tree {
         &self,
         node: &Node,
         asked: &SetAttr,
-        is_open: bool,
+        file: Option<&OpenFile>,
         accounts: &Accounts,
     ) -> Result<Stat> {
         let state = &mut *self.lock(node).await?;
-        self.settle(node, state).await?;
-        if asked.size.is_some() && !is_open {
+        let settled = self.settle(node, state).await;
+        file.map_or(Ok(()), |file| file.tell_of_loss(state)).and(settled)?;
+        if asked.size.is_some() && file.is_none() {
             self.check_access(node, state, Access { write: true, read: false }).await?;
         }
         let change = accounts.change(asked, &state.stat);
@@ -213,16 +266,23 @@ impl Tree {
         if state.stat.kind == Kind::Symlink || (asked.size.is_none() && change == AttributeChange::default()) {
             return self.refresh(node, state).await.map(|()| state.shown());
         }
+        self.change(node, state, asked.size, change).await.map(|()| state.shown())
+    }
+
+    /// Commits a size and attributes at once. Nothing may be waiting to be settled.
+    async fn change(&self, node: &Node, state: &mut State, size: Option<u64>, change: AttributeChange) -> Result<()> {
         let step = |path: &FsPath| {
-            let truncate = asked.size.map(|size| Op::Truncate { path: path.clone(), size });
+            let truncate = size.map(|size| Op::Truncate { path: path.clone(), size });
             truncate.into_iter().chain([Op::SetAttributes { path: path.clone(), change }, stat_op(path)]).collect()
         };
         let stat = self.run_on(node, state, step).await?;
-        if asked.size.is_some() {
-            self.outdate(state, stat.size);
-            node.pages.note_truncate(stat.size);
+        if size.is_none() {
+            return unless_gone(self.learn(node, state, stat).await);
         }
-        unless_gone(self.learn(node, state, stat).await).map(|()| state.shown())
+        state.set_stat(node, stat);
+        self.outdate(node, state).await;
+        node.pages.note_truncate(state.stat.size);
+        Ok(())
     }
 
     /// Runs operations, among them a stat, on this very file.
@@ -235,10 +295,31 @@ impl Tree {
 
     async fn site(&self, node: &Node, state: &State) -> Result<Site<'_>> {
         let _names = self.names.read().await;
-        Ok(match state.private_version() {
-            Some(version) => Site { files: version.files.clone(), path: version.path.clone(), _names },
-            None => Site { files: self.files.clone(), path: self.nodes.lock().path(node.number)?, _names },
-        })
+        if let Some(version) = state.private_version() {
+            return Ok(Site { files: version.files.clone(), path: version.path.clone(), _names });
+        }
+        let path = match self.path_now(node).await {
+            Err(Fault::STALE) if self.is_transaction() && state.handles > 0 => held_path(node.inode),
+            path => path?,
+        };
+        Ok(Site { files: self.files.clone(), path, _names })
+    }
+
+    /// If the file has been seen under several names, asks which it still has.
+    async fn path_now(&self, node: &Node) -> Result<FsPath> {
+        let paths = self.nodes.lock().paths(node.number);
+        if paths.len() < 2 {
+            return self.nodes.lock().path(node.number);
+        }
+        let expect = |(_, path): &(_, FsPath)| vec![Op::Expect { path: path.clone(), inode: node.inode }];
+        let results = self.files.run_steps(paths.iter().map(expect).collect()).await?;
+        let found = paths.iter().zip(&results).find(|(_, result)| result.is_ok()).ok_or(Fault::STALE)?.0.1.clone();
+        for ((name, _), result) in paths.iter().zip(results) {
+            if result.is_err_and(|error| error.kind == ErrorKind::NotFound) {
+                self.nodes.lock().rename(node.number, name, None);
+            }
+        }
+        Ok(found)
     }
 }
 
@@ -246,8 +327,9 @@ fn unless_gone(result: Result<()>) -> Result<()> {
     result.or_else(|fault| if fault == Fault::STALE { Ok(()) } else { Err(fault) })
 }
 
+/// `changed` tells of every commit, and the others of what a transaction has itself done.
 fn same_bytes(one: &Stat, other: &Stat) -> bool {
-    (one.inode, one.size, one.mtime_ns) == (other.inode, other.size, other.mtime_ns)
+    (one.changed, one.size, one.mtime_ns) == (other.changed, other.size, other.mtime_ns)
 }
 
 /// Opening and reading.
@@ -265,16 +347,54 @@ impl Tree {
                 (Err(fault), _) => return Err(fault),
             }
         }
-        if truncates {
-            self.draft(node, state).await?.truncate(0);
-            node.pages.note_truncate(0);
+        state.check_no_hidden_loss()?;
+        let truncated = if truncates { self.truncate_on_open(node, state).await } else { Ok(()) };
+        match truncated {
+            // This is a write to a file that has gone, of whose loss the handle will hear as of any other's.
+            Err(Fault::STALE) if is_reserved => {
+                self.draft(node, state).await?.truncate(0);
+                node.pages.note_truncate(0);
+            }
+            Err(fault) if state.handles == 0 => {
+                self.close(node, state).await;
+                return Err(fault);
+            }
+            truncated => truncated?,
         }
-        state.handles += 1;
-        Ok(OpenFile { node: node.clone(), access, opened_at: self.tick(), read_ahead: Mutex::default() })
+        Ok(self.add_handle(node, state, access))
+    }
+
+    /// It commits at once, or it would undo what others append meanwhile.
+    async fn truncate_on_open(&self, node: &Node, state: &mut State) -> Result<()> {
+        self.settle(node, state).await?;
+        self.change(node, state, Some(0), AttributeChange { mtime_ns: Some(now_ns()), ..Default::default() }).await
+    }
+
+    /// Keeps open a file that was found at a snapshot, even if it has gone since. Also gives its stat.
+    pub async fn reserve(&self, node: &Arc<Node>, found: Pinned, stat: Stat) -> Result<(OpenFile, Stat)> {
+        let state = &mut *self.lock(node).await?;
+        if !state.is_private {
+            match self.renew_version(node, state).await {
+                Err(Fault::STALE) if state.version.is_none() || stat.changed > state.stat.changed => {
+                    state.adopt(node, self.version_at(found, &stat), stat);
+                }
+                renewed => unless_gone(renewed)?,
+            }
+        }
+        Ok((self.add_handle(node, state, Access::default()), state.shown()))
+    }
+
+    fn add_handle(&self, node: &Arc<Node>, state: &mut State, access: Access) -> OpenFile {
+        (state.handles, state.readers) = (state.handles + 1, state.readers + usize::from(access.read));
+        let (opened_at, knows_of_loss) = (self.tick(), Arc::default());
+        OpenFile { node: node.clone(), access, opened_at, knows_of_loss, read_ahead: Mutex::default() }
     }
 
     pub async fn read(&self, file: &OpenFile, range: Range<u64>) -> Result<Vec<Bytes>> {
-        let version = self.version_after(file, None).await?;
+        let with = |stores: Stores, parts: Vec<Bytes>| {
+            if stores.is_empty() { parts } else { vec![stores.lay_over(range.start, parts.concat())] }
+        };
+        let (version, stores) = self.version_after(file, &range, None).await?;
         let fetched = {
             let (serial, read_ahead) = &mut *file.read_ahead.lock();
             if std::mem::replace(serial, version.serial) != version.serial {
@@ -283,30 +403,43 @@ impl Tree {
             read_ahead.read(&version, range.clone(), &self.read_ahead_budget)
         };
         if let Ok(parts) = fetched.await {
-            return Ok(parts);
+            return Ok(with(stores, parts));
         }
         if let Ok(data) = version.read(range.clone()).await {
-            return Ok(vec![data]);
+            return Ok(with(stores, vec![data]));
         }
-        // Its transaction may have expired while we were paused, or the file been renamed within a mounted one.
-        let version = self.version_after(file, Some(version.serial)).await?;
-        Ok(vec![version.read(range).await.map_err(Fault::of_known_file)?])
+        // Its transaction may have expired while we were paused.
+        let (version, stores) = self.version_after(file, &range, Some(version.serial)).await?;
+        Ok(with(stores, vec![version.read(range.clone()).await.map_err(Fault::of_known_file)?]))
     }
 
-    /// A version with all of this mount's writes, other than the one that failed.
-    async fn version_after(&self, file: &OpenFile, failed: Option<u64>) -> Result<Arc<Version>> {
+    /// A version with all of this mount's writes, other than the one that failed, and the stores that `range` lacks there.
+    /// To commit those first would have every page fault drop the file's pages.
+    async fn version_after(
+        &self,
+        file: &OpenFile,
+        range: &Range<u64>,
+        failed: Option<u64>,
+    ) -> Result<(Arc<Version>, Stores)> {
         let node = &file.node;
         let state = &mut *self.lock(node).await?;
-        // Only those who may have made the writes need hear that they are lost.
-        _ = self.settle(node, state).await;
-        file.check_no_loss(state)?;
+        if state.draft.is_some() {
+            // The checks below say who must hear of a failure.
+            _ = self.settle(node, state).await;
+        }
+        file.check_no_loss(state).and(state.check_no_hidden_loss())?;
+        let is_shared = !self.is_transaction() && !state.is_private;
+        let is_worn = |version: &Arc<Version>| version.reads.load(Ordering::Relaxed) >= VERSION_READS_MAX;
         if !state.is_private && state.version.as_ref().is_none_or(|version| Some(version.serial) == failed) {
             self.renew_version(node, state).await?;
+        } else if let Some(worn) = state.version.as_ref().filter(|version| is_shared && is_worn(version)) {
+            worn.reads.store(0, Ordering::Relaxed);
+            unless_gone(self.renew_version(node, state).await)?;
         } else if !self.is_transaction() && state.refreshed_at.elapsed() >= STAT_TIME {
             // The kernel does not ask for a stat before a read that goes past its cache.
             self.refresh(node, state).await?;
         }
-        state.version.clone().ok_or(Fault::STALE)
+        Ok((state.version.clone().ok_or(Fault::STALE)?, state.stores.within(range)))
     }
 
     pub async fn renew_version(&self, node: &Node, state: &mut State) -> Result<()> {
@@ -320,18 +453,34 @@ impl Tree {
         let files = files.consistent().await?;
         // A step of their own, since after an `Expect` an owner may write whatever the mode.
         let probes = access.probes(&path).collect();
-        let stat = vec![Op::Expect { path: path.clone(), inode: state.stat.inode }, stat_op(&path)];
+        let mut stat = vec![Op::Expect { path: path.clone(), inode: state.stat.inode }, stat_op(&path)];
+        stat.extend(self.holding(&path));
         let [probed, found] = files.run_steps(vec![probes, stat]).await?.try_into().map_err(|_| Fault::IO)?;
         let stat = last_stat(found.map_err(Fault::of_known_file)?)?;
         probed?;
-        let expected = self.is_transaction().then_some(stat.inode);
-        Ok((Version { serial: self.tick(), size: stat.size, files, path, expected }, stat))
+        Ok((self.version_at(Pinned { files, path }, &stat), stat))
+    }
+
+    /// What the step that finds a file must include, for [`Self::version_at`].
+    pub fn holding(&self, path: &FsPath) -> Option<Op> {
+        self.is_transaction().then(|| Op::Hold { path: path.clone() })
+    }
+
+    fn version_at(&self, Pinned { files, path }: Pinned, stat: &Stat) -> Version {
+        let path = if self.is_transaction() { held_path(stat.inode) } else { path };
+        Version { serial: self.tick(), size: stat.size, files, path, reads: AtomicU64::new(0) }
     }
 
     /// After this mount has changed the file's bytes.
-    fn outdate(&self, state: &mut State, size: u64) {
-        let renewed = |private: &Arc<Version>| Version { serial: self.tick(), size, ..Version::clone(private) };
-        state.version = state.private_version().map(renewed).map(Arc::new);
+    async fn outdate(&self, node: &Node, state: &mut State) {
+        // Either of those has the change in its own transaction.
+        if let Some(old) = state.version.take().filter(|_| state.is_private || self.is_transaction()) {
+            let same = Pinned { files: old.files.clone(), path: old.path.clone() };
+            state.version = Some(Arc::new(self.version_at(same, &state.stat)));
+        } else if state.readers > 0 {
+            // By their next read the file may have gone. If this fails, that read tries again.
+            _ = self.renew_version(node, state).await;
+        }
     }
 }
 
@@ -342,12 +491,35 @@ impl Tree {
         if matches!(at, WriteAt::Offset(offset) if offset > FILE_BYTES_MAX - data.len() as u64) {
             return Err(Fault(Errno::EFBIG));
         }
-        let draft = self.draft(&file.node, state).await?;
-        match draft.write(at, data).await {
-            Ok(()) if draft.is_full() => self.settle(&file.node, state).await,
-            Ok(()) => Ok(()),
-            Err(error) => Err(self.lose_writes(&file.node, state, error.into())),
+        if !state.stores.is_empty() {
+            self.settle(&file.node, state).await?;
         }
+        let draft = self.draft(&file.node, state).await?;
+        let (written, is_full) = (draft.write(at, data).await, draft.is_full());
+        state.add_author(file);
+        written.map_err(|error| self.lose_writes(&file.node, state, error.into()))?;
+        if is_full {
+            self.settle(&file.node, state).await?;
+        }
+        file.node.pages.note_state(state.shown().size, false);
+        Ok(())
+    }
+
+    /// Takes what was stored through a mapping.
+    pub async fn store(self: &Arc<Self>, file: &OpenFile, state: &mut State, stores: Stores) -> Result<()> {
+        if stores.is_empty() {
+            return file.check_no_loss(state);
+        }
+        if state.draft.is_some() {
+            self.settle(&file.node, state).await?;
+        }
+        file.check_no_loss(state)?;
+        if state.stores.is_empty() {
+            self.settle_later(&file.node, state);
+        }
+        state.stores.add(stores);
+        state.add_author(file);
+        if state.stores.is_full() { self.settle(&file.node, state).await } else { Ok(()) }
     }
 
     async fn draft<'a>(self: &Arc<Self>, node: &Arc<Node>, state: &'a mut State) -> Result<&'a mut Draft> {
@@ -356,6 +528,11 @@ impl Tree {
         }
         let files = state.private_version().map_or(&self.files, |version| &version.files);
         let draft = Draft::begin(files).await?;
+        self.settle_later(node, state);
+        Ok(state.draft.insert(draft))
+    }
+
+    fn settle_later(self: &Arc<Self>, node: &Arc<Node>, state: &mut State) {
         let (tree, node, begun_at) = (Arc::downgrade(self), Arc::downgrade(node), self.tick());
         state.drafted_at = begun_at;
         tokio::spawn(async move {
@@ -364,7 +541,6 @@ impl Tree {
             let mut state = tree.lock(&node).await.ok().filter(|state| state.drafted_at == begun_at)?;
             tree.settle(&node, &mut state).await.ok()
         });
-        Ok(state.draft.insert(draft))
     }
 
     pub async fn sync(&self, file: &OpenFile) -> Result<()> {
@@ -374,20 +550,38 @@ impl Tree {
     }
 
     pub async fn settle(&self, node: &Node, state: &mut State) -> Result<()> {
+        if !state.stores.is_empty() {
+            let stores = std::mem::take(&mut state.stores);
+            let applied = match self.site(node, state).await {
+                Ok(site) => stores.apply(&site.files, &site.path, node.inode).await.map_err(Fault::of_known_file),
+                Err(fault) => Err(fault),
+            };
+            return self.note_settled(node, state, applied).await;
+        }
         let Some(draft) = state.draft.take() else { return Ok(()) };
         let (size, mtime_ns) = (draft.size_over(state.stat.size), draft.mtime_ns);
         let applied = match self.site(node, state).await {
             Ok(site) => draft.apply(&site.files, &site.path, state.stat.inode).await.map_err(Fault::of_known_file),
             Err(fault) => Err(fault),
         };
+        if applied.is_ok() {
+            (state.stat.size, state.stat.mtime_ns) = (size, mtime_ns);
+        }
+        self.note_settled(node, state, applied).await
+    }
+
+    async fn note_settled(&self, node: &Node, state: &mut State, applied: Result<()>) -> Result<()> {
         applied.map_err(|fault| self.lose_writes(node, state, fault))?;
-        (state.stat.size, state.stat.mtime_ns) = (size, mtime_ns);
-        self.outdate(state, size);
+        state.authors.clear();
+        self.outdate(node, state).await;
         Ok(())
     }
 
     fn lose_writes(&self, node: &Node, state: &mut State, fault: Fault) -> Fault {
         (state.draft, state.loss) = (None, Some((self.tick(), fault)));
+        state.losers.retain(|knows| !knows.load(Ordering::SeqCst));
+        state.losers.append(&mut state.authors);
+        node.pages.note_state(state.stat.size, true);
         self.note_failure("write to", node, fault);
         fault
     }
@@ -395,28 +589,22 @@ impl Tree {
     /// Pages of a mapping can be written after the last close, so there may be writes to settle even now.
     pub async fn release(&self, file: &OpenFile) {
         let state = &mut *file.node.state.lock().await;
-        state.handles -= 1;
-        if state.handles == 0 {
+        state.readers -= usize::from(file.access.read);
+        if state.handles == 1 {
             self.close(&file.node, state).await;
         } else if file.access.write {
             _ = self.settle(&file.node, state).await;
         }
+        state.handles -= 1;
     }
 
     /// There is nobody to return a failure to, but the tree remembers it.
     pub async fn close(&self, node: &Node, state: &mut State) {
-        if !state.is_private {
+        if !state.is_private || self.is_transaction() {
             _ = self.settle(node, state).await;
         }
-        (state.version, state.draft) = (None, None);
-        if !self.nodes.lock().hidden.contains_key(&node.number) {
-            return;
-        }
-        let remove = |path: &FsPath| vec![stat_op(path), Op::Remove { path: path.clone(), what: Removal::File }];
-        match self.run_on(node, state, remove).await {
-            Ok(_) | Err(Fault::STALE) => {}
-            Err(fault) => self.note_failure("remove", node, fault),
-        }
-        self.nodes.lock().hidden.remove(&node.number);
+        (state.version, state.is_private) = (None, false);
+        (state.draft, state.stores, state.authors) = (None, Stores::default(), Vec::new());
+        node.pages.note_closed();
     }
 }

@@ -4,8 +4,8 @@
 //! a file it caches no stat either, since of two in flight it keeps the one that is answered first, which may be the
 //! older. And there reads and writes go past its pages, which would split an append and pad a growing file.
 //!
-//! In a transaction it caches a file's pages until the file is opened again or its stat changes. Locks are then left
-//! to it. Either way they reach as far as this mount.
+//! In a transaction it caches a file's pages until the file is opened again or its stat changes. Locks are left to it,
+//! and so reach as far as this mount.
 
 use std::ffi::OsStr;
 use std::io;
@@ -14,12 +14,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::asynchronous::{
-    AsyncFilesystem, AttrResponse, DirEntList, DirEntListBuilder, EntryResponse, LockResponse, OpenResponse,
-    RequestContext, Result, StatfsResponse,
+    AsyncFilesystem, AttrResponse, DirEntList, DirEntListBuilder, EntryResponse, OpenResponse, RequestContext, Result,
+    StatfsResponse,
 };
 use fuser::{
-    AccessFlags, Errno, FileHandle, FopenFlags, Forget, Generation, INodeNo, InitFlags, KernelConfig, LockOwner,
-    LockType, Mode, OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr,
+    AccessFlags, Errno, FileHandle, FopenFlags, Forget, Generation, INodeNo, InitFlags, KernelConfig, LockOwner, Mode,
+    OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr,
 };
 use nix::libc::{O_ACCMODE, O_EXCL, O_RDONLY, O_TRUNC, O_WRONLY};
 use pactfs_types::coordinator::{Request, Response};
@@ -31,7 +31,6 @@ use crate::attributes::{Accounts, TRANSFER_BYTES, now_ns};
 use crate::fault::{self, Fault};
 use crate::file::{Access, Opening, STAT_TIME};
 use crate::listings::Listings;
-use crate::locks::{Family, Lock};
 use crate::nodes::{Name, Node, usual_number};
 use crate::page_cache::PageCache;
 use crate::read_ahead::KERNEL_AHEAD_BYTES;
@@ -40,6 +39,8 @@ use crate::transfers::Transfers;
 use crate::tree::Tree;
 
 const BACKGROUND_REQUESTS_MAX: u16 = 64;
+/// How often a name may be taken and freed again by others, while we try to make or open it.
+const CREATE_TRIES_MAX: usize = 1000;
 const STATFS_UNIT_BYTES: u64 = 4096;
 /// A participant cannot ask how full the cluster is, and programs refuse to start on a disk that seems full.
 const NOMINAL_BYTES: u64 = 1 << 50;
@@ -74,9 +75,8 @@ impl Kernel {
         EntryResponse::new(self.stat_time(), Duration::ZERO, self.accounts.attributes(node.number, stat), Generation(0))
     }
 
-    fn attributes(&self, ino: INodeNo, mut stat: Stat) -> AttrResponse {
-        stat.links = stat.links.saturating_sub(self.tree.nodes.lock().hidden.contains_key(&ino).into());
-        // Programs take this for the inode's number, which must be the same by each of its nodes.
+    fn attributes(&self, stat: Stat) -> AttrResponse {
+        // Programs take this for the inode's number, which must be the same by each of a folder's nodes.
         AttrResponse::new(self.stat_time(), self.accounts.attributes(usual_number(stat.inode), &stat))
     }
 
@@ -84,24 +84,23 @@ impl Kernel {
         if self.tree.is_transaction() { STAT_TIME } else { Duration::ZERO }
     }
 
-    /// The stat to show `thread`, which has the node's old size if that may not grow.
-    async fn show(&self, node: &Node, stat: Stat, thread: u32) -> Stat {
-        if self.tree.is_transaction() {
-            return stat;
+    /// Call this before an answer that holds `stat`.
+    async fn before_stat(&self, node: &Node, stat: &Stat, thread: u32) {
+        if !self.tree.is_transaction() {
+            self.page_cache.before_stat(node, stat, thread).await;
         }
-        Stat { size: self.page_cache.grow(node, &stat, thread).await, ..stat }
     }
 
-    /// Finds a node that can show all of the file.
     async fn look_up(&self, name: &Name, thread: u32) -> fault::Result<(Arc<Node>, Stat)> {
-        loop {
-            let (node, stat) = self.reservations.look_up(&self.tree, thread, name).await?;
-            if !node.pages.is_best_left(stat.size) && self.show(&node, stat.clone(), thread).await == stat {
-                return Ok((node, stat));
-            }
-            self.tree.nodes.lock().retire(node.number);
-            self.tree.give_back(&node, Fault::STALE)?;
-        }
+        let (node, stat) = self.reservations.look_up(&self.tree, thread, name).await?;
+        self.before_stat(&node, &stat, thread).await;
+        Ok((node, stat))
+    }
+
+    /// For the result of a request that comes at the end of a path. If it is stale, the kernel follows that again.
+    fn end_path<T>(&self, request: &RequestContext, result: fault::Result<T>) -> Result<T> {
+        self.reservations.end(request.pid());
+        Ok(self.reservations.note(&self.tree, request.pid(), result)?)
     }
 
     /// For `chmod`, `link` and the like.
@@ -116,62 +115,40 @@ impl Kernel {
 
     /// Also gives the file's stat.
     async fn open_node(&self, node: &Arc<Node>, opening: Opening, thread: u32) -> fault::Result<(OpenResponse, Stat)> {
-        let (Opening { access, truncates, is_first_try, .. }, is_transaction) = (&opening, self.tree.is_transaction());
-        let (access, truncates, mut flags) = (*access, *truncates, FopenFlags::empty());
-        // A flush also tells us to release a process's locks.
-        flags.set(FopenFlags::FOPEN_NOFLUSH, !access.write && is_transaction);
+        let (reservation, is_transaction) = (self.reservations.claim(thread, node), self.tree.is_transaction());
+        let (truncates, mut flags) = (opening.truncates, FopenFlags::empty());
+        flags.set(FopenFlags::FOPEN_NOFLUSH, !opening.access.write);
         flags.set(FopenFlags::FOPEN_DIRECT_IO, !is_transaction);
-        let seen = self.tree.lock(node).await?.shown();
-        if !is_transaction && let Err(fault) = node.pages.add_handle(access, &seen, *is_first_try) {
-            self.reservations.expect_retry(&self.tree, thread, true);
-            return Err(fault);
-        }
-        let opened = async {
-            let state = &mut *self.tree.lock(node).await?;
-            Ok::<_, Fault>((state.shown(), self.tree.open(node, state, opening).await?, state.shown()))
-        };
-        let (told, file, stat) = opened.await.inspect_err(|_| {
-            if !is_transaction {
-                node.pages.remove_handle(access);
-            }
-        })?;
+        let mut state = self.tree.lock(node).await?;
+        let told = state.shown();
+        let opened = self.tree.open(node, &mut state, Opening { is_reserved: reservation.is_some(), ..opening }).await;
+        let (handle, stat) = (self.transfers.add(self.reservations.note(&self.tree, thread, opened)?), state.shown());
+        drop(state);
         if is_transaction && told != stat {
             // Or the new bytes would be cut to the old size.
             self.page_cache.doubt_stat(node);
         }
         if truncates {
             node.pages.note_forcing(thread);
+        } else if !is_transaction && !node.pages.has_shrunk() {
+            self.page_cache.mend(node, thread).await;
         }
-        Ok((OpenResponse::new(self.transfers.add(file), flags), self.show(node, stat, thread).await))
+        Ok((OpenResponse::new(handle, flags), stat))
     }
 
-    /// Opens what has a name. Fails as existing if that is no file.
-    async fn open_name(
+    /// Opens what the kernel is yet to be told of. Fails as existing if that is no file.
+    async fn open_entry(
         &self,
-        name: &Name,
-        flags: OpenFlags,
+        (node, stat): (Arc<Node>, Stat),
+        opening: Opening,
         thread: u32,
     ) -> fault::Result<(EntryResponse, OpenResponse)> {
-        loop {
-            let (node, stat) = self.look_up(name, thread).await?;
-            let opened = match stat.kind {
-                Kind::File => self.open_node(&node, opening(flags), thread).await,
-                Kind::Dir | Kind::Symlink => Err(Fault(Errno::EEXIST)),
-            };
-            match opened {
-                Ok((opened, stat)) => return Ok((self.entry((node, stat)), opened)),
-                Err(fault) => self.tree.give_back(&node, fault)?,
-            }
-        }
-    }
-
-    async fn set_lock(&self, request: &RequestContext, lock: Lock, non_blocking: bool) -> Result<()> {
-        let file = self.transfers.file(lock.handle)?.node.inode;
-        match non_blocking {
-            true => self.transfers.locks.try_set(file, &lock).then_some(()).ok_or(Errno::EAGAIN),
-            false if self.transfers.locks.try_set(file, &lock) => Ok(()),
-            false => request.interruptible(self.transfers.locks.set(file, &lock)).await,
-        }
+        let opened = match stat.kind {
+            Kind::File => self.open_node(&node, opening, thread).await,
+            Kind::Dir | Kind::Symlink => Err(Fault(Errno::EEXIST)),
+        };
+        let (opened, stat) = opened.inspect_err(|_| self.tree.give_back(&node))?;
+        Ok((self.entry((node, stat)), opened))
     }
 }
 
@@ -189,9 +166,7 @@ impl AsyncFilesystem for Kernel {
         }
         // Before Linux 6.6 this is refused, and so is a shared mapping of a file that is read past the page cache.
         _ = config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
-        if !self.tree.is_transaction() {
-            _ = config.add_capabilities(InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS);
-        } else {
+        if self.tree.is_transaction() {
             _ = config.set_max_readahead(KERNEL_AHEAD_BYTES);
         }
         _ = config.set_max_write(TRANSFER_BYTES);
@@ -209,11 +184,13 @@ impl AsyncFilesystem for Kernel {
     }
 
     async fn getattr(&self, request: &RequestContext, ino: INodeNo, _: Option<FileHandle>) -> Result<AttrResponse> {
-        let node = self.tree.node(ino)?;
+        let node = self.end_path(request, self.tree.node(ino))?;
         let mut state = self.tree.lock(&node).await?;
+        state.check_no_hidden_loss()?;
         let stat = self.tree.refresh(&node, &mut state).await.map(|()| state.shown())?;
         drop(state);
-        Ok(self.attributes(ino, self.show(&node, stat, request.pid()).await))
+        self.before_stat(&node, &stat, request.pid()).await;
+        Ok(self.attributes(stat))
     }
 
     async fn setattr(
@@ -225,20 +202,21 @@ impl AsyncFilesystem for Kernel {
         _: bool,
     ) -> Result<AttrResponse> {
         let node = self.tree.node(ino)?;
-        let set = self.tree.set_attributes(&node, &asked, handle.is_some(), &self.accounts);
+        let file = handle.and_then(|handle| self.transfers.file(handle).ok());
+        let set = self.tree.set_attributes(&node, &asked, file.as_deref(), &self.accounts);
         let set = match asked.size {
             Some(_) => set.await.inspect(|_| node.pages.note_forcing(request.pid())),
             None => self.change(&node, request.pid(), set).await,
         };
-        match set {
-            Ok(stat) => Ok(self.attributes(ino, stat)),
-            Err(Fault(Errno::EACCES)) if asked.size.is_none() => Err(Errno::EPERM),
-            Err(fault) => Err(fault.into()),
+        match self.end_path(request, set) {
+            Ok(stat) => Ok(self.attributes(stat)),
+            Err(Errno::EACCES) if asked.size.is_none() => Err(Errno::EPERM),
+            Err(errno) => Err(errno),
         }
     }
 
-    async fn access(&self, _: &RequestContext, ino: INodeNo, mask: AccessFlags) -> Result<()> {
-        let node = self.tree.node(ino)?;
+    async fn access(&self, request: &RequestContext, ino: INodeNo, mask: AccessFlags) -> Result<()> {
+        let node = self.end_path(request, self.tree.node(ino))?;
         let state = self.tree.lock(&node).await?;
         let stat = state.shown();
         if stat.kind != Kind::File {
@@ -259,7 +237,7 @@ impl AsyncFilesystem for Kernel {
 
     async fn mkdir(
         &self,
-        _: &RequestContext,
+        request: &RequestContext,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
@@ -268,12 +246,12 @@ impl AsyncFilesystem for Kernel {
         _: &[SecurityContext<'_>],
     ) -> Result<EntryResponse> {
         let mkdir = |path: &FsPath| Ok(vec![Op::Mkdir { path: path.clone(), parents: false, mode: Some(mode.bits()) }]);
-        Ok(self.entry(self.tree.make(&Name::new(parent, name)?, mkdir).await?))
+        Ok(self.entry(self.end_path(request, self.tree.make(&Name::new(parent, name)?, mkdir).await)?))
     }
 
     async fn symlink(
         &self,
-        _: &RequestContext,
+        request: &RequestContext,
         parent: INodeNo,
         name: &OsStr,
         target: &Path,
@@ -282,7 +260,7 @@ impl AsyncFilesystem for Kernel {
     ) -> Result<EntryResponse> {
         let target = target.to_str().ok_or(Errno::EILSEQ)?.to_owned();
         let symlink = |path: &FsPath| Ok(vec![Op::Symlink { target, path: path.clone() }]);
-        Ok(self.entry(self.tree.make(&Name::new(parent, name)?, symlink).await?))
+        Ok(self.entry(self.end_path(request, self.tree.make(&Name::new(parent, name)?, symlink).await)?))
     }
 
     async fn link(
@@ -297,7 +275,7 @@ impl AsyncFilesystem for Kernel {
             return Err(Errno::EPERM);
         }
         let link = self.tree.link(&node, Name::new(parent, name)?);
-        Ok(self.entry_of(&node, &self.change(&node, request.pid(), link).await?))
+        Ok(self.entry_of(&node, &self.end_path(request, self.change(&node, request.pid(), link).await)?))
     }
 
     async fn create(
@@ -318,42 +296,41 @@ impl AsyncFilesystem for Kernel {
             let create = Op::Create { path: path.clone(), if_exists: IfExists::Refuse, mode: Some(mode.bits()) };
             Ok(vec![create, Op::SetAttributes { path: path.clone(), change }])
         };
-        loop {
-            match self.tree.make(&name, create).await {
-                Ok((node, _)) => {
-                    match self
-                        .open_node(&node, Opening { is_new: true, truncates: false, ..opening(flags) }, request.pid())
-                        .await
-                    {
-                        Ok((opened, stat)) => return Ok((self.entry((node, stat)), opened)),
-                        Err(fault) => self.tree.give_back(&node, fault)?,
-                    }
+        let thread = request.pid();
+        for _ in 0..CREATE_TRIES_MAX {
+            let opened = match self.tree.make(&name, create).await {
+                Ok(made) => {
+                    self.open_entry(made, Opening { is_new: true, truncates: false, ..opening(flags) }, thread).await
                 }
                 // Another mount made it first.
-                Err(Fault(Errno::EEXIST)) if flags.0 & O_EXCL == 0 => {
-                    match self.open_name(&name, flags, request.pid()).await {
-                        Err(Fault(Errno::ENOENT)) => {}
-                        // It is no file. This has the kernel look again, and deal with what it finds.
-                        Err(Fault(Errno::EEXIST)) => return Err(Errno::ESTALE),
-                        opened => return Ok(opened?),
-                    }
-                }
-                Err(fault) => return Err(fault.into()),
+                Err(Fault(Errno::EEXIST)) if flags.0 & O_EXCL == 0 => match self.look_up(&name, thread).await {
+                    Ok(found) => self.open_entry(found, opening(flags), thread).await,
+                    Err(Fault(Errno::ENOENT)) => continue,
+                    Err(fault) => return self.end_path(request, Err(fault)),
+                },
+                Err(fault) => return self.end_path(request, Err(fault)),
+            };
+            match opened {
+                Err(Fault::STALE) => {}
+                // It is no file. This has the kernel look again, and deal with what it finds.
+                Err(Fault(Errno::EEXIST)) => break,
+                opened => return Ok(opened?),
             }
         }
+        Err(Errno::ESTALE)
     }
 
-    async fn unlink(&self, _: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
-        Ok(self.tree.remove(&Name::new(parent, name)?, Removal::File).await?)
+    async fn unlink(&self, request: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
+        self.end_path(request, self.tree.remove(&Name::new(parent, name)?, Removal::File).await)
     }
 
-    async fn rmdir(&self, _: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
-        Ok(self.tree.remove(&Name::new(parent, name)?, Removal::EmptyFolder).await?)
+    async fn rmdir(&self, request: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
+        self.end_path(request, self.tree.remove(&Name::new(parent, name)?, Removal::EmptyFolder).await)
     }
 
     async fn rename(
         &self,
-        _: &RequestContext,
+        request: &RequestContext,
         parent: INodeNo,
         name: &OsStr,
         new_parent: INodeNo,
@@ -364,80 +341,24 @@ impl AsyncFilesystem for Kernel {
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return Err(Errno::EINVAL);
         }
-        Ok(self.tree.rename(&Name::new(parent, name)?, Name::new(new_parent, new_name)?, flags.is_empty()).await?)
+        let (old, new) = (Name::new(parent, name)?, Name::new(new_parent, new_name)?);
+        self.end_path(request, self.tree.rename(&old, new, flags.is_empty()).await)
     }
 
     async fn open(&self, request: &RequestContext, ino: INodeNo, flags: OpenFlags, _: bool) -> Result<OpenResponse> {
-        let node = self.tree.node(ino)?;
-        let (thread, is_first_try) = (request.pid(), !self.reservations.is_retrying(request.pid()));
-        let reservation = self.reservations.claim(thread, &node);
-        let opening = Opening { is_reserved: reservation.is_some(), is_first_try, ..opening(flags) };
-        let opened = self.open_node(&node, opening, thread).await;
-        if matches!(opened, Err(Fault::STALE)) && !self.reservations.is_retrying(thread) {
-            self.reservations.expect_retry(&self.tree, thread, false);
-        }
-        Ok(opened?.0)
+        Ok(self.open_node(&self.tree.node(ino)?, opening(flags), request.pid()).await?.0)
     }
 
-    async fn flush(&self, _: &RequestContext, _: INodeNo, handle: FileHandle, owner: LockOwner) -> Result<()> {
+    async fn flush(&self, _: &RequestContext, _: INodeNo, handle: FileHandle, _: LockOwner) -> Result<()> {
         let file = self.transfers.file(handle)?;
-        let synced = if file.access.write { self.tree.sync(&file).await } else { Ok(()) };
-        self.transfers.locks.release(file.node.inode, |lock| lock.owner == owner);
-        Ok(synced?)
-    }
-
-    async fn getlk(
-        &self,
-        _: &RequestContext,
-        _: INodeNo,
-        handle: FileHandle,
-        owner: LockOwner,
-        start: u64,
-        end: u64,
-        kind: LockType,
-    ) -> Result<Option<LockResponse>> {
-        let asked = Lock { family: Family::Fcntl, owner, handle, process: 0, kind, bytes: start..=end };
-        let obstacle = self.transfers.locks.obstacle(self.transfers.file(handle)?.node.inode, &asked);
-        Ok(obstacle.map(|lock| LockResponse::new(*lock.bytes.start(), *lock.bytes.end(), lock.kind, lock.process)))
-    }
-
-    async fn setlk(
-        &self,
-        request: &RequestContext,
-        _: INodeNo,
-        handle: FileHandle,
-        owner: LockOwner,
-        start: u64,
-        end: u64,
-        kind: LockType,
-        process: u32,
-        non_blocking: bool,
-    ) -> Result<()> {
-        let lock = Lock { family: Family::Fcntl, owner, handle, process, kind, bytes: start..=end };
-        self.set_lock(request, lock, non_blocking).await
-    }
-
-    async fn flock(
-        &self,
-        request: &RequestContext,
-        _: INodeNo,
-        handle: FileHandle,
-        owner: LockOwner,
-        kind: LockType,
-        process: u32,
-        non_blocking: bool,
-    ) -> Result<()> {
-        let lock = Lock { family: Family::Flock, owner, handle, process, kind, bytes: 0..=u64::MAX };
-        let file = self.transfers.file(handle)?.node.inode;
-        if !self.transfers.locks.try_set(file, &lock) {
-            // As on a disk, or two who both wanted more than their shared locks would wait for each other.
-            self.transfers.locks.try_set(file, &Lock { kind: LockType::Unlock, ..lock.clone() });
-        }
-        self.set_lock(request, lock, non_blocking).await
+        Ok(if file.access.write { self.tree.sync(&file).await } else { Ok(()) }?)
     }
 
     async fn fsync(&self, _: &RequestContext, _: INodeNo, handle: FileHandle, _: bool) -> Result<()> {
-        Ok(self.tree.sync(&*self.transfers.file(handle)?).await?)
+        let file = self.transfers.file(handle)?;
+        let synced = self.tree.sync(&file).await;
+        let state = self.tree.lock(&file.node).await?;
+        Ok(file.tell_of_loss(&state).and(synced).and(state.check_no_hidden_loss())?)
     }
 
     async fn release(&self, _: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool) -> Result<()> {
@@ -447,7 +368,8 @@ impl AsyncFilesystem for Kernel {
     }
 
     /// Programs open folders just to sync or enter them, so this must not read the listing.
-    async fn opendir(&self, _: &RequestContext, _: INodeNo, _: OpenFlags) -> Result<OpenResponse> {
+    async fn opendir(&self, request: &RequestContext, _: INodeNo, _: OpenFlags) -> Result<OpenResponse> {
+        self.reservations.end(request.pid());
         Ok(OpenResponse::new(FileHandle(self.tree.tick()), FopenFlags::empty()))
     }
 

@@ -9,10 +9,10 @@
 //! | `session`, `isolation`, `janitor` | mounting, and leaving nothing mounted |
 //! | `dispatch` | which thread answers a request |
 //! | `kernel`, `transfers`, `listings` | FUSE's requests, handles, and what the kernel may cache |
-//! | `page_cache`, `locks` | what the kernel holds of a file that grows, and the locks that its nodes share |
+//! | `page_cache` | keeping the kernel's pages and size of a file true while others change it |
 //! | `tree`, `nodes` | names, and the numbers by which the kernel knows them |
-//! | `file`, `draft`, `read_ahead` | open files: what they read, and what they have yet to commit |
-//! | `reservations` | opening a file that others keep replacing |
+//! | `file`, `draft`, `stores`, `read_ahead` | open files: what they read, and what they have yet to commit |
+//! | `reservations` | following a path that others keep changing |
 //! | `data` | a second, read-only filesystem, which a worker serves to its tasks |
 //! | `attributes`, `fault` | stats, owners and errors as POSIX has them |
 
@@ -26,12 +26,12 @@ mod isolation;
 mod janitor;
 mod kernel;
 mod listings;
-mod locks;
 mod nodes;
 mod page_cache;
 mod read_ahead;
 mod reservations;
 mod session;
+mod stores;
 mod transfers;
 mod tree;
 

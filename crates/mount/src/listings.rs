@@ -1,4 +1,4 @@
-//! Open folders, and the names that each has read so far.
+//! Open folders, and the names that each has read.
 
 use fuser::asynchronous::DirEntListBuilder;
 use fuser::{FileHandle, FileType, INodeNo};
@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use crate::attributes::file_type;
 use crate::fault::Result;
 use crate::nodes::usual_number;
-use crate::tree::{HIDDEN_PREFIX, Tree};
+use crate::tree::Tree;
 
 /// A folder is taken out of the table for each request, of which the kernel sends one at a time.
 #[derive(Default)]
@@ -17,8 +17,8 @@ pub struct Listings(Mutex<FxHashMap<FileHandle, OpenFolder>>);
 
 #[derive(Default)]
 struct OpenFolder {
-    entries: Vec<Entry>,
-    is_complete: bool,
+    /// All of one snapshot, from when the first is needed.
+    entries: Option<Vec<Entry>>,
 }
 
 impl Listings {
@@ -47,17 +47,15 @@ impl OpenFolder {
     async fn read(&mut self, tree: &Tree, folder: INodeNo, offset: u64, reply: &mut DirEntListBuilder) -> Result<()> {
         let dots = [(".", folder), ("..", tree.nodes.lock().folder_of(folder))];
         for place in offset as usize.. {
-            while !self.is_complete && place >= dots.len() + self.entries.len() {
-                let page = tree.list(folder, self.entries.last().map(|last| last.name.clone())).await?;
-                self.entries.extend(page.entries);
-                self.is_complete = !page.more;
+            if self.entries.is_none() && place >= dots.len() {
+                self.entries = Some(tree.list(folder).await?);
             }
-            let (name, number, kind) = match place.checked_sub(dots.len()).map(|index| self.entries.get(index)) {
-                None => (dots[place].0, dots[place].1, FileType::Directory),
-                Some(Some(entry)) if tree.is_transaction() && entry.name.starts_with(HIDDEN_PREFIX) => continue,
-                Some(Some(entry)) => (entry.name.as_str(), usual_number(entry.inode), file_type(entry.kind)),
-                Some(None) => break,
-            };
+            let (name, number, kind) =
+                match place.checked_sub(dots.len()).map(|index| self.entries.as_ref()?.get(index)) {
+                    None => (dots[place].0, dots[place].1, FileType::Directory),
+                    Some(Some(entry)) => (entry.name.as_str(), usual_number(entry.inode), file_type(entry.kind)),
+                    Some(None) => break,
+                };
             if reply.add(place as u64 + 1, name, number, kind).is_err() {
                 break;
             }

@@ -1,11 +1,11 @@
 //! The files that the kernel knows, by its numbers for them, and the names under which each was last seen.
 //!
-//! A node lives until the kernel has forgotten it as often as it was told of it. Names are kept as (folder, name), so
-//! renaming a folder changes one node.
+//! Names are kept as (folder, name), so renaming a folder changes one node. A node lives until the kernel has forgotten
+//! it as often as it was told of it, and no other has a name in it.
 //!
 //! The kernel keeps a folder's node in one parent. Shown it in another it moves it there, but fails if some rename
 //! holds a lock, even the one that is asking. So a folder has a node for each parent in which it is found.
-//! A file can have several too: see `page_cache`.
+//! A file has just one, so that the kernel keeps its size, pages and locks the same for all.
 
 use std::collections::hash_map::Entry;
 use std::ffi::OsStr;
@@ -27,7 +27,7 @@ const NAMES_MAX: usize = 8;
 pub struct Node {
     pub number: INodeNo,
     pub inode: InodeId,
-    pub state: Arc<Mutex<State>>,
+    pub state: Mutex<State>,
     pub pages: Pages,
 }
 
@@ -52,8 +52,8 @@ struct Known {
     lookups: u64,
     /// Of a folder: the parent in which the kernel has this node.
     home: Option<INodeNo>,
-    /// Whether lookups pass it by. See `page_cache`.
-    is_retired: bool,
+    /// How many names of other nodes are in this one.
+    names_within: usize,
     /// The one seen last comes first.
     names: Vec<Name>,
 }
@@ -62,8 +62,6 @@ struct Known {
 pub struct Nodes {
     known: FxHashMap<INodeNo, Known>,
     numbers: FxHashMap<InodeId, Vec<INodeNo>>,
-    /// Where a transaction keeps the files that were removed while open.
-    pub hidden: FxHashMap<INodeNo, Name>,
 }
 
 /// The same on every mount and at every time, as programs that remember inode numbers like it.
@@ -77,75 +75,91 @@ pub fn usual_number(inode: InodeId) -> INodeNo {
 impl Nodes {
     pub fn new(root: Stat) -> Self {
         let mut nodes = Self::default();
-        nodes.count_lookup(root, None, false);
+        nodes.count_lookup(root, None);
         nodes
     }
 
-    /// Counts one more time that the kernel is told of this file. A private node is a new one, which no other lookup finds.
-    pub fn remember(&mut self, name: Name, stat: Stat, is_private: bool) -> Arc<Node> {
-        let names_max = if stat.kind == Kind::File { NAMES_MAX.min(stat.links as usize) } else { 1 };
+    /// Counts one more time that the kernel is told of this file.
+    pub fn remember(&mut self, name: Name, stat: Stat) -> Arc<Node> {
+        let names_max = if stat.kind == Kind::File { NAMES_MAX } else { 1 };
         let home = (stat.kind == Kind::Dir).then_some(name.folder);
-        let known = self.count_lookup(stat, home, is_private && home.is_none());
-        known.names.retain(|other| *other != name);
-        known.names.insert(0, name);
-        known.names.truncate(names_max);
-        let node = known.node.clone();
+        let node = self.count_lookup(stat, home);
+        self.edit_names(node.number, |names| {
+            names.retain(|other| *other != name);
+            names.insert(0, name);
+            names.truncate(names_max);
+        });
         self.share_name(node.number);
         node
     }
 
-    /// Lets those who have a file or folder by its other nodes follow it.
+    /// Lets those who have a folder by its other nodes follow it.
     fn share_name(&mut self, number: INodeNo) -> Option<()> {
         let known = self.known.get(&number).filter(|known| self.numbers[&known.inode].len() > 1)?;
         let (name, others) = (known.names.first()?.clone(), self.numbers[&known.inode].clone());
         for other in others {
             let is_same = |own: &Name| own.name == name.name && self.inode(own.folder) == self.inode(name.folder);
             if !self.name_of(other).is_some_and(is_same) {
-                let other = self.known.get_mut(&other)?;
-                other.names.retain(|own| other.home.is_none() && *own != name);
-                other.names.insert(0, name.clone());
-                other.names.truncate(NAMES_MAX);
+                self.edit_names(other, |names| *names = vec![name.clone()]);
             }
         }
         Some(())
     }
 
-    fn count_lookup(&mut self, stat: Stat, home: Option<INodeNo>, is_private: bool) -> &mut Known {
+    fn count_lookup(&mut self, stat: Stat, home: Option<INodeNo>) -> Arc<Node> {
         let inode = stat.inode;
-        let found = self.find(inode, home).filter(|_| !is_private);
-        let number = found.map(|node| node.number).unwrap_or_else(|| {
+        let number = self.find(inode, home).map(|node| node.number).unwrap_or_else(|| {
             let mut candidates = (usual_number(inode).0..).map(INodeNo);
             let number = candidates.find(|number| !self.known.contains_key(number)).expect("numbers outlast memory");
             self.numbers.entry(inode).or_default().push(number);
             number
         });
-        let sibling = self.numbers[&inode].first().and_then(|first| self.known.get(first));
-        let shared = sibling.filter(|_| stat.kind == Kind::File).map(|sibling| sibling.node.state.clone());
         let known = self.known.entry(number).or_insert_with(|| {
-            let state = shared.unwrap_or_else(|| Arc::new(Mutex::new(State::new(stat))));
-            let node = Arc::new(Node { number, inode, state, pages: Pages::default() });
-            Known { node, inode, lookups: 0, home, is_retired: is_private, names: Vec::new() }
+            let node = Arc::new(Node { number, inode, pages: Pages::new(stat.size), state: State::new(stat).into() });
+            Known { node, inode, lookups: 0, home, names_within: 0, names: Vec::new() }
         });
         known.lookups += 1;
-        known
+        known.node.clone()
     }
 
-    pub fn forget(&mut self, number: INodeNo, lookups: u64) {
-        let Some(known) = self.known.get_mut(&number).filter(|_| number != INodeNo::ROOT) else { return };
-        known.lookups = known.lookups.saturating_sub(lookups);
-        if known.lookups == 0 {
-            if let Entry::Occupied(mut numbers) = self.numbers.entry(known.inode) {
-                numbers.get_mut().retain(|other| *other != number);
-                if numbers.get().is_empty() {
-                    numbers.remove();
-                }
-            }
-            self.known.remove(&number);
+    fn edit_names(&mut self, number: INodeNo, edit: impl FnOnce(&mut Vec<Name>)) {
+        let Some(known) = self.known.get_mut(&number) else { return };
+        let mut names = std::mem::take(&mut known.names);
+        let left = Vec::from_iter(names.iter().map(|name| name.folder));
+        edit(&mut names);
+        names.retain(|name| self.known.get_mut(&name.folder).map(|folder| folder.names_within += 1).is_some());
+        self.known.entry(number).and_modify(|known| known.names = names);
+        self.leave(left);
+    }
+
+    /// Takes one name out of each of these folders.
+    fn leave(&mut self, mut folders: Vec<INodeNo>) {
+        while let Some(folder) = folders.pop() {
+            self.known.entry(folder).and_modify(|known| known.names_within -= 1);
+            folders.extend(self.remove_if_unused(folder));
         }
     }
 
-    pub fn retire(&mut self, number: INodeNo) {
-        self.known.entry(number).and_modify(|known| known.is_retired = true);
+    /// Gives the folders in which it had names, if it has gone.
+    fn remove_if_unused(&mut self, number: INodeNo) -> Vec<INodeNo> {
+        let Entry::Occupied(known) = self.known.entry(number) else { return Vec::new() };
+        if number == INodeNo::ROOT || known.get().lookups > 0 || known.get().names_within > 0 {
+            return Vec::new();
+        }
+        let known = known.remove();
+        if let Entry::Occupied(mut numbers) = self.numbers.entry(known.inode) {
+            numbers.get_mut().retain(|other| *other != number);
+            if numbers.get().is_empty() {
+                numbers.remove();
+            }
+        }
+        known.names.into_iter().map(|name| name.folder).collect()
+    }
+
+    pub fn forget(&mut self, number: INodeNo, lookups: u64) {
+        self.known.entry(number).and_modify(|known| known.lookups = known.lookups.saturating_sub(lookups));
+        let folders = self.remove_if_unused(number);
+        self.leave(folders);
     }
 
     pub fn get(&self, number: INodeNo) -> Result<Arc<Node>> {
@@ -154,21 +168,12 @@ impl Nodes {
 
     /// The node by which the kernel knows what was found in `folder`.
     pub fn found_in(&self, folder: INodeNo, stat: &Stat) -> Option<Arc<Node>> {
-        match stat.kind {
-            Kind::Dir => self.find(stat.inode, Some(folder)).cloned(),
-            Kind::File | Kind::Symlink => self.get(*self.numbers.get(&stat.inode)?.first()?).ok(),
-        }
+        self.find(stat.inode, (stat.kind == Kind::Dir).then_some(folder)).cloned()
     }
 
     fn find(&self, inode: InodeId, home: Option<INodeNo>) -> Option<&Arc<Node>> {
         let mut nodes = self.numbers.get(&inode)?.iter().map(|number| &self.known[number]);
-        nodes.find(|known| known.home == home && !known.is_retired).map(|known| &known.node)
-    }
-
-    /// The other nodes of the same file.
-    pub fn siblings(&self, node: &Node) -> Vec<Arc<Node>> {
-        let numbers = self.numbers.get(&node.inode).into_iter().flatten().filter(|&&number| number != node.number);
-        numbers.map(|number| self.known[number].node.clone()).collect()
+        nodes.find(|known| known.home == home).map(|known| &known.node)
     }
 
     pub fn all(&self) -> Vec<Arc<Node>> {
@@ -185,15 +190,19 @@ impl Nodes {
 
     /// Notes that a name has gone, and the one that it became, if any.
     pub fn rename(&mut self, number: INodeNo, old: &Name, new: Option<Name>) {
-        let Some(known) = self.known.get(&number) else { return };
-        let numbers = if known.home.is_some() { vec![number] } else { self.numbers[&known.inode].clone() };
-        for number in numbers {
-            let known = self.known.get_mut(&number).expect("every number is known");
-            known.names.retain(|name| name != old);
-            known.home = known.home.map(|home| new.as_ref().map_or(home, |new| new.folder));
-            known.names.splice(0..0, new.clone());
-        }
+        let Some(known) = self.known.get_mut(&number) else { return };
+        known.home = known.home.map(|home| new.as_ref().map_or(home, |new| new.folder));
+        self.edit_names(number, |names| {
+            names.retain(|name| name != old && Some(name) != new.as_ref());
+            names.splice(0..0, new);
+        });
         self.share_name(number);
+    }
+
+    /// Each name under which it has been seen, with its path. The one seen last comes first.
+    pub fn paths(&self, number: INodeNo) -> Vec<(Name, FsPath)> {
+        let names = self.known.get(&number).into_iter().flat_map(|known| &known.names);
+        names.filter_map(|name| Some((name.clone(), join(&self.path(name.folder).ok()?, &name.name).ok()?))).collect()
     }
 
     pub fn path(&self, mut number: INodeNo) -> Result<FsPath> {
@@ -209,8 +218,7 @@ impl Nodes {
     }
 
     fn name_of(&self, number: INodeNo) -> Option<&Name> {
-        let mut names = self.hidden.get(&number).into_iter().chain(&self.known.get(&number)?.names);
-        names.find(|name| self.known.contains_key(&name.folder))
+        self.known.get(&number)?.names.first()
     }
 
     fn known(&self, number: INodeNo) -> Result<&Known> {
@@ -220,4 +228,27 @@ impl Nodes {
 
 pub fn join(folder: &FsPath, relative: &str) -> Result<FsPath> {
     folder.join(relative).map_err(|_| Fault(Errno::ENAMETOOLONG))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn stat(index: u32, kind: Kind) -> Stat {
+        let (inode, owner, group) = (InodeId { index, ..InodeId::ROOT }, String::new(), String::new());
+        let changed = Default::default();
+        Stat { inode, kind, size: 0, mode: 0, owner, group, copies: 0, target: None, mtime_ns: 0, links: 1, changed }
+    }
+
+    /// The kernel keeps only the folders of the name by which a file was opened.
+    #[test]
+    fn a_folder_is_kept_for_as_long_as_a_file_has_a_name_in_it() {
+        let mut nodes = Nodes::new(stat(0, Kind::Dir));
+        let folder = nodes.remember(Name { folder: INodeNo::ROOT, name: "d".into() }, stat(1, Kind::Dir)).number;
+        let file = nodes.remember(Name { folder, name: "f".into() }, stat(2, Kind::File)).number;
+        nodes.forget(folder, 1);
+        assert_eq!(nodes.path(file).unwrap().as_str(), "/d/f");
+        nodes.forget(file, 1);
+        assert_eq!(nodes.all().len(), 1);
+    }
 }

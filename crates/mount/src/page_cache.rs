@@ -1,171 +1,165 @@
-//! Coherence of the page cache while a file grows: the kernel's size for a node rises only when that is certain to be safe.
+//! Cache coherence by invalidation, for the kernel's pages and size of each file on an everyday mount.
 //!
-//! On an everyday mount read(2) goes past the cache, but mappings and sendfile(2) cannot. They stop at the kernel's own
-//! idea of the size. The last page is padded with zeros, and the kernel never says when a thread has finished with a page
-//! or an answer. Zeros could thus be taken for data in three ways:
+//! read(2) and write(2) go past the page cache, but mappings and sendfile(2) cannot. A file has one node, so the kernel
+//! keeps the programs of one mount in agreement. What others commit it must hear from us: a file that has pages is polled,
+//! and they are all dropped when it has changed. The kernel first writes back those that were stored to: see `stores`.
+//!
+//! Growth needs more care, since the last page is padded with zeros that must not be taken for data.
 //!
 //! | hazard | rule |
 //! |---|---|
-//! | A sendfile takes the last page, and only then reads the size. | A node that has a padded page does not grow until its readers have closed it. |
-//! | An answer that changes the size has the kernel zero the rest of the last page, at some later time. | No stat is the first to tell of growth. A notification raises the size at once, and voids the stats in flight. |
-//! | The kernel takes the size in the answer to a `chmod` or `link` however late that is. | The node does not grow until the thread that asked has been heard from again, or has ended. |
+//! | Told a larger size in an answer, the kernel shows it first and drops the page afterwards. | No answer is the first to tell of growth. We drop the page, and then raise the size by a notification. |
+//! | The kernel takes the size in the answer to a `chmod`, `link` or truncate however late that is, and zeroes what lies beyond. | The size is not raised until the thread that asked has been heard from again, or has ended, or has had a second. |
+//! | A notification voids the stats in flight, and only an answer can lower the size. | None is sent before an answer that lowers it. The kernel then drops the pages by itself. |
 //!
-//! A node that may not grow with its file keeps its size, and is *retired*: the next lookup makes another. A write cannot
-//! move to another node, and would have to be refused. So writers and readers are kept on different nodes where possible.
+//! The kernel never says when a thread has finished with a page. One that stalls in sendfile(2), between taking the last
+//! page and reading the size, can thus still copy padding.
 
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use fuser::{INodeNo, Notifier};
 use nix::libc;
 use pactfs_types::op::{Kind, Stat};
 use parking_lot::Mutex;
 use rustix::io::Errno;
-use rustix::param::page_size;
 use rustix::process::{Pid, test_kill_process};
 use tokio::task::spawn_blocking;
 
-use crate::attributes::now_ns;
-use crate::fault::{Fault, Result};
-use crate::file::Access;
+use crate::fault::Result;
 use crate::nodes::Node;
+use crate::stores::{Stores, Twins};
 
-/// Readers share the pages of a file that has not changed for this long. No answer's truth rests on it.
-const FINISHED_AFTER_NS: i64 = 3600 * 1_000_000_000;
+/// How long a thread is given to take in an answer that the kernel cannot disregard.
+const TAKING_TIME_MAX: Duration = Duration::from_secs(1);
+const TAKING_POLL_TIME: Duration = Duration::from_millis(2);
 
-/// What we know of the kernel's copy of one node.
-#[derive(Default)]
+/// What we know of the kernel's copy of one file.
 pub struct Pages {
     facts: Mutex<Facts>,
-    /// Held while its size is being raised. This lock comes before the node's. A truncate must not wait for it, since the
-    /// kernel writes back no page meanwhile.
-    raising: tokio::sync::Mutex<()>,
+    /// Held while pages are dropped or the size is raised. This lock comes before the node's. A truncate must not wait for
+    /// it, since the kernel writes back no page meanwhile.
+    mending: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
 struct Facts {
-    /// The kernel's size is at least this. `None` until a size has been found to tell it.
-    raised_bytes: Option<u64>,
-    /// Where the write that reached furthest ended. The kernel raises the size that far by itself, but we never learn when.
-    written_bytes: u64,
-    cached: Cached,
-    /// The thread that may have yet to take in an answer that the kernel cannot disregard.
-    forced_by: Option<u32>,
-    readers: usize,
-    /// Those of them that can write too.
+    /// The file's own.
+    size: u64,
+    /// The kernel's size is at least this, and no padding lies before it.
+    sound_bytes: u64,
+    /// The kernel's size is at most this.
+    told_bytes: u64,
+    may_have_pages: bool,
+    /// Whether the file has changed since they were last dropped.
+    is_stale: bool,
+    /// Whether it has had pages since it was last closed by all.
+    needs_polling: bool,
+    is_polled: bool,
+    /// The thread that may have yet to take in an answer that the kernel cannot disregard, and since when.
+    forced: Option<(u32, Instant)>,
+    /// The handles that can both read and write, and so map for writing. Opening one drops the pages.
     updaters: usize,
-    /// The handles that cannot read, and so cannot map or send either.
-    pure_writers: usize,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Cached {
-    #[default]
-    Nothing,
-    WholePages,
-    Padding,
+    twins: Twins,
 }
 
 impl Facts {
-    fn size(&self) -> u64 {
-        self.raised_bytes.unwrap_or(0).max(self.written_bytes)
-    }
-
-    fn may_grow_to(&self, size: u64) -> bool {
-        size <= self.size() || self.cached < Cached::Padding
-    }
-
-    fn is_forced_by_other_than(&self, thread: u32) -> bool {
+    fn must_wait_to_grow(&self, thread: u32) -> bool {
         // A thread of a namespace that we cannot see is called 0.
         let lives = |other| Pid::from_raw(other as i32).is_none_or(|pid| test_kill_process(pid) != Err(Errno::SRCH));
-        self.forced_by.is_some_and(|other| (other != thread || other == 0) && lives(other))
+        let is_pending = |(other, since): (u32, Instant)| {
+            (other != thread || other == 0) && since.elapsed() < TAKING_TIME_MAX && lives(other)
+        };
+        self.sound_bytes < self.size && self.forced.is_some_and(is_pending)
     }
 }
 
 impl Pages {
-    /// Notes that the file may have shrunk. Call it under the node's lock, where sizes come in their true order.
-    pub fn note_size(&self, size: u64) {
-        let facts = &mut *self.facts.lock();
-        facts.raised_bytes = Some(facts.raised_bytes.map_or(size, |raised| raised.min(size)));
-        facts.written_bytes = facts.written_bytes.min(size);
+    pub fn new(size: u64) -> Self {
+        let facts = Facts { size, sound_bytes: size, told_bytes: size, ..Facts::default() };
+        Self { facts: facts.into(), mending: Default::default() }
     }
 
-    /// The kernel sets the size itself after a truncate, and drops the pages.
+    /// Call this under the node's lock, where sizes come in their true order.
+    pub fn note_state(&self, size: u64, has_changed: bool) {
+        let facts = &mut *self.facts.lock();
+        (facts.size, facts.sound_bytes) = (size, facts.sound_bytes.min(size));
+        facts.is_stale |= has_changed && facts.may_have_pages;
+    }
+
+    /// The kernel sets the size itself after a truncate, and drops the pages if that changes it.
     pub fn note_truncate(&self, size: u64) {
         let facts = &mut *self.facts.lock();
-        (facts.raised_bytes, facts.written_bytes) = (Some(size), 0);
-        facts.cached = facts.cached.min(Cached::WholePages);
+        (facts.size, facts.sound_bytes, facts.told_bytes) = (size, size, size);
     }
 
     /// Call this before an answer whose size the kernel takes even if it has since heard of a larger.
     pub fn note_forcing(&self, thread: u32) {
-        self.facts.lock().forced_by = Some(thread);
+        self.facts.lock().forced = Some((thread, Instant::now()));
     }
 
-    /// Call this before reading the bytes that will fill pages, up to `end`.
-    pub fn note_filling(&self, end: u64) {
+    /// Call this before reading bytes that will fill pages. Says whether the caller must start to poll the file.
+    pub fn note_filling(&self) -> bool {
         let facts = &mut *self.facts.lock();
-        facts.cached = facts.cached.max(if end > facts.size() { Cached::Padding } else { Cached::WholePages });
+        (facts.may_have_pages, facts.needs_polling) = (true, true);
+        !std::mem::replace(&mut facts.is_polled, true)
     }
 
-    /// For a write that goes past the cache. Call it under the node's lock, after which pages are filled with its bytes.
-    pub fn admit_write(&self, end: u64) -> Result<()> {
+    /// Call this before the kernel has the bytes.
+    pub fn note_served(&self, pages: Range<u64>, parts: &[Bytes]) {
         let facts = &mut *self.facts.lock();
-        if !facts.may_grow_to(end) {
-            tracing::warn!("a write cannot make a file longer while its end is mapped or sent; open it write-only");
-            return Err(Fault(fuser::Errno::ETXTBSY));
-        }
-        // In the kernel it has waited for whoever forced a size.
-        (facts.written_bytes, facts.forced_by) = (facts.written_bytes.max(end), None);
-        Ok(())
-    }
-
-    /// Counts a new handle, unless it and those that are open might hinder each other and it can go elsewhere.
-    pub fn add_handle(&self, access: Access, stat: &Stat, can_go_elsewhere: bool) -> Result<()> {
-        let facts = &mut *self.facts.lock();
-        let is_growing = facts.readers > 0 && !facts.written_bytes.is_multiple_of(page_size() as u64);
-        // One who maps it would end its growth for all on his node. Only a file that looks finished is worth that risk.
-        let is_risky = facts.readers > 0
-            && facts.updaters == 0
-            && !stat.size.is_multiple_of(page_size() as u64)
-            && (facts.cached == Cached::Nothing || now_ns().saturating_sub(stat.mtime_ns) < FINISHED_AFTER_NS);
-        let clashes = match access {
-            Access { read: false, .. } => facts.readers > 0,
-            // Those that both read and write stay together, so that their shared mappings agree.
-            Access { write, .. } => facts.pure_writers > 0 || (!write && (is_growing || is_risky)),
-        };
-        if clashes && can_go_elsewhere {
-            return Err(Fault::STALE);
-        }
-        *if access.read { &mut facts.readers } else { &mut facts.pure_writers } += 1;
-        facts.updaters += usize::from(access.read && access.write);
-        Ok(())
-    }
-
-    pub fn remove_handle(&self, access: Access) {
-        let facts = &mut *self.facts.lock();
-        *if access.read { &mut facts.readers } else { &mut facts.pure_writers } -= 1;
-        facts.updaters -= usize::from(access.read && access.write);
-        if facts.readers == 0 {
-            // The next open drops the pages.
-            facts.cached = Cached::Nothing;
-        }
-        if facts.readers + facts.pure_writers == 0 {
-            (facts.raised_bytes, facts.written_bytes) = (Some(facts.size()), 0);
+        if facts.updaters > 0 {
+            facts.twins.note_served(pages, &parts.concat());
+            facts.is_stale |= facts.twins.are_too_many();
         }
     }
 
-    /// Whether a lookup that finds this size had better make another node. If a reader who follows a growing file shared
-    /// his with later ones, a copy that one of them made would end its growth.
-    pub fn is_best_left(&self, size: u64) -> bool {
+    pub fn find_stores(&self, offset: u64, written_back: &[u8]) -> Stores {
+        self.facts.lock().twins.compare(offset, written_back)
+    }
+
+    pub fn is_polled(&self) -> bool {
+        self.facts.lock().is_polled
+    }
+
+    /// Once this has said no, the poller must end.
+    pub fn keep_polling(&self) -> bool {
+        let facts = &mut *self.facts.lock();
+        facts.is_polled = facts.needs_polling;
+        facts.is_polled
+    }
+
+    /// Whether the kernel may think the file longer than it is.
+    pub fn has_shrunk(&self) -> bool {
         let facts = self.facts.lock();
-        facts.pure_writers > 0 || (facts.readers > 0 && facts.cached == Cached::Nothing && size > facts.size())
+        facts.size < facts.told_bytes
+    }
+
+    pub fn add_updater(&self) {
+        self.facts.lock().updaters += 1;
+    }
+
+    pub fn remove_updater(&self) {
+        let facts = &mut *self.facts.lock();
+        facts.updaters -= 1;
+        if facts.updaters == 0 {
+            facts.twins = Twins::default();
+        }
+    }
+
+    /// Nobody has the file open, and the next open drops the pages.
+    pub fn note_closed(&self) {
+        let facts = &mut *self.facts.lock();
+        (facts.may_have_pages, facts.is_stale, facts.needs_polling) = (false, false, false);
     }
 }
 
-/// The kernel refuses our notifications only if it does not know the node.
+/// Its notifications wait for reads and write-backs, so the caller must not hold the node's lock. The kernel refuses them
+/// only if it does not know the node.
 #[derive(Default)]
 pub struct PageCache {
     pub device: Arc<OnceLock<OwnedFd>>,
@@ -173,55 +167,103 @@ pub struct PageCache {
 }
 
 impl PageCache {
-    /// Readies the kernel for an answer to `thread` that holds `stat`. Gives the size to show, which is smaller than the
-    /// stat's if the node may not grow.
-    pub async fn grow(&self, node: &Node, stat: &Stat, thread: u32) -> u64 {
-        if stat.kind != Kind::File || node.pages.facts.lock().raised_bytes >= Some(stat.size) {
-            return stat.size;
+    /// Readies the kernel for an answer to `thread` that holds `stat`.
+    pub async fn before_stat(&self, node: &Node, stat: &Stat, thread: u32) {
+        if stat.kind == Kind::File && !node.pages.has_shrunk() {
+            self.mend(node, thread).await;
         }
-        let _raising = node.pages.raising.lock().await;
-        self.raise(node, stat.size, thread).await
+        let facts = &mut *node.pages.facts.lock();
+        facts.told_bytes = stat.size.max(facts.size.min(facts.told_bytes));
+    }
+
+    /// Makes the kernel's pages and size as new as what we know of the file, unless that takes a smaller size.
+    pub async fn mend(&self, node: &Node, thread: u32) {
+        loop {
+            let mending = node.pages.mending.lock().await;
+            if self.try_to_mend(node, thread).await {
+                return;
+            }
+            drop(mending);
+            tokio::time::sleep(TAKING_POLL_TIME).await;
+        }
     }
 
     /// Makes a change whose answer holds a stat that the kernel cannot disregard.
     pub async fn change(&self, node: &Node, thread: u32, change: impl Future<Output = Result<Stat>>) -> Result<Stat> {
-        let _raising = node.pages.raising.lock().await;
-        let stat = change.await?;
+        let _mending = node.pages.mending.lock().await;
         // In the kernel this call has waited for the last one.
-        node.pages.facts.lock().forced_by = None;
-        let size = if stat.kind == Kind::File { self.raise(node, stat.size, thread).await } else { stat.size };
-        node.pages.note_forcing(thread);
+        node.pages.facts.lock().forced = None;
+        let stat = change.await?;
+        if stat.kind != Kind::File {
+            return Ok(stat);
+        }
+        self.try_to_mend(node, thread).await;
+        let facts = &mut *node.pages.facts.lock();
+        let size = facts.sound_bytes.max(stat.size.min(facts.size));
+        (facts.told_bytes, facts.forced) = (size, Some((thread, Instant::now())));
         Ok(Stat { size, ..stat })
     }
 
-    async fn raise(&self, node: &Node, size: u64, thread: u32) -> u64 {
-        let old_size = {
-            let facts = node.pages.facts.lock();
-            if facts.raised_bytes >= Some(size) {
-                return size;
+    /// For a write that went past the cache, after which the kernel raises the size itself. We never learn when.
+    pub async fn before_written(&self, node: &Node, bytes: Range<u64>) {
+        let start = {
+            let facts = &mut *node.pages.facts.lock();
+            // In the kernel it has waited for whoever forced a size.
+            (facts.told_bytes, facts.forced) = (facts.told_bytes.max(bytes.end), None);
+            if !facts.needs_polling {
+                return;
             }
-            if size > facts.size() && (!facts.may_grow_to(size) || facts.is_forced_by_other_than(thread)) {
-                return facts.size();
-            }
-            facts.size()
+            if bytes.end > facts.sound_bytes { bytes.start.min(facts.sound_bytes) } else { bytes.start }
         };
-        // Pages that are filled from here on have all those bytes. This waits for any that is, and so needs a thread.
-        let (device, number) = (self.device.clone(), node.number);
-        let raising = spawn_blocking(move || device.get().is_some_and(|device| raise_size(device, number, size)));
-        if !raising.await.unwrap_or(false) {
-            return old_size.min(size);
-        }
-        let facts = &mut *node.pages.facts.lock();
-        facts.raised_bytes = facts.raised_bytes.max(Some(size));
-        size
+        // The kernel dropped them before the write, but they may have been filled again since.
+        self.drop_pages(node, start, bytes.end - start).await;
     }
 
-    pub async fn drop_pages(&self, nodes: &[Arc<Node>], bytes: Range<u64>) {
-        let has_some = |facts: &Facts| facts.cached > Cached::Nothing && bytes.start < facts.size();
-        for node in nodes.iter().filter(|node| has_some(&node.pages.facts.lock())) {
-            let (notifier, number, Range { start, end }) = (self.notifier.get().cloned(), node.number, bytes.clone());
-            _ = spawn_blocking(move || notifier?.inval_inode(number, start as i64, (end - start) as i64).ok()).await;
+    /// Has the kernel write back what was stored through mappings.
+    pub async fn write_back(&self, node: &Node) {
+        self.drop_pages(node, 0, 0).await;
+    }
+
+    /// The caller holds `mending`. False if the size may not be raised yet.
+    async fn try_to_mend(&self, node: &Node, thread: u32) -> bool {
+        let facts = || node.pages.facts.lock();
+        let (size, sound_bytes, is_stale, may_have_pages, must_wait) = {
+            let facts = &mut *facts();
+            let (is_stale, may_have_pages) = (std::mem::take(&mut facts.is_stale), facts.may_have_pages);
+            if is_stale {
+                facts.may_have_pages = false;
+                facts.twins.begin_dropping();
+            }
+            (facts.size, facts.sound_bytes, is_stale, may_have_pages, facts.must_wait_to_grow(thread))
+        };
+        // Pages that are filled from here on have all the bytes up to `size`.
+        if is_stale {
+            self.drop_pages(node, 0, 0).await;
+            facts().twins.end_dropping();
+        } else if may_have_pages && sound_bytes < size && !must_wait {
+            self.drop_pages(node, sound_bytes, 0).await;
         }
+        if must_wait {
+            return false;
+        }
+        // A truncate does not wait for us.
+        let size = size.min(facts().size);
+        if facts().sound_bytes < size {
+            let (device, number) = (self.device.clone(), node.number);
+            let raising = spawn_blocking(move || device.get().is_some_and(|device| raise_size(device, number, size)));
+            if raising.await.unwrap_or(false) {
+                let facts = &mut *facts();
+                facts.sound_bytes = facts.sound_bytes.max(size.min(facts.size));
+                facts.told_bytes = facts.told_bytes.max(size);
+            }
+        }
+        true
+    }
+
+    /// No bytes stands for all the rest. It takes a thread that can be spared, since the others answer what it waits for.
+    async fn drop_pages(&self, node: &Node, offset: u64, bytes: u64) {
+        let (notifier, number) = (self.notifier.get().cloned(), node.number);
+        _ = spawn_blocking(move || notifier?.inval_inode(number, offset as i64, bytes as i64).ok()).await;
     }
 
     /// Has the kernel ask for a stat before it next reads. With no range, this takes no lock that open(2) holds.

@@ -1,20 +1,22 @@
-//! Opening a file that others keep replacing.
+//! Following a path that others keep changing.
 //!
-//! The kernel opens in two requests, a lookup and an open, and the file may go in between. Told that it is stale, the
-//! kernel starts again, but only once. So that second try must not fail: its lookup opens the file on the thread's
-//! behalf, which keeps it whatever becomes of its name. Doing so for every lookup would cost a transaction for each.
+//! The kernel looks up one name at a time, and opens in a further request. A folder or the file may go in between. Told
+//! that it is stale, the kernel starts again, but only once. So that second try must not fail: each of its lookups takes a
+//! snapshot, in which the next can go on if the folder has moved, and the last opens the file on the thread's behalf, which
+//! keeps it whatever becomes of its name. Doing so for every lookup would cost a transaction for each.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use fuser::INodeNo;
 use pactfs_types::op::{Kind, Stat};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use crate::fault::Result;
-use crate::file::{OpenFile, Opening};
+use crate::fault::{Fault, Result};
+use crate::file::OpenFile;
 use crate::nodes::{Name, Node};
-use crate::tree::Tree;
+use crate::tree::{Pinned, Tree};
 
 /// The second open never comes if the name has gone altogether, or the thread has.
 const RETRY_TIME_MAX: Duration = Duration::from_secs(60);
@@ -25,8 +27,8 @@ pub struct Reservations(Mutex<FxHashMap<u32, Retry>>);
 
 struct Retry {
     begun_at: u64,
-    /// Whether it needs a node of its own.
-    goes_apart: bool,
+    /// Those that it has passed through.
+    folders: FxHashMap<INodeNo, Pinned>,
     reservation: Option<Reservation>,
 }
 
@@ -37,38 +39,47 @@ pub struct Reservation {
 }
 
 impl Reservations {
-    /// Notes that a thread's open has found its file gone, or its node in use by those whom it must keep apart from.
-    pub fn expect_retry(self: &Arc<Self>, tree: &Tree, thread: u32, goes_apart: bool) {
-        let (reservations, begun_at) = (self.clone(), tree.tick());
-        self.0.lock().insert(thread, Retry { begun_at, goes_apart, reservation: None });
-        tokio::spawn(async move {
-            tokio::time::sleep(RETRY_TIME_MAX).await;
-            reservations.0.lock().retain(|_, retry| retry.begun_at != begun_at);
-        });
+    /// Passes on a result. If that is stale, the thread's second try begins.
+    pub fn note<T>(self: &Arc<Self>, tree: &Tree, thread: u32, result: Result<T>) -> Result<T> {
+        if matches!(result, Err(Fault::STALE)) {
+            let (reservations, begun_at) = (Arc::downgrade(self), tree.tick());
+            self.0.lock().insert(thread, Retry { begun_at, folders: FxHashMap::default(), reservation: None });
+            tokio::spawn(async move {
+                tokio::time::sleep(RETRY_TIME_MAX).await;
+                reservations.upgrade().inspect(|all| all.0.lock().retain(|_, retry| retry.begun_at != begun_at))
+            });
+        }
+        result
     }
 
-    /// As [`Tree::look_up`], but reserves the file if the thread is on its second try.
-    pub async fn look_up(&self, tree: &Arc<Tree>, thread: u32, name: &Name) -> Result<(Arc<Node>, Stat)> {
-        loop {
-            let goes_apart = self.0.lock().get(&thread).map(|retry| retry.goes_apart);
-            let (node, stat) = tree.look_up(name, goes_apart == Some(true)).await?;
-            if stat.kind != Kind::File || goes_apart.is_none() {
-                return Ok((node, stat));
-            }
-            let opened = async { tree.open(&node, &mut *tree.lock(&node).await?, Opening::default()).await };
-            match opened.await {
-                Ok(file) => {
-                    let reservation = Some(Reservation { tree: Arc::downgrade(tree), file: Arc::new(file) });
-                    self.0.lock().entry(thread).and_modify(|retry| retry.reservation = reservation);
-                    return Ok((node, stat));
-                }
-                Err(fault) => tree.give_back(&node, fault)?,
+    /// As [`Tree::look_up`], but reserves what it finds if the thread is on its second try.
+    pub async fn look_up(self: &Arc<Self>, tree: &Arc<Tree>, thread: u32, name: &Name) -> Result<(Arc<Node>, Stat)> {
+        if !self.0.lock().contains_key(&thread) {
+            match self.note(tree, thread, tree.look_up(name).await) {
+                // If only the file has gone, the kernel can keep its second try for later.
+                Err(Fault::STALE) => {}
+                found => return found,
             }
         }
+        let passed = self.0.lock().get(&thread).and_then(|retry| retry.folders.get(&name.folder).cloned());
+        let (node, mut stat, pinned) = match (tree.pin(name, None).await, passed) {
+            (Err(Fault::STALE), Some(folder)) => tree.pin(name, Some(&folder)).await?,
+            (found, _) => found?,
+        };
+        if stat.kind == Kind::Dir {
+            self.0.lock().entry(thread).and_modify(|retry| _ = retry.folders.insert(node.number, pinned));
+        } else if stat.kind == Kind::File {
+            let file;
+            (file, stat) = tree.reserve(&node, pinned, stat).await.inspect_err(|_| tree.give_back(&node))?;
+            let reservation = Some(Reservation { tree: Arc::downgrade(tree), file: Arc::new(file) });
+            self.0.lock().entry(thread).and_modify(|retry| retry.reservation = reservation);
+        }
+        Ok((node, stat))
     }
 
-    pub fn is_retrying(&self, thread: u32) -> bool {
-        self.0.lock().contains_key(&thread)
+    /// For a request that comes only at the end of a path.
+    pub fn end(&self, thread: u32) {
+        self.0.lock().remove(&thread);
     }
 
     /// Ends a thread's second try, if it is on one.

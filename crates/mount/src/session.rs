@@ -8,26 +8,33 @@ use std::os::fd::AsFd;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use fuser::{Config, Filesystem, MountOption, Session, SessionUnmounter};
 use nix::unistd::Uid;
+use pactfs_client::Settler;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use tokio::sync::watch;
 
 use crate::Scope;
 use crate::dispatch::Dispatch;
+use crate::fault::Fault;
 use crate::janitor::Janitor;
 use crate::kernel::Kernel;
 use crate::page_cache::PageCache;
+use crate::transfers::Transfers;
 use crate::tree::Tree;
 
 const DEVICE: &str = "/dev/fuse";
 const KERNEL_READ_AHEAD_KIB: u32 = 2048;
+/// How long a mapping may outlive a transaction's command, as it does while somebody reads that process's `/proc` entry.
+const UNMAPPING_TIME_MAX: Duration = Duration::from_secs(30);
 
 /// Dropping it unmounts, and loses the writes that were not yet committed.
 pub struct Mount {
     tree: Arc<Tree>,
+    transfers: Arc<Transfers>,
     unmounter: SessionUnmounter,
     /// Closes when the kernel has ended the session.
     serving: watch::Receiver<()>,
@@ -40,7 +47,8 @@ impl Mount {
         let folder = check_folder(folder).and_then(|()| Ok(folder.canonicalize()?))?;
         let (tree, page_cache) = (Arc::new(Tree::new(scope).await?), Arc::new(PageCache::default()));
         let device = page_cache.device.clone();
-        let kernel = Dispatch::new(Kernel::new(tree.clone(), page_cache.clone()), device.clone());
+        let kernel = Kernel::new(tree.clone(), page_cache.clone());
+        let (transfers, kernel) = (kernel.transfers.clone(), Dispatch::new(kernel, device.clone()));
         let (mut session, janitor) = tokio::task::block_in_place(|| mount(kernel, &folder, Config::default()))?;
         let connection = connection_number(&folder).ok().filter(|_| !tree.is_transaction());
         _ = connection.map(widen_read_ahead);
@@ -55,11 +63,27 @@ impl Mount {
             }
             drop(serves);
         });
-        let mount = Self { tree, unmounter, serving, _janitor: janitor };
+        let mount = Self { tree, transfers, unmounter, serving, _janitor: janitor };
         if !Uid::effective().is_root() {
             tokio::task::block_in_place(|| introduce_top_folder(&folder)).context("cannot start sh")?;
         }
         Ok(mount)
+    }
+
+    /// For a mounted transaction that is shared on `socket`: lets its other participants see what has been written to files
+    /// that are still open.
+    pub async fn settle_for_participants(&self, socket: &Path) -> Result<()> {
+        let settler = Settler::enlist(socket).await.context("cannot reach the transaction")?;
+        let transfers = Arc::downgrade(&self.transfers);
+        tokio::spawn(settler.serve(move || {
+            let transfers = transfers.upgrade();
+            async move {
+                if let Some(transfers) = transfers {
+                    transfers.settle_all().await;
+                }
+            }
+        }));
+        Ok(())
     }
 
     /// Resolves when someone else has unmounted it.
@@ -70,6 +94,14 @@ impl Mount {
     /// Closes the files that are still open, and unmounts. If this fails some write was lost, and a mounted
     /// transaction must not commit.
     pub async fn finish(self) -> Result<()> {
+        if !self.tree.is_transaction() {
+            self.tree.forget_failures();
+            self.transfers.settle_all().await;
+        } else if tokio::time::timeout(UNMAPPING_TIME_MAX, self.transfers.unmapped()).await.is_err()
+            && let Some(node) = self.transfers.mapped_file()
+        {
+            self.tree.note_failure("wait for the last writes to", &node, Fault(fuser::Errno::ETXTBSY));
+        }
         self.tree.end().await.map_or(Ok(()), |failure| Err(anyhow!(failure)))
     }
 }

@@ -1,35 +1,45 @@
 //! Open files by the kernel's handles for them, and its reads and writes of those. Nothing here may block a thread.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle, OpenFlags, WriteFlags};
-use nix::libc::O_APPEND;
+use futures::future::join_all;
+use nix::libc::{O_APPEND, O_DSYNC};
 use pactfs_types::op::WriteAt;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
 
 use crate::fault::{Fault, Result};
-use crate::file::OpenFile;
-use crate::locks::Locks;
+use crate::file::{OpenFile, STAT_TIME};
+use crate::nodes::Node;
 use crate::page_cache::PageCache;
 use crate::tree::Tree;
+
+/// With more files than this to poll, each is polled less often.
+const POLLS_AT_ONCE_MAX: u32 = 64;
 
 pub struct Transfers {
     tree: Arc<Tree>,
     page_cache: Arc<PageCache>,
-    pub locks: Locks,
     files: Mutex<FxHashMap<FileHandle, Arc<OpenFile>>>,
+    removed: Notify,
+    polled_files: AtomicU32,
 }
 
 impl Transfers {
     pub fn new(tree: Arc<Tree>, page_cache: Arc<PageCache>) -> Self {
-        Self { tree, page_cache, locks: Locks::default(), files: Mutex::default() }
+        Self { tree, page_cache, files: Mutex::default(), removed: Notify::new(), polled_files: AtomicU32::new(0) }
     }
 
     pub fn add(&self, file: OpenFile) -> FileHandle {
         let handle = FileHandle(self.tree.tick());
+        if file.access.may_store() {
+            file.node.pages.add_updater();
+        }
         self.files.lock().insert(handle, Arc::new(file));
         handle
     }
@@ -40,22 +50,56 @@ impl Transfers {
 
     /// The kernel does not wait for us to release a handle. So call this in the order of its requests.
     pub fn note_closed(&self, handle: FileHandle) {
-        if let Some(file) = self.file(handle).ok().filter(|_| !self.tree.is_transaction()) {
-            file.node.pages.remove_handle(file.access);
-            self.locks.release(file.node.inode, |lock| lock.handle == handle);
+        if let Ok(file) = self.file(handle) {
+            file.note_closed();
         }
     }
 
     pub fn remove(&self, handle: FileHandle) -> Result<Arc<OpenFile>> {
-        self.files.lock().remove(&handle).ok_or(Fault(Errno::EBADF))
+        let file = self.files.lock().remove(&handle).ok_or(Fault(Errno::EBADF))?;
+        if file.access.may_store() {
+            file.node.pages.remove_updater();
+        }
+        self.removed.notify_waiters();
+        Ok(file)
     }
 
-    pub async fn read(&self, handle: FileHandle, range: Range<u64>, fills_cache: bool) -> Result<Vec<Bytes>> {
-        let file = self.file(handle)?;
-        if fills_cache {
-            file.node.pages.note_filling(range.end);
+    pub async fn read(
+        self: &Arc<Self>,
+        handle: FileHandle,
+        range: Range<u64>,
+        fills_cache: bool,
+    ) -> Result<Vec<Bytes>> {
+        let (file, is_shared) = (self.file(handle)?, !self.tree.is_transaction());
+        if is_shared && fills_cache && file.node.pages.note_filling() {
+            tokio::spawn(Self::poll(Arc::downgrade(self), file.node.clone()));
         }
-        self.tree.read(&file, range).await
+        let parts = self.tree.read(&file, range.clone()).await?;
+        if is_shared && fills_cache {
+            file.node.pages.note_served(range, &parts);
+        } else if is_shared && !file.node.pages.is_polled() {
+            // Or a sendfile would end before this read did.
+            self.page_cache.mend(&file.node, 0).await;
+        }
+        Ok(parts)
+    }
+
+    /// Follows others' commits for whoever reads the page cache, since the kernel does not ask us then.
+    async fn poll(this: Weak<Self>, node: Arc<Node>) -> Option<()> {
+        this.upgrade()?.polled_files.fetch_add(1, Ordering::Relaxed);
+        while node.pages.keep_polling() {
+            let turns = this.upgrade()?.polled_files.load(Ordering::Relaxed).div_ceil(POLLS_AT_ONCE_MAX);
+            tokio::time::sleep(STAT_TIME * turns).await;
+            let this = this.upgrade()?;
+            _ = this.tree.poll(&node).await;
+            if node.pages.has_shrunk() {
+                // So that the stats that are in flight can tell the kernel.
+                tokio::time::sleep(STAT_TIME).await;
+            }
+            this.page_cache.mend(&node, 0).await;
+        }
+        this.upgrade()?.polled_files.fetch_sub(1, Ordering::Relaxed);
+        None
     }
 
     pub async fn write(
@@ -67,20 +111,54 @@ impl Transfers {
         flags: OpenFlags,
     ) -> Result<()> {
         let (file, end) = (self.file(handle)?, offset + data.len() as u64);
-        let is_from_cache = how.contains(WriteFlags::FUSE_WRITE_CACHE);
-        // The kernel's offset for an append is where it last saw the end, which another mount may have moved.
-        let appends = flags.0 & O_APPEND != 0 && !is_from_cache;
-        let at = if appends { WriteAt::End } else { WriteAt::Offset(offset) };
-        let others = if is_from_cache { Vec::new() } else { self.tree.nodes.lock().siblings(&file.node) };
-        // The kernel does this for the writer's own node: changed pages are written back first, and none is left stale.
-        self.page_cache.drop_pages(&others, offset..end).await;
+        let (is_from_cache, is_shared) = (how.contains(WriteFlags::FUSE_WRITE_CACHE), !self.tree.is_transaction());
         let mut state = self.tree.lock(&file.node).await?;
-        if !is_from_cache && !self.tree.is_transaction() {
-            file.node.pages.admit_write(end)?;
+        if is_from_cache && is_shared {
+            return self.tree.store(&file, &mut state, file.node.pages.find_stores(offset, &data)).await;
         }
-        self.tree.write(&file, &mut state, at, data).await?;
+        // The kernel's offset for an append is where it last saw the end, which another mount may have moved.
+        let at = if flags.0 & O_APPEND != 0 && !is_from_cache { WriteAt::End } else { WriteAt::Offset(offset) };
+        let mut written = self.tree.write(&file, &mut state, at, data).await;
+        // `O_SYNC` includes this, and the kernel adds it for `RWF_DSYNC`. It sends no fsync after a write past its cache.
+        if written.is_ok() && flags.0 & O_DSYNC != 0 && is_shared {
+            written = self.tree.settle(&file.node, &mut state).await;
+        }
+        if !is_from_cache {
+            file.tell_of_loss(&state)?;
+        }
         drop(state);
-        self.page_cache.drop_pages(&others, offset..end).await;
-        Ok(())
+        if written.is_ok() && is_shared {
+            self.page_cache.before_written(&file.node, offset..end).await;
+        }
+        written
+    }
+
+    /// Settles all that has been written so far. Failures are left for the writers to hear of.
+    pub async fn settle_all(&self) {
+        let settle = async |file: Arc<OpenFile>| {
+            // Killed during this, a mount needs a janitor to let it die, and a transaction's has none.
+            if file.access.may_store() && !self.tree.is_transaction() {
+                self.page_cache.write_back(&file.node).await;
+            }
+            self.tree.sync(&file).await
+        };
+        let writers = Vec::from_iter(self.files.lock().values().filter(|file| file.access.write).cloned());
+        join_all(writers.into_iter().map(settle)).await;
+    }
+
+    /// A file that may still be mapped for writing.
+    pub fn mapped_file(&self) -> Option<Arc<Node>> {
+        self.files.lock().values().find(|file| file.access.may_store()).map(|file| file.node.clone())
+    }
+
+    /// Resolves when there is no [`Self::mapped_file`]. The kernel releases a handle only after its last write-back.
+    pub async fn unmapped(&self) {
+        loop {
+            let removed = self.removed.notified();
+            if self.mapped_file().is_none() {
+                return;
+            }
+            removed.await;
+        }
     }
 }

@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use fuser::{Errno, INodeNo};
+use futures::future::join_all;
 use pactfs_client::Files;
-use pactfs_types::op::{Answer, Detail, Listing, Op, PAGE_MAX, Removal, Stat, Step, StepResult};
+use pactfs_types::op::{Answer, Detail, Entry, Op, PAGE_MAX, Removal, Stat, Step, StepResult};
 use pactfs_types::{ErrorKind, FsPath};
 use parking_lot::Mutex;
 use tokio::sync::{MutexGuard, RwLock};
@@ -18,10 +19,6 @@ use crate::fault::{Fault, Result};
 use crate::file::State;
 use crate::nodes::{Name, Node, Nodes, join};
 use crate::read_ahead::Budget;
-
-/// A transaction has no second one in which to keep a file that is removed while open, so it renames the file to
-/// this and a number. Such names are removed before it commits.
-pub const HIDDEN_PREFIX: &str = ".pactfs-removed-";
 
 const STICKY_AND_OPEN: u16 = 0o1002;
 
@@ -36,6 +33,13 @@ pub struct Tree {
     ticks: AtomicU64,
     has_ended: AtomicBool,
     first_failure: Mutex<Option<String>>,
+}
+
+/// A path at one snapshot.
+#[derive(Clone)]
+pub struct Pinned {
+    pub files: Files,
+    pub path: FsPath,
 }
 
 /// A name that is about to go, and the file that it leads to.
@@ -91,68 +95,70 @@ impl Tree {
         self.first_failure.lock().get_or_insert(failure);
     }
 
-    /// Closes every file. Gives the first failure that a transaction has ever had, since programs may ignore what
-    /// close(2) says, and otherwise the first of those just now.
+    pub fn forget_failures(&self) {
+        self.first_failure.lock().take();
+    }
+
+    /// Closes every file, and gives the first failure, since programs may ignore what close(2) says.
     pub async fn end(&self) -> Option<String> {
-        if !self.is_transaction() {
-            self.first_failure.lock().take();
-        }
         self.has_ended.store(true, Ordering::SeqCst);
         let nodes = self.nodes.lock().all();
-        for node in nodes {
-            self.close(&node, &mut *node.state.lock().await).await;
-        }
+        // All at once, since in an outage each takes a whole timeout.
+        join_all(nodes.iter().map(|node| async { self.close(node, &mut *node.state.lock().await).await })).await;
         self.first_failure.lock().take()
     }
 
     /// Tells of what has a name, as it is or later. The kernel must be told too, or the node forgotten.
-    pub async fn look_up(&self, name: &Name, is_private: bool) -> Result<(Arc<Node>, Stat)> {
-        loop {
-            let (node, stat) = self.run_at(name, is_private, |_| Ok(Step::new())).await?;
-            match self.show(&node, stat).await {
-                Ok(shown) => return Ok((node, shown)),
-                Err(fault) => self.give_back(&node, fault)?,
-            }
-        }
+    pub async fn look_up(&self, name: &Name) -> Result<(Arc<Node>, Stat)> {
+        let (node, stat) = self.run_at(name, |_| Ok(Step::new())).await?;
+        let shown = self.show(&node, stat).await.inspect_err(|_| self.give_back(&node))?;
+        Ok((node, shown))
+    }
+
+    /// Finds a name at a snapshot, where it stays: a new one, or that at which its folder was found. The kernel must be
+    /// told, or the node forgotten.
+    pub async fn pin(&self, name: &Name, folder: Option<&Pinned>) -> Result<(Arc<Node>, Stat, Pinned)> {
+        let _names = self.names.read().await;
+        let mut checks = Step::new();
+        let (files, path) = match folder {
+            Some(folder) => (folder.files.clone(), join(&folder.path, &name.name)?),
+            None => (self.files.consistent().await?, self.locate(name, &mut checks)?),
+        };
+        let ops = self.holding(&path).into_iter().chain([stat_op(&path)]).collect();
+        let stat = last_stat(run_checked(&files, checks, ops).await?)?;
+        Ok((self.nodes.lock().remember(name.clone(), stat.clone()), stat, Pinned { files, path }))
     }
 
     /// Runs the operations that `ops` makes of a name's path, and tells of what they put there, as `look_up` does.
     pub async fn make(&self, name: &Name, ops: impl FnOnce(&FsPath) -> Result<Step>) -> Result<(Arc<Node>, Stat)> {
-        let (node, stat) = self.run_at(name, false, ops).await?;
+        let (node, stat) = self.run_at(name, ops).await?;
         let shown = self.show(&node, stat.clone()).await;
         // They have committed, whatever has happened since.
         Ok((node, shown.unwrap_or(stat)))
     }
 
-    async fn run_at(
-        &self,
-        name: &Name,
-        is_private: bool,
-        ops: impl FnOnce(&FsPath) -> Result<Step>,
-    ) -> Result<(Arc<Node>, Stat)> {
+    async fn run_at(&self, name: &Name, ops: impl FnOnce(&FsPath) -> Result<Step>) -> Result<(Arc<Node>, Stat)> {
         let _names = self.names.read().await;
-        let mut step = Step::new();
-        let path = self.locate(name, &mut step)?;
-        step.extend(ops(&path)?.into_iter().chain([stat_op(&path)]));
-        let stat = last_stat(self.files.run(step).await?)?;
-        Ok((self.nodes.lock().remember(name.clone(), stat.clone(), is_private), stat))
+        let mut checks = Step::new();
+        let path = self.locate(name, &mut checks)?;
+        let ops = ops(&path)?.into_iter().chain([stat_op(&path)]).collect();
+        let stat = last_stat(run_checked(&self.files, checks, ops).await?)?;
+        Ok((self.nodes.lock().remember(name.clone(), stat.clone()), stat))
     }
 
     async fn show(&self, node: &Node, stat: Stat) -> Result<Stat> {
         let state = &mut *self.lock(node).await?;
         self.catch_up(node, state, stat).await?;
-        node.pages.note_size(state.shown().size);
         Ok(state.shown())
     }
 
-    /// Undoes a lookup that the kernel will not hear of. Succeeds if the file has only gone, so that another is due.
-    pub fn give_back(&self, node: &Node, fault: Fault) -> Result<()> {
+    /// Undoes a lookup that the kernel will not hear of.
+    pub fn give_back(&self, node: &Node) {
         self.nodes.lock().forget(node.number, 1);
-        if fault == Fault::STALE { Ok(()) } else { Err(fault) }
     }
 
     pub async fn link(&self, node: &Node, name: Name) -> Result<Stat> {
-        self.settle(node, &mut *self.lock(node).await?).await?;
+        self.settle_for_new_name(node).await?;
         let link = |path: &FsPath| {
             let mut step = Step::new();
             let target = self.expect(node.number, &mut step)?;
@@ -160,6 +166,13 @@ impl Tree {
             Ok(step)
         };
         Ok(self.make(&name, link).await?.1)
+    }
+
+    /// Whoever links or renames a file into place means its bytes to be there first.
+    async fn settle_for_new_name(&self, node: &Node) -> Result<()> {
+        let state = &mut *self.lock(node).await?;
+        self.settle(node, state).await?;
+        state.check_no_hidden_loss()
     }
 
     pub async fn read_link(&self, node: &Node) -> Result<String> {
@@ -176,14 +189,19 @@ impl Tree {
         Ok(target)
     }
 
-    pub async fn list(&self, folder: INodeNo, after: Option<String>) -> Result<Listing> {
+    /// A whole folder, at one snapshot.
+    pub async fn list(&self, folder: INodeNo) -> Result<Vec<Entry>> {
         let _names = self.names.read().await;
-        let mut step = Step::new();
-        let path = self.expect(folder, &mut step)?;
-        step.push(Op::List { path, after, limit: PAGE_MAX, detail: Detail::Names });
-        match self.files.run(step).await.map_err(Fault::of_known_file)?.pop() {
-            Some(Answer::Listing(listing)) => Ok(listing),
-            _ => Err(Fault::IO),
+        let mut checks = Step::new();
+        let path = self.expect(folder, &mut checks)?;
+        let list = Op::List { path: path.clone(), after: None, limit: PAGE_MAX, detail: Detail::Names };
+        match run_checked(&self.files, checks.clone(), vec![list]).await?.pop() {
+            Some(Answer::Listing(page)) if !page.more => Ok(page.entries),
+            _ => {
+                let files = self.files.consistent().await?;
+                files.run(checks).await.map_err(Fault::of_known_file)?;
+                files.list(&path, Detail::Names).await.map_err(Fault::of_known_file)
+            }
         }
     }
 
@@ -191,31 +209,24 @@ impl Tree {
         let node = self.node_at(name).await?;
         let mut doomed = self.doom(node.as_deref()).await?;
         let _names = self.names.write().await;
-        let mut step = Step::new();
-        let path = self.locate(name, &mut step)?;
-        let hidden = self.hide(doomed.as_ref(), name, &path, &mut step)?;
-        if hidden.iter().all(|(number, _)| Some(*number) != node.as_ref().map(|node| node.number)) {
-            step.push(Op::Remove { path: path.clone(), what });
-        }
-        self.run_removal(doomed.as_mut(), &path, step).await?;
-        self.note_removal(doomed.as_mut(), name, hidden);
+        let mut checks = Step::new();
+        let path = self.locate(name, &mut checks)?;
+        self.run_removal(doomed.as_mut(), &path, checks, Op::Remove { path: path.clone(), what }).await?;
+        self.note_removal(doomed.as_mut(), name);
         Ok(())
     }
 
     pub async fn rename(&self, old: &Name, new: Name, replace: bool) -> Result<()> {
         let (moved, replaced) = tokio::try_join!(self.node_at(old), self.node_at(&new))?;
-        // Whoever renames a file into place means its bytes to be there first.
         if let Some(moved) = &moved {
-            self.settle(moved, &mut *self.lock(moved).await?).await?;
+            self.settle_for_new_name(moved).await?;
         }
         let mut doomed = self.doom(replaced.as_deref().filter(|_| replace)).await?;
         let _names = self.names.write().await;
-        let mut step = Step::new();
-        let (from, to) = (self.locate(old, &mut step)?, self.locate(&new, &mut step)?);
-        let hidden = self.hide(doomed.as_ref(), &new, &to, &mut step)?;
-        step.push(Op::Rename { from, to: to.clone(), replace });
-        self.run_removal(doomed.as_mut(), &to, step).await?;
-        self.note_removal(doomed.as_mut(), &new, hidden);
+        let mut checks = Step::new();
+        let (from, to) = (self.locate(old, &mut checks)?, self.locate(&new, &mut checks)?);
+        self.run_removal(doomed.as_mut(), &to, checks, Op::Rename { from, to: to.clone(), replace }).await?;
+        self.note_removal(doomed.as_mut(), &new);
         if let Some(moved) = moved {
             self.nodes.lock().rename(moved.number, old, Some(new));
         }
@@ -229,55 +240,38 @@ impl Tree {
         // Its writers hear of a failure, which is no reason to keep the name.
         _ = self.settle(node, &mut state).await;
         let is_open = state.handles > 0 && self.renew_version(node, &mut state).await.is_ok();
-        let is_needed = is_open && (self.is_transaction() || state.shown().links == 1);
+        let is_needed = is_open && state.shown().links == 1;
         Ok(Some(Doomed { node, state, is_needed }))
-    }
-
-    /// In a transaction, adds the renames that keep open files in reach: the doomed file itself, or those hidden in
-    /// a doomed folder. Gives their new names.
-    fn hide(
-        &self,
-        doomed: Option<&Doomed>,
-        name: &Name,
-        path: &FsPath,
-        step: &mut Step,
-    ) -> Result<Vec<(INodeNo, Name)>> {
-        let Some(doomed) = doomed.filter(|_| self.is_transaction()) else { return Ok(Vec::new()) };
-        let nodes = self.nodes.lock();
-        let within = nodes.hidden.iter().filter(|(_, hidden)| hidden.folder == doomed.node.number);
-        let within = within.map(|(&number, hidden)| join(path, &hidden.name).map(|from| (number, from)));
-        let is_exposed = doomed.is_needed && !nodes.hidden.contains_key(&doomed.node.number);
-        let renames = within.chain(is_exposed.then(|| Ok((doomed.node.number, path.clone())))).map(|file| {
-            let (number, from) = file?;
-            let hidden = Name { folder: name.folder, name: format!("{HIDDEN_PREFIX}{}", number.0) };
-            step.push(Op::Rename { from, to: join(&nodes.path(name.folder)?, &hidden.name)?, replace: false });
-            Ok((number, hidden))
-        });
-        renames.collect()
     }
 
     /// Runs a step that takes `path` from its file. Another mount may link or move that file up to the very commit, and
     /// writes to a file that lives on must not be kept private: so it is the commit that says whether it has died.
-    async fn run_removal(&self, doomed: Option<&mut Doomed<'_>>, path: &FsPath, step: Step) -> Result<()> {
-        if let Some(doomed) = doomed.filter(|doomed| doomed.is_needed && !self.is_transaction()) {
-            let is_same = Op::Expect { path: path.clone(), inode: doomed.state.shown().inode };
-            let fatal = [is_same, Op::ExpectLastLink { path: path.clone() }].into_iter().chain(step.clone()).collect();
-            match self.files.run(fatal).await {
+    async fn run_removal(&self, doomed: Option<&mut Doomed<'_>>, path: &FsPath, checks: Step, op: Op) -> Result<()> {
+        let step = Vec::from_iter(checks.iter().chain([&op]).cloned());
+        if let Some(doomed) = doomed.filter(|doomed| doomed.is_needed) {
+            let is_same = Op::Expect { path: path.clone(), inode: doomed.node.inode };
+            // A transaction goes on writing to the file itself, whether it lives or not.
+            let is_last = (!self.is_transaction()).then(|| Op::ExpectLastLink { path: path.clone() });
+            match self.files.run([is_same].into_iter().chain(is_last).chain(step.clone()).collect()).await {
                 Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Exists) => {
                     doomed.is_needed = false;
                 }
                 result => return Ok(result.map(drop)?),
             }
         }
-        Ok(self.files.run(step).await.map(drop)?)
+        match self.files.run(step).await {
+            // One step is quicker, but does not say what was missing.
+            Err(error) if error.kind == ErrorKind::NotFound => {
+                run_checked(&self.files, checks, vec![op]).await.map(drop)
+            }
+            result => Ok(result.map(drop)?),
+        }
     }
 
-    fn note_removal(&self, doomed: Option<&mut Doomed>, name: &Name, hidden: Vec<(INodeNo, Name)>) {
+    fn note_removal(&self, doomed: Option<&mut Doomed>, name: &Name) {
         let Some(doomed) = doomed else { return };
-        let mut nodes = self.nodes.lock();
-        nodes.rename(doomed.node.number, name, None);
-        nodes.hidden.extend(hidden);
-        doomed.state.is_private |= doomed.is_needed && !self.is_transaction();
+        self.nodes.lock().rename(doomed.node.number, name, None);
+        doomed.state.is_private |= doomed.is_needed;
     }
 
     async fn node_at(&self, name: &Name) -> Result<Option<Arc<Node>>> {
@@ -301,6 +295,15 @@ impl Tree {
         step.push(Op::Expect { path: path.clone(), inode: nodes.inode(number)? });
         Ok(path)
     }
+}
+
+/// Runs `ops` after the `Expect`s for their folders. If one of those fails it is stale, since the name may well exist: in
+/// that folder, or in the one that has taken its place.
+async fn run_checked(files: &Files, checks: Step, ops: Step) -> Result<Vec<Answer>> {
+    let step = checks.iter().cloned().chain(ops).collect();
+    let [checked, ran] = files.run_steps(vec![checks, step]).await?.try_into().map_err(|_| Fault::IO)?;
+    checked.map_err(Fault::of_known_file)?;
+    Ok(ran?)
 }
 
 pub fn stat_op(path: &FsPath) -> Op {

@@ -45,6 +45,16 @@ pub(crate) struct Progress {
     /// Of the transactions that this one retries, and the turn that they have earned it.
     pub losses: Losses,
     _turn: Option<Turn>,
+    /// The commit that was last told `NoRoom`. Its steps have run, so a repeat of its request goes on from here.
+    awaiting_room: Option<Committing>,
+}
+
+/// A commit whose steps have run.
+struct Committing {
+    results: Vec<StepResult>,
+    /// The transaction's only steps, if we may run them again on a newer snapshot after a conflict.
+    again: Option<Arc<[Step]>>,
+    was_brief: bool,
 }
 
 impl Progress {
@@ -77,6 +87,8 @@ enum Verdict {
     HeldBack(HeldBack),
     /// These blocks lack receipts. It is still open.
     NeedCopies(Vec<u32>),
+    /// The namenodes have no room for it, and its client will wait. It is still open.
+    NoRoom,
     /// An earlier request ended it, with this outcome if that is still known.
     EndedBefore(Option<Outcome>),
 }
@@ -170,6 +182,9 @@ impl Coordinator {
                 _ => Ok(Executed::Replay { from: progress.next - 1 }),
             };
         }
+        if let Some(committing) = progress.awaiting_room.take() {
+            return self.commit(open, progress, committing, request.waits_for_room, permit).await;
+        }
         if let Start::Retry { lost_seq } = request.start
             && unseen
         {
@@ -199,7 +214,8 @@ impl Coordinator {
         progress.transaction = Some(transaction);
         // Even one that only read: were its commit acknowledged unrecorded, a successor would call it aborted.
         if request.commit {
-            return self.commit(open, progress, results, unseen.then_some(steps), was_brief, permit).await;
+            let committing = Committing { results, again: unseen.then_some(steps), was_brief };
+            return self.commit(open, progress, committing, request.waits_for_room, permit).await;
         }
 
         // Later requests read the same snapshot, which stays whole in our store for as long as we are not deposed.
@@ -211,14 +227,12 @@ impl Coordinator {
         Ok(progress.answered(Executed::Open { grant, results }))
     }
 
-    /// `again` holds the transaction's only steps, if we may run them again on a newer snapshot after a conflict.
     async fn commit(
         self: &Arc<Self>,
         open: Arc<OpenTxn>,
         mut progress: OwnedMutexGuard<Progress>,
-        mut results: Vec<StepResult>,
-        again: Option<Arc<[Step]>>,
-        mut was_brief: bool,
+        Committing { mut results, again, mut was_brief }: Committing,
+        waits_for_room: bool,
         mut permit: Option<Permit>,
     ) -> Result<Executed, Refusal> {
         // Nobody is refused on an old measurement, since space may just have been freed.
@@ -243,7 +257,7 @@ impl Coordinator {
                 let transaction = progress.transaction.as_ref().filter(|_| waited_before.is_none());
                 let verdict = match transaction.and_then(|transaction| this.turns.hold_back(transaction)) {
                     Some(held_back) => Verdict::HeldBack(held_back),
-                    None => this.decide(draft, &txn, &progress, &results, may_lose),
+                    None => this.decide(draft, &txn, &progress, &results, may_lose, waits_for_room),
                 };
                 (verdict, progress, results)
             };
@@ -289,6 +303,10 @@ impl Coordinator {
             Verdict::NeedCopies(block_indexes) => {
                 Ok(progress.answered(Executed::NeedCopies { grant: open.grant(), results, block_indexes }))
             }
+            Verdict::NoRoom => {
+                progress.awaiting_room = Some(Committing { results, again, was_brief });
+                Ok(Executed::NoRoom)
+            }
             Verdict::EndedBefore(outcome) => self.answer_for(open.id, outcome, expired(open.id)),
             Verdict::Lost | Verdict::HeldBack(_) => unreachable!("these are tried again"),
         }
@@ -307,6 +325,7 @@ impl Coordinator {
         progress: &Progress,
         results: &[StepResult],
         may_lose: bool,
+        waits_for_room: bool,
     ) -> Verdict {
         let txn = open.id;
         if !open.session.allows(txn.seq) || ledger::recorded(draft.view(), txn).is_some() {
@@ -332,6 +351,9 @@ impl Coordinator {
                 self.reserve.charge(transaction).and_then(|()| draft.commit(transaction, &blocks))
             }
         };
+        if waits_for_room && committed.as_ref().is_err_and(Error::is_namenodes_full) {
+            return Verdict::NoRoom;
+        }
         if committed.as_ref().is_err_and(|error| error.kind == ErrorKind::Conflict) {
             if may_lose {
                 return Verdict::Lost;

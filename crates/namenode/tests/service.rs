@@ -88,7 +88,7 @@ impl Session {
     /// Sends a transaction's first request or, with a grant, its second.
     async fn execute(&self, seq: u64, start: Start, step: Step, commit: bool) -> Result<Executed, ErrorKind> {
         let (txn, steps, number) = (self.txn(seq), vec![step], matches!(start, Start::Granted(_)).into());
-        let execute = Execute { txn, start, number, steps, receipts: vec![], commit };
+        let execute = Execute { txn, start, number, steps, receipts: vec![], commit, waits_for_room: false };
         match self.ask(Request::Execute(execute)).await? {
             Response::Executed(executed) => Ok(executed),
             other => panic!("{other:?}"),
@@ -184,7 +184,15 @@ async fn a_request_that_turns_out_long_runs_each_step_once() {
     let link = Op::Symlink { target: "d/../".repeat(800), path: path("/long") };
     eve.begin(0, vec![mkdir("/d"), link], true).await.unwrap();
     let steps = (0..20).map(|n| vec![mkdir(&format!("/d/{n}")), mkdir(&format!("/long/d/{n}/e"))]).collect();
-    let execute = Execute { txn: eve.txn(1), start: Start::Fresh, number: 0, steps, receipts: vec![], commit: true };
+    let execute = Execute {
+        txn: eve.txn(1),
+        start: Start::Fresh,
+        number: 0,
+        steps,
+        receipts: vec![],
+        commit: true,
+        waits_for_room: false,
+    };
     let answer = eve.ask(Request::Execute(execute)).await;
     assert!(matches!(answer, Ok(Response::Executed(Executed::Committed { .. }))), "{answer:?}");
     eve.begin(2, vec![Op::Stat { path: path("/d/19/e"), follow: false }], true).await.unwrap();
@@ -233,7 +241,15 @@ async fn every_copy_of_a_commit_that_lost_is_told_of_the_conflict() {
     ada.begin(1, vec![mkdir("/won")], true).await.unwrap();
 
     let (txn, start) = (ada.txn(0), Start::Granted(grant));
-    let commit = Request::Execute(Execute { txn, start, number: 1, steps: vec![], receipts: vec![], commit: true });
+    let commit = Request::Execute(Execute {
+        txn,
+        start,
+        number: 1,
+        steps: vec![],
+        receipts: vec![],
+        commit: true,
+        waits_for_room: false,
+    });
     for copies in [3, 1] {
         for answer in join_all((0..copies).map(|_| ada.ask(commit.clone()))).await {
             assert_eq!(answer.unwrap_err(), ErrorKind::Conflict);

@@ -200,6 +200,8 @@ pub struct Execute {
     pub receipts: Vec<Signed<Receipt>>,
     /// Ends the transaction: commits it if all of `steps` succeed, and aborts it otherwise.
     pub commit: bool,
+    /// Whether a commit for which the namenodes have no room is answered with `NoRoom`, rather than refused.
+    pub waits_for_room: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -238,6 +240,8 @@ pub enum Executed {
         results: Vec<StepResult>,
         block_indexes: Vec<u32>,
     },
+    /// The namenodes' disks are too full just now, and the transaction is still open. Send the same request again.
+    NoRoom,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

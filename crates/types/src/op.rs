@@ -146,6 +146,24 @@ pub enum Op {
         name: String,
         user: String,
     },
+    /// If `path` names a file, lets the transaction's later steps reach it at its [`held_path`] whatever becomes of
+    /// its names, as a descriptor does. That path serves to read, write, truncate and stat it, to set its attributes,
+    /// and for `Expect` and `Hold`. A file that is left with no name is gone at the commit.
+    Hold {
+        path: FsPath,
+    },
+}
+
+/// Nothing is stored below this.
+const HELD_FOLDER: &str = "/.pactfs/held/";
+
+/// See [`Op::Hold`].
+pub fn held_path(file: InodeId) -> FsPath {
+    format!("{HELD_FOLDER}{file}").parse().expect("an id is a valid name")
+}
+
+pub fn is_held_path(path: &FsPath) -> bool {
+    path.as_str().starts_with(HELD_FOLDER)
 }
 
 impl Op {
@@ -159,6 +177,7 @@ impl Op {
                 | Self::ListSnapshots
                 | Self::Expect { .. }
                 | Self::HasRead { .. }
+                | Self::Hold { .. }
         )
     }
 

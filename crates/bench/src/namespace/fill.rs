@@ -95,7 +95,15 @@ impl Tree {
             step.push(Op::Create { path: path.clone(), if_exists: IfExists::Refuse, mode: None });
             step.push(Op::Write { path, at: WriteAt::Offset(0), pieces });
         }
-        Ok(Execute { txn, start: Start::Fresh, number: 0, steps: vec![step], receipts, commit: true })
+        Ok(Execute {
+            txn,
+            start: Start::Fresh,
+            number: 0,
+            steps: vec![step],
+            receipts,
+            commit: true,
+            waits_for_room: false,
+        })
     }
 }
 

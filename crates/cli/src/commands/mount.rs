@@ -4,14 +4,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use pactfs_client::TRANSACTION_VARIABLE;
+use pactfs_client::{Options, TRANSACTION_VARIABLE};
 use pactfs_mount::Scope;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::Level;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
-use crate::context::{Context, Threads, joined_socket};
+use crate::context::{Context, Threads, block_on, joined_socket};
 use crate::{allocator, output};
 
 #[derive(Args)]
@@ -29,7 +29,9 @@ impl Mount {
             "this mount would commit outside the transaction; use `pactfs run --mount`, or unset {TRANSACTION_VARIABLE}"
         );
         allocator::prefer_huge_pages();
-        context.with_client(Threads::Many, async |client| {
+        block_on(Threads::Many, async {
+            // Its programs were told that their writes had been taken, and cannot make them again.
+            let client = context.client_with(Options { waits_for_room: true, ..Options::from_env() })?;
             let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
             let mut mount = start(Scope::Everyday(client.clone()), &self.dir).await?;
             output::note(format_args!("mounted on {}", self.dir.display()));
@@ -38,7 +40,9 @@ impl Mount {
                 _ = interrupt.recv() => {}
                 _ = terminate.recv() => {}
             }
-            mount.finish().await
+            let finished = mount.finish().await;
+            client.close().await;
+            finished
         })
     }
 }

@@ -7,7 +7,7 @@ use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::ExitStatusExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
@@ -25,7 +25,7 @@ use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::mount;
-use crate::context::{Context, Threads, block_on};
+use crate::context::{Context, Threads, block_on, joined_socket};
 use crate::output;
 use crate::replay::Stdin;
 
@@ -133,7 +133,7 @@ impl Run {
         let socket = folder.path().join("txn");
         let _sharing = txn.share(&socket)?;
         command.env(TRANSACTION_VARIABLE, &socket);
-        let (started, mounted) = self.spawn(command, txn.files()).await?;
+        let (started, mounted) = self.spawn(command, txn.files(), &socket).await?;
         let running = running.insert(started);
         let (descendants, once) = (running.descendants.clone(), Once::new());
         let stop = Arc::new(move || once.call_once(|| descendants.terminate_all()));
@@ -160,7 +160,8 @@ impl Run {
     async fn mount_joined(&self, txn: Files) -> Result<()> {
         let mut command = self.command();
         pactfs_jobs::restore_withheld(&mut command);
-        let (mut running, mounted) = self.spawn(command, txn).await?;
+        let (mut running, mounted) =
+            self.spawn(command, txn, &joined_socket().context("no transaction has been joined")?).await?;
         let status = Mounted::finish(mounted, running.wait().await?).await?;
         std::process::exit(status.code().unwrap_or_else(|| 128 + status.signal().unwrap_or(0)))
     }
@@ -171,7 +172,7 @@ impl Run {
         command
     }
 
-    async fn spawn(&self, mut command: Command, txn: Files) -> Result<(Running, Option<Mounted>)> {
+    async fn spawn(&self, mut command: Command, txn: Files, socket: &Path) -> Result<(Running, Option<Mounted>)> {
         let (mut mounted, mut real_dir) = (None, None);
         if self.mount {
             let (dir, _temporary) = match &self.mount_at {
@@ -179,7 +180,9 @@ impl Run {
                 None => private_folder().map(|folder| (folder.path().to_owned(), Some(EmptyFolder(folder.keep()))))?,
             };
             real_dir = dir.canonicalize().ok();
-            mounted = Some(Mounted { mount: mount::start(Scope::Transaction(txn), &dir).await?, _temporary });
+            let mount = mount::start(Scope::Transaction(txn), &dir).await?;
+            mount.settle_for_participants(socket).await?;
+            mounted = Some(Mounted { mount, _temporary });
             command.env(MOUNT_VARIABLE, dir);
         }
         let (stdin, stdout, stderr) = (io::stdin(), io::stdout(), io::stderr());

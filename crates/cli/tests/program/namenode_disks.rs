@@ -13,11 +13,11 @@ use crate::support::{Cluster, small};
 const FLUSH_TIME: Duration = Duration::from_secs(6);
 const PATIENCE: Duration = Duration::from_secs(120);
 
-struct SmallDisks(Cluster);
+pub struct SmallDisks(pub Cluster);
 
 impl SmallDisks {
     /// Only this thread, and what it starts, sees the mounts.
-    fn new(settings: Settings) -> Option<Self> {
+    pub fn new(settings: Settings) -> Option<Self> {
         // SAFETY: it changes only which mounts this thread sees.
         if unsafe { libc::unshare(libc::CLONE_NEWNS) } != 0 {
             eprintln!("skipped: mounting small filesystems needs root");

@@ -68,7 +68,7 @@ impl Budget {
             Action::Run(steps) => steps.iter().map(|step| step.len().max(1)).sum(),
             Action::Apply { ops, .. } => ops.len(),
             Action::Read(ranges) => ranges.len(),
-            Action::Describe | Action::Store { .. } | Action::Flush => return Ok(()),
+            Action::Describe | Action::Store { .. } | Action::Flush | Action::Enlist => return Ok(()),
         };
         let bytes = ops * size_of::<Op>() + wire::encode(action).len();
         let add = |logged: usize| Some(logged + bytes).filter(|&sum| sum <= LOGGED_BYTES_MAX);

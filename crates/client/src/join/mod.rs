@@ -13,8 +13,10 @@ mod budget;
 mod courier;
 mod participant;
 mod protocol;
+mod settlers;
 mod sharing;
 
 pub use courier::{Commands, Courier};
 pub use participant::Participant;
+pub use settlers::Settler;
 pub use sharing::Sharing;

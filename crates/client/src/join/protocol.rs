@@ -53,6 +53,8 @@ pub enum Action {
     },
     Flush,
     Read(Vec<FileRange>),
+    /// Turns the connection into a [`Settler`](super::Settler)'s.
+    Enlist,
 }
 
 #[derive(Serialize, Deserialize)]

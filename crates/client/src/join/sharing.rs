@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 
 use super::budget::Budget;
 use super::protocol::{Action, Connection, Description, Request, Response, ShortPath, take};
+use super::settlers::Settlers;
 use super::{Commands, Courier, Participant};
 use crate::backend::{Backend, Edit};
 use crate::change::HELD_BYTES_MAX;
@@ -46,6 +47,7 @@ impl Sharing {
             txn,
             commands,
             budget: Budget::new(),
+            settlers: Settlers::default(),
             snapshots: Mutex::default(),
             activity: Mutex::default(),
             footprint: Mutex::default(),
@@ -111,6 +113,7 @@ pub(super) struct Shared {
     txn: Transaction,
     commands: Option<Commands>,
     budget: Budget,
+    settlers: Settlers,
     /// A transaction for each named snapshot being read, so that a name cannot change its meaning in mid-file.
     snapshots: Mutex<BTreeMap<String, Transaction>>,
     activity: Mutex<Activity>,
@@ -149,9 +152,11 @@ impl Drop for InProgress<'_> {
 impl Shared {
     /// A request is acted on only when all of it has come, so a participant that dies while sending changes nothing.
     async fn serve(self: Arc<Self>, stream: UnixStream) -> io::Result<()> {
+        let process = stream.peer_cred()?.pid();
         let mut connection = Connection::new(stream)?;
         if Courier::is_on(&mut connection).await? {
             let courier = Courier::greet(connection).await?;
+            self.settlers.settle_for(process).await;
             // Without room, the command is left to the whole program, in the task's own memory.
             if let Some(commands) = &self.commands
                 && let Some(_room) = self.budget.room_for_command(self.describe().block_bytes)
@@ -164,8 +169,13 @@ impl Shared {
         let body_bytes_max = HELD_BYTES_MAX.max(self.describe().block_bytes as usize);
         loop {
             let size = connection.receive_prefix(body_bytes_max).await?;
-            let _request_room = self.budget.room_for_request(size).await;
+            self.settlers.settle_for(process).await;
+            let request_room = self.budget.room_for_request(size).await;
             let (request, body): (Request, _) = connection.receive_rest(size, wire::USER_VALUES_MAX).await?;
+            if matches!(request.action, Action::Enlist) {
+                drop(request_room);
+                return self.settlers.serve(process, connection).await;
+            }
             let _answer_room = self.budget.room_for_answer(&request.action).await;
             match self.act(request, body).await {
                 Some(Ok((response, body))) => connection.send(&Ok::<_, Error>(response), &body).await?,
@@ -206,6 +216,7 @@ impl Shared {
         let mut parts = Vec::new();
         let response = match action {
             Action::Describe => Response::Description(self.describe()),
+            Action::Enlist => return Err(Error::invalid("only a process with a connection of its own can enlist")),
             Action::Run(steps) => {
                 let traces = Vec::from_iter(steps.iter().map(|step| Trace::of(step)));
                 let mut results = driver.run(steps).await?;

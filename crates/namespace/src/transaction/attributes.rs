@@ -24,7 +24,7 @@ impl Transaction {
         change.mode.map(check_mode).transpose()?;
         change.copies.map(check_copies).transpose()?;
         [&change.owner, &change.group].into_iter().flatten().try_for_each(|name| check_name(name))?;
-        let place = self.resolve(path, Walk::ThroughLinks)?;
+        let place = self.reach(path, Walk::ThroughLinks)?;
         let id = place.found()?.inode;
         let old = self.read_inode(id)?;
         let new = Inode {

@@ -12,7 +12,8 @@ const PAGE_BYTES_MAX: usize = 4 << 20;
 
 impl Transaction {
     pub(super) fn stat(&mut self, path: &FsPath, follow: bool) -> Result<Stat> {
-        let (id, inode) = self.open(path, if follow { Walk::ThroughLinks } else { Walk::to_read(path) })?;
+        let id = self.reach(path, if follow { Walk::ThroughLinks } else { Walk::to_read(path) })?.found()?.inode;
+        let inode = self.read_inode(id)?;
         Ok(self.describe(id, inode))
     }
 

@@ -116,10 +116,13 @@ impl Transaction {
 
     /// The rows that the commit writes.
     pub(crate) fn rows(&self, merge: &Merge) -> impl Iterator<Item = (Key, Option<RowValue>)> {
-        self.writes.rows.rows.iter().filter(|(key, _)| !merge.drops(key)).map(|(key, value)| {
-            let adopted = merge.adopted(key, value).map(|folder| RowValue::encoding(&folder));
-            (merge.moved(key).unwrap_or_else(|| key.clone()), adopted.or_else(|| value.clone()))
-        })
+        let is_discarded = |key: &Key| key.is_in(Table::Inode) && self.discarded(key.parts().take());
+        self.writes.rows.rows.iter().filter(move |(key, _)| !merge.drops(key) && !is_discarded(key)).map(
+            |(key, value)| {
+                let adopted = merge.adopted(key, value).map(|folder| RowValue::encoding(&folder));
+                (merge.moved(key).unwrap_or_else(|| key.clone()), adopted.or_else(|| value.clone()))
+            },
+        )
     }
 
     /// The folders whose summaries may have to narrow. Those that end up in a rival's folder may be unlike it.

@@ -8,6 +8,7 @@
 mod attributes;
 mod content;
 mod files;
+mod held;
 mod hindsight;
 mod inspect;
 mod merge;
@@ -28,6 +29,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub(crate) use self::content::{Content, Patch};
+use self::held::Held;
 pub use self::inspect::answer_bytes;
 pub(crate) use self::merge::Merge;
 use self::merge::Parents;
@@ -65,6 +67,7 @@ pub struct Transaction {
     work_left: Option<usize>,
     hindsight: bool,
     label: Option<TaskLabel>,
+    held: Held,
     parents: Parents,
     reads: Reads,
     /// Only early checks rely on this. A commit validates everything.
@@ -95,6 +98,7 @@ impl Transaction {
             work_left: Some(usize::MAX),
             hindsight: false,
             label: None,
+            held: Held::default(),
             parents: Parents::default(),
             reads: Reads::default(),
             checked: Checked::default(),
@@ -121,7 +125,7 @@ impl Transaction {
 
     /// About how much memory it holds.
     pub fn bytes(&self) -> usize {
-        self.writes.bytes() + self.reads.bytes()
+        self.writes.bytes() + self.reads.bytes() + self.held.bytes
     }
 
     /// Runs one step. If it fails it leaves no writes, but what it read still counts as read.
@@ -150,8 +154,10 @@ impl Transaction {
         if result.is_ok() && self.work_left.is_some() {
             self.only_frees &= !step.iter().any(Op::may_add);
             self.writes.keep_step();
+            self.held.keep_step();
         } else {
             self.writes.undo_step();
+            self.held.undo_step();
         }
         match self.work_left {
             Some(left) => *budget = left,
@@ -205,6 +211,7 @@ impl Transaction {
             Op::ReadNote { path } => return self.read_note(path).map(Answer::Note),
             Op::ListSnapshots => return Ok(Answer::Snapshots(self.list_snapshots())),
             Op::Expect { path, inode } => return self.expect(path, *inode).map(|()| Answer::Done),
+            Op::Hold { path } => return self.hold(path).map(|()| Answer::Done),
             Op::HasRead { path, offset, length } => {
                 return self.has_read(path, *offset, *length).map(|()| Answer::Done);
             }

@@ -359,7 +359,10 @@ impl Transaction {
     fn release(&mut self, entry: Entry, place: &Place<'_>) -> Result<()> {
         self.writes.touch(entry).links -= 1;
         if self.discarded(entry.inode) {
-            self.writes.withdraw(Inode::key(entry.inode));
+            // A held file still needs its row, which the commit leaves out.
+            if !self.held.has(entry.inode) {
+                self.writes.withdraw(Inode::key(entry.inode));
+            }
             self.writes.withdraw(note_key(entry.inode));
             return Ok(());
         }

@@ -204,7 +204,8 @@ impl Transaction {
     }
 
     pub(super) fn open_file(&mut self, path: &FsPath, access: u16) -> Result<InodeId> {
-        let (file, inode) = self.open(path, Walk::ThroughLinks)?;
+        let file = self.reach(path, Walk::ThroughLinks)?.found()?.inode;
+        let inode = self.read_inode(file)?;
         if inode.kind == Kind::Dir {
             return Err(is_a_folder(path));
         }
@@ -216,7 +217,7 @@ impl Transaction {
     }
 
     pub(super) fn expect(&mut self, path: &FsPath, inode: InodeId) -> Result<()> {
-        if self.resolve(path, Walk::ToName)?.found()?.inode != inode {
+        if self.reach(path, Walk::ToName)?.found()?.inode != inode {
             return Err(Error::not_found(format!("{path} has been replaced")));
         }
         self.expected = Some(inode);

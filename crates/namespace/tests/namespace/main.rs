@@ -4,6 +4,7 @@ mod bad_input;
 mod block_life;
 mod conflicts;
 mod harness;
+mod held;
 mod isolation;
 mod merging;
 mod model;

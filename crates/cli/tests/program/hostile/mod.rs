@@ -97,7 +97,15 @@ impl Peer<'_> {
 
     /// A transaction's first request.
     async fn commit(&self, txn: TxnId, step: Step, receipts: Vec<Signed<Receipt>>) -> Result<Executed, Refusal> {
-        let execute = Execute { txn, start: Start::Fresh, number: 0, steps: vec![step], receipts, commit: true };
+        let execute = Execute {
+            txn,
+            start: Start::Fresh,
+            number: 0,
+            steps: vec![step],
+            receipts,
+            commit: true,
+            waits_for_room: false,
+        };
         match self.ask(Request::Execute(execute)).await? {
             Response::Executed(executed) => Ok(executed),
             other => panic!("{other:?}"),

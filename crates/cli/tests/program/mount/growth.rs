@@ -1,7 +1,7 @@
-//! A file does not grow under whoever has mapped it, wherever the kernel could then show zeros.
+//! A file grows under whoever has mapped it, and never shows the zeros that padded its last page.
 
 use std::fs::{self, File, Permissions};
-use std::io::{ErrorKind, Seek, SeekFrom, Write};
+use std::io::{Seek, SeekFrom, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -22,7 +22,7 @@ fn read_by_mapping(file: &File) -> Vec<u8> {
 }
 
 #[test]
-fn only_later_opens_see_a_mapped_file_grow() {
+fn every_descriptor_sees_a_mapped_file_grow() {
     let Some(cluster) = cluster(&[]) else { return };
     let mounted = Mounted::new(&cluster, "mount");
     for append in ["pactfs write --append /f", "cat >> mount/f"] {
@@ -31,7 +31,7 @@ fn only_later_opens_see_a_mapped_file_grow() {
         assert_eq!(read_by_mapping(&earlier), b"old");
         cluster.sh(&format!("printf new | {append}"));
         let later = File::open(mounted.path("f")).unwrap();
-        assert_eq!((read_by_mapping(&earlier), read_by_mapping(&later)), (b"old".to_vec(), b"oldnew".to_vec()));
+        assert_eq!((read_by_mapping(&earlier), read_by_mapping(&later)), (b"oldnew".to_vec(), b"oldnew".to_vec()));
 
         assert_eq!(earlier.metadata().unwrap().ino(), later.metadata().unwrap().ino());
         earlier.lock().unwrap();
@@ -41,7 +41,7 @@ fn only_later_opens_see_a_mapped_file_grow() {
 }
 
 #[test]
-fn a_descriptor_that_has_mapped_a_padded_page_cannot_write_past_it() {
+fn a_descriptor_that_has_mapped_a_padded_page_can_write_past_it() {
     let Some(cluster) = cluster(&[]) else { return };
     let mounted = Mounted::new(&cluster, "mount");
     let mut file = File::options().read(true).append(true).create(true).open(mounted.path("f")).unwrap();
@@ -49,7 +49,8 @@ fn a_descriptor_that_has_mapped_a_padded_page_cannot_write_past_it() {
         file.write_all(&vec![b'x'; bytes]).unwrap();
         assert!(read_by_mapping(&file).iter().all(|&byte| byte == b'x'));
     }
-    assert_eq!(file.write(b"x").unwrap_err().kind(), ErrorKind::ExecutableFileBusy);
+    file.write_all(b"x").unwrap();
+    assert_eq!(read_by_mapping(&file), vec![b'x'; rustix::param::page_size() + 2]);
     file.set_len(1 << 20).unwrap();
 }
 
@@ -92,7 +93,7 @@ fn nor_by_one_who_maps_it_during_a_lull_whichever_came_first() {
 }
 
 #[test]
-fn a_mapping_shows_what_a_writer_on_another_node_overwrites() {
+fn a_mapping_shows_what_another_descriptor_overwrites() {
     let Some(cluster) = cluster(&[]) else { return };
     let mounted = Mounted::new(&cluster, "mount");
     cluster.put("/f", b"old");
@@ -107,9 +108,9 @@ fn a_mapping_shows_what_a_writer_on_another_node_overwrites() {
     }
 }
 
-/// We once waited a second instead, in the hope that the kernel had by then taken in the size that `chmod` told it.
+/// Other threads once kept the old size, and so wrote over what had been appended.
 #[test]
-fn a_file_does_not_grow_until_whoever_changed_its_mode_has_moved_on() {
+fn a_file_grows_for_all_though_a_living_thread_has_changed_its_mode() {
     let Some(cluster) = cluster(&[]) else { return };
     let mounted = Mounted::new(&cluster, "mount");
     cluster.put("/f", b"a");
@@ -118,7 +119,7 @@ fn a_file_does_not_grow_until_whoever_changed_its_mode_has_moved_on() {
         || std::thread::scope(|scope| scope.spawn(|| file.metadata().unwrap().len()).join().unwrap());
     file.set_permissions(Permissions::from_mode(0o600)).unwrap();
     cluster.sh("printf b | pactfs write --append /f");
-    assert_eq!((size_for_another(), file.metadata().unwrap().len()), (1, 2));
+    assert_eq!((size_for_another(), file.metadata().unwrap().len()), (2, 2));
 }
 
 #[test]

@@ -1,10 +1,14 @@
 //! Mounts, for every day and of one transaction. `scripts/test` installs the programs that these need.
 
+mod coherence;
+mod durability;
 mod everyday;
 mod faults;
 mod growth;
 mod lost_answers;
+mod open_files;
 mod posix;
+mod shared_transaction;
 mod tools;
 mod transaction;
 
@@ -40,6 +44,17 @@ fn skip(why: &str) {
 
 fn cluster(programs: &[&str]) -> Option<Cluster> {
     cluster_with(small(), programs)
+}
+
+/// Saves a Python program that has the usual modules, and gives the command that runs it.
+///
+/// A test whose writes must stay uncommitted makes them there. Any child that another test starts closes a copy of this
+/// process's descriptors, which commits.
+fn python(cluster: &Cluster, program: &str) -> String {
+    let file = cluster.scratch().join(format!("{}.py", rand::random::<u64>()));
+    let start = "import errno, mmap, os, socket, subprocess, sys, threading, time\nif True:";
+    std::fs::write(&file, format!("{start}{program}")).unwrap();
+    format!("python3 {}", file.display())
 }
 
 /// One `pactfs mount`, on a folder in the cluster's scratch folder.

@@ -1,0 +1,91 @@
+//! Paths, folders and files that are in use on an everyday mount while their names change.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+
+use super::everyday::check_during;
+use super::{Mounted, cluster};
+use crate::support::peak_memory_mib;
+
+fn read_all(file: &File) -> Vec<u8> {
+    let mut read = vec![0; file.metadata().unwrap().len() as usize];
+    file.read_exact_at(&mut read, 0).map(|()| read).unwrap()
+}
+
+#[test]
+fn a_path_that_exists_in_every_commit_is_always_found() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mounted = Mounted::new(&cluster, "mount");
+    cluster.sh("for top in live new; do printf $top | pactfs put - /$top/deep/f; done");
+    let swap = "pactfs mv /live /old && pactfs mv /new /live && pactfs mv /old /new";
+    let swap_often = || _ = cluster.sh(&format!("for n in $(seq 40); do pactfs run -- sh -c '{swap}'; done"));
+    check_during(swap_often, || {
+        assert!(matches!(&*fs::read_to_string(mounted.path("live/deep/f")).unwrap(), "live" | "new"));
+        assert!(matches!(fs::metadata(mounted.path("new/deep/f")).unwrap().len(), 3 | 4));
+    });
+}
+
+#[test]
+fn a_listing_of_several_pages_shows_one_commit() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mounted = Mounted::new(&cluster, "mount");
+    // The kernel's largest request takes fewer names than a page has, if they are long.
+    cluster.sh("mkdir many; cd many; seq -f m%0250g 4200 | xargs touch z; pactfs put -r . /many");
+    let mut listing = fs::read_dir(mounted.path("many")).unwrap().map(|entry| entry.unwrap().file_name());
+    listing.next().unwrap();
+    cluster.sh("pactfs mv /many/z /many/a");
+    assert_eq!(listing.filter(|name| name.len() == 1).count(), 1);
+}
+
+#[test]
+fn an_open_file_outlives_the_removal_of_another_of_its_links() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mounted = Mounted::new(&cluster, "mount");
+    cluster.put("/f", b"one,");
+    let mut file = File::options().read(true).append(true).open(mounted.path("f")).unwrap();
+    cluster.sh("mkdir mount/backup; ln mount/f mount/backup/f; pactfs rm -r /backup");
+    cluster.sh("printf two, | pactfs write --append /f");
+    assert_eq!(read_all(&file), b"one,two,");
+    file.write_all(b"three").and_then(|()| file.sync_all()).unwrap();
+    assert_eq!(cluster.cat("/f"), b"one,two,three");
+}
+
+#[test]
+fn a_reader_reads_on_if_its_own_mount_writes_and_another_then_renames() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mounted = Mounted::new(&cluster, "mount");
+    cluster.put("/log", b"one,");
+    let reader = File::open(mounted.path("log")).unwrap();
+    cluster.sh("printf two >> mount/log; pactfs mv /log /log.1");
+    assert_eq!(read_all(&reader), b"one,two");
+}
+
+#[test]
+fn a_file_that_its_own_mount_keeps_replacing_can_always_be_read() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mounted = Mounted::new(&cluster, "mount");
+    let replace = |_| fs::write(mounted.path("next"), "ok").and(fs::rename(mounted.path("next"), mounted.path("f")));
+    replace(0).unwrap();
+    check_during(
+        || (0..100).try_for_each(replace).unwrap(),
+        || assert_eq!(fs::read(mounted.path("f")).unwrap(), b"ok"),
+    );
+}
+
+#[test]
+fn reading_one_file_for_long_takes_bounded_memory() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mounted = Mounted::new(&cluster, "mount");
+    // Each read was remembered, with its path. Those of a hole need no datanode.
+    let path = vec!["d".repeat(250); 15].join("/") + "/f";
+    cluster.put(&format!("/{path}"), b"");
+    cluster.sh(&format!("pactfs truncate --size 1000000000000 /{path}"));
+    let file = File::open(mounted.path(&path)).unwrap();
+    let peak_mib_after = |reads: u64| {
+        (0..reads).for_each(|nth| file.read_exact_at(&mut [0], nth << 24).unwrap());
+        peak_memory_mib(mounted.process.id()).unwrap()
+    };
+    let (early, late) = (peak_mib_after(2000), peak_mib_after(12_000));
+    assert!(late < early + 25, "{early} MiB, and then {late}");
+}

@@ -1,0 +1,162 @@
+//! What programs have stored through shared mappings on an everyday mount: found by twins and diffs, as in a distributed
+//! shared memory.
+//!
+//! The kernel writes back whole pages, most of whose bytes nobody here has touched, and which another writer may have
+//! changed since they were read. So we keep a *twin* of each page as we served it, and take only the bytes that differ.
+//!
+//! Written one by one, those would leave a file in millions of pieces. Their commit instead reads the bytes between them
+//! and writes long runs, in one transaction, which is run again if another's commit to those bytes comes first.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use pactfs_client::{FileRange, Files};
+use pactfs_types::op::{AttributeChange, Op, WriteAt};
+use pactfs_types::{FsPath, InodeId, Result};
+use rustix::param::page_size;
+
+use crate::attributes::now_ns;
+
+/// For one file. Beyond this its pages are dropped, so that their twins can be.
+const TWIN_BYTES_MAX: usize = 256 << 20;
+/// As many edits as a draft may have, at worst.
+const STORED_PAGES_MAX: usize = 4096;
+
+/// Pages as the kernel last had them from us, or we from it, by offset.
+#[derive(Default)]
+pub struct Twins {
+    pages: BTreeMap<u64, Vec<u8>>,
+    /// Of the pages that are being dropped, which the kernel may write back first.
+    leaving: BTreeMap<u64, Vec<u8>>,
+}
+
+impl Twins {
+    pub fn are_too_many(&self) -> bool {
+        self.pages.len() * page_size() > TWIN_BYTES_MAX
+    }
+
+    /// `data` is what was read of `pages`. The kernel pads it with zeros.
+    pub fn note_served(&mut self, pages: Range<u64>, data: &[u8]) {
+        let mut served = data.chunks(page_size());
+        for offset in pages.step_by(page_size()) {
+            let mut twin = served.next().unwrap_or_default().to_vec();
+            twin.resize(page_size(), 0);
+            self.pages.insert(offset, twin);
+        }
+    }
+
+    /// What has been stored in pages that are written back. A page with no twin counts whole.
+    pub fn compare(&mut self, offset: u64, data: &[u8]) -> Stores {
+        let pages = (offset..).step_by(page_size()).zip(data.chunks(page_size())).map(|(offset, page)| {
+            let stored = match self.pages.get_mut(&offset).or(self.leaving.get_mut(&offset)) {
+                Some(twin) => {
+                    let stored = |(old, &new): (&mut u8, &u8)| (std::mem::replace(old, new) != new).then_some(new);
+                    twin.iter_mut().zip(page).map(stored).collect()
+                }
+                None => Vec::from_iter(page.iter().copied().map(Some)),
+            };
+            (offset, stored)
+        });
+        Stores(pages.filter(|(_, stored)| stored.iter().any(Option::is_some)).collect())
+    }
+
+    /// Call this before all pages are dropped, and [`Self::end_dropping`] afterwards.
+    pub fn begin_dropping(&mut self) {
+        self.leaving = std::mem::take(&mut self.pages);
+    }
+
+    pub fn end_dropping(&mut self) {
+        self.leaving.clear();
+    }
+}
+
+/// By the offset of their page, which has at least one.
+#[derive(Default)]
+pub struct Stores(BTreeMap<u64, Vec<Option<u8>>>);
+
+impl Stores {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.0.len() >= STORED_PAGES_MAX
+    }
+
+    pub fn add(&mut self, later: Self) {
+        for (offset, later) in later.0 {
+            let page = self.0.entry(offset).or_default();
+            page.resize(page.len().max(later.len()), None);
+            page.iter_mut().zip(later).for_each(|(earlier, later)| *earlier = later.or(*earlier));
+        }
+    }
+
+    /// Those in the pages that `bytes` touches.
+    pub fn within(&self, bytes: &Range<u64>) -> Self {
+        Self(self.pages_of(bytes.clone()).map(|(&offset, page)| (offset, page.clone())).collect())
+    }
+
+    fn pages_of(&self, bytes: Range<u64>) -> impl Iterator<Item = (&u64, &Vec<Option<u8>>)> {
+        self.0.range(bytes.start - bytes.start % page_size() as u64..bytes.end)
+    }
+
+    /// Makes them in `data`, which was read at `start`. As on a disk, a store never makes a file longer.
+    pub fn lay_over(&self, start: u64, mut data: Vec<u8>) -> Bytes {
+        for (&offset, page) in self.pages_of(start..start + data.len() as u64) {
+            let stored = page.iter().skip(start.saturating_sub(offset) as usize);
+            let bytes = data.iter_mut().skip(offset.saturating_sub(start) as usize);
+            bytes.zip(stored).for_each(|(byte, stored)| *byte = stored.unwrap_or(*byte));
+        }
+        data.into()
+    }
+
+    /// From the first store to the last, in each row of adjacent pages.
+    fn runs(&self) -> Vec<Range<u64>> {
+        let mut runs: Vec<Range<u64>> = Vec::new();
+        for (&offset, page) in &self.0 {
+            let first = page.iter().position(Option::is_some).unwrap_or(0) as u64;
+            let end = offset + page.iter().rposition(Option::is_some).unwrap_or(0) as u64 + 1;
+            match runs.last_mut() {
+                Some(run) if run.end.next_multiple_of(page_size() as u64) == offset => run.end = end,
+                _ => runs.push(offset + first..end),
+            }
+        }
+        runs
+    }
+
+    /// Commits, or adds to the transaction that `files` is.
+    pub async fn apply(&self, files: &Files, path: &FsPath, inode: InodeId) -> Result<()> {
+        let range = |run: Range<u64>| FileRange { path: path.clone(), offset: run.start, length: run.end - run.start };
+        let ranges = &Vec::from_iter(self.runs().into_iter().map(range));
+        let merge = |txn: Files| async move {
+            let mut change = txn.change().await?;
+            change.push(Op::Expect { path: path.clone(), inode });
+            for (range, old) in ranges.iter().zip(txn.read_many(ranges).await?) {
+                change.write(path, WriteAt::Offset(range.offset), self.lay_over(range.offset, old?.to_vec())).await?;
+            }
+            let time = AttributeChange { mtime_ns: Some(now_ns()), ..AttributeChange::default() };
+            change.push(Op::SetAttributes { path: path.clone(), change: time });
+            change.apply().await
+        };
+        files.atomically(merge).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_bytes_that_differ_from_the_twin_are_stored_and_each_only_once() {
+        let (page, mut twins) = (page_size() as u64, Twins::default());
+        twins.note_served(page..2 * page, b"old");
+        twins.begin_dropping();
+        let mut stores = twins.compare(page, b"oXd\0Y");
+        assert!(twins.compare(page, b"oXd\0Y").is_empty());
+        stores.add(twins.compare(page, b"ZXd"));
+        assert_eq!(stores.runs().pop(), Some(page..page + 5));
+        assert_eq!(stores.lay_over(page - 1, b"theirs!".to_vec()), "tZXirY!");
+        assert_eq!(stores.lay_over(page + 1, b"ab".to_vec()), "Xb");
+    }
+}

@@ -1,0 +1,16 @@
+# A mount dropped its writes when the namenodes were full for a moment
+
+**Showed.** With two namenodes' disks full for four seconds, `close` failed with `ENOSPC` at once and the writes were gone. The fault run of seed 6003
+broke `waits` that way.
+
+**Cause.** The coordinator aborted any commit for which it had no room, and the blocks of an aborted transaction cannot be used again.
+
+**Fix.** A commit can ask to wait. The coordinator then answers `NoRoom` and keeps the transaction open, and the client repeats its request until its
+timeout, when it asks for a final answer. An everyday mount asks so for all its commits. Other clients are refused at once, as before.
+
+**Test.** `mount::durability::a_mount_waits_for_room_on_the_namenodes` failed on the program before the fix, and passes now. The reproduction exits 0.
+
+**Cost.** The protocol gains a field and an answer. On a cluster that stays full, each change through a mount takes `--timeout` to fail, and that
+mount's removals and renames queue behind it.
+
+**Attempt to break it.** None yet.
