@@ -5,6 +5,7 @@
 **Cause.** `job` commands never looked for an enclosing transaction.
 
 **Fix.** `job run`, `submit`, `resume` and `cancel` are refused under one, and so are the `admin` commands that change something.
+A Python client that has joined refuses likewise.
 
 **Test.** `a_job_cannot_start_under_a_transaction` fails on the program from before the fix. The reproduction now exits 0.
 

@@ -64,7 +64,7 @@ class Client(Files):
 
     @functools.cached_property
     def jobs(self) -> Jobs:
-        return Jobs(_native.Jobs(self._cluster, self._timeout))
+        return Jobs(_native.Jobs(self._cluster, self._timeout), self.joined)
 
     def transaction(self) -> Transaction:
         """Begins a transaction. As a context manager it commits at the end of the block, or aborts on an exception."""

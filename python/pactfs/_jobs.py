@@ -7,7 +7,7 @@ import warnings
 from collections.abc import Mapping
 from typing import Any
 
-from . import _native
+from . import _native, errors
 from ._records import Attempt, JobStatus, record
 from .errors import JobFailed
 
@@ -15,13 +15,15 @@ Spec = Mapping[str, Any] | str | os.PathLike[str]
 
 
 class Jobs:
-    """A cluster's jobs. Get it from `Client.jobs`. Submitting is no part of any transaction.
+    """A cluster's jobs. Get it from `Client.jobs`. Submitting is no part of any transaction, so a client that has
+    joined one can neither start nor cancel a job.
 
     A name is that of one of your own jobs. An administrator may give `user` to mean someone else's.
     """
 
-    def __init__(self, native: _native.Jobs) -> None:
+    def __init__(self, native: _native.Jobs, joined: bool) -> None:
         self._native = native
+        self._joined = joined
 
     def submit(self, spec: Spec, *, again: bool = False) -> JobStatus:
         """Returns once the job is durable. `spec` names a TOML file, or is a dict with the same keys.
@@ -37,7 +39,7 @@ class Jobs:
 
     def resume(self, name: str, *, user: str | None = None) -> JobStatus:
         """Runs the unfinished tasks of a failed job that has `keep_going`, and waits."""
-        return _published(self._native.follow(self._native.resume(name, user)))
+        return _published(self._native.follow(self._for_change().resume(name, user)))
 
     def wait(self, name: str, *, user: str | None = None) -> JobStatus:
         """Returns once the job is published, or raises `JobFailed`. Ctrl-C stops the waiting, not the job."""
@@ -48,7 +50,7 @@ class Jobs:
 
     def cancel(self, name: str, *, user: str | None = None) -> bool:
         """False if it was too late: the job had been published, or had failed and kept nothing."""
-        return _status(self._native.cancel(name, user)).state == "cancelled"
+        return _status(self._for_change().cancel(name, user)).state == "cancelled"
 
     def attempts(self, name: str, *, user: str | None = None) -> builtins.list[Attempt]:
         """In order of starting."""
@@ -58,10 +60,16 @@ class Jobs:
         """Everybody's jobs, or one user's."""
         return [record(JobStatus, fields) for fields in json.loads(self._native.list(user))]
 
+    def _for_change(self) -> _native.Jobs:
+        if self._joined:
+            message = "this process has joined a transaction, which a job cannot be part of; connect(join=False)"
+            raise errors._of("invalid", message)
+        return self._native
+
     def _submit(self, spec: Spec, again: bool) -> str:
         if isinstance(spec, Mapping):
-            return self._native.submit_json(json.dumps(dict(spec), default=os.fspath), again)
-        return self._native.submit_file(os.fspath(spec), again)
+            return self._for_change().submit_json(json.dumps(dict(spec), default=os.fspath), again)
+        return self._for_change().submit_file(os.fspath(spec), again)
 
 
 def _status(text: str) -> JobStatus:

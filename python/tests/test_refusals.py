@@ -2,6 +2,7 @@
 
 import pytest
 
+import pactfs
 from pactfs import errors
 
 
@@ -20,3 +21,11 @@ def test_a_path_with_a_final_slash_is_never_a_file(client, home):
 def test_a_snapshot_cannot_be_made_inside_a_transaction(client, home):
     with client.transaction() as txn, pytest.raises(errors.Error, match="inside a transaction"):
         txn.create_snapshot(home[1:])
+
+
+def test_a_joined_client_starts_no_job(cluster, home, monkeypatch):
+    monkeypatch.setenv("PACTFS_TXN", "/nowhere")
+    monkeypatch.setenv("PACTFS_CLUSTER", str(cluster.file))
+    spec = {"name": home[1:], "input": [home], "output": f"{home}/out", "map": {"command": "cat"}}
+    with pytest.raises(errors.Error, match="joined a transaction"):
+        pactfs.connect().jobs.submit(spec)

@@ -100,6 +100,12 @@ impl Context {
         output::print(&self.render(value, text)?)
     }
 
+    /// As [`Self::report`], after a change. That is made, so failing to say so is no reason to exit 1.
+    pub fn announce(&self, value: &impl Serialize, text: impl FnOnce() -> String) -> Result<()> {
+        self.report(value, text).unwrap_or_else(|error| output::note(format!("pactfs: {error:#}")));
+        Ok(())
+    }
+
     pub fn render(&self, value: &impl Serialize, text: impl FnOnce() -> String) -> Result<String> {
         Ok(if self.json { serde_json::to_string(value)? } else { text() })
     }

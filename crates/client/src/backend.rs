@@ -18,8 +18,15 @@ use crate::{FileRange, Transaction};
 #[derive(Clone)]
 pub enum Backend {
     Cluster(Outside),
-    Owned(Arc<Owner>),
+    Owned(Arc<Owner>, Power),
     Joined(Participant),
+}
+
+/// What a handle on a transaction of this process may do.
+#[derive(Clone, Copy)]
+pub enum Power {
+    Work,
+    Commit,
 }
 
 /// The filesystem outside any transaction: as it is at each call, or at a named snapshot.
@@ -47,7 +54,7 @@ impl Backend {
     pub fn host(&self) -> Host {
         match self {
             Self::Cluster(outside) => outside.account.cluster.host.clone(),
-            Self::Owned(owner) => owner.0.account.cluster.host.clone(),
+            Self::Owned(owner, _) => owner.0.account.cluster.host.clone(),
             Self::Joined(_) => Host::current(),
         }
     }
@@ -55,7 +62,7 @@ impl Backend {
     pub async fn run(&self, steps: Vec<Step>) -> Result<Vec<StepResult>> {
         match self {
             Self::Cluster(outside) => outside.run(steps).await,
-            Self::Owned(owner) => owner.0.run(steps).await,
+            Self::Owned(owner, _) => owner.0.run(steps).await,
             Self::Joined(participant) => participant.run(steps).await,
         }
     }
@@ -63,7 +70,7 @@ impl Backend {
     pub async fn apply(&self, edit: Edit) -> Result<()> {
         match self {
             Self::Cluster(_) => Err(no_transaction()),
-            Self::Owned(owner) => owner.0.apply(edit).await,
+            Self::Owned(owner, _) => owner.0.apply(edit).await,
             Self::Joined(participant) => participant.apply(edit).await,
         }
     }
@@ -72,7 +79,7 @@ impl Backend {
     pub async fn store(&self, block: Bytes, copies: Option<u8>) -> Result<Piece> {
         match self {
             Self::Cluster(_) => Err(no_transaction()),
-            Self::Owned(owner) => owner.0.store(block, copies).await,
+            Self::Owned(owner, _) => owner.0.store(block, copies).await,
             Self::Joined(participant) => participant.store(block, copies).await,
         }
     }
@@ -80,7 +87,7 @@ impl Backend {
     pub async fn block_bytes(&self) -> Result<u32> {
         match self {
             Self::Cluster(_) => Err(no_transaction()),
-            Self::Owned(owner) => Ok(owner.0.session.layout.block_bytes),
+            Self::Owned(owner, _) => Ok(owner.0.session.layout.block_bytes),
             Self::Joined(participant) => Ok(participant.describe().await?.block_bytes),
         }
     }
@@ -88,7 +95,7 @@ impl Backend {
     pub async fn read_round(&self, ranges: &[FileRange]) -> Result<Vec<Result<Portion>>> {
         match self {
             Self::Cluster(_) => unreachable!("rounds of one read must share a snapshot"),
-            Self::Owned(owner) => read::round(&owner.0, ranges).await,
+            Self::Owned(owner, _) => read::round(&owner.0, ranges).await,
             Self::Joined(participant) => participant.read_round(ranges).await,
         }
     }
@@ -96,7 +103,7 @@ impl Backend {
     pub async fn flush(&self) -> Result<()> {
         match self {
             Self::Cluster(_) => Ok(()),
-            Self::Owned(owner) => owner.0.flush().await,
+            Self::Owned(owner, _) => owner.0.flush().await,
             Self::Joined(participant) => participant.flush().await,
         }
     }

@@ -8,7 +8,7 @@ use pactfs_types::config::BLOCK_BYTES_MIN;
 use pactfs_types::op::{Op, Piece, WriteAt};
 use pactfs_types::{Error, FsPath, Result};
 
-use crate::backend::{Backend, Edit};
+use crate::backend::{Backend, Edit, Power};
 
 /// A write of up to this much shares a block with the transaction's other small writes to its file.
 const SMALL_WRITE_BYTES_MAX: usize = 128 << 10;
@@ -27,7 +27,7 @@ pub struct Change {
 impl Change {
     pub(crate) async fn new(backend: &Backend) -> Result<Self> {
         let (backend, alone) = match backend {
-            Backend::Cluster(outside) => (outside.begin().await?.files().0, true),
+            Backend::Cluster(outside) => (outside.begin().await?.0.clone(), true),
             _ => (backend.clone(), false),
         };
         Ok(Self { backend, alone, edit: Edit::default(), held_bytes: 0 })
@@ -64,11 +64,12 @@ impl Change {
     }
 
     /// Makes the change and commits its transaction in the same request, as
-    /// [`Transaction::commit_with`](crate::Transaction::commit_with) does. A participant cannot.
+    /// [`Transaction::commit_with`](crate::Transaction::commit_with) does. A participant cannot, nor can
+    /// [`Transaction::files`](crate::Transaction::files).
     pub async fn commit(self) -> Result<()> {
         match &self.backend {
-            Backend::Owned(owner) => owner.0.commit(self.edit).await,
-            _ => Err(Error::denied("only the process that owns a transaction can commit it")),
+            Backend::Owned(owner, Power::Commit) => owner.0.commit(self.edit).await,
+            _ => Err(Error::denied("only the owner of a transaction can commit it")),
         }
     }
 }

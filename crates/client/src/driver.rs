@@ -32,8 +32,12 @@ const SHARED_OPS_MAX: usize = 64;
 /// So many steps that were reported done, of two operations at most, wait for a request to travel with.
 const UNSENT_STEPS_MAX: usize = 96;
 const REQUEST_BYTES_MAX: usize = 48 << 20;
+/// The rest is for the grant, and for steps that were reported done.
+const REQUEST_VALUES_MAX: usize = wire::USER_VALUES_MAX - (16 << 10);
 /// The other half is for receipts.
-const REQUEST_VALUES_MAX: usize = wire::USER_VALUES_MAX / 2;
+const COMMIT_VALUES_MAX: usize = wire::USER_VALUES_MAX / 2;
+/// The most that a small write gains when it is given the start of a block.
+const PIECE_VALUES: usize = 7;
 const REQUEST_RECEIPTS_MAX: usize = 16_384;
 /// How long we try to learn the outcome of a commit that we have given up on.
 const LAST_WORD_TIME: Duration = Duration::from_secs(1);
@@ -122,7 +126,7 @@ impl Driver {
     }
 
     async fn submit(self: &Arc<Self>, edits: Vec<Edit>) -> Result<Vec<StepResult>> {
-        check_size(&edits)?;
+        check_size(&edits, REQUEST_VALUES_MAX)?;
         let room = self.blocks.room_for(&edits).await;
         let (answer, answered) = oneshot::channel();
         let prospect = {
@@ -193,7 +197,7 @@ impl Driver {
     pub async fn commit(self: &Arc<Self>, last: Edit) -> Result<()> {
         let edits = vec![last];
         let has_ops = !edits[0].ops.is_empty();
-        let size = check_size(&edits);
+        let size = check_size(&edits, COMMIT_VALUES_MAX);
         let room = self.blocks.room_for(&edits).await;
         let accepted = {
             let mut state = self.state.lock();
@@ -488,13 +492,14 @@ impl Waiting {
 }
 
 /// A request too large to send would otherwise cost the whole transaction.
-fn check_size(edits: &[Edit]) -> Result<()> {
+fn check_size(edits: &[Edit], values_max: usize) -> Result<()> {
     if edits.iter().map(|edit| edit.ops.len()).sum::<usize>() <= SHARED_OPS_MAX {
         return Ok(());
     }
     let steps = wire::encode(&Vec::from_iter(edits.iter().map(|edit| &edit.ops)));
-    let has_too_many_values = || wire::decode_within::<Vec<Step>>(&steps, REQUEST_VALUES_MAX).is_err();
-    if steps.len() > REQUEST_BYTES_MAX || (steps.len() > REQUEST_VALUES_MAX && has_too_many_values()) {
+    let values_max = values_max.saturating_sub(edits.iter().map(|edit| edit.small_writes.len() * PIECE_VALUES).sum());
+    let has_too_many_values = || wire::decode_within::<Vec<Step>>(&steps, values_max).is_err();
+    if steps.len() > REQUEST_BYTES_MAX || (steps.len() > values_max && has_too_many_values()) {
         return Err(Error::invalid("too many operations for one request; spread them over several in one transaction"));
     }
     Ok(())

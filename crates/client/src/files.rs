@@ -58,7 +58,7 @@ impl Files {
         let at = Some(snapshot.to_owned());
         Self(match &self.0 {
             Backend::Cluster(outside) => Backend::Cluster(Outside { account: outside.account.clone(), at }),
-            Backend::Owned(owner) => Backend::Cluster(Outside { account: owner.0.account.clone(), at }),
+            Backend::Owned(owner, _) => Backend::Cluster(Outside { account: owner.0.account.clone(), at }),
             Backend::Joined(participant) => Backend::Joined(participant.at(snapshot)),
         })
     }
@@ -79,7 +79,9 @@ impl Files {
         F: Future<Output = Result<T>>,
     {
         match &self.0 {
-            Backend::Cluster(outside) => outside.account.transact(outside.at.clone(), |txn| work(txn.files())).await,
+            Backend::Cluster(outside) => {
+                outside.account.transact(outside.at.clone(), |txn| work(Files::clone(&txn))).await
+            }
             _ => work(self.clone()).await,
         }
     }
@@ -88,15 +90,15 @@ impl Files {
     pub async fn transaction_id(&self) -> Result<Option<TxnId>> {
         match &self.0 {
             Backend::Cluster(_) => Ok(None),
-            Backend::Owned(owner) => Ok(Some(owner.0.id)),
+            Backend::Owned(owner, _) => Ok(Some(owner.0.id)),
             Backend::Joined(participant) => Ok(Some(participant.describe().await?.txn)),
         }
     }
 
-    /// Does [`Client::close`] if this is a client, and otherwise nothing. Call it before a process exits.
+    /// Does [`Client::close`] if this is a client, and nothing for a transaction or a snapshot. Call it before a process exits.
     pub async fn close(&self) {
-        if let Backend::Cluster(outside) = &self.0 {
-            outside.account.close().await;
+        if let Backend::Cluster(Outside { account, at: None }) = &self.0 {
+            account.close().await;
         }
     }
 }

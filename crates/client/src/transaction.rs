@@ -8,7 +8,7 @@ use pactfs_types::coordinator::{Outcome, Watch};
 use pactfs_types::op::Step;
 use pactfs_types::{Position, Result, TxnId};
 
-use crate::backend::{Backend, Edit};
+use crate::backend::{Backend, Edit, Power};
 use crate::driver::Driver;
 use crate::{Commands, Files, Sharing};
 
@@ -33,7 +33,7 @@ impl Drop for Owner {
 
 impl Transaction {
     pub(crate) fn new(driver: Arc<Driver>) -> Self {
-        Self { files: Files(Backend::Owned(Arc::new(Owner(driver.clone())))), driver }
+        Self { files: Files(Backend::Owned(Arc::new(Owner(driver.clone())), Power::Commit)), driver }
     }
 
     pub(crate) fn driver(&self) -> &Arc<Driver> {
@@ -105,7 +105,8 @@ impl Transaction {
 
     /// This transaction as a [`Files`], which can neither commit nor abort it.
     pub fn files(&self) -> Files {
-        self.files.clone()
+        let Backend::Owned(owner, _) = &self.files.0 else { unreachable!("a transaction is its own") };
+        Files(Backend::Owned(owner.clone(), Power::Work))
     }
 }
 

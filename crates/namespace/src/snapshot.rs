@@ -40,6 +40,10 @@ impl Snapshot {
         View::at(&self.store, self.position)
     }
 
+    pub(crate) fn store(&self) -> &Store {
+        &self.store
+    }
+
     pub(crate) fn newest(&self) -> View<'_> {
         View::newest(&self.store)
     }

@@ -94,12 +94,12 @@ impl<'a> Recorder<'a> {
             Some(snapshot) => client.begin_at(snapshot).await?,
             None => client.begin().await?,
         };
-        Ok(Self::new(history, txn.files(), Some(txn), at))
+        Ok(Self::new(history, Files::clone(&txn), Some(txn), at))
     }
 
     pub async fn begin_again(history: &'a History, client: &Client, lost: TxnId) -> Result<Self> {
         let txn = client.begin_again(lost).await?;
-        Ok(Self::new(history, txn.files(), Some(txn), None))
+        Ok(Self::new(history, Files::clone(&txn), Some(txn), None))
     }
 
     /// For one question, outside any transaction.

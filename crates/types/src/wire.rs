@@ -5,7 +5,7 @@ use postcard::de_flavors::{Flavor, Slice};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// The most that [`decode_within`] takes from a user. Our largest requests have under half as many.
+/// The most that [`decode_within`] takes from a user. It is enough for one step that fills a transaction with small files.
 pub const USER_VALUES_MAX: usize = 2 << 20;
 
 /// A kind of server, named by what it is asked and what it answers.

@@ -94,7 +94,7 @@ impl Admin {
         if is_wait_safe && is_one_machine(&client.datanodes().await.unwrap_or_default()) {
             done = "it is safe to take one disk, or a machine without datanodes; those are all on one".to_owned();
         }
-        context.report(&json!({"done": true}), || done)
+        context.announce(&json!({"done": true}), || done)
     }
 }
 
@@ -151,7 +151,7 @@ async fn declare_lost(context: &Context, client: &Client, namenode: Option<NodeN
         let why = format!("a namenode that was not told may still hold the declaration:\n  {}", refusals.join("\n  "));
         bail!(Error::unknown(why));
     }
-    context.report(&json!({"told": told, "not_told": refusals}), || {
+    context.announce(&json!({"told": told, "not_told": refusals}), || {
         let not_told: String = refusals.iter().map(|refusal| format!("\nnot told: {refusal}")).collect();
         format!("told {}; `pactfs status` shows when writes resume{not_told}", output::list(&told))
     })

@@ -144,7 +144,7 @@ impl Up {
         let cluster = LocalCluster::open_or_create(&dir, &std::env::current_exe()?, &settings)?;
         cluster.up()?;
         let (nodes, client_file) = (cluster.ps(), cluster.client_file());
-        context.report(&nodes, || {
+        context.announce(&nodes, || {
             format!("{} nodes are up. To use them:\n  export {CLUSTER_VARIABLE}={}", nodes.len(), client_file.display())
         })
     }

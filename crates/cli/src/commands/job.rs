@@ -102,7 +102,7 @@ impl Job {
             Self::Wait(it) => report_end(context, &of(&it).wait(&it.name, live_progress()).await?),
             Self::Submit(it) => {
                 let job = jobs.submit(&it.load()?).await?;
-                context.report(&job, || match (job.joined, job.state) {
+                context.announce(&job, || match (job.joined, job.state) {
                     (_, JobState::Published) => describe_publication(&job),
                     (true, state) => format!("{0} is {state} already; follow it with `pactfs job wait {0}`", job.name),
                     (false, state) => format!("{0} is {state}; follow it with `pactfs job wait {0}`", job.name),
@@ -144,7 +144,7 @@ impl Job {
                     job => job.map(|job| (job.state, json!(job)))?,
                 };
                 ensure!(state == JobState::Cancelled, "too late to cancel {}: its state is already {state}", it.name);
-                context.report(&report, || format!("{} is cancelled, and published nothing", it.name))
+                context.announce(&report, || format!("{} is cancelled, and published nothing", it.name))
             }
         }
     }
@@ -181,7 +181,7 @@ fn live_progress() -> impl FnMut(&JobStatus) + Send {
 
 fn report_end(context: &Context, job: &JobStatus) -> Result<()> {
     let (name, published) = (&job.name, job.state == JobState::Published);
-    context.report(job, || if published { describe_publication(job) } else { String::new() })?;
+    context.announce(job, || if published { describe_publication(job) } else { String::new() })?;
     if let Some(warning) = &job.warning {
         output::note(format!("pactfs: {warning}"));
     }

@@ -81,7 +81,7 @@ impl Init {
         let _lock = lock(dir)?;
         ensure!(!Blueprint::exists_in(dir), "{} already holds a cluster; `pactfs node add` adds to it", dir.display());
         blueprint.save(dir)?;
-        context.report(&blueprint.nodes(), || {
+        context.announce(&blueprint.nodes(), || {
             let commands: String = blueprint.nodes().iter().map(|node| start_command(dir, node)).collect();
             let client_file = Blueprint::client_file(dir);
             format!(
@@ -213,14 +213,14 @@ impl Node {
             (Self::Rewrite { .. }, _) => {
                 blueprint.save(dir)?;
                 let advice = "Hand out the namenodes' and arbiters' files, and restart those nodes one at a time.";
-                return context.report(&blueprint.nodes(), || advice.to_owned());
+                return context.announce(&blueprint.nodes(), || advice.to_owned());
             }
         };
         if !matches!(node.role, Role::Datanode | Role::Worker) {
             advice += "Every node's file has changed. Hand them out, and restart the other nodes one at a time before \
                 starting a new one. Users need new files too.";
         }
-        context.report(&node, || advice)
+        context.announce(&node, || advice)
     }
 }
 
@@ -283,7 +283,7 @@ impl User {
         let texts = context.config()?.credentials.pem()?;
         files.iter().zip(&texts).try_for_each(|(file, text)| check_replaceable(file, |old| old == text))?;
         files.iter().zip(&texts).try_for_each(|(file, text)| write_private(file, text))?;
-        context.report(&files, || format!("Wrote {}", output::list(files.iter().map(|file| file.display()))))
+        context.announce(&files, || format!("Wrote {}", output::list(files.iter().map(|file| file.display()))))
     }
 
     fn add(context: &Context, name: String, groups: Vec<String>, out: PathBuf) -> Result<()> {
@@ -302,7 +302,7 @@ impl User {
         let identity = Identity { role: Role::User, name, groups };
         write_toml(&out, &ClientConfig { roster, credentials: authority.issue(&identity)?, authority: None })?;
         let Identity { name, groups, .. } = &identity;
-        context.report(&json!({"name": name, "groups": groups, "file": out}), || {
+        context.announce(&json!({"name": name, "groups": groups, "file": out}), || {
             let groups = if groups.is_empty() { String::new() } else { format!(" (in {})", output::list(groups)) };
             format!("Give {} to {name}{groups}, who sets PACTFS_CLUSTER to it", out.display())
         })

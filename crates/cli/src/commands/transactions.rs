@@ -37,7 +37,7 @@ impl Snapshot {
                 let made = files.snapshots().await.into_iter().flatten().find(|made| made.name == name);
                 let Some(made) = made else { return Ok(()) };
                 let expiry = made.expires_ms.map(|ms| format!("snapshot {name} expires at {}\n", units::date(ms)));
-                context.report(&made, || expiry.unwrap_or_default())
+                context.announce(&made, || expiry.unwrap_or_default())
             }
             Self::Delete { name } => Ok(files.delete_snapshot(&name).await?),
             Self::List => {

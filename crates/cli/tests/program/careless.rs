@@ -85,3 +85,10 @@ fn what_cp_makes_wants_the_copies_of_its_source_or_of_the_folder_whichever_is_mo
         assert_eq!(cluster.json(&format!("stat {path}"))["copies"], copies, "{path}");
     }
 }
+
+#[test]
+fn a_change_that_cannot_be_reported_is_not_called_a_failure() {
+    let cluster = Cluster::new();
+    cluster.sh("pactfs snapshot create --json monday > /dev/full; pactfs user add ada --out ada.toml > /dev/full");
+    cluster.try_sh("pactfs snapshot list > /dev/full").failed(1, "cannot write");
+}

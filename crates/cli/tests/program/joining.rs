@@ -60,3 +60,10 @@ fn a_command_that_enlarges_its_pipe_still_gets_all_of_stdin() {
     assert!(run.wait().unwrap().success());
     assert_eq!(cluster.cat("/table").len(), input.len());
 }
+
+#[test]
+fn a_tree_that_fits_in_a_transaction_can_be_put_under_run() {
+    let cluster = Cluster::new();
+    cluster.sh("mkdir tree; (cd tree; seq 55000 | xargs touch); pactfs run --timeout 5m -- pactfs put -r tree /tree");
+    assert_eq!(cluster.sh("pactfs ls /tree | wc -l"), "55000\n");
+}

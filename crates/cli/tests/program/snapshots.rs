@@ -31,3 +31,17 @@ async fn a_snapshot_cannot_be_made_inside_a_transaction() {
     assert_eq!(client.begin().await.unwrap().create_snapshot("v1").await.unwrap_err().kind, ErrorKind::Invalid);
     assert_eq!(cluster.sh("pactfs ls /; pactfs snapshot list"), "");
 }
+
+#[tokio::test]
+async fn what_is_lent_from_a_transaction_can_neither_commit_nor_end_it() {
+    let cluster = Cluster::new();
+    cluster.sh("pactfs snapshot create monday");
+    let client = Client::connect(&cluster.client_config().unwrap(), Options::default()).unwrap();
+    let txn = client.begin().await.unwrap();
+    txn.mkdir(&"/half".parse().unwrap()).await.unwrap();
+    assert_eq!(txn.files().change().await.unwrap().commit().await.unwrap_err().kind, ErrorKind::Denied);
+    txn.at("monday").close().await;
+    assert_eq!(cluster.sh("pactfs ls /"), "");
+    txn.change().await.unwrap().commit().await.unwrap();
+    assert_eq!(cluster.sh("pactfs ls /"), "half\n");
+}

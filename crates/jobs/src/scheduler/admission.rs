@@ -19,7 +19,7 @@ use super::active::{Active, now};
 use super::inputs::{self, Found};
 use super::progress::JobProgress;
 use super::provenance::{self, Difference, compare_inputs};
-use super::publication::{self, OutputGroup};
+use super::publication::{self, Inherited};
 use super::registry::{Contents, Named, Remains};
 use crate::job::{Awaited, Job, JobName};
 use crate::protocol::{HOLD_TIME, Refusal};
@@ -45,8 +45,7 @@ struct Checked {
     predecessors: Vec<Awaited>,
     /// Those of them that have not published.
     awaited: Vec<Awaited>,
-    /// If it is not the submitter's.
-    output_group: Option<OutputGroup>,
+    inherited: Inherited,
 }
 
 impl Active {
@@ -78,7 +77,7 @@ impl Active {
                 }
             }
             let holder_id = holder.as_ref().map(|holder| holder.id);
-            let Checked { predecessors, awaited, output_group } = match self.check(&user, &spec, &lines).await {
+            let Checked { predecessors, awaited, inherited } = match self.check(&user, &spec, &lines).await {
                 Ok(checked) => checked,
                 // The same job, submitted at the same moment, may have published the output that is in the way.
                 Err(_) if self.ledger.named(&name).await?.map(|now| now.id) != holder_id => continue,
@@ -89,7 +88,7 @@ impl Active {
             let job = Job { pin, awaited, ships_files, submitted_ms, ..Job::new(id, spec.clone(), user.clone()) };
             let status = JobProgress::new(Arc::new(job.clone()), false, self.host.now()).status();
             let named = Named::new(id, digest, it.nonce, predecessors, status, holder);
-            let contents = Contents { bundle: it.bundle.clone(), output_group };
+            let contents = Contents { bundle: it.bundle.clone(), inherited };
             if let Some(job) = self.ledger.create(&job, &named, holder_id, &contents).await? {
                 self.admit(job);
                 return Ok(self.newest_status(&named));
@@ -324,8 +323,8 @@ impl Active {
                 expanded => expanded.map_err(blame(line))?,
             }
         }
-        let output_group = publication::rehearse(&submitter, spec).await.map_err(blame(lines.output))?;
-        Ok(Checked { predecessors, awaited, output_group })
+        let inherited = publication::rehearse(&submitter, spec).await.map_err(blame(lines.output))?;
+        Ok(Checked { predecessors, awaited, inherited })
     }
 
     fn check_job_count(&self, user: &str) -> Result<()> {

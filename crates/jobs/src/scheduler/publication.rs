@@ -22,6 +22,12 @@ impl OutputGroup {
     pub const MODE: u16 = 0o755 | SET_GROUP_ID;
 }
 
+/// What the output would have taken from the folder that it is published in, or from the output that it replaces.
+pub(super) struct Inherited {
+    pub group: Option<OutputGroup>,
+    pub copies: u8,
+}
+
 impl Ledger {
     /// Returns how the job ends: published, or cancelled if that came first.
     pub async fn publish(
@@ -61,7 +67,7 @@ impl Ledger {
 }
 
 /// Tries out, in a transaction that it never commits, whether `submitter` could publish the output now.
-pub(super) async fn rehearse(submitter: &Client, spec: &Spec) -> Result<Option<OutputGroup>> {
+pub(super) async fn rehearse(submitter: &Client, spec: &Spec) -> Result<Inherited> {
     let txn = submitter.begin().await?;
     let is_occupied = txn.exists(&spec.output).await?;
     let old = if is_occupied { occupant(&txn, spec).await? } else { None };
@@ -70,14 +76,16 @@ pub(super) async fn rehearse(submitter: &Client, spec: &Spec) -> Result<Option<O
     let Some(Answer::Stat(new)) = txn.run(step).await?.pop() else {
         return Err(Error::unavailable("an answer is missing"));
     };
-    Ok(match old {
+    let copies = old.as_ref().map_or(new.copies, |old| old.copies.max(new.copies));
+    let group = match old {
         // Only an administrator, as the scheduler is, can give it a group that the submitter is not in.
         Some(old) if old.group != new.group || (old.mode | new.mode) & SET_GROUP_ID != 0 => {
             Some(OutputGroup(old.group))
         }
         None if new.mode & SET_GROUP_ID != 0 => Some(OutputGroup(new.group)),
         _ => None,
-    })
+    };
+    Ok(Inherited { group, copies })
 }
 
 fn make_way(spec: &Spec, occupied: bool) -> Result<Vec<Op>> {

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ledger::{Ledger, decode, encode, folder, note_in, note_of, read_note, stat};
 use super::provenance::Provenance;
-use super::publication::OutputGroup;
+use super::publication::{Inherited, OutputGroup};
 use super::sealing::open_for_maps;
 use crate::job::{self, AttemptId, Awaited, Job, JobId, JobName};
 use crate::waypoint::{barrier, waypoint};
@@ -100,7 +100,7 @@ impl Named {
 /// What a new job's folder is made of.
 pub(super) struct Contents {
     pub bundle: Bytes,
-    pub output_group: Option<OutputGroup>,
+    pub inherited: Inherited,
 }
 
 /// Writing.
@@ -131,7 +131,7 @@ impl Ledger {
                 folder(name.timeline(), 0o700),
                 Op::Symlink { target: job.id.work().to_string(), path: name.work() },
             ]);
-            change.extend(make_folder(&job, with.output_group.as_ref()));
+            change.extend(make_folder(&job, &with.inherited));
             if job.ships_files {
                 change.push(Op::Create { path: job.id.bundle(), if_exists: IfExists::Refuse, mode: Some(0o444) });
                 change.write(&job.id.bundle(), WriteAt::Offset(0), with.bundle.clone()).await?;
@@ -308,10 +308,10 @@ fn pin_unless_waiting(txn: &Transaction, mut job: Job) -> Result<(Job, Option<Op
     Ok((job, Some(pinning)))
 }
 
-fn make_folder(job: &Job, output_group: Option<&OutputGroup>) -> Vec<Op> {
+fn make_folder(job: &Job, inherited: &Inherited) -> Vec<Op> {
     let (owner, group) = (Some(job.user.name.clone()), Some(job.user.primary_group().to_owned()));
     let submitters = AttributeChange { owner, group, ..Default::default() };
-    let out = match output_group {
+    let out = match &inherited.group {
         Some(OutputGroup(group)) => {
             AttributeChange { group: Some(group.clone()), mode: Some(OutputGroup::MODE), ..submitters.clone() }
         }
@@ -323,7 +323,7 @@ fn make_folder(job: &Job, output_group: Option<&OutputGroup>) -> Vec<Op> {
         folder(job.id.work(), 0o700),
         Op::SetAttributes { path: job.id.work(), change: submitters.clone() },
         folder(job.id.out(), 0o755),
-        Op::SetAttributes { path: job.id.out(), change: out },
+        Op::SetAttributes { path: job.id.out(), change: AttributeChange { copies: Some(inherited.copies), ..out } },
         folder(job.wins(), 0o700),
         Op::SetAttributes { path: job.wins(), change: AttributeChange { copies: Some(COPIES_MIN), ..submitters } },
     ];

@@ -113,10 +113,7 @@ impl Descendants {
 
     /// Sends SIGTERM to all of them at once.
     pub fn terminate_all(&self) {
-        let all = self.freeze();
-        for sent in [Signal::TERM, Signal::CONT] {
-            all.iter().rev().for_each(|&(pid, parent)| signal(pid, parent, sent));
-        }
+        terminate(&self.freeze());
     }
 
     /// Returns when none is left, but for any that we may not kill.
@@ -222,13 +219,47 @@ fn reap(child: Pid) -> Option<(Pid, ExitStatus)> {
     Some((pid, ExitStatus::from_raw(status.as_raw())))
 }
 
-/// The process is opened before its parent is checked, so the signal cannot go to a stranger that has since got its id.
+/// One that has not quite stopped dies at once. Its children then pass to us or to another of these, and must still wake.
+fn terminate(frozen: &[(Pid, Pid)]) {
+    let family: HashSet<_> = frozen.iter().map(|&(pid, _)| pid).chain([getpid()]).map(Pid::as_raw_pid).collect();
+    for sent in [Signal::TERM, Signal::CONT] {
+        for &(pid, parent) in frozen.iter().rev() {
+            signal_if(pid, parent, sent, |parent_now| family.contains(&parent_now));
+        }
+    }
+}
+
 fn signal(pid: Pid, parent: Pid, signal: Signal) {
+    signal_if(pid, parent, signal, |parent_now| parent_now == parent.as_raw_pid());
+}
+
+/// The process is opened before its parent is checked, so the signal cannot go to a stranger that has since got its id.
+fn signal_if(pid: Pid, parent: Pid, signal: Signal, is_ours: impl Fn(i32) -> bool) {
     if parent == getpid() {
         _ = rustix::process::kill_process(pid, signal);
     } else if let Ok(process) = rustix::process::pidfd_open(pid, PidfdFlags::empty())
-        && procfs::stat(pid).is_some_and(|stat| stat.parent == parent.as_raw_pid())
+        && procfs::stat(pid).is_some_and(|stat| is_ours(stat.parent))
     {
         _ = rustix::process::pidfd_send_signal(process, signal);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_frozen_process_is_terminated_though_its_parent_has_died_since() {
+        let mut orphan = std::process::Command::new("sleep").arg("1000").spawn().unwrap();
+        let pid = Pid::from_child(&orphan);
+        signal(pid, getpid(), Signal::STOP);
+        rustix::process::waitpid(Some(pid), WaitOptions::UNTRACED).unwrap();
+        terminate(&[(pid, Pid::from_raw(i32::MAX).unwrap())]);
+        let deadline = Instant::now() + Duration::from_secs(120);
+        while orphan.try_wait().unwrap().is_none() && Instant::now() < deadline {
+            thread::sleep(PAUSE_MIN);
+        }
+        orphan.kill().unwrap();
+        assert_eq!(orphan.wait().unwrap().signal(), Some(Signal::TERM.as_raw()));
     }
 }

@@ -6,6 +6,7 @@
 //!
 //! A transaction on a named snapshot cannot write, so these reads of the newest rows need no validation.
 
+use pactfs_store::Store;
 use pactfs_types::{Error, FsPath, InodeId, Result};
 
 use super::Transaction;
@@ -13,6 +14,9 @@ use super::resolve::{NAMES_FOLLOWED_MAX, READ, SEARCH};
 use crate::fates::Fate;
 use crate::key::Key;
 use crate::rows::{Entry, Inode};
+
+/// Each look takes far less time than a batch does, so this many in a row hardly ever meet one.
+const LOOKS_MAX: usize = 64;
 
 impl Transaction {
     /// Makes this refuse whatever has been closed to its user since its snapshot.
@@ -26,7 +30,8 @@ impl Transaction {
         if !self.hindsight {
             return Ok(());
         }
-        self.judge(id, self.last_row(id).map(|inode| self.may(&inode, access)), path)
+        let inode = look_steadily(self.snapshot.store(), || Ok(self.last_row(id)))?;
+        self.judge(id, inode.map(|inode| self.may(&inode, access)), path)
     }
 
     /// Checks the folders that lead to `entry`, which the snapshot has under `name` in a folder that has been checked.
@@ -34,7 +39,7 @@ impl Transaction {
         if !self.hindsight || self.snapshot.newest().get(name) == Some(entry) {
             return Ok(());
         }
-        let in_reach = self.is_in_reach(entry.inode)?;
+        let in_reach = look_steadily(self.snapshot.clone().store(), || self.is_in_reach(entry.inode))?;
         self.judge(entry.inode, in_reach, path)
     }
 
@@ -82,4 +87,20 @@ impl Transaction {
         }
         Err(Error::denied(format!("{path} has been closed to {} since the snapshot was made", self.user.name)))
     }
+}
+
+/// The rows of a batch appear one by one, so an inode may be gone before its fate is there. Finding nothing therefore
+/// counts only if no batch was applied meanwhile.
+fn look_steadily<T>(store: &Store, mut look: impl FnMut() -> Result<Option<T>>) -> Result<Option<T>> {
+    for _ in 0..LOOKS_MAX {
+        let before = store.applied();
+        if let Some(found) = look()? {
+            return Ok(Some(found));
+        }
+        store.finish_applying();
+        if store.applied() == before {
+            break;
+        }
+    }
+    Ok(None)
 }

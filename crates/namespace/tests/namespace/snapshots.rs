@@ -1,6 +1,10 @@
 //! Who may read what in a named snapshot. Here `ann` and `amy` are in group `a`, and `bob` is in group `b`.
 
+use std::sync::Barrier;
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use pactfs_namespace::{Key, Table};
+use pactfs_types::op::Op;
 
 use crate::script::Script;
 
@@ -93,4 +97,26 @@ fn an_ordinary_users_snapshot_expires() {
     assert!(!expired[0].has_expired(6 * 24 * 3600 * 1000));
     expired.into_iter().for_each(|pin| fs.draft().expire_snapshot(pin));
     script.play("now snapshots => kept \n t commit => conflict");
+}
+
+#[test]
+fn a_tree_can_be_read_while_its_removal_is_being_applied() {
+    let mut script = Script::new();
+    let files = Vec::from_iter((0..2000).map(|number| format!("create /d/{number}")));
+    script.play(&format!("now/ann mkdir /d; {} \n now snapshot s", files.join(";")));
+    let position = script.fs.view().named_pin("s").unwrap().position;
+    let mut reader = script.fs.begin_at("bob", position).with_hindsight(true);
+    let read = [Op::ReadNote { path: "/d/0".parse().unwrap() }];
+    let (started, is_done) = (Barrier::new(2), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            started.wait();
+            while !is_done.load(Ordering::Relaxed) {
+                reader.run(&read).unwrap();
+            }
+        });
+        started.wait();
+        script.play("now/ann rm-r /d").tidy();
+        is_done.store(true, Ordering::Relaxed);
+    });
 }

@@ -1,4 +1,4 @@
-//! What cannot be part of a transaction is refused in a task, and a job is refused under `pactfs run`.
+//! What a job takes from its surroundings, and what cannot be part of a transaction.
 
 use super::rig::{Rig, check_says};
 
@@ -21,4 +21,14 @@ fn a_job_cannot_start_under_a_transaction() {
         check_says(&rig.refused(&format!("pactfs run -- pactfs job {verb} {spec}")), &["cannot be part of"]);
     }
     assert_eq!(rig.sh("pactfs run -- pactfs job list --json"), "[]\n");
+}
+
+#[test]
+fn an_output_wants_the_copies_of_the_folder_that_it_is_published_in() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "a line\n");
+    rig.sh(r#"pactfs mkdir /vault; pactfs set-copies 4 /vault
+        printf '%s\n' 'name = "safe"' 'input = ["/in"]' 'output = "/vault/new/out"' 'map.command = "cat"' > safe.toml
+        pactfs job run safe.toml"#);
+    assert_eq!(rig.json("stat /vault/new/out/part-00000")["copies"], 4);
 }
