@@ -7,6 +7,7 @@ use std::sync::Arc;
 use pactfs_types::coordinator::{Outcome, Watch};
 use pactfs_types::op::Step;
 use pactfs_types::{Position, Result, TxnId};
+use tokio::sync::Semaphore;
 
 use crate::backend::{Backend, Edit, Power};
 use crate::driver::Driver;
@@ -95,12 +96,18 @@ impl Transaction {
     /// dropped. Whoever can open the socket has the transaction's rights, so put it in a private folder. Children
     /// find it through [`TRANSACTION_VARIABLE`](crate::TRANSACTION_VARIABLE). It needs a tokio runtime.
     pub fn share(&self, socket: impl AsRef<Path>) -> Result<Sharing> {
-        Sharing::start(self.clone(), socket.as_ref(), None)
+        Sharing::start(self.clone(), socket.as_ref(), None, Arc::new(Semaphore::new(Semaphore::MAX_PERMITS)))
     }
 
-    /// As [`Self::share`], and runs the commands that [couriers](crate::Courier) bring.
-    pub fn share_with_couriers(&self, socket: impl AsRef<Path>, commands: Commands) -> Result<Sharing> {
-        Sharing::start(self.clone(), socket.as_ref(), Some(commands))
+    /// As [`Self::share`], and runs the commands that [couriers](crate::Courier) bring. `pool` has a permit for
+    /// each byte that the participants of all transactions may make this process hold, beyond a little for each.
+    pub fn share_with_couriers(
+        &self,
+        socket: impl AsRef<Path>,
+        commands: Commands,
+        pool: Arc<Semaphore>,
+    ) -> Result<Sharing> {
+        Sharing::start(self.clone(), socket.as_ref(), Some(commands), pool)
     }
 
     /// This transaction as a [`Files`], which can neither commit nor abort it.

@@ -184,7 +184,7 @@ impl Upload {
             Some((_, CallFailure::Refused(Refusal::Full)))
                 if self.tickets_used >= FULL_TICKETS_MAX && all_have_answered =>
             {
-                Err(Error::no_space("too few datanodes have room for two copies; remove files or add datanodes"))
+                Err(Error::datanodes_full())
             }
             _ if self.tickets.cluster.host.now() < self.tickets.cluster.host.postponed(deadline) => Ok(()),
             last => {

@@ -333,6 +333,8 @@ pub enum Verdict {
     Conflicted(Rival, String),
     /// By the filesystem.
     CutShort(String),
+    /// The datanodes were full.
+    NoRoom(String),
     /// By trouble on the worker.
     Interrupted(String),
 }

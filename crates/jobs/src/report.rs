@@ -224,6 +224,8 @@ pub enum Interruption {
     Memory,
     /// A map's output was lost, which it was to read or failed to recompute.
     Shuffle,
+    /// The datanodes were full.
+    NoRoom,
 }
 
 /// To whom an attempt lost a conflict.

@@ -1,18 +1,20 @@
 //! What a submitter sends: the spec's text, and a *bundle* of the local files that it ships.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::{fs, io};
 
 use bytes::Bytes;
-use pactfs_types::{Error, Result, wire};
+use pactfs_types::{Error, PATH_BYTES_MAX, Result, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::spec::{Mistake, Spec};
 
 /// A bundle travels in one request.
 const BUNDLE_BYTES_MAX: u64 = 60 << 20;
+/// Each attempt makes them all, which cannot be interrupted.
+const BUNDLE_ENTRIES_MAX: usize = 20_000;
 
 /// A checked spec, with the local files that it ships.
 pub struct Submission {
@@ -66,6 +68,7 @@ impl Submission {
                 name.ok_or_else(|| io::Error::other("it has no name")).and_then(|name| packer.add(&path, name));
             packed.map_err(|why| explain(&origin, Mistake { line, message: format!("cannot ship {file}: {why}") }))?;
         }
+        folders_of(&packer.bundle).map_err(|why| Error::invalid(format!("{origin}: {why}")))?;
         let bundle = if packer.bundle.is_empty() { Bytes::new() } else { wire::encode(&packer.bundle) };
         Ok(Self { name: spec.name, origin, text, bundle, again: false })
     }
@@ -73,6 +76,23 @@ impl Submission {
     pub(crate) fn explain(&self, mistake: Mistake) -> Error {
         explain(&self.origin, mistake)
     }
+}
+
+/// Each comes before those within it. It is an error if the bundle has too much to be unpacked.
+pub fn folders_of(bundle: &Bundle) -> Result<BTreeSet<&str>> {
+    let mut folders = BTreeSet::new();
+    for name in bundle.keys() {
+        if name.len() > PATH_BYTES_MAX {
+            return Err(Error::invalid(format!("cannot ship {name:.200}..., whose path is too long")));
+        }
+        _ = name.rmatch_indices('/').all(|(slash, _)| folders.insert(&name[..slash]));
+        if bundle.len() + folders.len() > BUNDLE_ENTRIES_MAX {
+            return Err(Error::invalid(format!(
+                "a job ships at most {BUNDLE_ENTRIES_MAX} files and folders; pack them with tar"
+            )));
+        }
+    }
+    Ok(folders)
 }
 
 fn explain(origin: &str, mistake: Mistake) -> Error {

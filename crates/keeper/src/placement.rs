@@ -131,7 +131,7 @@ pub fn place(registry: &Registry, wish: &Wish, rng: &mut impl Rng) -> Result<Vec
         } else if with_room >= COPIES_MIN.into() {
             Refusal::Busy("a write needs 2 datanodes with room, and those that had some are down".into())
         } else {
-            Error::no_space("fewer than 2 datanodes have room; remove files or add datanodes (see `pactfs df`)").into()
+            Error::datanodes_full().into()
         });
     }
     let count = takers.count().min(usize::from(wish.copies) + wish.spares);

@@ -18,7 +18,18 @@ pub struct Error {
 const NAMENODES_FULL: &str = "the namenodes' disks are too full for this change, and nothing was changed; removing files \
                               and snapshots still works, so do that or give the namenodes more space";
 
+const DATANODES_FULL: &str = "fewer than 2 datanodes have room; remove files or add datanodes (see `pactfs df`)";
+
 impl Error {
+    pub fn datanodes_full() -> Self {
+        Self::no_space(DATANODES_FULL)
+    }
+
+    /// This too may pass, but the request may also be what has filled them.
+    pub fn is_datanodes_full(&self) -> bool {
+        self.kind == ErrorKind::NoSpace && self.message.contains(DATANODES_FULL)
+    }
+
     pub fn namenodes_full() -> Self {
         Self::no_space(NAMENODES_FULL)
     }

@@ -1,14 +1,20 @@
-//! Admission control for participants: how much of its owner's memory one transaction's processes may take, all together.
+//! Admission control for participants: how much of its owner's memory one transaction's processes may take, all
+//! together.
 //!
 //! A worker serves many users' tasks, and each task may open a thousand connections. So a request waits its turn before
-//! it is received, and again before its answer is made. The two budgets are apart and taken in that order, so nothing
-//! that holds one waits for anything but its own participant. One that stalls halfway holds up only its own task.
+//! it is received, and again before its answer is made. The two budgets are separate and always taken in that
+//! order, so they cannot deadlock. A participant that stalls halfway holds up only its own task.
+//!
+//! The budgets of all tasks are far more than a worker has. So each is guaranteed only one request, one answer, one
+//! command and a short log. The rest comes from a pool that they share, and a task that finds it empty goes on one
+//! thing at a time.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::Arc;
 
 use pactfs_types::op::{NOTE_BYTES_MAX, Op};
 use pactfs_types::{Error, Result, wire};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use super::protocol::{Action, FrameSize};
 use crate::read::ROUND_BYTES_MAX;
@@ -19,6 +25,8 @@ const ANSWERS_BYTES_MAX: usize = 256 << 20;
 const COMMANDS_BYTES_MAX: usize = 256 << 20;
 /// The owner keeps every operation until the transaction ends, for a replay.
 const LOGGED_BYTES_MAX: usize = 1 << 30;
+/// Some 100,000 operations.
+const LOGGED_BYTES_ASSURED: usize = 32 << 20;
 
 /// How much larger a message may grow as it is decoded.
 const DECODED_TIMES: usize = size_of::<Op>();
@@ -27,39 +35,81 @@ const COMMAND_BYTES_MIN: usize = 20 << 20;
 const PAGE_BYTES_MAX: usize = 4 << 20;
 
 pub struct Budget {
-    requests: Semaphore,
-    answers: Semaphore,
-    commands: Semaphore,
-    logged_bytes: AtomicUsize,
+    requests: Allowance,
+    answers: Allowance,
+    commands: Allowance,
+    pool: Arc<Semaphore>,
+    log: Mutex<LogUsage>,
+}
+
+/// What one transaction's participants may hold of one kind.
+struct Allowance {
+    bytes: Semaphore,
+    /// Its holder needs nothing from the pool.
+    assured: Semaphore,
+}
+
+pub struct Room<'a> {
+    _of_share: SemaphorePermit<'a>,
+    _assured_or_pooled: SemaphorePermit<'a>,
+}
+
+struct LogUsage {
+    bytes: usize,
+    pooled: OwnedSemaphorePermit,
+}
+
+impl Allowance {
+    fn new(bytes: usize) -> Self {
+        Self { bytes: Semaphore::new(bytes), assured: Semaphore::new(1) }
+    }
+
+    async fn take<'a>(&'a self, pool: &'a Semaphore, bytes: u32) -> Room<'a> {
+        let _of_share = self.bytes.acquire_many(bytes).await.expect("it is never closed");
+        let backing = tokio::select! {
+            biased;
+            assured = self.assured.acquire() => assured,
+            pooled = pool.acquire_many(bytes) => pooled,
+        };
+        Room { _of_share, _assured_or_pooled: backing.expect("neither is ever closed") }
+    }
+
+    fn try_take<'a>(&'a self, pool: &'a Semaphore, bytes: u32) -> Option<Room<'a>> {
+        let _of_share = self.bytes.try_acquire_many(bytes).ok()?;
+        let _assured_or_pooled = self.assured.try_acquire().or_else(|_| pool.try_acquire_many(bytes)).ok()?;
+        Some(Room { _of_share, _assured_or_pooled })
+    }
 }
 
 impl Budget {
-    pub fn new() -> Self {
+    pub fn new(pool: Arc<Semaphore>) -> Self {
+        let pooled = pool.clone().try_acquire_many_owned(0).expect("it is never closed");
         Self {
-            requests: Semaphore::new(REQUESTS_BYTES_MAX),
-            answers: Semaphore::new(ANSWERS_BYTES_MAX),
-            commands: Semaphore::new(COMMANDS_BYTES_MAX),
-            logged_bytes: AtomicUsize::new(0),
+            requests: Allowance::new(REQUESTS_BYTES_MAX),
+            answers: Allowance::new(ANSWERS_BYTES_MAX),
+            commands: Allowance::new(COMMANDS_BYTES_MAX),
+            pool,
+            log: Mutex::new(LogUsage { bytes: 0, pooled }),
         }
     }
 
-    pub async fn room_for_request(&self, size: FrameSize) -> SemaphorePermit<'_> {
+    pub async fn room_for_request(&self, size: FrameSize) -> Room<'_> {
         let bytes = (size.message_bytes * DECODED_TIMES + size.body_bytes).min(REQUESTS_BYTES_MAX);
-        self.requests.acquire_many(bytes as u32).await.expect("it is never closed")
+        self.requests.take(&self.pool, bytes as u32).await
     }
 
-    pub async fn room_for_answer(&self, action: &Action) -> SemaphorePermit<'_> {
+    pub async fn room_for_answer(&self, action: &Action) -> Room<'_> {
         let bytes = match action {
             Action::Read(ranges) => ranges.iter().map(|range| range.length.min(ROUND_BYTES_MAX)).sum(),
             Action::Run(steps) => steps.iter().flatten().map(|op| answer_bytes_max(op) as u64).sum(),
             _ => 0,
         };
-        self.answers.acquire_many(bytes.min(ROUND_BYTES_MAX) as u32).await.expect("it is never closed")
+        self.answers.take(&self.pool, bytes.min(ROUND_BYTES_MAX) as u32).await
     }
 
     /// A courier's command must not wait, since those that are running may be in one pipeline with it.
-    pub fn room_for_command(&self, block_bytes: u32) -> Option<SemaphorePermit<'_>> {
-        self.commands.try_acquire_many(block_bytes.max(COMMAND_BYTES_MIN as u32)).ok()
+    pub fn room_for_command(&self, block_bytes: u32) -> Option<Room<'_>> {
+        self.commands.try_take(&self.pool, block_bytes.max(COMMAND_BYTES_MIN as u32))
     }
 
     /// Counts what `action` will add to the transaction's log of requests.
@@ -71,13 +121,23 @@ impl Budget {
             Action::Describe | Action::Store { .. } | Action::Flush | Action::Enlist => return Ok(()),
         };
         let bytes = ops * size_of::<Op>() + wire::encode(action).len();
-        let add = |logged: usize| Some(logged + bytes).filter(|&sum| sum <= LOGGED_BYTES_MAX);
-        self.logged_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add).map(drop).map_err(|_| {
-            Error::invalid(format!(
+        let mut log = self.log.lock();
+        if log.bytes + bytes > LOGGED_BYTES_MAX {
+            return Err(Error::invalid(format!(
                 "this transaction's requests fill {} MiB, as some millions do; split the work into several",
                 LOGGED_BYTES_MAX >> 20
-            ))
-        })
+            )));
+        }
+        let lacking = (log.bytes + bytes).saturating_sub(LOGGED_BYTES_ASSURED + log.pooled.num_permits());
+        if lacking > 0 {
+            // Waiting could be for ever, since logs shrink only when their transactions end.
+            let why =
+                "this transaction has made very many requests, and others have taken the memory for more; run it again";
+            log.pooled
+                .merge(self.pool.clone().try_acquire_many_owned(lacking as u32).map_err(|_| Error::unavailable(why))?);
+        }
+        log.bytes += bytes;
+        Ok(())
     }
 }
 
@@ -92,11 +152,34 @@ fn answer_bytes_max(op: &Op) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
     #[test]
+    fn tasks_share_one_pool_and_each_can_go_on_when_it_is_empty() {
+        let pool = Arc::new(Semaphore::new(128 << 20));
+        let hostile = Vec::from_iter((0..8).map(|_| Budget::new(pool.clone())));
+        let large = || FrameSize { message_bytes: 0, body_bytes: 64 << 20 };
+        let take = |budget| Budget::room_for_request(budget, large()).now_or_never();
+        let held = Vec::from_iter(hostile.iter().flat_map(|budget| (0..9).map_while(move |_| take(budget))));
+        assert_eq!(held.len(), 8 + 2);
+
+        let (honest, many_steps) = (Budget::new(pool.clone()), Action::Run(vec![Vec::new(); 1 << 14]));
+        assert!(
+            honest.room_for_request(large()).now_or_never().is_some() && honest.room_for_command(64 << 20).is_some()
+        );
+        let logged = (0..1024).take_while(|_| honest.log(&many_steps).is_ok()).count();
+        assert!((1..64).contains(&logged), "{logged}");
+        drop(held);
+        honest.log(&many_steps).unwrap();
+        drop(honest);
+        assert_eq!(pool.available_permits(), 128 << 20);
+    }
+
+    #[test]
     fn commands_and_logged_requests_are_refused_past_their_budgets() {
-        let budget = Budget::new();
+        let budget = Budget::new(Arc::new(Semaphore::new(4 << 30)));
         let running = Vec::from_iter((0..1024).map_while(|_| budget.room_for_command(64 << 20)));
         assert_eq!(running.len(), 4);
 

@@ -55,19 +55,19 @@ impl Courier {
 
     /// So many bytes of the input, or else its last ones.
     pub async fn read(&mut self, bytes: usize) -> io::Result<Bytes> {
-        let (mut parts, mut missing) = (Vec::new(), bytes);
-        while missing > 0 {
+        // Copied as it comes, since even a frame of one byte keeps the buffer that it arrived in.
+        let mut read = Vec::new();
+        while read.len() < bytes {
             if self.input.is_empty() {
                 self.input = self.receive(wire::INPUT).await?;
             }
-            let part = self.input.split_to(missing.min(self.input.len()));
+            let part = self.input.split_to((bytes - read.len()).min(self.input.len()));
             if part.is_empty() {
                 break;
             }
-            missing -= part.len();
-            parts.push(part);
+            read.extend_from_slice(&part);
         }
-        Ok(crate::read::concatenate(parts))
+        Ok(read.into())
     }
 
     pub async fn print(&mut self, text: &[u8]) -> io::Result<()> {

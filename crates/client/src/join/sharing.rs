@@ -12,6 +12,7 @@ use pactfs_types::op::{Answer, Op};
 use pactfs_types::{Error, Result, wire};
 use parking_lot::Mutex;
 use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use super::budget::Budget;
@@ -39,15 +40,20 @@ pub struct Sharing {
 }
 
 impl Sharing {
-    pub(crate) fn start(txn: Transaction, socket: &Path, commands: Option<Commands>) -> Result<Self> {
+    pub(crate) fn start(
+        txn: Transaction,
+        socket: &Path,
+        commands: Option<Commands>,
+        pool: Arc<Semaphore>,
+    ) -> Result<Self> {
         let listener = ShortPath::of(socket)
             .and_then(|short| UnixListener::bind(&short.path))
             .map_err(|error| Error::invalid(format!("cannot make the socket {}: {error}", socket.display())))?;
         let shared = Arc::new(Shared {
             txn,
             commands,
-            budget: Budget::new(),
             settlers: Settlers::default(),
+            budget: Budget::new(pool),
             snapshots: Mutex::default(),
             activity: Mutex::default(),
             footprint: Mutex::default(),

@@ -66,6 +66,7 @@ impl Drop for TermGuard {
 struct Contact {
     lease_seen: Instant,
     stall_ended: Instant,
+    worker_called: Instant,
 }
 
 impl Active {
@@ -93,7 +94,7 @@ impl Active {
             budget: Arc::default(),
             planned: Mutex::default(),
             dependents: Default::default(),
-            contact: Mutex::new(Contact { lease_seen: host.now(), stall_ended: host.now() }),
+            contact: Mutex::new(Contact { lease_seen: host.now(), stall_ended: host.now(), worker_called: host.now() }),
             term_ended: term_guard.0.clone(),
         });
         inherited.into_iter().for_each(|job| active.admit(job));
@@ -141,6 +142,10 @@ impl Active {
         result
     }
 
+    pub fn note_workers_call(&self) {
+        self.contact.lock().worker_called = self.host.now();
+    }
+
     pub fn is_in_touch(&self) -> bool {
         self.host.now() - self.contact.lock().lease_seen < OUT_OF_TOUCH_MIN
     }
@@ -149,7 +154,8 @@ impl Active {
         loop {
             waypoint("checking-lease").await;
             let asked = self.host.now();
-            match lease::check(client, self.ledger.term).await {
+            let since_workers_call = asked - self.contact.lock().worker_called.min(asked);
+            match lease::check(client, self.ledger.term, since_workers_call).await {
                 Ok(true) => {
                     let (mut contact, now) = (self.contact.lock(), self.host.now());
                     if now - contact.lease_seen >= OUT_OF_TOUCH_MIN {

@@ -50,7 +50,7 @@ struct Checked {
 
 impl Active {
     pub async fn submit(self: &Arc<Self>, user: User, it: Submitted<'_>) -> Result<JobStatus, Refusal> {
-        let (spec, lines) = Spec::parse(it.text).map_err(Refusal::Mistake)?;
+        let (mut spec, lines) = Spec::parse(it.text).map_err(Refusal::Mistake)?;
         let digest: [u8; 32] = blake3::Hasher::new().update(&wire::encode(&spec)).update(&it.bundle).finalize().into();
         let name = JobName { user: user.name.clone(), name: spec.name.clone() };
         loop {
@@ -83,6 +83,10 @@ impl Active {
                 Err(_) if self.ledger.named(&name).await?.map(|now| now.id) != holder_id => continue,
                 Err(refusal) => return Err(refusal),
             };
+            // Finished tasks are known by number, so every plan must cut alike, whatever the block size has become.
+            if spec.split_bytes.is_none() {
+                spec.split_bytes = Some(self.submitter(&user).layout().await?.block_bytes.into());
+            }
             let (id, pin) = self.new_job_id();
             let (ships_files, submitted_ms) = (!it.bundle.is_empty(), now(&self.host).wall_ms);
             let job = Job { pin, awaited, ships_files, submitted_ms, ..Job::new(id, spec.clone(), user.clone()) };

@@ -3,7 +3,7 @@
 //! The lease is the folder `lease/TERM`, and a takeover renames it. Each of a scheduler's transactions looks at its own
 //! term's folder first, so a deposed one commits nothing, whatever it believes. All the rest is about *when* to take
 //! over. A standby watches the holder directly and acts at once when that process dies. If it merely cannot reach the
-//! holder it leaves a challenge in the filesystem, which a working holder removes; so two schedulers that cannot see each
+//! holder it leaves a challenge in the filesystem, which a holder that has workers removes; so two schedulers that cannot see each
 //! other do not pass the lease to and fro, and nothing is written while all is well.
 
 use std::sync::Arc;
@@ -31,6 +31,8 @@ const COMMIT_GAP: Duration = Duration::from_millis(25);
 /// A holder may be silent for this many times longer than it has lately been late, up to a limit.
 const LATENESS_MARGIN: u32 = 4;
 const LATENESS_MAX: Duration = Duration::from_secs(2);
+/// A holder that neither the standby nor any worker has reached for this long is of no use.
+const UNCALLED_TIME_MAX: Duration = Duration::from_secs(10);
 /// For each answer. It is halved in about ten seconds.
 const LATENESS_DECAY: f32 = 0.98;
 
@@ -162,10 +164,10 @@ impl Candidate<'_> {
     }
 }
 
-/// Whether the lease is still this term's. It also answers a challenge.
-pub(super) async fn check(client: &Client, term: Term) -> Result<bool> {
+/// Whether the lease is still this term's. It also answers a challenge, if a worker has called lately.
+pub(super) async fn check(client: &Client, term: Term, since_workers_call: Duration) -> Result<bool> {
     match client.list_page(&job::lease(term), None, Detail::Names).await {
-        Ok(challenges) if challenges.entries.is_empty() => Ok(true),
+        Ok(challenges) if challenges.entries.is_empty() || since_workers_call > UNCALLED_TIME_MAX => Ok(true),
         Ok(_) => client.remove(&job::challenge(term)).await.map(|()| true),
         Err(error) => ignore(ErrorKind::NotFound, error).map(|()| false),
     }

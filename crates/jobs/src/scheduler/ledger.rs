@@ -33,6 +33,8 @@ use crate::{AttemptOutcome, AttemptReport, JobState, JobStatus};
 /// Begins each of the scheduler's records, since one of another form may well decode, to something else.
 const RECORD_FORMAT: &[u8] = b"jobs 3";
 const RETRY_GAP: Duration = Duration::from_millis(100);
+pub(super) const ROOM_LOOK_GAP: Duration = Duration::from_secs(2);
+const ROOM_WAIT_MAX: Duration = Duration::from_secs(4 * 60);
 const PAGES_AT_ONCE: u32 = 16;
 /// Of a timeline. With the longest stderr that each can have, they fill half of a commit.
 const LINES_AT_ONCE: usize = 400;
@@ -140,6 +142,22 @@ impl Ledger {
         F: Future<Output = Result<T>>,
     {
         persist(&self.host, || client.transact(&work)).await
+    }
+
+    /// For a job's own records, without which it fails. It also waits a few minutes for full disks.
+    pub async fn transact_patiently<T, F>(&self, work: impl Fn(Transaction) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let deadline = self.host.now() + ROOM_WAIT_MAX;
+        loop {
+            match self.transact(&self.client, &work).await {
+                Err(error)
+                    if (error.is_datanodes_full() || error.is_namenodes_full()) && self.host.now() < deadline => {}
+                settled => return settled,
+            }
+            self.host.sleep(ROOM_LOOK_GAP).await;
+        }
     }
 
     /// Reads the lease, and answers each of `looks`: with nothing if its path is absent.

@@ -13,7 +13,7 @@ use super::active::{Active, now};
 use super::board::{Board, TICK};
 use super::budget::Reservation;
 use super::inputs::Found;
-use super::ledger::persist;
+use super::ledger::{ROOM_LOOK_GAP, persist};
 use super::plan::{MapTask, Planner};
 use super::progress::{Chore, JobProgress};
 use super::provenance::{self, InputDigest, Manifest};
@@ -23,7 +23,6 @@ use crate::waypoint::waypoint;
 use crate::{JobState, JobStatus, Stage};
 
 const WAIT_FOR_LINES_MAX: Duration = Duration::from_secs(2);
-const ROOM_LOOK_GAP: Duration = Duration::from_secs(2);
 
 /// What is held for a job from its planning to its end.
 pub(super) struct Planned {

@@ -115,11 +115,7 @@ impl Planner<'_> {
     }
 
     async fn cut_into_splits(&mut self, found: &Found, format: pactfs_records::Format) -> Result<Vec<MapTask>> {
-        let split_bytes = match self.spec.split_bytes {
-            _ if format == pactfs_records::Format::Bytes => u64::MAX,
-            Some(bytes) => bytes,
-            None => self.submitter.layout().await?.block_bytes.into(),
-        };
+        let split_bytes = self.spec.split_bytes.filter(|_| format != pactfs_records::Format::Bytes).unwrap_or(u64::MAX);
         let mut tasks = Vec::new();
         for files in Vec::from_iter(found).chunks(BATCH) {
             let large = files.iter().filter(|(_, file)| file.size > split_bytes);

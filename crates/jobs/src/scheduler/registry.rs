@@ -79,7 +79,9 @@ impl Named {
         let counts = if status.tasks == 0 { self.status.clone() } else { status };
         self.remains = remains;
         let until_ms = ended_ms.map(|ended_ms| ended_ms.saturating_add(resumable_for.as_millis() as u64));
-        let kept_until_ms = counts.kept_until_ms.or(until_ms).filter(|_| self.keeps_folder());
+        // A refusal to resume it does not prolong its time. A job that only waited gets as long as the one before it.
+        let kept_until_ms =
+            counts.kept_until_ms.filter(|_| self.remains == Remains::Work).or(until_ms).filter(|_| self.keeps_folder());
         self.status = JobStatus { state, ended_ms, error, kept_until_ms, queued_for: None, ..counts };
     }
 
@@ -249,7 +251,7 @@ impl Ledger {
     /// Writes a file below the name of a job, if the job has not ended.
     pub async fn store(&self, job: &Job, path: &FsPath, value: &impl Serialize) -> Result<()> {
         let content = &encode(value);
-        self.transact(&self.client, |txn| async move {
+        self.transact_patiently(|txn| async move {
             let [Some(_)] = self.look(&txn, [stat(job.id.folder())]).await? else { return Ok(()) };
             let mut change = txn.change().await?;
             change.push(Op::Create { path: path.clone(), if_exists: IfExists::Truncate, mode: Some(0o600) });

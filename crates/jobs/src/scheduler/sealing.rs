@@ -23,7 +23,7 @@ impl Ledger {
     /// seal that the job then has, if it still runs.
     pub async fn seal(&self, job: &Job, wins: &[Arc<Win>]) -> Result<Option<Seal>> {
         let partitioning = job.spec.reduce.as_ref().expect("only then is a job sealed").partitioning();
-        self.transact(&self.client, |txn| async move {
+        self.transact_patiently(|txn| async move {
             match self.look(&txn, [stat(job.id.mapping()), stat(job.id.seal())]).await? {
                 [Some(_), None] => {}
                 _ => return load_seal(&txn, job).await,

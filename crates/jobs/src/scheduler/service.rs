@@ -29,6 +29,9 @@ type Answer = Result<Response, Refusal>;
 
 impl Active {
     pub(super) async fn answer(self: &Arc<Self>, Call { peer, request, body, connection }: Call<Scheduling>) -> Answer {
+        if peer.role == Role::Worker {
+            self.note_workers_call();
+        }
         // Workers that are turned away meanwhile are none the less alive.
         if !self.is_in_touch() && !matches!(request, Request::Heartbeat { .. }) {
             return Err(Refusal::Standby);

@@ -7,6 +7,7 @@
 //! | lost its worker | keeps to the same three workers, since it may be what kills them | 10, or if none comes back |
 //! | lost a conflict to a writer outside its job | | 20 |
 //! | lost a conflict within its job | waits for the job's budget of conflicts: see `progress::queue` | never |
+//! | found the datanodes full, perhaps by its own doing | waits twice as long each time | 9, which takes over four minutes |
 //! | was interrupted in any way | waits ever longer | 100, which takes an hour or more |
 //!
 //! All of it is worked out from the job's timeline, so a scheduler's successor knows it too.
@@ -29,6 +30,8 @@ const LOSSES_MAX: usize = 10;
 /// When several workers die together, this keeps a task from being sent from one to the next before that is known.
 const WAIT_AFTER_LOSSES: Duration = Duration::from_secs(1);
 const OUTSIDE_CONFLICTS_MAX: usize = 20;
+const SHORTAGES_MAX: usize = 9;
+const WAIT_AFTER_SHORTAGE: Duration = Duration::from_secs(1);
 const INTERRUPTIONS_MAX: usize = 100;
 const INTERRUPTIONS_WITHOUT_WAIT: usize = 5;
 /// The wait grows with the square of the count, so it is always short beside the time that the trouble has lasted.
@@ -58,6 +61,7 @@ enum Kind {
     Trouble,
     WorkerLost,
     OutsideConflict,
+    Shortage,
     Other,
 }
 
@@ -71,6 +75,7 @@ impl Setbacks {
             (AttemptOutcome::Failed, ..) => Kind::Failure,
             (_, Some(Interruption::Worker), _) => Kind::Trouble,
             (_, Some(Interruption::WorkerLost), _) => Kind::WorkerLost,
+            (_, Some(Interruption::NoRoom), _) => Kind::Shortage,
             (.., Some(Rival::Outsider)) => Kind::OutsideConflict,
             _ => Kind::Other,
         };
@@ -114,6 +119,9 @@ impl Setbacks {
                  results in its working folder, named in `outputs`"
             ));
         }
+        if let Some(Setback { reason, .. }) = reached(Kind::Shortage, SHORTAGES_MAX) {
+            return Some(format!("found no room {SHORTAGES_MAX} times; the last attempt {reason}"));
+        }
         if reached(Kind::WorkerLost, LOSSES_MAX).is_some() {
             return Some(self.verdict_on_lost_workers());
         }
@@ -135,6 +143,9 @@ impl Setbacks {
         let excess = self.interruptions().saturating_sub(INTERRUPTIONS_WITHOUT_WAIT) as u32;
         match self.list.last().map(|last| last.kind) {
             Some(Kind::WorkerLost) if self.may_kill_workers() => WAIT_AFTER_LOSSES,
+            Some(Kind::Shortage) => {
+                WAIT_AFTER_SHORTAGE * (1 << (self.of(Kind::Shortage).count().min(SHORTAGES_MAX) - 1))
+            }
             Some(Kind::Trouble | Kind::Other) => WAIT_STEP * excess * excess,
             _ => Duration::ZERO,
         }

@@ -39,6 +39,8 @@ const CHANNELS_MAX: usize = 1024;
 const CALL_TIME_MAX: Duration = Duration::from_secs(60);
 /// An inventory must fit one frame. Samples beyond this are left out, which can only make a sort's parts less even.
 const INVENTORY_SAMPLE_BYTES_MAX: usize = 8 << 20;
+/// Runs beyond this are left out too. The scheduler takes them for lost, and has them made again.
+const INVENTORY_BYTES_MAX: usize = 40 << 20;
 
 struct Shuffling;
 
@@ -105,15 +107,7 @@ impl Depot {
     }
 
     pub fn inventory(&self) -> Shelves {
-        let mut shelves = Vec::from_iter(self.shelves.lock().iter().map(|(&job, shelf)| (job, shelf.inventory())));
-        let mut sample_bytes = 0;
-        for (_, win) in shelves.iter_mut().flat_map(|(_, runs)| runs) {
-            sample_bytes += win.run.as_ref().map_or(0, |run| run.sample.bytes());
-            if sample_bytes > INVENTORY_SAMPLE_BYTES_MAX {
-                *win = Arc::new(Win::clone(win).without_sample());
-            }
-        }
-        shelves
+        fit(Vec::from_iter(self.shelves.lock().iter().map(|(&job, shelf)| (job, shelf.inventory()))))
     }
 
     pub fn forget(&self, job: JobId) {
@@ -278,6 +272,40 @@ impl Depot {
     }
 }
 
+fn fit(mut shelves: Shelves) -> Shelves {
+    let (mut sample_bytes, mut bytes) = (0, 0);
+    for (_, runs) in &mut shelves {
+        runs.retain_mut(|run| {
+            sample_bytes += run.1.run.as_ref().map_or(0, |run| run.sample.bytes());
+            if sample_bytes > INVENTORY_SAMPLE_BYTES_MAX {
+                run.1 = Arc::new(Win::clone(&run.1).without_sample());
+            }
+            bytes += wire::encode(run).len();
+            bytes <= INVENTORY_BYTES_MAX
+        });
+    }
+    shelves
+}
+
 fn total_bytes(ranges: &[(RunId, Range<u64>)]) -> u64 {
     ranges.iter().fold(0, |total, (_, bytes)| total.saturating_add(length(bytes)))
+}
+
+#[cfg(test)]
+mod tests {
+    use pactfs_host::FRAME_BYTES_MAX;
+
+    use super::*;
+    use crate::job::Term;
+
+    #[test]
+    fn an_inventory_fits_a_frame_and_names_every_job() {
+        let mut win = Win::default();
+        win.reads.writes.insert("x".repeat(1000));
+        let win = Arc::new(win);
+        let shelf = |job| (JobId(Term(1), job), Vec::from_iter((0..30_000).map(|map| (map, win.clone()))));
+        let inventory = fit(Vec::from_iter((0..3).map(shelf)));
+        assert!(wire::encode(&inventory).len() < FRAME_BYTES_MAX);
+        assert_eq!((inventory.len(), inventory[0].1.len()), (3, 30_000));
+    }
 }

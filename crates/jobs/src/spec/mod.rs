@@ -22,6 +22,7 @@ pub struct Spec {
     pub input: Vec<FsPath>,
     pub format: Format,
     /// The block size, if none.
+    /// Submission fills it in.
     pub split_bytes: Option<u64>,
     pub output: FsPath,
     pub replace: bool,

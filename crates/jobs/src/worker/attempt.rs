@@ -140,6 +140,7 @@ impl Attempt {
             Err(Setback::NoSlot) => return None,
             Err(Setback::Starved(starved)) => return Some(Verdict::Starved(starved)),
             Err(Setback::CutShort(why)) => return Some(Verdict::CutShort(brief(why))),
+            Err(Setback::NoRoom(why)) => return Some(Verdict::NoRoom(brief(why))),
             Err(Setback::Interrupted(why)) => return Some(Verdict::Interrupted(brief(why))),
             Err(Setback::Conflicted(why, _) | Setback::Failed(why) | Setback::OutOfMemory(why))
                 if self.assignment.run.recompute.is_some() =>
@@ -205,7 +206,8 @@ impl Attempt {
     async fn run_processes(&self, processes: &Arc<Processes>, number: u32) -> Fallible<Ran> {
         let (txn, folder, feed) = tokio::try_join!(self.begin(), self.prepare_folder(processes), self.start_feed())?;
         let account = folder.account;
-        let sharing = txn.share_with_couriers(&folder.socket, processes.commands.clone());
+        let sharing =
+            txn.share_with_couriers(&folder.socket, processes.commands.clone(), processes.request_memory.clone());
         let sharing = sharing.map_err(|error| Setback::from(std::io::Error::other(error.message)))?;
         if account.is_some() {
             chown(&folder.socket, account, account)?;

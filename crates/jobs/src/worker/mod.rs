@@ -76,6 +76,8 @@ pub use warden::{WAITING_NAME, become_warden_if_asked};
 
 /// A submitter's session is kept for this long after their last job here, since opening one costs a commit.
 const SESSION_KEPT: Duration = Duration::from_secs(30);
+/// Enough for the longest log of requests that one task may have.
+const REQUEST_MEMORY_MIN: u64 = 1 << 30;
 
 pub struct WorkerConfig {
     pub name: NodeName,
@@ -173,6 +175,8 @@ enum Runner {
 /// All that real commands need of the machine.
 struct Processes {
     commands: Commands,
+    /// A permit for each byte that all tasks together may make the worker hold for their requests.
+    request_memory: Arc<Semaphore>,
     premises: Premises,
     data: Data,
     wardens: Wardens,
@@ -208,7 +212,14 @@ impl Worker {
     ) -> io::Result<Self> {
         let premises = Premises::open(&host, &config)?;
         let data = Data::new(premises.folder().join("data"));
-        let runner = Runner::Processes(Arc::new(Processes { commands, premises, data, wardens: Wardens::new()? }));
+        let request_memory = Arc::new(Semaphore::new((config.memory_bytes / 8).max(REQUEST_MEMORY_MIN) as usize));
+        let runner = Runner::Processes(Arc::new(Processes {
+            commands,
+            request_memory,
+            premises,
+            data,
+            wardens: Wardens::new()?,
+        }));
         Self::start_with(host, network, listener, heartbeats, config, runner)
     }
 

@@ -32,7 +32,7 @@ use super::meter::Limits;
 use super::program::{OwnProgram, closed_to_others};
 use super::{WorkerConfig, cgroup, strays, trees};
 use crate::job::AttemptId;
-use crate::submission::Bundle;
+use crate::submission::{Bundle, folders_of};
 
 /// All that a task under another account inherits, since the rest may hold secrets.
 const HARMLESS_VARIABLES: [&str; 3] = ["LANG", "LC_ALL", "TZ"];
@@ -57,6 +57,8 @@ pub(super) struct JobFolder {
     pub account: Option<u32>,
     /// The files below `files/`.
     shipped: Vec<String>,
+    /// The folders there, each before those within it.
+    subfolders: Vec<String>,
 }
 
 pub(super) struct AttemptFolder {
@@ -139,6 +141,7 @@ impl Premises {
     /// It blocks.
     pub fn job_folder(&self, user: &str, bundle: Bundle) -> io::Result<JobFolder> {
         let account = self.accounts.as_ref().map(|accounts| accounts.of(user)).transpose()?;
+        let subfolders = folders_of(&bundle).map_err(io::Error::other)?.into_iter().map(str::to_owned).collect();
         let path = self.folder.join(format!("jobs/{}", self.job_folders_made.fetch_add(1, Ordering::Relaxed)));
         let folder = Scratch::create(&self.host, path)?;
         for (name, file) in &bundle {
@@ -154,7 +157,7 @@ impl Premises {
             chown(&folder.path, None, account)?;
             fs::set_permissions(&folder.path, Permissions::from_mode(0o710))?;
         }
-        Ok(JobFolder { folder, account, shipped: bundle.into_keys().collect() })
+        Ok(JobFolder { folder, account, shipped: bundle.into_keys().collect(), subfolders })
     }
 }
 
@@ -184,7 +187,9 @@ fn blame_name(name: &str, error: io::Error) -> io::Error {
 impl JobFolder {
     /// Whether a working folder holds a name that was not shipped and is not hidden. It blocks.
     pub fn has_made_files(&self, working_folder: &Path) -> bool {
-        let is_shipped = |name: &str| self.shipped.iter().any(|shipped| shipped.split('/').next() == Some(name));
+        let is_shipped = |name: &str| {
+            [&self.shipped, &self.subfolders].iter().any(|all| all.binary_search_by_key(&name, String::as_str).is_ok())
+        };
         let mut names = fs::read_dir(working_folder).into_iter().flatten().flatten().map(|entry| entry.file_name());
         names.any(|name| name.to_str().is_none_or(|name| !name.starts_with('.') && !is_shipped(name)))
     }
@@ -192,15 +197,9 @@ impl JobFolder {
     /// It blocks.
     pub fn attempt_folder(&self, attempt: AttemptId, mounts: bool) -> io::Result<AttemptFolder> {
         let folder = Scratch::create(&self.folder.host, self.folder.path.join(attempt.to_string()))?;
-        let mut subfolders = Vec::new();
+        let subfolders = Vec::from_iter(self.subfolders.iter().map(|name| folder.path.join(name)));
+        subfolders.iter().try_for_each(fs::create_dir)?;
         for name in &self.shipped {
-            for (slash, _) in name.match_indices('/') {
-                let subfolder = folder.path.join(&name[..slash]);
-                if !subfolders.contains(&subfolder) {
-                    fs::create_dir(&subfolder)?;
-                    subfolders.push(subfolder);
-                }
-            }
             copy_shipped(&self.folder.path.join("files").join(name), &folder.path.join(name), self.account)?;
         }
         let beside = |suffix| self.folder.path.join(format!("{attempt}.{suffix}"));

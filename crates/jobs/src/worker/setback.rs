@@ -18,6 +18,8 @@ pub(super) enum Setback {
     /// With who won, if that is known.
     Conflicted(String, Option<Writer>),
     CutShort(String),
+    /// On the datanodes.
+    NoRoom(String),
     Interrupted(String),
     Starved(Starved),
     /// It waited too long for a slot.
@@ -34,6 +36,7 @@ impl From<Error> for Setback {
                 Self::CutShort(format!("was cut short: {error}"))
             }
             _ if error.is_namenodes_full() => Self::CutShort(format!("was cut short: {error}")),
+            _ if error.is_datanodes_full() => Self::NoRoom(format!("was cut short: {error}")),
             _ => Self::Failed(format!("met an error: {error}")),
         }
     }

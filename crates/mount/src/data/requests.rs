@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use fuser::*;
 use futures::FutureExt;
-use pactfs_types::FsPath;
 use pactfs_types::op::Entry;
+use pactfs_types::{Error, FsPath};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
@@ -29,7 +29,7 @@ use crate::read_ahead::{Budget, KERNEL_AHEAD_BYTES};
 const FOREVER: Duration = Duration::from_secs(1 << 30);
 /// Over all of a worker's tasks. Those that wait for a dead datanode must not hold up the rest.
 const BACKGROUND_REQUESTS_MAX: u16 = 4096;
-/// For each account. Each holds a page of names in the worker's memory.
+/// For each view. Each holds a page of names in the worker's memory.
 const OPEN_FOLDERS_MAX: usize = 1024;
 
 type Listing = Arc<tokio::sync::Mutex<Page>>;
@@ -60,8 +60,8 @@ pub struct Requests {
     table: Arc<Mutex<Table>>,
     runtime: Handle,
     budget: Budget,
-    /// Each with the account that opened it.
-    listings: Mutex<FxHashMap<FileHandle, (Option<u32>, Listing)>>,
+    /// Each with its view.
+    listings: Mutex<FxHashMap<FileHandle, (Arc<View>, Listing)>>,
     folders_opened: AtomicU64,
 }
 
@@ -219,14 +219,18 @@ impl Filesystem for Requests {
         reply.ok();
     }
 
-    fn opendir(&self, request: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+    fn opendir(&self, _: &Request, number: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         let handle = FileHandle(self.folders_opened.fetch_add(1, Ordering::Relaxed));
-        let mut listings = self.listings.lock();
-        let account = request.uid();
-        if listings.values().filter(|(opener, _)| *opener == account).count() >= OPEN_FOLDERS_MAX {
-            return reply.error(Errno::EMFILE);
+        let body = self.table.lock().body(number);
+        if let Ok(Body::Folder(view, _)) = body {
+            let mut listings = self.listings.lock();
+            if listings.values().filter(|(opener, _)| Arc::ptr_eq(opener, &view)).count() >= OPEN_FOLDERS_MAX {
+                // A glob would take the error for an empty folder.
+                view.fail(Error::invalid(format!("a task may have {OPEN_FOLDERS_MAX} folders of `data` open at once")));
+                return reply.error(Errno::EMFILE);
+            }
+            listings.insert(handle, (view, Listing::default()));
         }
-        listings.insert(handle, (account, Listing::default()));
         reply.opened(handle, FopenFlags::FOPEN_CACHE_DIR | FopenFlags::FOPEN_KEEP_CACHE);
     }
 

@@ -7,12 +7,14 @@ use std::io::{BufRead, Read};
 
 use flate2::bufread::GzDecoder;
 
-use super::Split;
 use super::text::Stored;
+use super::{GZIP_MAGIC, Split};
 use crate::{Error, Result};
 
 pub const HEADER_BYTES: usize = 18;
 const BLOCK_BYTES_MAX: usize = 64 << 10;
+/// Among the flags in a gzip header.
+const HAS_EXTRA_FIELDS: u8 = 4;
 
 /// The stored length of the block that `bytes` begins with, if it begins with one.
 pub fn block_bytes(bytes: &[u8]) -> Option<usize> {
@@ -52,12 +54,34 @@ impl<'a> Blocks<'a> {
         self.boundary
     }
 
-    /// Appends the text of the next block that has any.
+    /// Whether a BGZF stream has ended here, and plain gzip follows.
+    pub fn is_at_plain_gzip(&mut self) -> Result<bool> {
+        let next = self.stored.peek(HEADER_BYTES)?;
+        // With extra fields it may be a damaged block.
+        let is_plain = next.starts_with(&GZIP_MAGIC) && next.get(3).is_some_and(|flags| flags & HAS_EXTRA_FIELDS == 0);
+        Ok(is_plain && !self.more_is_due)
+    }
+
+    pub fn into_rest(self) -> Stored<'a> {
+        self.stored
+    }
+
+    /// Appends the text of the next block that has any. In a whole file it stops at plain gzip.
     pub fn unpack_into(&mut self, text: &mut Vec<u8>) -> Result<()> {
         while self.stored.offset() < self.split.file_bytes {
             let offset = self.stored.offset();
             if offset >= self.split.end {
                 self.boundary.get_or_insert(self.unpacked_bytes);
+            }
+            match self.is_at_plain_gzip()? {
+                true if self.split.is_whole_file() => return Ok(()),
+                true => {
+                    return Err(Error::Malformed(format!(
+                        "the file begins as BGZF, and so was split, but has plain gzip at byte {offset}; \
+                         pack it anew with bgzip, or set `split` to more than its size"
+                    )));
+                }
+                false => {}
             }
             let damaged = || Error::Malformed(format!("the BGZF file is truncated or damaged at byte {offset}"));
             let stored_bytes = block_bytes(self.stored.peek(HEADER_BYTES)?).ok_or_else(damaged)?;

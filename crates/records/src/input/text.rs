@@ -94,7 +94,8 @@ impl BufRead for Stored<'_> {
 enum Unpacker<'a> {
     Plain(Stored<'a>),
     Gzip(Box<MultiGzDecoder<Stored<'a>>>),
-    Bgzf(bgzf::Blocks<'a>),
+    /// Empty only while it gives way to `Gzip`.
+    Bgzf(Option<bgzf::Blocks<'a>>),
 }
 
 impl Unpacker<'_> {
@@ -109,7 +110,15 @@ impl Unpacker<'_> {
                     None => Error::Malformed(format!("the gzip file is truncated or damaged: {damage}")),
                 }),
             },
-            Unpacker::Bgzf(blocks) => blocks.unpack_into(text),
+            Unpacker::Bgzf(slot) => {
+                let (blocks, held) = (slot.as_mut().expect("it is never left empty"), text.len());
+                blocks.unpack_into(text)?;
+                if text.len() > held || !blocks.is_at_plain_gzip()? {
+                    return Ok(());
+                }
+                *self = Unpacker::Gzip(Box::new(MultiGzDecoder::new(slot.take().expect("just used").into_rest())));
+                self.unpack_into(text)
+            }
         }
     }
 
@@ -120,7 +129,7 @@ impl Unpacker<'_> {
                 stored.split.end - stored.split.start
             }
             Unpacker::Plain(_) | Unpacker::Gzip(_) => u64::MAX,
-            Unpacker::Bgzf(blocks) => blocks.boundary().unwrap_or(u64::MAX),
+            Unpacker::Bgzf(blocks) => blocks.as_ref().and_then(bgzf::Blocks::boundary).unwrap_or(u64::MAX),
         }
     }
 }
@@ -143,7 +152,7 @@ impl<'a> Text<'a> {
             Stored { source, split, buffer: Vec::new(), consumed: 0, next_offset: split.start, failure: None };
         let head = if split.start == 0 { stored.peek(bgzf::HEADER_BYTES)? } else { &[] };
         let unpacker = if split.bgzf || bgzf::block_bytes(head).is_some() {
-            Unpacker::Bgzf(bgzf::Blocks::open(stored, split)?)
+            Unpacker::Bgzf(Some(bgzf::Blocks::open(stored, split)?))
         } else if head.starts_with(&GZIP_MAGIC) {
             Unpacker::Gzip(Box::new(MultiGzDecoder::new(stored)))
         } else {

@@ -2,7 +2,9 @@
 //!
 //! A [`Tournament`] names the run whose line is next. While a run repeats a key it is not consulted at all, which is what
 //! makes a hot key cheap. When the budget cannot buffer every run, groups of them are first merged into scratch.
+//! A buffer grows to hold its run's longest lines. If that outgrows the budget, what is left is merged two runs at a time.
 
+use std::cell::Cell;
 use std::io::{self, Read, Write};
 
 use super::key::measure_line;
@@ -18,6 +20,8 @@ const BUFFER_BYTES_MAX: usize = 32 << 10;
 /// Buffers stop growing when all together fill this much of the cache, or else every line would miss it.
 const CACHED_BYTES_MAX: usize = 1 << 20;
 const REFILLS_PER_DOUBLING: usize = 8;
+/// A buffer that is larger than this no longer doubles.
+const GROWTH_BYTES_MAX: usize = 32 << 20;
 
 /// Writes the lines of `partition` to `out` in key order, in large pieces, and returns how many bytes that was.
 ///
@@ -33,32 +37,37 @@ pub fn merge<R: Read>(
     let mut runs = runs.into_iter().peekable();
     let mut group: Vec<R> = runs.by_ref().take(fan_in).collect();
     if runs.peek().is_none() {
-        return merge_at_once(group, partition, out);
+        return merge_at_once(group, partition, budget, out);
     }
     let mut scratch = ScratchFile::new(budget)?;
     let mut merged = Vec::new();
     while !group.is_empty() {
-        merged.push(scratch.append(|file| merge_at_once(group, partition, file))?);
+        merged.push(scratch.append(|file| merge_at_once(group, partition, budget, file))?);
         group = runs.by_ref().take(fan_in).collect();
     }
     let readers: Vec<_> = merged.into_iter().map(|range| Box::new(scratch.reader(range)) as Box<dyn Read>).collect();
     merge(readers, partition, budget, out).map_err(blame_scratch)
 }
 
-fn merge_at_once<R: Read>(runs: Vec<R>, partition: &Partition, out: &mut dyn Write) -> Result<u64> {
+fn merge_at_once<R: Read>(runs: Vec<R>, partition: &Partition, budget: &Budget, out: &mut dyn Write) -> Result<u64> {
     let (from, until) = match partition {
         Partition::Hash { .. } => (&[][..], None),
         Partition::Range { from, until } => (&from[..], until.as_deref()),
     };
     let buffer_bytes_max = (CACHED_BYTES_MAX / runs.len().max(1)).clamp(2 * BUFFER_BYTES_FIRST, BUFFER_BYTES_MAX);
-    let mut cursors = Vec::with_capacity(runs.len());
-    for run in runs {
-        let mut cursor = Cursor::new(run, buffer_bytes_max);
+    let (grown_bytes, grown_bytes_max) = (Cell::new(0), if runs.len() > 2 { budget.memory_bytes } else { usize::MAX });
+    let (mut cursors, mut runs) = (Vec::with_capacity(runs.len()), runs.into_iter());
+    while let Some(run) = runs.next() {
+        let mut cursor = Cursor::new(run, buffer_bytes_max, &grown_bytes);
         while cursor.advance()? {
             if cursor.key().as_slice() >= from {
                 cursors.push(cursor);
                 break;
             }
+        }
+        if grown_bytes.get() > grown_bytes_max {
+            let unopened = runs.map(|run| (Vec::new(), Some(run)));
+            return merge_in_pairs(cursors.into_iter().map(Cursor::into_rest).chain(unopened), partition, budget, out);
         }
     }
     let until = until.map(|text| (Key { text, bytes: text.len() }.digit(0), text));
@@ -66,6 +75,10 @@ fn merge_at_once<R: Read>(runs: Vec<R>, partition: &Partition, out: &mut dyn Wri
     let mut tournament = Tournament::new(cursors.len(), |run| cursors[run].key());
     let mut outlet = Outlet::new(out);
     while let Some(run) = tournament.winner() {
+        if grown_bytes.get() > grown_bytes_max {
+            let bytes = outlet.finish()?;
+            return Ok(bytes + merge_in_pairs(cursors.into_iter().map(Cursor::into_rest), partition, budget, out)?);
+        }
         let cursor = &mut cursors[run];
         if until.is_some_and(|until| (cursor.key().digit(0), cursor.key().as_slice()) >= until) {
             break;
@@ -85,13 +98,55 @@ fn merge_at_once<R: Read>(runs: Vec<R>, partition: &Partition, out: &mut dyn Wri
     outlet.finish()
 }
 
+/// Each run is some bytes, and then all that its reader has.
+#[cold]
+fn merge_in_pairs<R: Read>(
+    runs: impl Iterator<Item = (Vec<u8>, Option<R>)>,
+    partition: &Partition,
+    budget: &Budget,
+    out: &mut dyn Write,
+) -> Result<u64> {
+    let (mut scratch, mut ranges) = (ScratchFile::new(budget)?, Vec::new());
+    for (start, rest) in runs {
+        ranges.push(scratch.append(|file| {
+            file.write_all(&start).map_err(Error::Write)?;
+            Ok(start.len() as u64 + rest.map_or(Ok(0), |rest| copy(rest, file))?)
+        })?);
+    }
+    loop {
+        let merge = |pair: &[_], out: &mut dyn Write| {
+            let readers = pair.iter().cloned().map(|range| scratch.reader(range));
+            merge_at_once(readers.collect(), partition, budget, out).map_err(blame_scratch)
+        };
+        if ranges.len() <= 2 {
+            return merge(&ranges, out);
+        }
+        let mut next = ScratchFile::new(budget)?;
+        ranges = ranges.chunks(2).map(|pair| next.append(|file| merge(pair, file))).collect::<Result<_>>()?;
+        scratch = next;
+    }
+}
+
+/// Unlike [`io::copy`], it tells which side has failed.
+fn copy(mut from: impl Read, to: &mut dyn Write) -> Result<u64> {
+    let (mut piece, mut bytes) = (Vec::new(), 0);
+    while from.by_ref().take(BUFFER_BYTES_MAX as u64).read_to_end(&mut piece).map_err(Error::Read)? > 0 {
+        to.write_all(&piece).map_err(Error::Write)?;
+        bytes += piece.len() as u64;
+        piece.clear();
+    }
+    Ok(bytes)
+}
+
 /// A run, with its current line and the one before.
-struct Cursor<R> {
+struct Cursor<'a, R> {
     /// None once it has been read to its end.
     run: Option<R>,
     buffer: Vec<u8>,
     /// Unless a line needs more.
     buffer_bytes_max: usize,
+    /// By how much all the cursors of its merge have passed that.
+    grown_bytes: &'a Cell<usize>,
     filled: usize,
     refills: usize,
     previous: Line,
@@ -105,11 +160,27 @@ struct Line {
     bytes: usize,
 }
 
-impl<R: Read> Cursor<R> {
+impl<'a, R: Read> Cursor<'a, R> {
     /// It starts before the first line.
-    fn new(run: R, buffer_bytes_max: usize) -> Cursor<R> {
+    fn new(run: R, buffer_bytes_max: usize, grown_bytes: &'a Cell<usize>) -> Self {
         let (buffer, nothing) = (vec![0; BUFFER_BYTES_FIRST], Line::default());
-        Cursor { run: Some(run), buffer, buffer_bytes_max, filled: 0, refills: 0, previous: nothing, line: nothing }
+        Cursor {
+            run: Some(run),
+            buffer,
+            buffer_bytes_max,
+            grown_bytes,
+            filled: 0,
+            refills: 0,
+            previous: nothing,
+            line: nothing,
+        }
+    }
+
+    /// From its current line on.
+    fn into_rest(mut self) -> (Vec<u8>, Option<R>) {
+        self.buffer.truncate(self.filled);
+        self.buffer.drain(..self.line.start);
+        (self.buffer, self.run)
     }
 
     #[inline(always)]
@@ -132,6 +203,7 @@ impl<R: Read> Cursor<R> {
                 return Ok(true);
             }
             if !self.refill()? {
+                self.line = Line { start: self.filled, ..Line::default() };
                 return Ok(false);
             }
         }
@@ -156,8 +228,13 @@ impl<R: Read> Cursor<R> {
         self.refills += 1;
         let has_proved_long =
             self.refills.is_multiple_of(REFILLS_PER_DOUBLING) && 2 * self.buffer.len() <= self.buffer_bytes_max;
-        if has_proved_long || self.filled > self.buffer.len() / 4 * 3 {
-            self.buffer.resize(2 * self.buffer.len(), 0);
+        if has_proved_long || self.buffer.len() - self.filled < (self.buffer.len() / 4).min(GROWTH_BYTES_MAX) {
+            let added = self.buffer.len().min(GROWTH_BYTES_MAX);
+            self.buffer.reserve_exact(added);
+            self.buffer.resize(self.buffer.len() + added, 0);
+            if self.buffer.len() > self.buffer_bytes_max {
+                self.grown_bytes.set(self.grown_bytes.get() + added);
+            }
         }
         while self.filled < self.buffer.len() {
             match run.read(&mut self.buffer[self.filled..]) {

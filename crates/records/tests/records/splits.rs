@@ -203,3 +203,15 @@ fn a_failing_source_is_not_mistaken_for_damage() {
     let result = whole.copy_records(Format::Lines, &mut FailsLate(file), &mut io::sink());
     assert!(matches!(result, Err(Error::Read(cause)) if cause.kind() == io::ErrorKind::TimedOut));
 }
+
+#[test]
+fn plain_gzip_may_follow_bgzf_unless_the_file_is_split() {
+    let text = String::from_iter((0..5000).map(|line| format!("{line}\n"))).into_bytes();
+    let file = [bgzf(&text, 1000), gzip(&text), bgzf(&text, 1000)].concat();
+    assert!(split(Format::Lines, &file, u64::MAX).unwrap().concat() == text.repeat(3));
+    assert_malformed(split(Format::Lines, &file[..file.len() / 2], u64::MAX));
+    for split_bytes in (500..file.len() as u64).step_by(501) {
+        let why = split(Format::Lines, &file, split_bytes).unwrap_err().to_string();
+        assert!(why.contains("plain gzip") && why.contains("`split`"), "{why}");
+    }
+}

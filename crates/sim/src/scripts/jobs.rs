@@ -1,4 +1,4 @@
-//! A job outlasts a spell in which the namenodes have no room.
+//! A job outlasts a spell in which disks have no room, or its scheduler cannot be reached.
 
 use pactfs_jobs::JobState;
 use pactfs_types::Role;
@@ -7,6 +7,7 @@ use super::{SECOND, play_adjusted, until};
 use crate::dice::Dice;
 use crate::jobs::{Habits, JobPlan};
 use crate::knobs::Knobs;
+use crate::machine::Cut;
 use crate::world::World;
 
 fn with_one_task(knobs: &mut Knobs) {
@@ -49,4 +50,31 @@ fn a_finished_job_waits_for_room_to_publish() {
         schedulers.iter().for_each(|process| process.resume());
         expect_publication_once_there_is_room(&world).await;
     });
+}
+
+#[test]
+fn a_task_is_not_blamed_for_full_datanodes() {
+    play_adjusted(4, with_one_task, |world| async move {
+        let set_full = |is_so| world.all(Role::Datanode).for_each(|machine| machine.disk().set_full(is_so));
+        until(&world, || world.counted("executions") > 0).await;
+        set_full(true);
+        world.host.sleep(40 * SECOND).await;
+        set_full(false);
+        let status = world.job_client().wait("job0", |_| {}).await.unwrap();
+        assert_eq!((status.state, world.jobs.lock().told.len()), (JobState::Published, 1), "{:?}", status.error);
+    });
+}
+
+#[test]
+fn a_scheduler_that_no_worker_can_reach_gives_up_its_lease() {
+    // Either may be the active one.
+    for unreachable in 0..2 {
+        play_adjusted(4, with_one_task, |world| async move {
+            let names = |role| Vec::from_iter(world.all(role).map(|machine| machine.name));
+            until(&world, || world.counted("executions") > 0).await;
+            let (from, to) = ([Role::Worker, Role::Scheduler].map(names).concat(), names(Role::Scheduler)[unreachable]);
+            let _cut = world.fabric.sever(Cut { from, to: vec![to], loses_frames: true });
+            assert_eq!(world.job_client().wait("job0", |_| {}).await.unwrap().state, JobState::Published);
+        });
+    }
 }

@@ -3,6 +3,7 @@
 mod accounts;
 mod answers;
 mod blocking;
+mod bounds;
 #[cfg(target_arch = "x86_64")]
 mod courier;
 mod crashes;

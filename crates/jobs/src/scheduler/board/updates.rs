@@ -106,6 +106,7 @@ impl Board {
                 Fate::new(AttemptOutcome::Failed, why)
             }
             Verdict::CutShort(why) => Fate::interrupted(Interruption::Filesystem, why),
+            Verdict::NoRoom(why) => Fate::interrupted(Interruption::NoRoom, why),
             Verdict::Interrupted(why) => Fate::interrupted(Interruption::Worker, why),
             Verdict::Mismatched(why) => Fate::interrupted(Interruption::Shuffle, why),
             Verdict::Starved(starved) => Fate::interrupted(Interruption::Shuffle, &starved.to_string()),

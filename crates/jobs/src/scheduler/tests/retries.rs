@@ -186,6 +186,20 @@ fn an_outage_fails_no_job_but_a_task_that_is_always_cut_short_is_not_tried_for_e
 }
 
 #[test]
+fn a_task_waits_minutes_for_room_on_the_datanodes_but_not_for_ever() {
+    let mut script = Script::new(&[1; 3]);
+    script.submit(0, "ann", 1);
+    let mut fails_within = |minutes: u32| {
+        for _ in 0..minutes * 60 {
+            let attempts = script.pass(1000, true);
+            attempts.into_iter().for_each(|attempt| script.end(attempt, Verdict::NoRoom("full".into())));
+        }
+        script.failure().is_some()
+    };
+    assert_eq!([fails_within(4), fails_within(1)], [false, true]);
+}
+
+#[test]
 fn an_attempt_that_runs_out_of_memory_doubles_the_next_ones_up_to_the_largest_worker() {
     let mut script = Script::new(&[1, 3]);
     script.admit_stages(JOB, "ann", "map = { command = 'cat', memory = '1GiB' }");

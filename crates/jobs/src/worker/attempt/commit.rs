@@ -22,6 +22,8 @@ use crate::worker::working_folder::WorkingFolder;
 
 /// A map that has read more names than this through `data` commits the list itself, so that a seal stays small.
 const SEALED_READS_BYTES_MAX: usize = 1 << 10;
+/// So does one that has read more than its share of this.
+const ALL_SEALED_READS_BYTES_MAX: usize = 16 << 20;
 
 impl Attempt {
     pub(super) async fn commit(&self, ran: Ran) -> Fallible<Win> {
@@ -56,10 +58,11 @@ impl Attempt {
         sorter: Sorter,
         mut ops: Vec<Op>,
     ) -> Fallible<Win> {
+        let share = ALL_SEALED_READS_BYTES_MAX / self.assignment.run.maps.max(1) as usize;
         let must_save = used_txn
             || self.assignment.run.save
             || self.elapsed() > UNSAVED_WORK_MAX
-            || wire::encode(&win.reads).len() > SEALED_READS_BYTES_MAX;
+            || wire::encode(&win.reads).len() > SEALED_READS_BYTES_MAX.min(share);
         let number = self.assignment.attempt.number;
         let (content, win, shelved): (Staged, _, _) = match self.stow(sorter).await? {
             Ok(run) => {
