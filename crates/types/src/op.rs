@@ -283,11 +283,11 @@ pub struct Stat {
     pub copies: u8,
     /// What a symbolic link points at.
     pub target: Option<String>,
-    /// Advisory, as is `links`: outside serializability.
+    /// The snapshot's, as is `links`, but a change to either causes no conflict.
     pub mtime_ns: i64,
     pub links: u32,
-    /// The last batch that changed a file's bytes or a folder's names since it was made. Like `mtime_ns` it is the
-    /// newest whatever the snapshot, but nobody can set it, so it tells whether anything has changed since a position.
+    /// The last batch that changed a file's bytes or a folder's names since it was made. Unlike `mtime_ns` nobody
+    /// can set it, so it tells whether anything changed between some position and the snapshot.
     pub changed: Position,
 }
 
