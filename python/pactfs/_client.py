@@ -37,25 +37,31 @@ def _close_all() -> None:
 def connect(cluster: Path | None = None, *, timeout: float = 30, join: bool = True) -> Client:
     """A client of the cluster whose client.toml is `cluster`, or else `$PACTFS_CLUSTER`. It dials when first used.
 
-    In a job's task or under `pactfs run` it joins that transaction instead, unless `join` is false. `timeout` is how
-    many seconds each call rides out failures before it gives up.
+    In a job's task or under `pactfs run` it joins that transaction instead, unless `join` is false, and refuses any
+    cluster file but its own. `timeout` is how many seconds each call rides out failures before it gives up.
     """
     return Client(None if cluster is None else os.path.abspath(cluster), timeout, join)
+
+
+def cluster_file(cluster: Path | None) -> str | None:
+    """The file that is meant now, whatever later becomes of the environment and the working folder."""
+    named = os.environ.get("PACTFS_CLUSTER") or None if cluster is None else cluster
+    return None if named is None else os.path.abspath(named)
 
 
 class Client(Files):
     """Each call is a transaction of its own, run again after a conflict; or, if `joined`, a part of the joined one."""
 
     def __init__(self, cluster: str | None, timeout: float, join: bool) -> None:
-        self._cluster = cluster
+        self._cluster = cluster_file(cluster)
         self._timeout = timeout
-        joined = _native.Files.join() if join else None
+        joined = _native.Files.join(cluster) if join else None
         self._client: _native.Client | None = None
         if joined is None:
-            self._client = _native.Client(cluster, timeout)
+            self._client = _native.Client(self._cluster, timeout)
             _clients.add(self)
             joined = self._client.files()
-        super().__init__(joined)
+        super().__init__(joined, self.joined)
 
     @property
     def joined(self) -> bool:
@@ -77,7 +83,7 @@ class Client(Files):
         an exception from it end the process.
         """
         if self.joined:
-            return work(self)
+            return _Part(self._native).run(work)
         deadline = time.monotonic() + self._timeout
         txn = self.transaction()
         for tries in itertools.count(1):
@@ -121,14 +127,39 @@ class Client(Files):
         txn = self._client.begin()
         return txn.files(), txn.commit
 
+    def _opened_for_writing(self, file: IO[Any]) -> None:
+        if self.joined:
+            _io.raw_of(file).fail_process_if_lost()
+
+
+class _Part(Files):
+    """One function's part in a joined transaction. Its files are closed when it returns, as a commit would."""
+
+    def __init__(self, native: _native.Files) -> None:
+        super().__init__(native, in_transaction=True)
+        self._writers = _io.Writers()
+
+    def run(self, work: Callable[[Files], Result]) -> Result:
+        try:
+            result = work(self)
+            self._writers.publish()
+        except BaseException as failure:
+            self._writers.discard(failure)
+            raise
+        return result
+
+    def _opened_for_writing(self, file: IO[Any]) -> None:
+        _io.raw_of(file).fail_process_if_lost()
+        self._writers.add(file)
+
 
 class Transaction(Files):
     """One snapshot, taken by the first call, and changes that nobody else sees before they all commit."""
 
     def __init__(self, native: _native.Transaction) -> None:
-        super().__init__(native.files())
+        super().__init__(native.files(), in_transaction=True)
         self._txn = native
-        self._writers: list[IO[Any]] = []
+        self._writers = _io.Writers()
         self._ended = False
         self._may_have_committed = False
 
@@ -141,8 +172,7 @@ class Transaction(Files):
         if self._ended and not self._may_have_committed:
             raise errors._of("expired", f"transaction {self.id} has been aborted; begin another")
         try:
-            for file in self._writers:
-                _io.publish(file)
+            self._writers.publish()
         except BaseException:
             self.abort()
             raise
@@ -158,8 +188,7 @@ class Transaction(Files):
         if self._ended:
             return
         self._ended = True
-        for file in self._writers:
-            _io.discard(file)
+        self._writers.discard()
         # Only we could commit it, so it is as good as aborted even if the coordinator cannot be told.
         with contextlib.suppress(errors.Error):
             self._txn.abort()
@@ -173,6 +202,5 @@ class Transaction(Files):
         elif not self._ended:
             self.commit()
 
-    def _opened(self, file: IO[Any]) -> None:
-        if file.writable():
-            self._writers.append(file)
+    def _opened_for_writing(self, file: IO[Any]) -> None:
+        self._writers.add(file)

@@ -2,11 +2,12 @@
 
 from __future__ import annotations
 
+import contextlib
 import json
 import os
 import posixpath
 from collections.abc import Callable
-from typing import IO, Any, BinaryIO, Literal, TextIO, overload
+from typing import IO, Any, BinaryIO, Literal, TextIO, cast, overload
 
 from . import _io, _native, errors
 from ._records import Stat, record
@@ -16,6 +17,8 @@ Data = bytes | bytearray | memoryview
 BinaryMode = Literal["rb", "wb", "xb", "ab", "r+b", "w+b", "x+b", "a+b", "rb+", "wb+", "xb+", "ab+"]
 TextMode = Literal["r", "w", "x", "a", "r+", "w+", "x+", "a+", "rt", "wt", "xt", "at"]
 
+_LINKS_MAX = 40
+
 
 class Files:
     """The filesystem. Each call takes effect wholly or not at all, and any number of threads may make them.
@@ -23,11 +26,12 @@ class Files:
     Paths are absolute.
     """
 
-    def __init__(self, native: _native.Files) -> None:
+    def __init__(self, native: _native.Files, in_transaction: bool = False) -> None:
         self._native = native
+        self._in_transaction = in_transaction
 
     def at(self, snapshot: str) -> Files:
-        """The filesystem at a named snapshot, for reading."""
+        """The filesystem at a named snapshot, for reading. If there is no such snapshot, its calls raise `Invalid`."""
         return Files(self._native.at(snapshot))
 
     def stat(self, path: Path, *, follow_symlinks: bool = True) -> Stat:
@@ -134,39 +138,85 @@ class Files:
         Outside a transaction, a file reads as it was when it was opened, and what is written to it appears all at
         once when it closes; or never, if it is closed because of an exception, or not closed at all.
         """
+
+        def layers(raw: _io.Raw) -> IO[Any]:
+            if "b" not in mode:
+                return _io.text(_io.buffered(raw, buffering), encoding, None, newline)
+            return _io.buffered(raw, buffering) if buffering else cast(IO[bytes], raw)
+
+        return self._open(os.fspath(path), mode, parents, layers)
+
+    def _open(self, path: str, mode: str, parents: bool, layers: Callable[[_io.Raw], IO[Any]]) -> IO[Any]:
         letters = [letter for letter in mode if letter in "rwxa"]
         if len(letters) != 1 or not set(mode) <= set("rwxa+bt") or {"b", "t"} <= set(mode):
             raise ValueError(f"invalid mode: {mode!r}")
-        raw = self._open_raw(os.fspath(path), letters[0], "+" in mode, parents)
-        file = _io.wrap(raw, "b" not in mode, buffering, encoding, newline)
-        self._opened(file)
+        if letters == ["r"] or "+" in mode:
+            raw: _io.Raw = self._open_transactional(path, letters[0], "+" in mode, parents)
+        else:
+            raw = self._open_blind(path, letters[0], parents)
+        try:
+            # In a transaction, an appender that has seen the size conflicts with every other.
+            if letters == ["a"] and "+" in mode:
+                raw.seek(0, os.SEEK_END)
+            elif letters == ["a"] and not self._in_transaction:
+                cast(_io.Blind, raw).find_end()
+            file = layers(raw)
+        except BaseException:
+            raw.discard()
+            raise
+        if raw.writable():
+            self._opened_for_writing(file)
         return file
 
-    def _open_raw(self, path: str, letter: str, both_ways: bool, parents: bool) -> _io.Raw:
-        if letter != "r" and not both_ways:
-            # Closing decides. These checks only spare the caller a long write that is doomed already.
-            if letter == "x" and self.exists(path):
-                raise errors._of("exists", f"{path} exists")
-            if not parents:
-                self.stat(posixpath.dirname(path) or path)
-            return _io.Blind(_native.Writer(self._native, path, letter, parents), path, letter + "b")
+    def _open_blind(self, path: str, letter: str, parents: bool) -> _io.Blind:
+        # Closing decides. These checks only spare the caller a long write that is doomed already.
+        if letter == "x" and self.exists(path):
+            raise errors._of("exists", f"{path} exists")
+        if not parents:
+            self.stat(posixpath.dirname(path) or path)
+
+        def ask_size() -> int:
+            with contextlib.suppress(errors.NotFound):
+                return self.stat(path).size
+            return 0
+
+        return _io.Blind(_native.Writer(self._native, path, letter, parents), path, letter + "b", ask_size)
+
+    def _open_transactional(self, path: str, letter: str, both_ways: bool, parents: bool) -> _io.Transactional:
         files, commit = self._for_updating() if both_ways else (self._native.consistent(), None)
         if letter == "r":
             # It takes the snapshot and checks the path, and puts no byte in the read set.
             files.read(path, 0, 0)
         else:
             _native.Writer(files, path, letter, parents).finish()
-        raw = _io.Transactional(files, path, letter + "b" + "+" * both_ways, commit)
-        if letter == "a":
-            raw.seek(0, os.SEEK_END)
-        return raw
+        pin = self._resolve(path) if self._in_transaction else None
+        return _io.Transactional(files, path, letter + "b" + "+" * both_ways, commit, pin)
+
+    def _resolve(self, path: str) -> tuple[str, str]:
+        """A path, with no link at its end, to what `path` leads to; and the inode there."""
+        stat = json.loads(self._native.stat(path, False))
+        if stat["target"] is None:
+            return path, json.dumps(stat["inode"])
+        real, names, links = "/", path.split("/"), 0
+        while names:
+            real = posixpath.normpath(posixpath.join(real, names.pop(0)))
+            if (target := self.stat(real, follow_symlinks=False).target) is not None:
+                if (links := links + 1) > _LINKS_MAX:
+                    raise errors._of("invalid", f"{path} leads through too many links")
+                real = "/" if target.startswith("/") else posixpath.dirname(real)
+                names[:0] = target.split("/")
+        return self._resolve(real)
+
+    def _consistent(self) -> Files:
+        """The same, for reads that must all see one moment."""
+        return Files(self._native.consistent(), self._in_transaction)
 
     def _for_updating(self) -> tuple[_native.Files, Callable[[], None] | None]:
         """The transaction in which a file is read and written, and what closing that file must do."""
         return self._native, None
 
-    def _opened(self, file: IO[Any]) -> None:
-        """Told of each file, for a transaction to close."""
+    def _opened_for_writing(self, file: IO[Any]) -> None:
+        """For a transaction, which must not commit without it."""
 
 
 def _as_bytes(data: Data) -> bytes:

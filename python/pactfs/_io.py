@@ -4,7 +4,7 @@ A file that is only written takes effect all at once, when it closes. One that i
 transaction: the caller's, or one of its own that commits when it closes.
 
 `close` alone does not show that a file is whole: fsspec, pandas, pyarrow and `io.TextIOWrapper` call it after an error
-too, and so does the garbage collector. Both cases are recognised here, beneath all of those layers, and publish nothing.
+too, and so does the garbage collector. `_signs` recognises both beneath all of those layers, and nothing is published.
 """
 
 from __future__ import annotations
@@ -14,13 +14,12 @@ import io
 import json
 import operator
 import os
-import sys
-import traceback
+import threading
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import IO, TYPE_CHECKING, Any, cast
 
-from . import _native
+from . import _native, _signs, errors
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
@@ -35,7 +34,14 @@ class Raw(io.RawIOBase):
         self.name = name
         self.mode = mode
         self._position = 0
+        self._lock = threading.RLock()
         self._finish = finish
+        self._unsaved = finish is not None
+        self._owed = self._collected = self.failed_to_close = False
+        # One that fails or is interrupted stays counted. Buffers would repeat it, and compressors leave it out.
+        self.writes_begun = 0
+        # Whether the rest of its transaction must not commit: it was lost with nobody told, or a part has gone in.
+        self.spoils = False
         # A file that is opened in an `except` block or a finalizer, as to write a report, may be closed there too.
         self.allow_closing_here()
 
@@ -52,45 +58,91 @@ class Raw(io.RawIOBase):
         self._check_open()
         if whence not in (os.SEEK_SET, os.SEEK_CUR, os.SEEK_END):
             raise ValueError(f"whence is 0, 1 or 2, not {whence}")
-        origin = self.size() if whence == os.SEEK_END else self._position if whence == os.SEEK_CUR else 0
-        if origin + offset < 0:
-            raise ValueError(f"cannot seek before the start of {self.name}")
-        self._position = origin + operator.index(offset)
-        return self._position
+        with self._lock:
+            origin = self.size() if whence == os.SEEK_END else self._position if whence == os.SEEK_CUR else 0
+            if origin + offset < 0:
+                raise ValueError(f"cannot seek before the start of {self.name}")
+            self._position = origin + operator.index(offset)
+            return self._position
+
+    def write(self, buffer: ReadableBuffer, /) -> int:
+        data = bytes(memoryview(buffer))
+        count = len(data)
+        with self._lock:
+            self._check_writable()
+            self.writes_begun += 1
+            if data:
+                self._write(data)
+        # Python runs signal handlers only at calls and loops, so none can come between this and the return.
+        self.writes_begun -= 1
+        return count
 
     def close(self) -> None:
-        if self._finish and not self._finalizer_allowed and _in_finalizer():
-            self._dealloc_warn(self)
-        finish, self._finish = self._finish, None
-        try:
-            if finish:
-                # Raised again rather than ignored, so that a `close` that returns has always saved the file.
-                if (error := sys.exc_info()[1]) and error is not self._error_allowed:
-                    raise error
+        """If it returns to anybody but a finalizer, the file has been saved, by this call or an earlier one."""
+        with self._lock:
+            if not self._unsaved:
+                return self._end(None)
+            if not self._finalizer_allowed and _signs.in_finalizer():
+                self._dealloc_warn(self)
+                return self._end(None)
+            if self._collected and not self.closed:
+                return self._end(None)
+            allowed = self._failures_allowed
+            failure = next((each for each in _signs.failures() if not any(each is other for other in allowed)), None)
+            finish, self._finish, self.failed_to_close = self._finish, None, True
+            try:
+                if failure:
+                    raise failure
+                if not finish:
+                    raise errors._of("invalid", f"{self.name} was discarded, or failed to close; write it again")
+                if self.writes_begun:
+                    raise errors._of("invalid", f"a write to {self.name} did not finish; write the file again")
                 finish()
-        finally:
-            self._release()
-            super().close()
+                self._unsaved = self.spoils = self.failed_to_close = False
+            finally:
+                self._end(failure)
 
-    def discard(self) -> None:
+    def discard(self, failure: BaseException | None = None) -> None:
         """Closes the file without letting it take effect. Buffers above it then have nowhere to flush to."""
-        self._finish = None
-        self.close()
+        with self._lock:
+            self._end(failure)
 
     def allow_closing_here(self) -> None:
         """The exception that is being handled now, or the finalizer that is running, says nothing about this file."""
-        self._error_allowed = sys.exc_info()[1]
-        self._finalizer_allowed = _in_finalizer()
+        if self._unsaved:
+            self._failures_allowed = _signs.failures()
+            self._finalizer_allowed = _signs.in_finalizer()
+
+    def prepare_for_text(self, encoding: str | None) -> None:
+        """Called before a text layer asks where it is, which decides whether it writes a byte order mark."""
+
+    def fail_process_if_lost(self) -> None:
+        """For a joined transaction, which commits if this process exits with 0."""
+        self._owed = True
+        _native.owe(self.name)
+
+    def _end(self, failure: BaseException | None) -> None:
+        self._finish = None
+        self._release()
+        super().close()
+        owed, self._owed = self._owed, False
+        passes_for_success = isinstance(failure, SystemExit) and not failure.code
+        if owed and not self.spoils and not passes_for_success:
+            _native.settle(self.name)
 
     def _dealloc_warn(self, _: object) -> None:
         """Python's buffered and text layers call this on the file beneath them, when they are collected unclosed."""
         finish, self._finish = self._finish, None
         if finish:
+            self.spoils = self._collected = True
             warnings.warn(f"{self.name} was never closed, so what was written to it is discarded", RuntimeWarning)
 
     def __del__(self) -> None:
         self._dealloc_warn(self)
-        self.close()
+        self.discard()
+
+    def _write(self, data: bytes) -> None:
+        raise NotImplementedError
 
     def _release(self) -> None:
         """Drops the native handles, which ends a transaction that only they hold."""
@@ -100,18 +152,33 @@ class Raw(io.RawIOBase):
         if self.closed:
             raise ValueError(f"{self.name} is closed")
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        discard(self) if kind else publish(self)
+    def _check_writable(self) -> None:
+        self._check_open()
+        if not self.writable():
+            raise io.UnsupportedOperation(f"{self.name} is open only for reading")
+
+    def __exit__(self, kind: type[BaseException] | None, failure: BaseException | None, *_: object) -> None:
+        self.discard(failure) if kind else publish(self)
 
 
 class Blind(Raw):
-    """Modes `w`, `x` and `a`. An appender does not know where its bytes will land, so it counts from 0."""
+    """Modes `w`, `x` and `a`. Until an appender has asked for the file's size it counts from 0, and cannot seek."""
 
-    def __init__(self, writer: _native.Writer, name: str, mode: str) -> None:
+    def __init__(self, writer: _native.Writer, name: str, mode: str, ask_size: Callable[[], int]) -> None:
         super().__init__(name, mode, writer.finish)
         self._writer = writer
         self._appends = "a" in mode
+        self._seekable = not self._appends
+        self._ask_size = ask_size
         self._size = 0
+
+    def find_end(self) -> None:
+        self._position = self._size = self._size + self._ask_size()
+        self._seekable = True
+
+    def prepare_for_text(self, encoding: str | None) -> None:
+        if not self._seekable and encoding and "".encode(encoding):
+            self.find_end()
 
     def size(self) -> int:
         return self._size
@@ -120,37 +187,50 @@ class Blind(Raw):
         return True
 
     def seekable(self) -> bool:
-        return not self._appends
+        return self._seekable
 
-    def write(self, buffer: ReadableBuffer, /) -> int:
-        self._check_open()
-        if data := bytes(memoryview(buffer)):
-            self._writer.write(None if self._appends else self._position, data)
-            self._position += len(data)
-            self._size = max(self._size, self._position)
-        return len(data)
+    def _write(self, data: bytes) -> None:
+        self._writer.write(None if self._appends else self._position, data)
+        self._position = (self._size if self._appends else self._position) + len(data)
+        self._size = max(self._size, self._position)
 
     def truncate(self, size: int | None = None, /) -> int:
-        self._check_open()
         if size is None and self._appends:
             raise io.UnsupportedOperation("an appender has no position to truncate at; give a size")
-        self._size = self._position if size is None else size
-        self._writer.truncate(self._size)
-        return self._size
+        with self._lock:
+            self._check_open()
+            size = self._position if size is None else size
+            self._writer.truncate(size)
+            self._size = size
+            return size
 
     def _release(self) -> None:
         self.__dict__.pop("_writer", None)
 
 
 class Transactional(Raw):
-    """Modes `r` and those with `+`."""
+    """Modes `r` and those with `+`.
 
-    def __init__(self, files: _native.Files, name: str, mode: str, commit: Callable[[], None] | None) -> None:
-        super().__init__(name, mode, commit)
+    Operations name a file by its path. In a transaction that others share they may give that path to another file, so
+    `pin` has the file's path, with no link at its end, and its inode, which each operation then expects there.
+    """
+
+    def __init__(
+        self, files: _native.Files, name: str, mode: str, commit: Callable[[], None] | None, pin: tuple[str, str] | None
+    ) -> None:
+        super().__init__(name, mode, commit or (lambda: None) if "+" in mode else None)
         self._files = files
+        self._path = pin[0] if pin else name
+        self._inode = pin[1] if pin else None
+        self._shared = commit is None
+        self.spoils = self._shared and mode[0] in "wx"
 
     def size(self) -> int:
-        return int(json.loads(self._files.stat(self.name, True))["size"])
+        self._check_open()
+        with self._in_place():
+            size = int(json.loads(self._files.stat(self._path, True))["size"])
+            self._expect()
+        return size
 
     def readable(self) -> bool:
         return True
@@ -159,10 +239,12 @@ class Transactional(Raw):
         return "+" in self.mode
 
     def read(self, size: int | None = -1, /) -> bytes:
-        self._check_open()
-        data = self._files.read(self.name, self._position, None if size is None or size < 0 else size)
-        self._position += len(data)
-        return data
+        with self._lock, self._in_place():
+            self._check_open()
+            data = self._files.read(self._path, self._position, None if size is None or size < 0 else size)
+            self._expect()
+            self._position += len(data)
+            return data
 
     def readall(self) -> bytes:
         return self.read()
@@ -173,63 +255,101 @@ class Transactional(Raw):
         view[: len(data)] = data
         return len(data)
 
-    def write(self, buffer: ReadableBuffer, /) -> int:
-        self._check_writable()
-        data = bytes(memoryview(buffer))
-        if "a" in self.mode:
-            self._position = self.size()
-        self._files.write(self.name, self._position, data)
-        self._position += len(data)
-        return len(data)
+    def _write(self, data: bytes) -> None:
+        appends = "a" in self.mode
+        self.spoils |= self._shared
+        with self._in_place():
+            self._files.write_open(self._path, self._inode, None if appends else self._position, data)
+        self._position = self.size() if appends else self._position + len(data)
 
     def truncate(self, size: int | None = None, /) -> int:
-        self._check_writable()
-        size = self._position if size is None else size
-        self._files.truncate(self.name, size)
-        return size
+        with self._lock, self._in_place():
+            self._check_writable()
+            size = self._position if size is None else size
+            self.spoils |= self._shared
+            self._files.truncate_open(self._path, self._inode, size)
+            return size
 
-    def _check_writable(self) -> None:
-        self._check_open()
-        if not self.writable():
-            raise io.UnsupportedOperation(f"{self.name} is open only for reading")
+    def _expect(self) -> None:
+        if self._inode:
+            self._files.expect(self._path, self._inode)
+
+    @contextlib.contextmanager
+    def _in_place(self) -> Iterator[None]:
+        try:
+            yield
+        except (errors.NotFound, errors.NotADirectory, errors.IsADirectory):
+            message = f"{self.name} was renamed, removed or replaced while it was open; close it first"
+            raise errors._of("invalid", message) from None
 
     def _release(self) -> None:
         self.__dict__.pop("_files", None)
 
 
+class Writers:
+    """The files that a transaction has opened for writing, each as the layer that was handed out."""
+
+    def __init__(self) -> None:
+        self._files: list[tuple[IO[Any], Raw, bool]] = []
+
+    def add(self, file: IO[Any]) -> None:
+        self._files.append((file, raw_of(file), _signs.called_by_pyarrow()))
+
+    def publish(self) -> None:
+        """Closes those still open, and raises unless all that would commit is whole."""
+        left = [(file, raw, lent) for file, raw, lent in self._files if not raw.closed]
+        binary: list[object] = [file for file, _, _ in left if not isinstance(file, _Text)]
+        if any(lent for _, _, lent in left) or _signs.wrapped(binary):
+            names = ", ".join(raw.name for _, raw, _ in left)
+            raise errors._of("invalid", f"a library has not finished with one of {names}; close it before the commit")
+        for file, _, _ in left:
+            publish(file)
+        for _, raw, _ in self._files:
+            if raw.spoils:
+                raise errors._of("invalid", f"{raw.name} was left unfinished, so its transaction cannot commit")
+
+    def discard(self, failure: BaseException | None = None) -> None:
+        for _, raw, _ in self._files:
+            raw.discard(failure)
+
+
 def publish(file: Any) -> None:
     """Closes a file that is known to be whole."""
-    _raw_of(file).allow_closing_here()
+    raw_of(file).allow_closing_here()
     file.close()
 
 
-def discard(file: Any) -> None:
-    _raw_of(file).discard()
-
-
-def _in_finalizer() -> bool:
-    """pyarrow's ParquetWriter, for one, completes its file in `__del__`, which would pass half a table off as whole."""
-    return any(frame.f_code.co_name == "__del__" for frame, _ in traceback.walk_stack(sys._getframe()))
-
-
-def _raw_of(file: Any) -> Raw:
+def raw_of(file: Any) -> Raw:
     buffered = getattr(file, "buffer", file)
     return cast(Raw, getattr(buffered, "raw", buffered))
 
 
 class _AllOrNothing:
+    @property
+    def closed(self) -> bool:
+        """Not after a `close` that failed, or a library's layer above us would return at once from the next."""
+        raw = raw_of(self)
+        return raw.closed and not raw.failed_to_close
+
     def close(self: Any) -> None:
-        """Python's own closes the raw file even if the last flush fails, which would publish it without its end."""
+        """Python's own closes the raw file even if the last flush fails, and does nothing when it is tried again."""
+        raw = raw_of(self)
+        if raw.closed:
+            # Python sets this when it collects us, and then nobody is left to tell.
+            return None if getattr(self, "_finalizing", False) else raw.close()
         try:
-            if not self.closed:
-                self.flush()
-        except BaseException:
-            discard(self)
+            self._drain()
+        except BaseException as failure:
+            raw.failed_to_close = True
+            raw.discard(failure)
             raise
         super().close()  # type: ignore[misc]
 
-    def __exit__(self: Any, kind: type[BaseException] | None, *_: object) -> None:
-        discard(self) if kind else publish(self)
+    def _drain(self: Any) -> None:
+        self.flush()
+
+    def __exit__(self: Any, kind: type[BaseException] | None, failure: BaseException | None, *_: object) -> None:
+        raw_of(self).discard(failure) if kind else publish(self)
 
 
 class _Reader(io.BufferedReader):
@@ -240,7 +360,15 @@ class _Reader(io.BufferedReader):
 
 
 class _Writer(_AllOrNothing, io.BufferedWriter):
-    pass
+    under_our_text = False
+
+    def seekable(self) -> bool:
+        """A text layer asks this as it is made, and pandas and `fsspec.open` make their own."""
+        raw = raw_of(self)
+        if not raw.seekable() and not self.under_our_text:
+            for encoding in _signs.encodings_over(self):
+                raw.prepare_for_text(encoding)
+        return raw.seekable()
 
 
 class _Random(_AllOrNothing, io.BufferedRandom):
@@ -251,40 +379,62 @@ class _Text(_AllOrNothing, io.TextIOWrapper):
     pass
 
 
-class Compressed(io.BufferedIOBase):
+class Compressed(_AllOrNothing, io.BufferedIOBase):
     """A compressor and the file that it writes to, closed together. Compressors leave their file open."""
 
     def __init__(self, compressor: IO[bytes], file: IO[bytes]) -> None:
-        self._raw = _raw_of(file)
+        self.raw = raw_of(file)
+        self.name = self.raw.name
         self._compressor = compressor
         self._file = file
 
     def writable(self) -> bool:
         return True
 
-    def write(self, buffer: ReadableBuffer, /) -> int:
-        return self._compressor.write(buffer)
+    def seekable(self) -> bool:
+        return self._compressor.seekable()
 
-    def close(self) -> None:
-        super().close()
-        with contextlib.closing(self._file):
-            self._compressor.close()
+    def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
+        return self._compressor.seek(offset, whence)
+
+    def tell(self) -> int:
+        return self._compressor.tell()
+
+    def write(self, buffer: ReadableBuffer, /) -> int:
+        data = bytes(memoryview(buffer))
+        self.raw._check_open()
+        self.raw.writes_begun += 1
+        count = self._compressor.write(data)
+        self.raw.writes_begun -= 1
+        return count
+
+    def _drain(self) -> None:
+        self._compressor.close()
+        self._file.close()
 
     def _dealloc_warn(self, source: object) -> None:
-        self._raw._dealloc_warn(source)
+        self.raw._dealloc_warn(source)
 
     def __del__(self) -> None:
         self._dealloc_warn(self)
-        self.close()
+        self.raw.discard()
+        # It would otherwise complain, as it is collected, that its file is closed.
+        with contextlib.suppress(ValueError):
+            self._compressor.close()
 
 
-def wrap(raw: Raw, text: bool, buffering: int, encoding: str, newline: str | None) -> IO[Any]:
-    if buffering == 0 and not text:
-        return cast(IO[Any], raw)
+def is_writer(file: object) -> bool:
+    return isinstance(file, (_Writer, _Random))
+
+
+def buffered(raw: Raw, buffering: int) -> IO[bytes]:
     layer = _Writer if not raw.readable() else _Random if raw.writable() else _Reader
-    try:
-        buffered = layer(raw, buffering if buffering > 1 else BUFFER_BYTES)
-        return _Text(buffered, encoding, newline=newline) if text else buffered
-    except BaseException:
-        raw.discard()
-        raise
+    return layer(raw, buffering if buffering > 1 else BUFFER_BYTES)
+
+
+def text(file: IO[bytes], encoding: str | None, errors: str | None, newline: str | None) -> IO[str]:
+    if isinstance(file, _Writer):
+        file.under_our_text = True
+        raw_of(file).prepare_for_text(encoding)
+    # Text that this layer held back could be lost to another thread's write, or to an interrupt.
+    return _Text(file, encoding, errors, newline, write_through=True)

@@ -2,41 +2,127 @@
 
 from __future__ import annotations
 
+import contextvars
 import datetime
+import fnmatch
+import functools
+import glob
+import hashlib
 import os
 import posixpath
 import re
-from collections.abc import Callable, Iterable
-from typing import IO, Any
+import shutil
+import uuid
+from collections.abc import Callable, Iterable, Iterator
+from typing import IO, Any, cast
 
 import fsspec.transaction
-from fsspec import AbstractFileSystem
-from fsspec.compression import compr
+from fsspec import AbstractFileSystem, FSMap
+from fsspec.callbacks import DEFAULT_CALLBACK
+from fsspec.compression import compr, register_compression
+from fsspec.config import apply_config
 from fsspec.core import get_compression
-from fsspec.utils import stringify_path
+from fsspec.implementations.local import LocalFileSystem
+from fsspec.utils import isfilelike, stringify_path
 
-from . import _io, errors
-from ._client import Transaction, connect
+from . import _io, _native, errors
+from ._client import Transaction, cluster_file, connect
 from ._files import Files
 from ._records import Stat
 
 _TYPES = {"file": "file", "dir": "directory", "symlink": "other"}
+_MISSING = (errors.NotFound, errors.NotADirectory, errors.IsADirectory)
+
+# Libraries that are given a URL make instances of their own, as zarr does on its own threads. Those must take part too.
+_begun_here: contextvars.ContextVar[tuple[PactFileSystem, ...]] = contextvars.ContextVar("begun_here", default=())
+
+
+def _compress(compressor: Callable[..., Any], file: Any, *args: Any, **options: Any) -> Any:
+    """fsspec leaves the file beneath a compressor to the garbage collector, which publishes nothing here."""
+    made = compressor(file, *args, **options)
+    return _io.Compressed(made, file) if _io.is_writer(file) and made.writable() else made
+
+
+for _name in filter(None, list(compr)):
+    register_compression(_name, functools.partial(_compress, compr[_name]), [], force=True)
 
 
 class _RealTransaction(fsspec.transaction.Transaction):
     """fsspec's own defers each file and then commits them one by one. Ours covers every operation, and is atomic."""
 
+    awaits_block = False
+
+    def __enter__(self) -> _RealTransaction:
+        if not self.awaits_block:
+            self.start()
+        self.awaits_block = False
+        return self
+
     def start(self) -> None:
         if self.fs._open_transaction:
             raise errors._of("invalid", "transactions do not nest")
         self.fs._open_transaction = self.fs.client.transaction()
+        _begun_here.set((self.fs, *_begun_here.get()))
         super().start()
 
     def complete(self, commit: bool = True) -> None:
+        if not self.fs or not self.fs._open_transaction:
+            raise errors._of("invalid", "no transaction is open")
         txn, self.fs._open_transaction = self.fs._open_transaction, None
-        self.files.clear()
+        _begun_here.set(tuple(fs for fs in _begun_here.get() if fs is not self.fs))
+        self.fs._transaction = None
         super().complete(commit)
         txn.commit() if commit else txn.abort()
+
+
+def _in_place_of(theirs: Callable[..., None]) -> Callable[[Callable[..., None]], None]:
+    """Two methods of `FSMap` hide every error. `fsspec.get_mapper` lets no filesystem choose another class."""
+
+    def replace(ours: Callable[..., None]) -> None:
+        @functools.wraps(theirs)
+        def choose(mapper: Any, *args: Any) -> None:
+            (ours if isinstance(mapper.fs, PactFileSystem) else theirs)(mapper, *args)
+
+        setattr(FSMap, theirs.__name__, choose)
+
+    return replace
+
+
+@_in_place_of(FSMap.clear)
+def _clear(mapper: Any) -> None:
+    for path in mapper.fs.ls(mapper.root, detail=False) if mapper.fs.isdir(mapper.root) else []:
+        mapper.fs.rm(path, recursive=True)
+
+
+@_in_place_of(FSMap.__delitem__)
+def _delete(mapper: Any, key: str) -> None:
+    try:
+        mapper.fs.rm_file(mapper._key_to_str(key))
+    except mapper.missing_exceptions as error:
+        raise KeyError(key) from error
+
+
+class _CachedByCluster(type(AbstractFileSystem)):  # type: ignore[misc]
+    """fsspec caches and pickles an instance by its options as written, which can come to mean another cluster.
+
+    So one more option says what they meant: which file's contents, or which joined transaction.
+    """
+
+    def __call__(cls, *args: Any, **options: Any) -> Any:
+        options = apply_config(cls, dict(zip(["cluster", "timeout", "join", "at"], args), **options))
+        file = cluster_file(options.get("cluster"))
+        if options.get("cluster") is not None:
+            options["cluster"] = file
+        meant = b""
+        if options.get("join", True) and _native.Files.join(file):
+            meant = os.environb[b"PACTFS_TXN"]
+        elif file and os.path.isfile(file) and os.access(file, os.R_OK):
+            with open(file, "rb") as contents:
+                meant = contents.read()
+        identity = hashlib.sha256(meant).hexdigest()
+        if options.setdefault("identity", identity) != identity:
+            raise errors._of("invalid", "this filesystem was pickled for another cluster, user or joined transaction")
+        return super().__call__(**options)
 
 
 class _Rehearsal:
@@ -49,11 +135,14 @@ class _Rehearsal:
     def __getattr__(self, name: str) -> Any:
         return getattr(self._fs, name)
 
+    def expand_path(self, path: Any, **options: Any) -> list[str]:
+        return self._fs.expand_path(path, follow_links=False, **options)
+
     def cp_file(self, path1: str, path2: str, **_: Any) -> None:
         self.targets[self._fs._strip_protocol(path1)] = self._fs._strip_protocol(path2)
 
 
-class PactFileSystem(AbstractFileSystem):
+class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
     """The options are those of `pactfs.connect`, and `at`, which names a snapshot to read.
 
     As in object stores, writing a file makes its missing folders.
@@ -67,6 +156,7 @@ class PactFileSystem(AbstractFileSystem):
     def __init__(
         self, cluster: str | None = None, timeout: float = 30, join: bool = True, at: str | None = None, **options: Any
     ) -> None:
+        self._identity = options.pop("identity")
         super().__init__(**options)
         self.client = connect(cluster, timeout=timeout, join=join)
         self._snapshot = None if at is None else self.client.at(at)
@@ -74,7 +164,31 @@ class PactFileSystem(AbstractFileSystem):
 
     @property
     def _files(self) -> Files:
-        return self._snapshot or self._open_transaction or self.client
+        return self._snapshot or self._current_transaction() or self.client
+
+    def _current_transaction(self) -> Transaction | None:
+        begun = (fs._open_transaction for fs in (self, *_begun_here.get()) if fs._identity == self._identity)
+        return next(filter(None, begun), None)
+
+    def start_transaction(self) -> Any:
+        """fsspec's own only sets a flag."""
+        transaction = self.transaction
+        transaction.start()
+        transaction.awaits_block = True
+        return transaction
+
+    def __reduce__(self) -> Any:
+        self._check_may_leave()
+        return super().__reduce__()
+
+    def to_dict(self, **options: Any) -> Any:
+        self._check_may_leave()
+        return super().to_dict(**options)
+
+    def _check_may_leave(self) -> None:
+        if not self._snapshot and self._current_transaction():
+            message = "a transaction cannot be sent to another process; use threads, or run it all under `pactfs run`"
+            raise errors._of("invalid", message)
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -86,7 +200,7 @@ class PactFileSystem(AbstractFileSystem):
     def info(self, path: str, **_: Any) -> dict[str, Any]:
         path = self._strip_protocol(path)
         try:
-            return self._describe(path, self._files.stat(path, follow_symlinks=False))
+            return _describe(self._files, path, self._files.stat(path, follow_symlinks=False))
         except errors.NotADirectory as error:
             raise errors._of("not_found", str(error)) from None
 
@@ -100,15 +214,105 @@ class PactFileSystem(AbstractFileSystem):
     def isfile(self, path: str) -> bool:
         return self._type_of(path) == "file"
 
-    def ls(self, path: str, detail: bool = True, **_: Any) -> list[Any]:
-        path = self._strip_protocol(path)
+    def ls(self, path: str, detail: bool = True, *, _view: Files | None = None, **_: Any) -> list[Any]:
+        path, files = self._strip_protocol(path), _view or self._files
         try:
             if not detail:
-                return [posixpath.join(path, name) for name in self._files.listdir(path)]
-            return [self._describe(posixpath.join(path, name), it) for name, it in self._files.scandir(path).items()]
+                return [posixpath.join(path, name) for name in files.listdir(path)]
+            return [_describe(files, posixpath.join(path, name), it) for name, it in files.scandir(path).items()]
         except errors.NotADirectory:
             info = self.info(path)
             return [info if detail else path]
+
+    def walk(
+        self,
+        path: str,
+        maxdepth: int | None = None,
+        topdown: bool = True,
+        on_error: str | Callable[[OSError], None] | None = None,
+        *,
+        detail: bool = False,
+        follow_links: bool = False,
+        _enters: Callable[[str], bool] = lambda _: True,
+        **_: Any,
+    ) -> Iterator[tuple[str, Any, Any]]:
+        """The tree at one moment. As in `os.walk`, a link to a folder is listed among the folders, and not entered.
+
+        fsspec's own enters links, and leaves out whatever it fails to list. Here a missing `path` is empty, and any
+        other error is raised. `on_error` can pass over folders that the user may not read, but never over an outage.
+        """
+        if maxdepth is not None and maxdepth < 1:
+            raise ValueError("maxdepth must be at least 1")
+        view = self._files._consistent()
+
+        def visit(folder: str, depth: int, links: tuple[str, ...]) -> Iterator[tuple[str, Any, Any]]:
+            try:
+                listing = self.ls(folder, detail=True, _view=view)
+            except (errors.NotFound, errors.Denied) as error:
+                if callable(on_error):
+                    on_error(error)
+                elif on_error == "raise" or (on_error is None and isinstance(error, errors.Denied)):
+                    raise
+                return
+            named = {"" if info["name"] == folder else posixpath.basename(info["name"]): info for info in listing}
+            folders = {name: info for name, info in named.items() if name and info["type"] == "directory"}
+            files = {name: info for name, info in named.items() if name not in folders}
+            step = (folder, dict(folders), files) if detail else (folder, list(folders), list(files))
+            if topdown:
+                yield step
+            # The caller may have pruned them.
+            for info in [folders[name] for name in step[1] if depth != maxdepth and _enters(folders[name]["name"])]:
+                if not info["islink"]:
+                    yield from visit(info["name"], depth + 1, links)
+                elif follow_links:
+                    if (target := view._resolve(info["name"])[0]) in links:
+                        raise errors._of("invalid", f"the link {info['name']} leads in a circle")
+                    yield from visit(info["name"], depth + 1, (*links, target))
+            if not topdown:
+                yield step
+
+        yield from visit(self._strip_protocol(path), 1, ())
+
+    def glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
+        """fsspec's own lists folders that cannot match too, and one of those might be closed to the user."""
+        patterns = self._strip_protocol(path).split("**")[0].split("/")
+        patterns[-1] += "*"
+
+        def may_match(folder: str) -> bool:
+            return all(map(fnmatch.fnmatchcase, folder.split("/"), patterns))
+
+        return super().glob(path, maxdepth, _enters=may_match, **options)
+
+    def expand_path(
+        self, path: Any, recursive: bool = False, maxdepth: int | None = None, follow_links: bool = True, **_: Any
+    ) -> list[str]:
+        """What a call on many files acts on. A recursive copy takes what links lead to, and a pattern never does.
+
+        fsspec's own takes an existing name such as `a[1]` for a pattern, and drops missing names from a list.
+        """
+        if maxdepth is not None and maxdepth < 1:
+            raise ValueError("maxdepth must be at least 1")
+        found: set[str] = set()
+        for each in self._strip_protocol([path] if isinstance(path, (str, os.PathLike)) else list(path)):
+            is_one = self._is_one(each)
+            tops = [each] if is_one else self.glob(each, maxdepth)
+            depth = maxdepth if is_one or maxdepth is None else maxdepth - 1
+            found.update(tops)
+            for top in tops if recursive and depth != 0 else []:
+                info = self.info(top)
+                if info["type"] == "directory" and (follow_links or not info["islink"]):
+                    found.update(self.find(top, depth, withdirs=True, follow_links=follow_links))
+        if not found:
+            raise errors._of("not_found", f"nothing matches {path}")
+        return sorted(found)
+
+    def du(
+        self, path: str, total: bool = True, maxdepth: int | None = None, withdirs: bool = False, **options: Any
+    ) -> Any:
+        """fsspec's own asks for each size at another moment."""
+        found = self.find(path, maxdepth, withdirs, detail=True, **options)
+        sizes = {name: (info or self.info(name))["size"] for name, info in found.items()}
+        return sum(sizes.values()) if total else sizes
 
     def modified(self, path: str) -> datetime.datetime:
         return datetime.datetime.fromtimestamp(self.info(path)["mtime"], datetime.timezone.utc)
@@ -125,7 +329,7 @@ class PactFileSystem(AbstractFileSystem):
             self.mkdir(path)
 
     def rmdir(self, path: str) -> None:
-        if self.isfile(path):
+        if self.isfile(path) or self._is_link(path):
             raise errors._of("not_a_directory", f"{path} is not a folder")
         self.rm_file(path)
 
@@ -133,30 +337,44 @@ class PactFileSystem(AbstractFileSystem):
         self._files.remove(self._strip_protocol(path))
 
     def rm(self, path: str | list[str], recursive: bool = False, maxdepth: int | None = None) -> None:
-        if recursive and maxdepth is None and _is_one(path):
+        if recursive and maxdepth is None and self._is_one(path):
             self._files.remove(self._strip_protocol(path), recursive=True)
         else:
-            # fsspec's own would also empty the folders that links point at.
-            for each in reversed(_stopping_at(self._is_link, self.expand_path(path, recursive, maxdepth))):
+            paths = self.expand_path(path, recursive, maxdepth, follow_links=False)
+            for each in reversed(_stopping_at(self._is_link, paths)):
                 self.rm_file(each)
 
+    def copy(
+        self,
+        path1: Any,
+        path2: Any,
+        recursive: bool = False,
+        maxdepth: int | None = None,
+        on_error: str | None = None,
+        **options: Any,
+    ) -> None:
+        """fsspec's own passes over the files that have gone from a tree since it was listed."""
+        super().copy(path1, path2, recursive, maxdepth, on_error or "raise", **options)
+
     def cp_file(self, path1: str, path2: str, **_: Any) -> None:
-        if self.isdir(path1):
+        info = self.info(path1)
+        if info["type"] == "directory":
             return self.makedirs(path2, exist_ok=True)
+        source = self._files._resolve(info["name"])[0] if info["islink"] and info["type"] == "file" else info["name"]
         self.makedirs(self._parent(path2), exist_ok=True)
-        self._files.copy(self._strip_protocol(path1), self._strip_protocol(path2))
+        self._files.copy(source, self._strip_protocol(path2))
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
         """One name moves to another atomically, whatever it holds. Globs, lists and merged folders move name by name.
 
         fsspec's own copies and then removes all that `path1` matches by then, whether or not that was copied.
         """
-        plain = all(_is_one(path) and not os.fspath(path).endswith("/") for path in (path1, path2))
-        if plain and maxdepth is None and not self.isdir(path2):
+        plain = not any(isinstance(path, list) or os.fspath(path).endswith("/") for path in (path1, path2))
+        if plain and self._is_one(path1) and maxdepth is None and not self.isdir(path2):
             return self._rename(self._strip_protocol(path1), self._strip_protocol(path2))
         rehearsal = _Rehearsal(self)
         path1, path2 = (path if isinstance(path, list) else os.fspath(path) for path in (path1, path2))
-        recursive = recursive or (_is_one(path1) and maxdepth is None)
+        recursive = recursive or (self._is_one(path1) and maxdepth is None)
         AbstractFileSystem.copy(rehearsal, path1, path2, recursive, maxdepth, on_error="raise")
         self._move_all({source: target for source, target in rehearsal.targets.items() if source != target})
 
@@ -178,12 +396,78 @@ class PactFileSystem(AbstractFileSystem):
         self.makedirs(self._parent(target), exist_ok=True)
         self._files.rename(source, target)
 
-    def cat_file(self, path: str, start: int | None = None, end: int | None = None, **options: Any) -> bytes:
-        start = start or 0
+    def cat(self, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any) -> Any:
+        """Only a missing file can be omitted, or returned as an error: callers take either for an absence."""
+        found = super().cat(path, recursive, "raise" if on_error == "raise" else "return", **options)
+        if not isinstance(found, dict):
+            return found
+        for each in found.values():
+            if isinstance(each, Exception) and not isinstance(each, _MISSING):
+                raise each
+        return {name: each for name, each in found.items() if on_error == "return" or isinstance(each, bytes)}
+
+    def cat_file(self, path: str, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
+        path, files, start = self._strip_protocol(path), self._files, start or 0
         if start < 0 or (end or 0) < 0:
-            # The size and the bytes must come from one snapshot, which an open file has.
-            return bytes(super().cat_file(path, start, end, **options))
-        return self._files.read(self._strip_protocol(path), start, None if end is None else max(end - start, 0))
+            files = files._consistent()
+            start, end, _step = slice(start, end).indices(files.stat(path).size)
+        return files.read(path, start, None if end is None else max(end - start, 0))
+
+    def get_file(self, rpath: str, lpath: Any = None, *args: Any, **options: Any) -> None:
+        """fsspec's own empties the local file first, and leaves half of one after an error."""
+        is_named = lpath is not None and not isfilelike(lpath) and options.get("outfile") is None
+        if not is_named or self.isdir(rpath) or (os.path.exists(lpath) and not os.path.isfile(lpath)):
+            super().get_file(rpath, lpath, *args, **options)
+            return
+        target = os.path.realpath(lpath)
+        draft = os.path.join(os.path.dirname(target), f".pactfs-{uuid.uuid4().hex}")
+        os.makedirs(os.path.dirname(target), exist_ok=True)
+        try:
+            with open(draft, "xb"):
+                if os.path.exists(target):
+                    # A rename would replace a file that the user may not write.
+                    open(target, "ab").close()
+                    shutil.copymode(target, draft)
+            super().get_file(rpath, draft, *args, **options)
+            os.replace(draft, target)
+        finally:
+            if os.path.exists(draft):
+                os.remove(draft)
+
+    def put(
+        self,
+        lpath: Any,
+        rpath: Any,
+        recursive: bool = False,
+        callback: Any = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        """fsspec's own makes an empty folder of a local one that it cannot list, or that a link leads to."""
+        if recursive and maxdepth is None and not isinstance(rpath, list):
+            found = LocalFileSystem().expand_path(lpath, recursive=True)
+            for path in set(found) - set(map(os.path.dirname, found)):
+                if os.path.isdir(path) and os.listdir(path):
+                    raise errors._of("invalid", f"{path} is a link to a folder, whose files would be left out")
+        super().put(lpath, rpath, recursive, callback, maxdepth, **options)
+
+    def put_file(
+        self, lpath: str, rpath: str, callback: Any = DEFAULT_CALLBACK, mode: str = "overwrite", **_: Any
+    ) -> None:
+        """fsspec's own replaces a file that appears during a `create`, and never ends if the local one shrinks."""
+        if os.path.isdir(lpath):
+            return self.makedirs(rpath, exist_ok=True)
+        with open(lpath, "rb") as source, self._open(rpath, "xb" if mode == "create" else "wb") as target:
+            callback.set_size(os.fstat(source.fileno()).st_size)
+            while data := source.read(self.blocksize):
+                callback.relative_update(target.write(data))
+
+    def touch(self, path: str, truncate: bool = True, **_: Any) -> None:
+        if not truncate and self.exists(path):
+            raise NotImplementedError("a file's time cannot be set from here")
+        # fsspec's own would empty a file that has appeared meanwhile.
+        with self._open(path, "wb" if truncate else "ab"):
+            pass
 
     def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **_: Any) -> None:
         with self._open(path, "xb" if mode == "create" else "wb") as file:
@@ -198,17 +482,33 @@ class PactFileSystem(AbstractFileSystem):
         compression: str | None = None,
         **options: Any,
     ) -> Any:
-        """fsspec's own leaves the file beneath a compressor to the garbage collector, which publishes nothing here."""
+        """Every layer of a file for writing is ours, so that it ends whole or not at all, whoever closes it."""
         compression = get_compression(path, compression)
-        if compression is None or "r" in mode or "b" not in mode:
+        if not options.get("autocommit", True) and not self._current_transaction():
+            raise errors._of("invalid", "a file takes effect when it closes; to defer that, use `with fs.transaction`")
+        if "r" in mode and ("+" not in mode or compression):
             return super().open(path, mode, block_size, cache_options, compression, **options)
-        file = super().open(path, mode, block_size, cache_options, **options)
-        return _io.Compressed(compr[compression](file, mode=mode[0]), file)
+        return self._open(path, mode, block_size, compression=compression, **options)
 
-    def _open(self, path: str, mode: Any = "rb", block_size: int | None = None, **_: Any) -> IO[bytes]:
-        buffering = block_size if isinstance(block_size, int) and block_size > 0 else -1
-        file: IO[bytes] = self._files.open(self._strip_protocol(path), mode, buffering=buffering, parents=True)
-        return file
+    def _open(
+        self, path: str, mode: str = "rb", block_size: int | None = None, compression: str | None = None, **options: Any
+    ) -> IO[Any]:
+        def layers(raw: _io.Raw) -> IO[Any]:
+            beneath = _io.buffered(raw, block_size if isinstance(block_size, int) else -1)
+            file: Any = beneath
+            if compression:
+                file = compr[compression](file, mode=mode[0])
+                # It may have been registered after we were imported.
+                file = file if isinstance(file, _io.Compressed) else _io.Compressed(file, beneath)
+            if "b" in mode:
+                return cast(IO[bytes], file)
+            return _io.text(file, options.get("encoding"), options.get("errors"), options.get("newline"))
+
+        return self._files._open(self._strip_protocol(path), mode, True, layers)
+
+    def _is_one(self, path: Any) -> bool:
+        """Whether it is a name rather than a list or a pattern."""
+        return not isinstance(path, list) and (not glob.has_magic(os.fspath(path)) or self.exists(path))
 
     def _is_link(self, path: str) -> bool:
         return bool(self.info(path)["islink"])
@@ -219,24 +519,25 @@ class PactFileSystem(AbstractFileSystem):
         except errors.NotFound:
             return None
 
-    def _describe(self, path: str, stat: Stat) -> dict[str, Any]:
-        link = stat.target
-        if link is not None:
-            try:
-                stat = self._files.stat(path)
-            except (errors.NotFound, errors.NotADirectory, errors.Invalid, errors.Denied):
-                pass
-        return {
-            "name": path,
-            "type": _TYPES[stat.kind],
-            "size": stat.size,
-            "mtime": stat.mtime_ns / 1e9,
-            "mode": stat.mode,
-            "owner": stat.owner,
-            "group": stat.group,
-            "islink": link is not None,
-            "destination": link,
-        }
+
+def _describe(files: Files, path: str, stat: Stat) -> dict[str, Any]:
+    link = stat.target
+    if link is not None:
+        try:
+            stat = files.stat(path)
+        except (errors.NotFound, errors.NotADirectory, errors.Invalid, errors.Denied):
+            pass
+    return {
+        "name": path,
+        "type": _TYPES[stat.kind],
+        "size": stat.size,
+        "mtime": stat.mtime_ns / 1e9,
+        "mode": stat.mode,
+        "owner": stat.owner,
+        "group": stat.group,
+        "islink": link is not None,
+        "destination": link,
+    }
 
 
 def _stopping_at(is_last: Callable[[str], bool], paths: Iterable[str]) -> list[str]:
@@ -248,7 +549,3 @@ def _stopping_at(is_last: Callable[[str], bool], paths: Iterable[str]) -> list[s
             kept.append(path)
             beneath = f"{path}/" if is_last(path) else None
     return kept
-
-
-def _is_one(path: Any) -> bool:
-    return not isinstance(path, list) and not set(os.fspath(path)) & set("*?[")

@@ -38,7 +38,7 @@ impl Writer {
     /// `mode` is `w`, `x` or `a`, as for Python's `open`.
     #[new]
     fn new(py: Python, files: &Files, path: &str, mode: char, parents: bool) -> PyResult<Self> {
-        let (path, mut change) = (parse(path)?, files.0.call(py, |files| files.change())?);
+        let (path, mut change) = (parse(path)?, files.files.call(py, |files| files.change())?);
         change.extend(path.parent().filter(|_| parents).map(|path| Op::Mkdir { path, parents, mode: None }));
         let if_exists = match mode {
             'w' => IfExists::Truncate,
