@@ -19,7 +19,7 @@ use crate::credentials::{BadCredentials, Credentials, identity_in};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadPass {
-    #[error("this pass is incomplete, or is not from a key that is good in this cluster")]
+    #[error("this pass is incomplete, or is not from this cluster, or its key has been revoked")]
     Forged,
     #[error("this pass has expired")]
     Expired,
