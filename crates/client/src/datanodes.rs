@@ -6,7 +6,8 @@
 //! carries no uploads, and is paused only if the probe goes unanswered too.
 //!
 //! Past overload a datanode may have so many clients that each hears nothing for seconds. So a writer asks after its
-//! block, and waits on for as long as that is in a queue which moves.
+//! block, and waits on for as long as that is in a queue which moves. On a slow link too an answer may take any time, so
+//! bytes that are crossing count as one.
 //!
 //! One client cannot tell a slow datanode from a busy one. The coordinator can, and a sick datanode passes its verdict on.
 
@@ -18,6 +19,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
+use futures::future::join;
 use pactfs_host::{Host, Instant, Network};
 use pactfs_net::{CallError, Channel, CoordinatorLink, RetryBudget, backoff};
 use pactfs_types::datanode::{Datanode, DatanodeInfo, Refusal, Request, Response, Sickness};
@@ -215,9 +217,10 @@ impl Peer {
         self.calls_in_flight.fetch_add(1, Ordering::Relaxed);
         let _in_flight = InFlight(&self.calls_in_flight);
         let give_up = async {
+            let stands_still = self.channels[lane as usize].stands_still(self.options.datanode_timeout);
             match request {
-                Request::Put(put) => self.neglects(&put.ticket).await,
-                _ => self.host.sleep_awake(self.options.datanode_timeout).await,
+                Request::Put(put) => _ = join(self.neglects(&put.ticket), stands_still).await,
+                _ => stands_still.await,
             }
         };
         if !self.is_dialed(lane) {
@@ -306,14 +309,23 @@ impl Peer {
         let (started, options) = (self.host.now(), &self.options);
         // A needless second read costs little, and a reader is waiting.
         let stuck_after = if lane == Lane::Read { options.stuck_after / 4 } else { options.stuck_after };
+        let channel = &self.channels[lane as usize];
+        let mut bulk_bytes = channel.bulk_bytes();
+        let mut quiet_for = || {
+            let (carried, mut health) = (channel.bulk_bytes(), self.health.lock());
+            if std::mem::replace(&mut bulk_bytes, carried) != carried {
+                health.last_answer[lane as usize] = self.host.now();
+            }
+            self.host.now() - started.max(health.last_answer[lane as usize])
+        };
         loop {
             self.host.sleep(options.probe_after).await;
-            let quiet = self.host.now() - started.max(self.health.lock().last_answer[lane as usize]);
-            if quiet >= options.probe_after && !self.seems_alive().await {
+            let quiet = quiet_for();
+            // A probe waits behind the answers that are crossing.
+            if quiet >= options.probe_after && !self.seems_alive().await && quiet_for() >= options.probe_after {
                 return self.suspect(&"it answers no probe");
             }
-            let quiet = self.host.now() - started.max(self.health.lock().last_answer[lane as usize]);
-            if quiet >= stuck_after {
+            if quiet_for() >= stuck_after {
                 return self.suspect(&"it answers only probes");
             }
             if self.health.lock().is_sick && self.host.now() - started >= stuck_after {
@@ -346,7 +358,7 @@ impl Peer {
             match self.host.timeout(patience, is_alive).await {
                 Ok(Ok(())) => {}
                 // A timer that fires late shows that it is we who are slow, and a second call would only add to that.
-                Err(_) if self.host.now() - asked > 2 * patience => return std::future::pending().await,
+                Err(_) if self.host.now() - asked > 2 * patience => {}
                 _ => return,
             }
         }

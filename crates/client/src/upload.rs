@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,7 +25,7 @@ use crate::datanodes::{CallFailure, Lane, Peer};
 use crate::fetch::{Miss, Source, Want, fetch};
 use crate::race::{Progress, Race};
 use crate::read;
-use crate::tickets::Tickets;
+use crate::tickets::{AGE_MAX, Tickets};
 
 const PARTS_AT_ONCE: usize = 4;
 /// After this many tickets that led to full datanodes we stop hoping for room.
@@ -52,6 +53,8 @@ pub struct Upload {
     last_failure: Option<(NodeName, CallFailure)>,
     /// Whether a datanode could not be reached.
     has_lost_a_put: bool,
+    /// By all datanodes together, short of each copy's last.
+    parts_taken: Arc<AtomicUsize>,
 }
 
 impl Upload {
@@ -76,6 +79,7 @@ impl Upload {
             running: BTreeMap::new(),
             last_failure: None,
             has_lost_a_put: false,
+            parts_taken: Arc::default(),
         }
     }
 
@@ -87,18 +91,22 @@ impl Upload {
     /// Returns when the block is safe and its other copies have had a short while to follow.
     pub async fn until_settled(&mut self) -> Result<()> {
         let cluster = self.tickets.cluster.clone();
-        let (host, patience) = (&cluster.host, cluster.patience());
+        let (host, mut patience) = (&cluster.host, cluster.patience());
         let rounds = self.content.parts.len().div_ceil(PARTS_AT_ONCE) as u32;
         // Small blocks have a lane of their own at the datanodes, and should not wait behind large ones here either.
         let flight = match self.content.bytes {
             ..=SMALL_BLOCK_BYTES_MAX => None,
-            // One that has waited half its time goes anyway, and so finds out for itself what is wrong.
-            bytes => host
-                .timeout(cluster.options.timeout / 2, cluster.upload_window.enter((bytes / rounds).into()))
-                .await
-                .ok(),
+            // If none lands for half its time it goes anyway, and so finds out for itself what is wrong.
+            bytes => tokio::select! {
+                biased;
+                flight = cluster.upload_window.enter((bytes / rounds).into()) => Some(flight),
+                () = cluster.upload_window.stands_still(host, cluster.options.timeout / 2) => None,
+            },
         };
-        let started = host.now();
+        let (started, mut parts_taken) = (host.now(), 0);
+        if flight.is_some() {
+            patience = cluster.patience();
+        }
         while self.ticket.is_none() || !self.is_safe() {
             self.start_puts();
             if self.counted_on() > 0 {
@@ -111,6 +119,11 @@ impl Upload {
                     biased;
                     progress = self.await_progress(), if !self.running.is_empty() => { progress?; continue }
                     () = pause => {}
+                }
+                // Time in which parts were taken does not count, unless they keep being thrown away.
+                let taken = self.parts_taken.load(Relaxed).min(self.content.parts.len() * usize::from(COPIES_MAX));
+                if std::mem::replace(&mut parts_taken, taken) < taken {
+                    patience = cluster.patience();
                 }
                 self.check_hope(patience.deadline)?;
                 cluster.datanodes.refresh(patience.deadline).await?;
@@ -224,11 +237,15 @@ impl Upload {
             let Some((_, _, place)) = ranked.min().filter(|&(suspect, ..)| needed || !suspect) else { return };
             let peer = self.candidates.remove(place);
             self.running.insert(peer.name, true);
-            self.puts.start(
-                peer.name,
-                put(peer.clone(), ticket.clone(), self.content.clone()),
-                peer.stalled(Lane::Write),
-            );
+            let sending = Sending {
+                peer: peer.clone(),
+                ticket: ticket.clone(),
+                tickets: self.tickets.clone(),
+                copies: self.copies,
+                content: self.content.clone(),
+                parts_taken: self.parts_taken.clone(),
+            };
+            self.puts.start(peer.name, sending.put(), peer.stalled(Lane::Write));
         }
     }
 
@@ -257,26 +274,57 @@ impl Upload {
     }
 }
 
-/// Sends one copy.
-async fn put(peer: Arc<Peer>, ticket: Signed<WriteTicket>, content: Arc<StoredBlock>) -> Stored {
-    let StoredBlock { ref parts, bytes: block_bytes, checksum: block_sum } = *content;
-    let put_part = |number: usize| {
-        let (offset, chunks) = (parts[number].range().start, parts[number].table().to_vec());
-        let request = Request::Put(Put { ticket: ticket.clone(), block_bytes, block_sum, offset, chunks });
-        let (peer, body) = (&peer, parts[number].body().clone());
-        async move { peer.call(Lane::Write, &request, body).await }
-    };
-    let mut answers = stream::iter(0..parts.len()).map(put_part).buffer_unordered(PARTS_AT_ONCE);
-    while let Some(answer) = answers.next().await {
-        if let (Response::Stored(receipt), _) = answer? {
-            let expected = (ticket.claim.block, peer.name, block_bytes, block_sum);
-            let Receipt { copy, datanode, bytes, checksum, .. } = receipt.claim;
-            let fits = (copy.block, datanode, bytes, checksum) == expected;
-            return if fits { Ok(receipt) } else { Err(CallFailure::Lost(CallError::Malformed)) };
+/// One copy on its way.
+struct Sending {
+    peer: Arc<Peer>,
+    ticket: Signed<WriteTicket>,
+    tickets: Arc<Tickets>,
+    copies: u8,
+    content: Arc<StoredBlock>,
+    parts_taken: Arc<AtomicUsize>,
+}
+
+impl Sending {
+    async fn put(self) -> Stored {
+        let (host, content) = (&self.tickets.cluster.host, &self.content);
+        let began = host.now();
+        // Only a datanode that has begun the copy takes a ticket that does not name it.
+        let put_part = |number| self.put_part(number, number >= PARTS_AT_ONCE && host.now() - began >= AGE_MAX);
+        let mut answers = stream::iter(0..content.parts.len()).map(put_part).buffer_unordered(PARTS_AT_ONCE);
+        while let Some(answer) = answers.next().await {
+            if let Response::Stored(receipt) = answer? {
+                let expected = (self.ticket.claim.block, self.peer.name, content.bytes, content.checksum);
+                let Receipt { copy, datanode, bytes, checksum, .. } = receipt.claim;
+                let fits = (copy.block, datanode, bytes, checksum) == expected;
+                return if fits { Ok(receipt) } else { Err(CallFailure::Lost(CallError::Malformed)) };
+            }
+            self.parts_taken.fetch_add(1, Relaxed);
+        }
+        // It took every part and yet lacks some: it restarted in between.
+        Err(CallFailure::Lost(CallError::Closed))
+    }
+
+    /// A block may take longer than a ticket lives, so its later parts go with renewed ones.
+    async fn put_part(&self, number: usize, renew: bool) -> Result<Response, CallFailure> {
+        let StoredBlock { ref parts, bytes: block_bytes, checksum: block_sum } = *self.content;
+        let send = async |renew: bool| {
+            let renewed = if renew { self.renewed_ticket().await } else { None };
+            let ticket = renewed.unwrap_or_else(|| self.ticket.clone());
+            let (offset, chunks) = (parts[number].range().start, parts[number].table().to_vec());
+            let request = Request::Put(Put { ticket, block_bytes, block_sum, offset, chunks });
+            self.peer.call(Lane::Write, &request, parts[number].body().clone()).await.map(|(response, _)| response)
+        };
+        match send(renew).await {
+            // It grew old behind the parts before it, which need not be sent again for that.
+            Err(CallFailure::Refused(Refusal::OldTicket)) if number >= PARTS_AT_ONCE => send(true).await,
+            answer => answer,
         }
     }
-    // It took every part and yet lacks some: it restarted in between.
-    Err(CallFailure::Lost(CallError::Closed))
+
+    async fn renewed_ticket(&self) -> Option<Signed<WriteTicket>> {
+        let deadline = self.tickets.cluster.host.now() + AGE_MAX;
+        self.tickets.get(self.ticket.claim.block.index, self.copies, deadline).await.ok()
+    }
 }
 
 /// New receipts for a block whose `old` ones no longer count, because their datanodes restarted or left. Copies

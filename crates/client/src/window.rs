@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use pactfs_host::Host;
 use pactfs_types::datanode::PART_BYTES;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -26,6 +27,7 @@ pub struct Window {
 struct State {
     bytes: u64,
     bytes_in_flight: u64,
+    landings: u64,
 }
 
 /// A block's share of the window.
@@ -36,8 +38,19 @@ pub struct Flight<'a> {
 
 impl Window {
     pub fn new() -> Self {
-        let state = Mutex::new(State { bytes: BYTES_AT_FIRST, bytes_in_flight: 0 });
+        let state = Mutex::new(State { bytes: BYTES_AT_FIRST, bytes_in_flight: 0, landings: 0 });
         Self { state, next: Default::default(), opened: Notify::new() }
+    }
+
+    /// Resolves when no block has landed for `time`.
+    pub async fn stands_still(&self, host: &Host, time: Duration) {
+        loop {
+            let before = self.state.lock().landings;
+            host.sleep(time).await;
+            if self.state.lock().landings == before {
+                return;
+            }
+        }
     }
 
     /// Waits until there is room for any bytes at all, so one block may always go.
@@ -70,6 +83,7 @@ impl Flight<'_> {
         } else {
             state.bytes + self.bytes
         };
+        state.landings += 1;
         state.bytes = bytes.clamp(PART / 2, BYTES_MAX);
     }
 }

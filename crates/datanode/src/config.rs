@@ -35,7 +35,7 @@ pub struct Tunables {
     pub queue_bytes_max: u64,
     /// The parts of a block are thrown away when no more have come for this long.
     pub upload_idle_max: Duration,
-    /// How long to wait for another datanode to answer one read.
+    /// How long to wait for another datanode to answer one read, once no bytes are coming from it.
     pub fetch_timeout: Duration,
     /// How fast to read copies in search of rot. At 0 there is no scrubbing.
     pub scrub_bytes_per_s: u64,

@@ -20,11 +20,15 @@ use pactfs_types::datanode::{BlockRange, Datanode, PART_BYTES, ReadPermit, Refus
 use pactfs_types::keeper::{Fetch, Source};
 use pactfs_types::{Role, checksum};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use crate::store::{BlockStore, Part, Whole};
 
 const PIECES_IN_FLIGHT: usize = 4;
 const CHANNELS_MAX: usize = 64;
+
+/// An order as it was last given. Only its tickets change, since a fetch may take longer than they live.
+pub type Order = watch::Receiver<Fetch>;
 
 pub struct Fetcher {
     host: Host,
@@ -48,16 +52,17 @@ impl Fetcher {
     }
 
     /// Returns once the copy is durable, or says why it was given up.
-    pub async fn fetch(&self, fetch: &Fetch) -> Result<(), String> {
-        if self.store.held(fetch.block).is_some() {
-            return self.store.vouch(fetch.block).await.map(drop).map_err(|refusal| refusal.to_string());
+    pub async fn fetch(&self, order: &Order) -> Result<(), String> {
+        let fetch = order.borrow().clone();
+        if let Some(held) = self.store.held(fetch.block) {
+            return self.store.verify(held.stored.copy).await.map_err(|refusal| refusal.to_string());
         }
-        let (whole, pieces) = plan(fetch).ok_or("the order's ranges lie outside their sources, or make no block")?;
+        let (whole, pieces) = plan(&fetch).ok_or("the order's ranges lie outside their sources, or make no block")?;
         // A fragmented file has thousands of pieces in one chunk, which is read once for those in a row.
         let chunks_of = |piece: &Piece| (piece.source, checksum::whole_chunks(piece.range.clone(), u32::MAX));
         let groups = Vec::from_iter(pieces.chunk_by(|a, b| chunks_of(a) == chunks_of(b)).map(<[_]>::to_vec));
         let read = |group: Vec<Piece>| async move {
-            let chunks = self.read_anywhere(&fetch.sources[group[0].source], group[0].range.clone()).await;
+            let chunks = self.read_anywhere(order, group[0].source, group[0].range.clone()).await;
             chunks.map(|chunks| (chunks, group))
         };
         let mut groups = stream::iter(groups).map(read).buffered(PIECES_IN_FLIGHT);
@@ -117,31 +122,40 @@ impl Fetcher {
     }
 
     /// The whole chunks that hold `range`.
-    async fn read_anywhere(&self, source: &Source, range: Range<u32>) -> Result<StoredChunks, String> {
-        let mut why = "no datanode holds it".to_owned();
-        for addr in &source.addrs {
-            match self.read(addr, source, range.clone()).await {
-                Ok(chunks) => return Ok(chunks),
-                Err(failure) => why = format!("at {addr}: {failure}"),
+    async fn read_anywhere(&self, order: &Order, nth: usize, range: Range<u32>) -> Result<StoredChunks, String> {
+        let latest = || order.borrow().sources[nth].clone();
+        let (mut source, mut why) = (latest(), "no datanode holds it".to_owned());
+        for addr in source.addrs.clone() {
+            loop {
+                let failure = match self.read(&addr, &source, range.clone()).await {
+                    Ok(chunks) => return Ok(chunks),
+                    Err(failure) => failure,
+                };
+                let tried = std::mem::replace(&mut source, latest());
+                // The ticket may have grown old behind other reads.
+                if failure != Refusal::OldTicket || tried.ticket.claim.validity == source.ticket.claim.validity {
+                    why = format!("at {addr}: {failure}");
+                    break;
+                }
             }
         }
         Err(format!("cannot read block {}: {why}", source.ticket.claim.block))
     }
 
-    async fn read(&self, addr: &str, source: &Source, range: Range<u32>) -> Result<StoredChunks, String> {
+    async fn read(&self, addr: &str, source: &Source, range: Range<u32>) -> Result<StoredChunks, Refusal> {
         let chunks = checksum::whole_chunks(range, source.block_bytes);
         let permit = ReadPermit::Reader(vec![source.ticket.clone()]);
         let request = Request::Get(vec![BlockRange { permit, offset: chunks.start, bytes: chunks.end - chunks.start }]);
-        let answer = self.channel(addr).call_with_body(&request, Bytes::new(), self.timeout).await;
-        let (response, body) = answer.map_err(|error| error.to_string())?;
+        let channel = self.channel(addr);
+        let answer = channel.call_until(&request, Bytes::new(), channel.stands_still(self.timeout)).await;
+        let (response, body) = answer.map_err(|error| Refusal::Invalid(error.to_string()))?;
         let table = match response {
-            Ok(Response::Ranges { tables: mut results, .. }) if results.len() == 1 => results.remove(0),
-            Ok(_) => return Err("the answer was not the range asked for".to_owned()),
-            Err(refusal) => Err(refusal),
+            Ok(Response::Ranges { tables: mut results, .. }) if results.len() == 1 => results.remove(0)?,
+            Ok(_) => return Err(Refusal::Invalid("the answer was not the range asked for".to_owned())),
+            Err(refusal) => return Err(refusal),
         };
-        let table = table.map_err(|refusal| refusal.to_string())?;
         let verified = StoredChunks::verified(source.ticket.claim.block, chunks, table, body);
-        verified.ok_or_else(|| "the bytes do not match their sums".to_owned())
+        verified.ok_or(Refusal::Corrupt)
     }
 
     fn channel(&self, addr: &str) -> Channel<Datanode> {

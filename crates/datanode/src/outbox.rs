@@ -73,6 +73,7 @@ impl Outbox {
             corrupt: first_items(&self.corrupt),
             unfetched: first_items(&self.unfetched),
             checked: self.checked.filter(|_| self.missing.len().max(self.corrupt.len()) <= ITEMS_MAX),
+            fetching: Vec::new(),
             probed: self.probed,
             has_more,
         }

@@ -11,7 +11,7 @@ use pactfs_net::{CoordinatorLink, LinkError};
 use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::keeper::{Check, Checked, Cue, Fetch, ITEMS_MAX, Location, News, Orders, Probe, Report};
 use pactfs_types::{BlockId, FilesystemId, Incarnation};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use crate::fetch::Fetcher;
 use crate::gate::Gate;
@@ -21,6 +21,8 @@ use crate::{allegiance, probe, scrub};
 
 /// After this long without an answer the report is written afresh.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+/// While the disk has had a write in hand for this long, no fetch is said to be getting on.
+const DISK_PATIENCE: Duration = Duration::from_secs(5);
 /// The rest after a report that was refused, or answered by orders that we must ignore.
 const REFUSED_PAUSE: Duration = Duration::from_millis(500);
 
@@ -50,7 +52,7 @@ struct Reporting {
     node: Reporter,
     outbox: Outbox,
     cue: Option<Cue>,
-    fetches: BTreeMap<BlockId, Task>,
+    fetches: BTreeMap<BlockId, (watch::Sender<Fetch>, Task)>,
     check: Option<(u64, Task)>,
     probe: Option<Task>,
     events: mpsc::Sender<Event>,
@@ -91,7 +93,12 @@ impl Reporter {
 impl Reporting {
     /// Sends one report, obeys its answer, and returns how long to rest.
     async fn report(&mut self) -> Duration {
-        let (node, news) = (&self.node, self.outbox.news());
+        let (node, mut news) = (&self.node, self.outbox.news());
+        let vitals = node.store.meter.vitals(node.host.now());
+        // A fetch gives up by itself on a source that sends nothing, but not on our own disk.
+        if vitals.busy_for < DISK_PATIENCE {
+            news.fetching = self.fetches.keys().take(ITEMS_MAX).copied().collect();
+        }
         let (overflowed, usage) = (news.has_more || news.deleted.len() == ITEMS_MAX, node.store.usage());
         let report = Report {
             cue: self.cue,
@@ -102,7 +109,7 @@ impl Reporting {
             uncompressed_bytes: usage.uncompressed_bytes,
             free_bytes: usage.free_bytes,
             load: usage.load,
-            vitals: node.store.meter.vitals(node.host.now()),
+            vitals,
             news: news.clone(),
         };
         let orders = match node.link.call(&Request::Report(Box::new(report)), node.host.now() + REPORT_TIMEOUT).await {
@@ -184,11 +191,18 @@ impl Reporting {
 
     fn start_fetch(&mut self, fetch: Fetch) {
         let (block, fetcher, events) = (fetch.block, self.node.fetcher.clone(), self.events.clone());
+        if let Some((order, _)) = self.fetches.get(&block) {
+            if order.borrow().sources.len() == fetch.sources.len() {
+                order.send_replace(fetch);
+            }
+            return;
+        }
+        let (renew, order) = watch::channel(fetch);
         let fetching = async move {
-            let fetched = fetcher.fetch(&fetch).await.inspect_err(|why| tracing::info!(%block, why, "gave up a fetch"));
+            let fetched = fetcher.fetch(&order).await.inspect_err(|why| tracing::info!(%block, why, "gave up a fetch"));
             _ = events.send(Event::FetchEnded { block, succeeded: fetched.is_ok() }).await;
         };
-        self.fetches.entry(block).or_insert_with(|| self.node.work_host.spawn(fetching));
+        self.fetches.insert(block, (renew, self.node.work_host.spawn(fetching)));
     }
 
     fn note(&mut self, event: Event) {

@@ -42,7 +42,9 @@ impl Service {
     }
 
     async fn put(&self, bearer: Bearer, put: Put, body: Bytes, caller: Caller) -> Result<Response, Refusal> {
-        let block = self.gate.admit_put(&put.ticket, bearer, self.host.now())?;
+        // A copy may take longer than a ticket lives, and the next ticket may name other datanodes.
+        let admit = if self.store.is_uploading(put.ticket.claim.block) { Gate::admit_owner } else { Gate::admit_put };
+        let block = admit(&self.gate, &put.ticket, bearer, self.host.now())?;
         self.received_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
         let whole = Whole { block, bytes: put.block_bytes, checksum: Some(put.block_sum) };
         let part = Part::new(whole, put.offset, put.chunks, body)?.sent_by(caller);

@@ -75,6 +75,10 @@ pub trait FrameSender: Send + Sync + 'static {
     fn has_room(&self) -> bool;
     /// Waits until it is, or the connection has closed.
     fn room(&self) -> BoxFuture<'_, ()>;
+    /// How many bytes of large frames the connection has carried so far, either way. It grows while one is under way.
+    fn bulk_bytes(&self) -> u64 {
+        0
+    }
 }
 
 pub trait FrameReceiver: Send + 'static {

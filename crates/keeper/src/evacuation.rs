@@ -13,7 +13,7 @@ use pactfs_host::Instant;
 use pactfs_namespace::{Draft, View};
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::keeper::Response;
-use pactfs_types::{BlockId, CopyId, NodeName};
+use pactfs_types::{BlockId, CopyId, Error, NodeName};
 
 use crate::registry::{Datanode, Presence};
 use crate::repair::{Cursor, Relief, TopUp};
@@ -23,6 +23,8 @@ use crate::shared::Shared;
 const REBALANCE_LEASE_HEARTBEATS: u32 = 20;
 /// How many heartbeats it takes for a move to show in the figures of both its datanodes.
 const REBALANCE_SETTLING_HEARTBEATS: u32 = 4;
+/// After so many rounds that moved nothing, it is not just that the figures lag.
+const BARREN_ROUNDS_MAX: u32 = 3;
 
 /// A rebalance goes in rounds: plan from the datanodes' figures, move that much, and wait for the figures to follow.
 #[derive(Default)]
@@ -31,6 +33,8 @@ pub struct Rebalance {
     next_round: Instant,
     mean_fullness: f64,
     bytes_to_shed: BTreeMap<NodeName, u64>,
+    /// For how many rounds in a row nothing has been moved off each datanode, counting one that is under way.
+    barren_rounds: BTreeMap<NodeName, u32>,
 }
 
 #[derive(Clone, Copy)]
@@ -79,6 +83,7 @@ impl Shared {
         let mut rebalance = self.rebalance.lock();
         if rebalance.lease < self.host.now() {
             rebalance.bytes_to_shed.clear();
+            rebalance.barren_rounds.clear();
         }
         let reason = |it: &Datanode| {
             let relief = Relief { of: it.name, fullness_max: rebalance.mean_fullness };
@@ -117,7 +122,8 @@ impl Shared {
                 self.trim_all(blocks).await;
             }
             Reason::TooFull(relief) => {
-                let mut to_shed = self.rebalance.lock().bytes_to_shed.get(&name).copied().unwrap_or(0);
+                let before = self.rebalance.lock().bytes_to_shed.get(&name).copied().unwrap_or(0);
+                let mut to_shed = before;
                 let round_ended = cursor.step(&blocks, page, |nth| {
                     let top_up = if to_shed > 0 { self.top_up(blocks[nth], Some(relief)) } else { TopUp::Busy };
                     if let TopUp::Ordered(bytes) = top_up {
@@ -126,6 +132,9 @@ impl Shared {
                     top_up
                 });
                 let mut rebalance = self.rebalance.lock();
+                if to_shed < before {
+                    rebalance.barren_rounds.remove(&name);
+                }
                 rebalance.bytes_to_shed.insert(name, to_shed);
                 rebalance.bytes_to_shed.retain(|&other, _| other != name || (to_shed > 0 && !round_ended));
             }
@@ -185,17 +194,30 @@ impl Shared {
         let is_moving = self.fetches.lock().any_relieving();
         let mut rebalance = self.rebalance.lock();
         rebalance.lease = now + heartbeat * REBALANCE_LEASE_HEARTBEATS;
+        let doubt = registry.all().filter(|it| it.stays()).find_map(Datanode::doubt);
+        if doubt.is_some() {
+            rebalance.barren_rounds.clear();
+        }
         if is_moving || !rebalance.bytes_to_shed.is_empty() {
             rebalance.next_round = now + heartbeat * REBALANCE_SETTLING_HEARTBEATS;
         } else if rebalance.next_round <= now {
             rebalance.next_round = now + heartbeat * REBALANCE_SETTLING_HEARTBEATS;
+            let is_stuck = |name| rebalance.barren_rounds.get(name) >= Some(&BARREN_ROUNDS_MAX);
+            if let Some(name) = excesses.keys().next().filter(|_| excesses.keys().all(is_stuck)) {
+                rebalance.barren_rounds.clear();
+                let why = format!(
+                    "no copy can move off {name}, which is still too full: each would leave its block in fewer racks \
+                     or on fewer machines, or is on the emptier datanodes already; add a datanode beside it"
+                );
+                return Err(Error::invalid(why).into());
+            }
+            excesses.keys().for_each(|&name| *rebalance.barren_rounds.entry(name).or_default() += 1);
             (rebalance.mean_fullness, rebalance.bytes_to_shed) = (mean_fullness, excesses);
         }
         if bytes_to_move > 0 {
             return Ok(Response::Rebalancing { bytes_to_move });
         }
         // The others may look balanced only because the emptiest is away.
-        let mut expected = registry.all().filter(|it| it.stays());
-        Ok(expected.find_map(Datanode::doubt).map_or(Response::Done, Response::Waiting))
+        Ok(doubt.map_or(Response::Done, Response::Waiting))
     }
 }

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pactfs_host::Instant;
-use pactfs_types::keeper::{Fetch, ITEMS_MAX, Source};
-use pactfs_types::ticket::{Bearer, ReadTicket, Validity};
+use pactfs_types::keeper::{Fetch, ITEMS_MAX, Source, SourceRange};
+use pactfs_types::ticket::{Bearer, ReadTicket, TICKET_LIFE_MS, Validity};
 use pactfs_types::{BlockId, Identity, NodeName, Role};
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -16,7 +16,10 @@ use smallvec::SmallVec;
 
 use crate::Config;
 use crate::registry::{Datanode, Presence, Registry};
+use crate::repair::Need;
 use crate::shared::Shared;
+
+const TICKET_AGE_MAX: Duration = Duration::from_millis(TICKET_LIFE_MS / 4);
 
 #[derive(Default)]
 pub struct Fetches {
@@ -39,8 +42,10 @@ struct Intake {
 }
 
 struct Running {
+    order: Fetch,
     bytes: u32,
     deadline: Instant,
+    ticketed_at: Instant,
     /// The datanode that a rebalance is taking the block from.
     relieving: Option<NodeName>,
 }
@@ -90,12 +95,34 @@ impl Fetches {
     ) {
         let bytes = fetch.ranges.iter().map(|range| range.bytes).sum();
         let intake = self.intakes.entry(target).or_default();
-        intake.running.insert(fetch.block, Running { bytes, deadline: now + config.fetch_timeout, relieving });
+        intake.running.insert(
+            fetch.block,
+            Running { order: fetch.clone(), bytes, deadline: now + config.fetch_timeout, ticketed_at: now, relieving },
+        );
         intake.running_bytes += u64::from(bytes);
         let cost = Duration::from_secs_f64(f64::from(bytes) / config.fetch_bytes_per_second as f64);
         intake.paid_until = intake.paid_until.max(now) + cost;
         self.targets.entry(fetch.block).or_default().push(target);
         intake.unsent.push(fetch);
+    }
+
+    /// The fetch is getting on. If its tickets are growing old, it is ordered again with those that `renew` gives it.
+    pub fn prolong(
+        &mut self,
+        block: BlockId,
+        target: NodeName,
+        now: Instant,
+        config: &Config,
+        renew: impl Fn(&mut Source),
+    ) {
+        let Some(intake) = self.intakes.get_mut(&target) else { return };
+        let Some(running) = intake.running.get_mut(&block) else { return };
+        running.deadline = now + config.fetch_timeout;
+        if now - running.ticketed_at >= TICKET_AGE_MAX {
+            running.ticketed_at = now;
+            running.order.sources.iter_mut().for_each(renew);
+            intake.unsent.push(running.order.clone());
+        }
     }
 
     pub fn take_orders(&mut self, target: NodeName) -> Vec<Fetch> {
@@ -153,6 +180,20 @@ pub fn addresses(registry: &Registry, holders: &[NodeName], rng: &mut impl Rng) 
 }
 
 impl Shared {
+    /// The order for a whole block, which is on `holders`.
+    pub fn repair_order(&self, registry: &Registry, target: NodeName, block: &Need) -> Fetch {
+        // Corrupt copies come last. Most of their chunks are good, and may be the only good ones.
+        let (rng, mut rotten) = (&mut self.rng(), block.holders.clone());
+        rotten.retain(|name| !block.intact.contains(name));
+        let addrs = [addresses(registry, &block.intact, rng), addresses(registry, &rotten, rng)].concat();
+        Fetch {
+            block: block.id,
+            checksum: Some(block.checksum),
+            sources: vec![self.source(target, block.id, block.bytes, addrs)],
+            ranges: vec![SourceRange { source: 0, offset: 0, bytes: block.bytes, zeros_after: 0 }],
+        }
+    }
+
     /// Lets `target` read a block from any of `addrs`.
     pub fn source(&self, target: NodeName, block: BlockId, block_bytes: u32, addrs: Vec<String>) -> Source {
         let bearer = Bearer::of(&Identity::new(Role::Datanode, &target));

@@ -128,7 +128,7 @@ impl Shared {
         }
     }
 
-    /// Returns the datanodes that are live at the end.
+    /// Returns the datanodes that are live at the end, less those whose disks hang.
     async fn read_every_copy(&self, progress: &watch::Sender<Fsck>) -> BTreeSet<NodeName> {
         // Each is about to be read again, and one that failed for a passing reason gets its good name back.
         self.bad_copies.lock().rotten.clear();
@@ -137,7 +137,7 @@ impl Shared {
             {
                 let registry = self.registry.read();
                 let mut inventories = self.inventories.lock();
-                let (live, down): (Vec<&Datanode>, _) = registry.all().partition(|datanode| datanode.is_live());
+                let (live, down): (Vec<&Datanode>, _) = registry.all().partition(|it| it.is_live() && !it.hangs());
                 for datanode in live.iter().filter(|datanode| started.insert(datanode.name)) {
                     inventories.entry(datanode.name).or_default().start_reading();
                 }

@@ -23,7 +23,7 @@ pub struct BadCopies {
     /// Lost while their transactions were open, so that receipts for them may still be presented. Each is also a row,
     /// for the next coordinator, until its transaction ends. Changed only inside the sequencer.
     pub uncommitted: BTreeSet<(CopyId, NodeName)>,
-    /// Corrupt, but still listed because no better copy is at hand, and most of their chunks can be read.
+    /// Corrupt, but still listed because no better copy is certain, and most of their chunks can be read.
     pub rotten: BTreeSet<(CopyId, NodeName)>,
 }
 
@@ -45,9 +45,19 @@ impl BadCopies {
     }
 
     pub fn note_rotten(&mut self, copy: CopyId, datanode: NodeName) {
-        if self.rotten.len() < ROTTEN_MAX {
+        if self.has_room() {
             self.rotten.insert((copy, datanode));
         }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.rotten.len() < ROTTEN_MAX
+    }
+
+    pub fn rotten_of(&self, view: View, block: BlockId) -> Vec<(CopyId, NodeName)> {
+        let row = (!self.rotten.is_empty()).then(|| view.block(block)).flatten();
+        let copies = row.into_iter().flat_map(|row| row.copies).map(|(name, nonce)| (CopyId { block, nonce }, name));
+        copies.filter(|copy| self.rotten.contains(copy)).collect()
     }
 
     /// The datanodes among `copies` whose copy of `block` is not known to be corrupt.

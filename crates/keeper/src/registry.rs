@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use pactfs_namespace::{Draft, Key, Table, View};
 use pactfs_types::coordinator::Refusal;
-use pactfs_types::datanode::{DatanodeInfo, Sickness};
+use pactfs_types::datanode::{DatanodeInfo, PART_BYTES, Sickness};
 use pactfs_types::keeper::{Location, Report, Vitals};
 use pactfs_types::{Incarnation, NodeName};
 use rustc_hash::FxBuildHasher;
@@ -30,6 +30,8 @@ const LATENESS_MARGIN: u32 = 4;
 const SILENCE_STRETCH_MAX: u32 = 5;
 /// Fewer datanodes than this say nothing of what is usual.
 const WITNESSES_MIN: usize = 3;
+/// The unit in which a datanode uses its disk.
+const PAGE_BYTES: u32 = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DatanodeRow {
@@ -139,7 +141,7 @@ impl Datanode {
         self.health.sickness.filter(|_| self.is_live())
     }
 
-    fn hangs(&self) -> bool {
+    pub fn hangs(&self) -> bool {
         self.sickness() == Some(Sickness::DiskHangs)
     }
 
@@ -186,8 +188,14 @@ impl Datanode {
         !self.is_live() && !self.row.written_off && self.silent_for >= config.grace
     }
 
+    /// Each part of a copy has a page of sums besides.
+    fn has_room(&self, block_bytes: u32) -> bool {
+        let sums_bytes = block_bytes.div_ceil(PART_BYTES) * PAGE_BYTES;
+        self.gauges.free_bytes >= (block_bytes + sums_bytes).next_multiple_of(PAGE_BYTES).into()
+    }
+
     fn takes_copies(&self, block_bytes: u32) -> bool {
-        self.is_in_service() && !self.hangs() && self.gauges.free_bytes >= block_bytes.into()
+        self.is_in_service() && !self.hangs() && self.has_room(block_bytes)
     }
 }
 
@@ -334,7 +342,7 @@ impl Registry {
 
     /// Whether it takes copies, or will if it returns within its grace as it was last heard of.
     pub fn would_take_copies(&self, datanode: &Datanode) -> bool {
-        datanode.stays() && datanode.gauges.free_bytes >= self.block_bytes.into()
+        datanode.stays() && datanode.has_room(self.block_bytes)
     }
 
     pub fn takers(&self) -> Takers<'_> {

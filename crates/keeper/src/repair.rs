@@ -11,11 +11,9 @@ use pactfs_host::Instant;
 use pactfs_namespace::Block;
 use pactfs_types::checksum::BlockSum;
 use pactfs_types::config::COPIES_MIN;
-use pactfs_types::keeper::{Fetch, SourceRange};
 use pactfs_types::{BlockId, NodeName, Position};
 use smallvec::SmallVec;
 
-use crate::fetches::addresses;
 use crate::placement::{Breadth, Distance, REPAIR_GROUP_HOSTS_MIN, Sites, draw, has_its_share_free};
 use crate::registry::Datanode;
 use crate::shared::Shared;
@@ -150,17 +148,39 @@ impl Shared {
 
     /// Orders the fetches that give a block all its copies and their spread, not counting those on datanodes that are being emptied.
     pub fn top_up(&self, id: BlockId, relief: Option<Relief>) -> TopUp {
-        let Some(block) = self.view().block(id) else { return TopUp::Ordered(0) };
-        let Block { bytes, checksum, wanted, ref copies, .. } = block;
+        self.need_of_committed(id).map_or(TopUp::Ordered(0), |need| self.order_copies(need, relief))
+    }
+
+    /// Orders the fetch that will show a block to have one good copy, so that its corrupt ones can go: a datanode that
+    /// seems to have one reads it, or else another makes one of what is left.
+    pub fn seek_good_copy(&self, id: BlockId) {
+        let Some(need) = self.need_of_committed(id) else { return };
+        if need.intact.is_empty() {
+            self.order_copies(need, None);
+            return;
+        }
+        let (registry, now) = (self.registry.read(), self.host.now());
+        let mut fetches = self.fetches.lock();
+        let can_read = |it: &Datanode| it.is_trusted() && fetches.has_room(it, now, &self.config);
+        let reader = need.intact.iter().copied().find(|&name| registry.is(name, can_read));
+        if let Some(reader) = reader.filter(|_| fetches.targets(id).is_empty() && !fetches.is_resting(id)) {
+            fetches.start(reader, self.repair_order(&registry, reader, &need), None, now, &self.config);
+        }
+    }
+
+    fn need_of_committed(&self, id: BlockId) -> Option<Need> {
+        let Block { bytes, checksum, wanted, ref copies, .. } = self.view().block(id)?;
         let (holders, intact) = (copies.iter().map(|copy| copy.0).collect(), self.bad_copies.lock().intact(id, copies));
-        self.order_copies(Need { id, bytes, checksum, wanted, holders, intact }, relief)
+        Some(Need { id, bytes, checksum, wanted, holders, intact })
     }
 
     pub fn order_copies(&self, block: Need, relief: Option<Relief>) -> TopUp {
         let (id, intact, now, rng) = (block.id, &block.intact, self.host.now(), &mut self.rng());
         let registry = self.registry.read();
         let mut fetches = self.fetches.lock();
-        if fetches.is_resting(id) || !intact.iter().any(|&name| registry.is(name, Datanode::is_live)) {
+        let live = |names: &[NodeName]| names.iter().filter(|&&name| registry.is(name, Datanode::is_live)).count();
+        // Two corrupt copies may make one good one.
+        if fetches.is_resting(id) || (live(intact) == 0 && live(&block.holders) < 2) {
             return TopUp::Ordered(0);
         }
         let relieving = relief.map(|relief| relief.of);
@@ -197,10 +217,7 @@ impl Shared {
             let takers = group.filter(|&group| draw(group, suits_well, rng).is_some()).unwrap_or(registry.takers());
             let has_room = |it: &Datanode| suits(it, least) && fetches.has_room(it, now, &self.config);
             let Some(target) = draw(takers, has_room, rng) else { return TopUp::Busy };
-            let sources = vec![self.source(target.name, id, block.bytes, addresses(&registry, intact, rng))];
-            let ranges = vec![SourceRange { source: 0, offset: 0, bytes: block.bytes, zeros_after: 0 }];
-            let fetch = Fetch { block: id, checksum: Some(block.checksum), sources, ranges };
-            fetches.start(target.name, fetch, relieving, now, &self.config);
+            fetches.start(target.name, self.repair_order(&registry, target.name, &block), relieving, now, &self.config);
             sites.push(target.site);
             ordered_bytes += u64::from(block.bytes);
         }

@@ -11,6 +11,10 @@ use pactfs_types::{BlockId, CopyId, NodeName};
 use crate::placement;
 use crate::shared::Shared;
 
+/// A corrupt copy goes at once only if there are so many others. A single one may be corrupt too, in another place, so it
+/// must first be read.
+pub const UNREAD_OTHERS_MIN: usize = 2;
+
 impl Shared {
     /// The verdict, if it is one that need not go through the sequencer.
     pub fn harmless_verdict(&self, datanode: NodeName, copy: CopyId) -> Option<Verdict> {
@@ -75,7 +79,8 @@ impl Shared {
 
     pub fn note_corrupt(&self, draft: &mut Draft, datanode: NodeName, copy: CopyId) {
         tracing::warn!(%datanode, block = %copy.block, "a copy is corrupt");
-        if self.is_last_hope(draft.view(), datanode, copy) {
+        let others_min = if self.bad_copies.lock().has_room() { UNREAD_OTHERS_MIN } else { 1 };
+        if self.is_last_hope(draft.view(), datanode, copy, others_min) {
             self.bad_copies.lock().note_rotten(copy, datanode);
         } else {
             let bytes = draft.view().block(copy.block).map_or(0, |block| block.bytes);
@@ -84,9 +89,11 @@ impl Shared {
         }
     }
 
-    /// Dooms a corrupt copy that was kept, if there is now a better one or its block is gone.
-    pub fn discard_rotten(&self, draft: &mut Draft, datanode: NodeName, copy: CopyId) {
-        if self.is_last_hope(draft.view(), datanode, copy) || !self.bad_copies.lock().rotten.remove(&(copy, datanode)) {
+    /// Dooms a corrupt copy that was kept, if there are now `others_min` better ones or its block is gone.
+    pub fn discard_rotten(&self, draft: &mut Draft, datanode: NodeName, copy: CopyId, others_min: usize) {
+        if self.is_last_hope(draft.view(), datanode, copy, others_min)
+            || !self.bad_copies.lock().rotten.remove(&(copy, datanode))
+        {
             return;
         }
         if let Some(block) = draft.view().block(copy.block).filter(|block| block.lists(datanode, copy.nonce)) {
@@ -94,13 +101,14 @@ impl Shared {
         }
     }
 
-    /// Whether the block lists this corrupt copy, and no other that can be trusted.
-    pub fn is_last_hope(&self, view: View, datanode: NodeName, copy: CopyId) -> bool {
+    /// Whether the block lists this corrupt copy, and fewer than `others_min` that can be trusted.
+    pub fn is_last_hope(&self, view: View, datanode: NodeName, copy: CopyId, others_min: usize) -> bool {
         let Some(block) = view.block(copy.block).filter(|block| block.lists(datanode, copy.nonce)) else {
             return false;
         };
         let intact = self.bad_copies.lock().intact(copy.block, &block.copies);
         let registry = self.registry.read();
-        !intact.into_iter().any(|other| other != datanode && registry.is(other, |other| other.is_trusted()))
+        let others = intact.into_iter().filter(|&other| other != datanode && registry.is(other, |it| it.is_trusted()));
+        others.count() < others_min
     }
 }

@@ -9,9 +9,10 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use pactfs_types::keeper::ITEMS_MAX;
-use pactfs_types::{NodeName, TxnId};
+use pactfs_types::{CopyId, NodeName, TxnId};
 
 use crate::shared::Shared;
+use crate::verdicts::UNREAD_OTHERS_MIN;
 
 /// A datanode that falls further behind than this misses some revocations, and takes some garbage.
 const REVOKED_MAX: usize = 1024;
@@ -91,13 +92,16 @@ impl Shared {
                 )
             };
             lost.retain(|(copy, _)| self.has_ended(copy.block.txn));
-            rotten.retain(|&(copy, datanode)| !self.is_last_hope(self.view(), datanode, copy));
+            let is_needed = |it: &mut (CopyId, NodeName)| self.is_last_hope(self.view(), it.1, it.0, UNREAD_OTHERS_MIN);
+            rotten.extract_if(.., is_needed).for_each(|(copy, _)| self.seek_good_copy(copy.block));
             if !(lost.is_empty() && rotten.is_empty()) {
                 // A refusal leaves both where they are, for the next time round.
                 _ = self
                     .sequence(move |shared, draft| {
                         lost.into_iter().for_each(|loss| shared.bad_copies.lock().forget(draft, loss));
-                        rotten.into_iter().for_each(|(copy, datanode)| shared.discard_rotten(draft, datanode, copy));
+                        rotten.into_iter().for_each(|(copy, datanode)| {
+                            shared.discard_rotten(draft, datanode, copy, UNREAD_OTHERS_MIN)
+                        });
                     })
                     .await;
             }

@@ -22,6 +22,8 @@ const IDLE_TIME: Duration = Duration::from_secs(15);
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// The same for a connection that detects cuts itself. This is left for what it cannot see, such as a broken relay.
 const SLOW_SILENCE_MAX: Duration = Duration::from_secs(30);
+/// More than is ever queued ahead of a call. One that is still waiting when so much has gone by has been passed over.
+const AHEAD_BYTES_MAX: u64 = 256 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {
@@ -96,6 +98,27 @@ impl<P: Protocol> Channel<P> {
     /// Whether the present connection either delivers a call or closes. Sending a call again on it only adds to the load.
     pub fn loses_no_calls(&self) -> bool {
         self.dialer.current.lock().as_ref().is_some_and(|(line, _)| line.calls.lock().detects_cuts)
+    }
+
+    /// See [`FrameSender::bulk_bytes`]. It starts over with each connection.
+    pub fn bulk_bytes(&self) -> u64 {
+        let current = self.dialer.current.lock();
+        let sender = current.as_ref().and_then(|(line, _)| line.dialed.peek()?.as_ref().ok()?.as_ref().ok());
+        sender.map_or(0, |sender| sender.bulk_bytes())
+    }
+
+    /// Resolves when the connection has carried no bulk bytes for at least `time`. On a slow link a call may rightly take any
+    /// time, and to send it again would only add to what is in its way.
+    pub async fn stands_still(&self, time: Duration) {
+        let first = self.bulk_bytes();
+        let mut seen = first;
+        loop {
+            self.dialer.host.sleep_awake(time).await;
+            let now = self.bulk_bytes();
+            if std::mem::replace(&mut seen, now) == now || now.abs_diff(first) > AHEAD_BYTES_MAX {
+                return;
+            }
+        }
     }
 
     pub async fn call(&self, request: &P::Request, timeout: Duration) -> Result<P::Response, CallError> {

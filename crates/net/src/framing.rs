@@ -7,6 +7,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -47,6 +48,7 @@ struct Outbox {
     queue: Mutex<Queue>,
     filled: Notify,
     drained: Notify,
+    bulk_bytes: AtomicU64,
 }
 
 #[derive(Default)]
@@ -105,6 +107,10 @@ impl FrameSender for Outbox {
         self.queue.lock().bytes < QUEUE_BYTES_MAX
     }
 
+    fn bulk_bytes(&self) -> u64 {
+        self.bulk_bytes.load(Ordering::Relaxed)
+    }
+
     fn room(&self) -> BoxFuture<'_, ()> {
         Box::pin(async {
             loop {
@@ -133,7 +139,13 @@ async fn write_all(outbox: &Outbox, writer: impl AsyncWrite) -> io::Result<()> {
                 if part.len() < GATHER_BYTES {
                     gathered.extend_from_slice(part);
                 } else {
-                    writer.write_all_buf(&mut Buf::chain(&gathered[..], &part[..])).await?;
+                    let mut rest = Buf::chain(&gathered[..], &part[..]);
+                    while rest.has_remaining() {
+                        let written @ 1.. = writer.write_buf(&mut rest).await? else {
+                            return Err(io::ErrorKind::WriteZero.into());
+                        };
+                        outbox.bulk_bytes.fetch_add(written as u64, Ordering::Relaxed);
+                    }
                     gathered.clear();
                 }
             }
@@ -183,7 +195,9 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
         let frame = self.arriving.as_mut()?;
         while frame.content.len() < frame.total_bytes {
             let missing = frame.total_bytes - frame.content.len();
-            self.reader.read_buf(&mut (&mut frame.content).limit(missing)).await.ok().filter(|&read| read > 0)?;
+            let read =
+                self.reader.read_buf(&mut (&mut frame.content).limit(missing)).await.ok().filter(|&read| read > 0)?;
+            self.outbox.bulk_bytes.fetch_add(read as u64, Ordering::Relaxed);
         }
         let frame = self.arriving.take()?;
         let mut body = Bytes::from(frame.content);

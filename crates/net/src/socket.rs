@@ -4,6 +4,7 @@
 //! nearly all of them silent, so a socket has a buffer only until its bytes have been taken.
 
 use std::io::{self, IoSlice};
+use std::os::fd::AsRawFd;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -16,6 +17,7 @@ use tokio::net::TcpStream;
 use crate::cut::CutDetector;
 
 const READ_BYTES: usize = 128 << 10;
+const UNSENT_BYTES_MAX: libc::c_int = 256 << 10;
 
 pub(crate) struct Socket {
     stream: TcpStream,
@@ -26,6 +28,12 @@ pub(crate) struct Socket {
 impl Socket {
     pub fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
+        // What the kernel has taken and not sent is out of sight, and would pass for a transfer that has stopped.
+        // SAFETY: the call reads one integer, which outlives it. Where it fails, a slow link is only harder to tell from a stall.
+        unsafe {
+            let (value, bytes) = (&UNSENT_BYTES_MAX as *const libc::c_int, size_of::<libc::c_int>() as libc::socklen_t);
+            libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, value.cast(), bytes);
+        }
         // Only to free, in the end, the sockets of machines that vanished. Nothing waits for this.
         sockopt::set_socket_keepalive(&stream, true)?;
         sockopt::set_tcp_keepidle(&stream, Duration::from_secs(60))?;

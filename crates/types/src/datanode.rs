@@ -25,6 +25,7 @@ impl wire::Protocol for Datanode {
 pub enum Request {
     /// Answered by `Stored` if the block is now whole and on disk, or already was, and else by `PartTaken`.
     /// Parts may come in any order. A datanode that restarts, or hears of no part for some seconds, forgets those it has.
+    /// While it has some, the ticket need not name it.
     Put(Put),
     /// Answered by `Ranges`, with the bytes of those that succeeded end to end as the body. The datanode checks
     /// the sums too, so rot is refused as `Corrupt` and reported to the coordinator without the reader's help.

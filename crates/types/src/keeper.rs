@@ -93,6 +93,8 @@ pub struct News {
     pub corrupt: Vec<CopyId>,
     /// Blocks whose [`Fetch`] was given up.
     pub unfetched: Vec<BlockId>,
+    /// Blocks whose [`Fetch`] is getting on. Each is ordered again, with new tickets, before the old ones expire.
+    pub fetching: Vec<BlockId>,
     /// Sent with, or after, the last of the `missing` and `corrupt` copies that the check found.
     pub checked: Option<Checked>,
     /// The last [`Orders::probe`] that has passed. Sent with, or after, the `corrupt` copies that it found.
@@ -173,8 +175,8 @@ pub enum Verdict {
 
 /// Makes a copy of `block` out of ranges of other datanodes' copies, end to end, checking their sums on the way.
 ///
-/// It ends in [`News::stored`] or in [`News::unfetched`]. A datanode that holds the block already reports that copy
-/// as stored (or as corrupt, and the block as unfetched); one that is fetching it already ignores the order.
+/// It ends in [`News::stored`] or in [`News::unfetched`]. A datanode that holds the block already reads that copy, and
+/// reports it as stored (or as corrupt, and the block as unfetched); one that is fetching it already takes only the new tickets.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fetch {
     pub block: BlockId,

@@ -198,3 +198,20 @@ fn no_block_id_is_used_again_after_the_namenodes_are_restored() {
     let later = write("public");
     assert!(later.iter().all(|id| !lost.contains(id)), "{lost:?} came again as {later:?}");
 }
+
+#[test]
+fn two_copies_that_are_rotten_in_different_places_make_a_good_one() {
+    let layout = Layout { block_bytes: 4 << 20, copies: 2 };
+    let (cluster, data) = (Cluster::with(Settings { datanodes: 3, layout, ..small() }), random_bytes(4 << 20));
+    cluster.put("/data", &data);
+    cluster.sh(WAIT_SAFE);
+    let holders = cluster.json("blocks /data")[0]["datanodes"].as_array().unwrap().clone();
+    let rot = |holder: usize, offset| {
+        let files = segments(&cluster, holders[holder].as_str().unwrap());
+        files.iter().for_each(|file| file.write_all_at(&[0; 100], offset).unwrap());
+    };
+    rot(0, 500_000);
+    rot(1, 3_500_000);
+    cluster.sh(&format!("pactfs fsck || true; timeout 100 {WAIT_SAFE}; pactfs fsck"));
+    assert!(cluster.cat("/data") == data);
+}

@@ -20,6 +20,7 @@ mod namenode_disks;
 mod operations;
 mod revoking;
 mod run;
+mod slow_links;
 mod snapshots;
 mod strangers;
 mod support;

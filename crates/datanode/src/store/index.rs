@@ -105,6 +105,10 @@ impl Index {
         self.uploads.len()
     }
 
+    pub fn is_uploading(&self, block: BlockId) -> bool {
+        self.uploads.contains(&block)
+    }
+
     pub fn insert(&mut self, Record { copy, checksum, place }: Record) {
         let entry = Entry { nonce: copy.nonce, checksum, place, condition: Condition::Good, is_seen: false };
         self.copies_bytes += place.size.footprint();

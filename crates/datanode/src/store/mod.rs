@@ -217,6 +217,11 @@ impl BlockStore {
         .await
     }
 
+    /// Whether it has some parts of the block, and awaits the rest.
+    pub fn is_uploading(&self, block: BlockId) -> bool {
+        self.index.lock().is_uploading(block)
+    }
+
     pub fn held(&self, block: BlockId) -> Option<Held> {
         self.index.lock().get(block)
     }

@@ -234,3 +234,26 @@ async fn repairs_outwait_a_full_queue() {
     node.answer(|_| Orders { fetch, ..orders() }).await;
     eventually("all are copied", || node.datanode.store().copies(None).count() == blocks.len()).await;
 }
+
+#[tokio::test]
+async fn scrubbing_comes_back_to_old_copies_while_new_ones_keep_coming() {
+    let (scrub_pause, scrub_bytes_per_s) = (Duration::from_millis(1), 1 << 20);
+    let tunables = Tunables { scrub_pause, scrub_bytes_per_s, segment_copies_max: 16, ..Tunables::default() };
+    let (node, old) = (Cluster::new().start("dn1", TestDisk::default(), tunables).unwrap(), Block::new(1, 9000));
+    let (store, mut recent) = (node.datanode.store(), std::collections::VecDeque::new());
+    let copy = store.put(old.part(0)).await.unwrap().unwrap().copy;
+    for seq in 2..6000 {
+        recent.push_back(store.put(Block::new(seq, 100).part(0)).await.unwrap().unwrap().copy);
+        if recent.len() > 4 {
+            store.doom(recent.pop_front().unwrap());
+        }
+        if seq == 100 {
+            node.disk.rot(&old.data);
+        }
+        if store.condition(copy) == Some(pactfs_datanode::store::Condition::Corrupt) {
+            return;
+        }
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    panic!("the rot was never found");
+}

@@ -1,0 +1,126 @@
+//! A transfer that is making progress is never given up, however long it takes.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::process::{Child, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use pactfs_cluster::Settings;
+use pactfs_types::config::Layout;
+
+use crate::support::{Cluster, random_bytes, small};
+
+const MIB: usize = 1 << 20;
+
+/// Two datanodes, of which dn1 is behind a relay. Both directions share its rate.
+struct Rig {
+    dn1: Child,
+    link: Arc<Link>,
+    cluster: Cluster,
+}
+
+struct Link {
+    bytes_per_s: usize,
+    is_slow: AtomicBool,
+    turn: Mutex<()>,
+}
+
+impl Link {
+    fn carry(&self, mut from: &TcpStream, mut to: &TcpStream) {
+        let mut buffer = [0; 16 << 10];
+        while let Ok(bytes @ 1..) = from.read(&mut buffer) {
+            if self.is_slow.load(Relaxed) && bytes > 1000 {
+                let _turn = self.turn.lock().unwrap();
+                std::thread::sleep(Duration::from_secs_f64(bytes as f64 / self.bytes_per_s as f64));
+            }
+            if to.write_all(&buffer[..bytes]).is_err() {
+                break;
+            }
+        }
+        [from, to].iter().for_each(|stream| _ = stream.shutdown(Shutdown::Both));
+    }
+}
+
+impl Rig {
+    fn new(block_bytes: usize, bytes_per_s: usize) -> Self {
+        let layout = Layout { block_bytes: block_bytes as u32, copies: 2 };
+        let cluster = Cluster::with(Settings { datanodes: 2, layout, ..small() });
+        let link = Arc::new(Link { bytes_per_s, is_slow: false.into(), turn: Mutex::default() });
+        let (node, listener) = (cluster.node("dn1").unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        cluster.kill("dn1").unwrap();
+        let mut dn1 = cluster.command(["datanode", "--config", "cluster/nodes/dn1.toml", "--listen", &node.addr]);
+        dn1.args(["--advertise", &listener.local_addr().unwrap().to_string(), "--data"]).arg(node.data.unwrap());
+        let (dn1, relayed) = (dn1.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap(), link.clone());
+        std::thread::spawn(move || {
+            for near in listener.incoming().flatten() {
+                let Ok(far) = TcpStream::connect(&node.addr) else { continue };
+                let ends = Arc::new([near, far]);
+                for way in 0..2 {
+                    let (link, ends) = (relayed.clone(), ends.clone());
+                    std::thread::spawn(move || link.carry(&ends[way], &ends[1 - way]));
+                }
+            }
+        });
+        cluster.sh("pactfs admin wait-safe");
+        Self { dn1, link, cluster }
+    }
+
+    /// Stores `/data`, and leaves its only copies behind the slow link.
+    fn strand(&self, data: &[u8]) {
+        self.cluster.put("/data", data);
+        self.cluster.kill("dn2").unwrap();
+        std::fs::remove_dir_all(self.cluster.node("dn2").unwrap().data.unwrap()).unwrap();
+        self.link.is_slow.store(true, Relaxed);
+    }
+}
+
+impl Drop for Rig {
+    fn drop(&mut self) {
+        _ = self.dn1.kill();
+        _ = self.dn1.wait();
+    }
+}
+
+fn is_stored(block_bytes: usize, bytes_per_s: usize, file_bytes: usize) {
+    let (rig, data) = (Rig::new(block_bytes, bytes_per_s), random_bytes(file_bytes));
+    rig.link.is_slow.store(true, Relaxed);
+    rig.cluster.put("/data", &data);
+    rig.link.is_slow.store(false, Relaxed);
+    assert!(rig.cluster.cat("/data") == data);
+}
+
+fn is_repaired(block_bytes: usize, bytes_per_s: usize, file_bytes: usize) {
+    let rig = Rig::new(block_bytes, bytes_per_s);
+    rig.strand(&random_bytes(file_bytes));
+    rig.cluster.start("dn2").unwrap();
+    rig.cluster.sh("timeout 180 pactfs admin wait-safe");
+}
+
+#[test]
+fn blocks_are_stored_though_each_takes_longer_than_a_call_may_be_silent() {
+    is_stored(MIB, MIB / 6, 2 * MIB);
+}
+
+#[test]
+fn a_block_is_stored_though_it_takes_longer_than_a_ticket_lives() {
+    is_stored(64 * MIB, 3 * MIB / 2, 24 * MIB);
+}
+
+#[test]
+fn blocks_are_read_though_each_takes_longer_than_a_call_may_be_silent() {
+    let (rig, data) = (Rig::new(MIB, MIB / 6), random_bytes(2 * MIB));
+    rig.strand(&data);
+    assert!(rig.cluster.cat("/data") == data);
+}
+
+#[test]
+fn blocks_are_repaired_though_each_takes_longer_than_a_call_may_be_silent() {
+    is_repaired(MIB, MIB / 6, 2 * MIB);
+}
+
+#[test]
+fn a_block_is_repaired_though_it_takes_longer_than_a_ticket_lives() {
+    is_repaired(64 * MIB, 3 * MIB / 2, 24 * MIB);
+}

@@ -1,0 +1,41 @@
+//! Work that cannot be done in full ends, and says why.
+
+use pactfs_types::keeper::{Request, Response};
+
+use crate::datanode::BLOCK_BYTES;
+use crate::rig::{Rig, name};
+
+#[tokio::test]
+async fn a_datanode_with_room_for_a_blocks_bytes_but_not_its_sums_is_full() {
+    let mut rig = Rig::start("a@r/h b@r/i c@r/j d@s/k").await;
+    let block = rig.store_block("a b");
+    let mut report = rig.write_report("d");
+    report.free_bytes = BLOCK_BYTES.into();
+    assert!(rig.send("d", report).await.unwrap().heard);
+    assert!(!rig.keeper.place(3, Some("k"), &[]).unwrap().contains(&name("d")));
+    assert!(rig.commit(block, "a b"));
+}
+
+#[tokio::test]
+async fn fsck_lists_a_datanode_whose_disk_hangs_as_not_read() {
+    let mut rig = Rig::start(crate::FOUR).await;
+    rig.set_write_time("a b c", 2, 0);
+    rig.set_write_time("d", 2, 5000);
+    rig.until("it is found sick", |rig| !rig.keeper.sick_datanodes().is_empty()).await;
+    let Response::Fsck(found) = rig.ask_until(Request::Fsck { id: 1 }).await else { panic!() };
+    assert_eq!((found.finished, found.datanodes_unread), (true, vec![name("d")]));
+}
+
+#[tokio::test]
+async fn a_rebalance_that_may_move_nothing_stops_and_says_why() {
+    let mut rig = Rig::start("lone@r/h a@s/i b@s/j c@s/k d@s/l").await;
+    rig.committed_blocks(20, "lone a b").await;
+    rig.committed_blocks(20, "lone c d").await;
+    for _ in 0..5000 {
+        match rig.ask(Request::Rebalance { within_percent: 0 }).await {
+            Ok(Response::Rebalancing { .. }) => rig.rounds(1).await,
+            answer => return assert!(format!("{answer:?}").contains("no copy can move off lone"), "{answer:?}"),
+        }
+    }
+    panic!("it never ends");
+}

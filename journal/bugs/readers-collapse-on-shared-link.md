@@ -1,0 +1,14 @@
+# Readers that shared a link all failed
+
+**Showed.** Ten `cat`s on 200 Mbit/s said that no copy could be reached, while the link ran flat out.
+
+**Cause.** Each read had a fixed 5 s, and was asked for again while its late answer still filled the link.
+
+**Fix.** A read waits for as long as bytes arrive on its connection; see [put-fails-on-slow-link](put-fails-on-slow-link.md).
+
+**Test.** `blocks_are_read_though_each_takes_longer_than_a_call_may_be_silent`, in `crates/cli/tests/program/slow_links.rs`. It
+failed without the fix. The reproduction then passed.
+
+**Cost.** As in [put-fails-on-slow-link](put-fails-on-slow-link.md).
+
+**Attempt to break it.** None yet.
