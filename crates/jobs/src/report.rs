@@ -39,6 +39,7 @@ pub struct JobStatus {
     pub name: String,
     pub user: String,
     pub state: JobState,
+    /// Only its owner is told, and others see `/`.
     pub output: FsPath,
     /// Of all stages.
     pub tasks: u64,
@@ -79,9 +80,9 @@ pub struct JobStatus {
 }
 
 impl JobStatus {
-    /// As other users may see it: without the texts that quote its paths and its output.
+    /// As other users may see it: without its output's path, and the texts that quote its paths and its output.
     pub fn without_secrets(self) -> Self {
-        Self { error: None, last_conflict: None, ..self }
+        Self { error: None, last_conflict: None, output: FsPath::root(), ..self }
     }
 }
 

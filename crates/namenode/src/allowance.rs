@@ -1,4 +1,4 @@
-//! Per-user bounds on what sessions, renewals and outcomes cost the sequencer and the disks.
+//! Per-user bounds on what sessions, renewals, outcomes and long commits cost the sequencer and the disks.
 //!
 //! Even a removal needs a session and an outcome, so the [ledger](crate::ledger) may use the
 //! [reserve](crate::reserve). But clients choose how many rows it gets, and nobody can remove those. So each user may
@@ -32,6 +32,7 @@ pub(crate) struct Allowances(Mutex<FxHashMap<String, Allowance>>);
 struct Allowance {
     /// A permit for each transaction that the user's renewals may have the sequencer look at.
     bookkeeping: Arc<Semaphore>,
+    long_commits: Arc<Semaphore>,
     /// The user's rows in the reserve: the sum of the two below.
     rows: usize,
     of_open_sessions: BTreeMap<SessionId, usize>,
@@ -50,6 +51,11 @@ impl Coordinator {
     pub(crate) async fn admit_bookkeeping(&self, user: &User, transactions: usize) -> OwnedSemaphorePermit {
         let permits = (REQUEST_COST + transactions).min(self.listed_max()) as u32;
         self.with_allowance(user, |it| it.bookkeeping.clone()).acquire_many_owned(permits).await.expect("never closed")
+    }
+
+    /// One at a time, so that others' commits get in between.
+    pub(crate) async fn admit_long_commit(&self, user: &User) -> OwnedSemaphorePermit {
+        self.with_allowance(user, |it| it.long_commits.clone()).acquire_owned().await.expect("never closed")
     }
 
     /// Refuses a request that would add `rows` to the ledger, if its user has had his share of the reserve.
@@ -106,6 +112,7 @@ impl Coordinator {
     fn with_allowance<T>(&self, user: &User, act: impl FnOnce(&mut Allowance) -> T) -> T {
         let unused = || Allowance {
             bookkeeping: Arc::new(Semaphore::new(self.listed_max())),
+            long_commits: Arc::new(Semaphore::new(1)),
             rows: 0,
             of_open_sessions: BTreeMap::new(),
             of_ended_sessions: VecDeque::new(),

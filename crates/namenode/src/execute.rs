@@ -85,6 +85,8 @@ enum Verdict {
     Lost,
     /// It must wait for somebody's turn to end.
     HeldBack(HeldBack),
+    /// It would keep the sequencer for long, and must wait for its user's others of that kind.
+    Long,
     /// These blocks lack receipts. It is still open.
     NeedCopies(Vec<u32>),
     /// The namenodes have no room for it, and its client will wait. It is still open.
@@ -241,7 +243,9 @@ impl Coordinator {
             self.reserve.measure().await;
         }
         let (asked, mut losses, mut waited) = (self.host.now(), 0, None);
+        let mut is_long = false;
         let verdict = loop {
+            let long_commit = if is_long { Some(self.admit_long_commit(&open.session.user).await) } else { None };
             let (this, txn) = (self.clone(), open.clone());
             let steps_alone =
                 again.clone().filter(|_| was_brief && (LOSSES_BEFORE_ALONE..LOSSES_MAX).contains(&losses));
@@ -253,6 +257,11 @@ impl Coordinator {
                     if results.len() < steps.len() {
                         return (Verdict::Lost, progress, results);
                     }
+                }
+                if !is_long
+                    && progress.transaction.as_ref().is_some_and(|it| it.has_writes() && draft.would_take_long(it))
+                {
+                    return (Verdict::Long, progress, results);
                 }
                 let transaction = progress.transaction.as_ref().filter(|_| waited_before.is_none());
                 let verdict = match transaction.and_then(|transaction| this.turns.hold_back(transaction)) {
@@ -268,8 +277,9 @@ impl Coordinator {
             } else {
                 self.pipeline.submit(decide).await?
             };
-            drop(permit.take());
+            drop((permit.take(), long_commit));
             match (verdict, &again) {
+                (Verdict::Long, _) => is_long = true,
                 (Verdict::HeldBack(held_back), _) => waited.insert(held_back).turn_is_over().await,
                 (Verdict::Lost, Some(steps)) => {
                     losses += 1;
@@ -308,7 +318,7 @@ impl Coordinator {
                 Ok(Executed::NoRoom)
             }
             Verdict::EndedBefore(outcome) => self.answer_for(open.id, outcome, expired(open.id)),
-            Verdict::Lost | Verdict::HeldBack(_) => unreachable!("these are tried again"),
+            Verdict::Lost | Verdict::Long | Verdict::HeldBack(_) => unreachable!("these are tried again"),
         }
     }
 

@@ -161,11 +161,10 @@ pub(crate) fn record(draft: &mut Draft, txn: TxnId, committed: bool, now: Served
     let key = outcomes_key(txn);
     let mut row: Outcomes = draft.view().get(&key).unwrap_or_default();
     assert_eq!((row.committed | row.aborted) & bit_of(txn), 0, "transaction {txn} ends twice");
-    let is_new = row.committed | row.aborted == 0;
     *(if committed { &mut row.committed } else { &mut row.aborted }) |= bit_of(txn);
     row.written = now;
     draft.set(key, &row);
-    is_new.into()
+    usize::from(row.committed | row.aborted == bit_of(txn))
 }
 
 /// As [`record`], for a transaction that asked to commit and could not. The reason is not kept.

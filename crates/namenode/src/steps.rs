@@ -7,7 +7,7 @@ use pactfs_namespace::Transaction;
 use pactfs_types::coordinator::{Refusal, Response};
 use pactfs_types::op::{Answer, Op, Step, StepResult};
 use pactfs_types::ticket::Bearer;
-use pactfs_types::{Error, Identity, User};
+use pactfs_types::{Error, Identity, User, check_name};
 
 use crate::admission::{Applicant, Permit};
 use crate::coordinator::{Coordinator, rights_of};
@@ -81,6 +81,7 @@ impl Coordinator {
 
     /// Pins a named snapshot for `user`, or else the newest.
     pub(crate) fn pin(&self, name: Option<&str>, user: &User) -> Result<Reading, Error> {
+        name.map(check_name).transpose()?;
         let newest = self.pins.newest();
         let Some(name) = name else { return Ok(Reading { pin: newest, hindsight: false }) };
         let missing =

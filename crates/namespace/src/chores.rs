@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::blocks::References;
 use crate::extents::{ExtentRow, StoredExtent};
-use crate::fates::Fate;
 use crate::key::{Key, Table};
 use crate::removers::Removers;
 use crate::rows::{Activity, Entry, Inode, note_key, size_key};
@@ -92,8 +91,10 @@ impl Draft {
         let entries: Vec<(Key, Entry)> = self.view().scan(Entry::after(folder, after)).take(budget).collect();
         let fate = self.fate_of_contents(folder);
         for (key, entry) in &entries {
-            fate.iter().for_each(|fate| self.set(Fate::key(entry.inode), fate));
             self.remove(key.clone());
+            if let Some(fate) = &fate {
+                self.meet_fate(entry.inode, fate.clone(), self.view().activity(entry.inode).links > 1);
+            }
             self.authors.forget(key);
             match self.view().activity(entry.inode) {
                 Activity { links: 1, .. } => self.discard(*entry),

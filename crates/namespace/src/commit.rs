@@ -12,7 +12,6 @@ use pactfs_types::{BlockId, Error, InodeId, Result, TxnId};
 use crate::blocks::{NewBlock, References};
 use crate::chores::Chore;
 use crate::extents::{ExtentRow, StoredExtent};
-use crate::fates::Fate;
 use crate::key::{Key, Table};
 use crate::rows::{Activity, Entry, Inode, add, size_key};
 use crate::sequencer::Draft;
@@ -24,6 +23,9 @@ pub const COMMIT_BYTES_MAX: usize = 24 << 20;
 const FRAGMENTS_MAX: u32 = 32;
 /// The most extents that one commit may overwrite or truncate away. Every other commit waits for that work.
 const EXTENTS_REPLACED_MAX: usize = 200_000;
+
+/// Scanning this many takes about a millisecond.
+const BRIEF_EXTENTS_MAX: usize = 2048;
 
 /// A transaction's own blocks, by index.
 type NewBlocks<'b> = BTreeMap<u32, &'b NewBlock>;
@@ -68,10 +70,11 @@ impl Draft {
         let keeps_fates = !self.audience.is_empty() || !pins.made.is_empty();
 
         let apply = |draft: &mut Self| {
+            let fates = transaction.fates(&merge).take_while(|_| keeps_fates);
+            let fates =
+                Vec::from_iter(fates.map(|(inode, fate)| (inode, fate, draft.keeps_a_name(transaction, inode))));
             draft.apply(transaction, &merge, &files, &blocks);
-            if keeps_fates {
-                transaction.fates(&merge).for_each(|(inode, fate)| draft.set(Fate::key(inode), &fate));
-            }
+            fates.into_iter().for_each(|(inode, fate, lives_on)| draft.meet_fate(inode, fate, lives_on));
         };
         if !self.change_within(COMMIT_BYTES_MAX, apply) {
             return Err(Error::no_space(too_large(transaction.id())));
@@ -79,6 +82,17 @@ impl Draft {
         self.note_author(transaction, &merge);
         self.note_pin_changes(pins);
         Ok(())
+    }
+
+    /// Whether validating and committing this would scan many extents, which a request of a few bytes can ask for.
+    pub fn would_take_long(&self, transaction: &Transaction) -> bool {
+        let edited = transaction.contents().filter(|&(file, _)| !transaction.made(file));
+        let holes = edited.flat_map(|(file, content)| {
+            let size = self.view().size(file);
+            content.patch_over(size).into_iter().flat_map(move |patch| patch.hides(size)).map(move |hole| (file, hole))
+        });
+        let replaced = holes.flat_map(|(file, hole)| self.newest_extents(file, hole));
+        transaction.extents_to_check(self).chain(replaced).nth(BRIEF_EXTENTS_MAX).is_some()
     }
 
     fn apply(
@@ -140,6 +154,12 @@ impl Draft {
             }
         }
         Ok(FileChange { old_size, patch, holes, replaced })
+    }
+
+    /// Whether a file still has a name once `transaction` has been applied, which it has not been yet.
+    fn keeps_a_name(&self, transaction: &Transaction, inode: InodeId) -> bool {
+        let touch = transaction.writes.touches.get(&inode).filter(|touch| touch.kind != Kind::Dir);
+        touch.is_some_and(|touch| add(self.view().activity(inode).links, touch.links) > 0)
     }
 
     fn check_last_links(&self, transaction: &Transaction) -> Result<()> {

@@ -13,21 +13,36 @@ use serde::{Deserialize, Serialize};
 
 use crate::chores::Chore;
 use crate::key::{Key, Table};
-use crate::rows::Inode;
+use crate::rows::{Entry, Inode};
 use crate::sequencer::Draft;
 use crate::view::{View, decode};
 
 /// More kinds of closed folder than this on one path count as one that is closed to all.
 const GATES_MAX: usize = 32;
 
-/// The last thing that happened to one of an inode's names.
+/// Where an inode is, as far as the changes to its names tell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Fate {
-    /// A file was given a name in this folder. A folder's own row says where it is.
-    Named(InodeId),
+    /// A file was given this name in this folder. A folder's own row says where it is.
+    Named(InodeId, String),
+    /// That name has been removed since, and we do not know where the file's others are.
+    Untraced,
     Removed(Way),
     /// It has been taken apart, and this was its row.
     Dismantled(Way, Inode),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FateRow {
+    pub fate: Fate,
+    /// The file has lost one of several names. Where others keep theirs must not stop its owner from restoring it.
+    pub is_left_to_owner: bool,
+}
+
+impl View<'_> {
+    pub(crate) fn fate(self, inode: InodeId) -> Option<FateRow> {
+        self.get(&Fate::key(inode))
+    }
 }
 
 impl Fate {
@@ -87,6 +102,20 @@ impl Audience {
 }
 
 impl Draft {
+    /// Call this once the names have been changed. `lives_on` is whether the inode has any left.
+    pub(crate) fn meet_fate(&mut self, inode: InodeId, fate: Fate, lives_on: bool) {
+        let (old, loses_one) = (self.view().fate(inode), lives_on && matches!(fate, Fate::Removed(_)));
+        let is_left_to_owner = loses_one || old.as_ref().is_some_and(|old| old.is_left_to_owner);
+        let is_there = |key| self.view().get::<Entry>(&key).is_some_and(|entry| entry.inode == inode);
+        // Removing a name that was open must not reopen a file that has been moved out of reach.
+        let fate = match old.filter(|_| loses_one).map(|old| old.fate) {
+            Some(Fate::Named(folder, name)) if is_there(Entry::key(folder, &name)) => Fate::Named(folder, name),
+            Some(Fate::Named(..) | Fate::Untraced) => Fate::Untraced,
+            _ => fate,
+        };
+        self.set(Fate::key(inode), &FateRow { fate, is_left_to_owner });
+    }
+
     /// A named snapshot is gone.
     pub(crate) fn dismiss(&mut self, pin: NamedSnapshot) {
         let was_listed = self.audience.snapshots.remove(&(pin.position, pin.name));
@@ -102,17 +131,17 @@ impl Draft {
 
     /// The fate of each name in a folder that is being taken apart.
     pub(crate) fn fate_of_contents(&self, folder: InodeId) -> Option<Fate> {
-        let Fate::Removed(mut way) = self.view().get(&Fate::key(folder))? else { return None };
+        let Fate::Removed(mut way) = self.view().fate(folder)?.fate else { return None };
         way.pass(self.view().get(&Inode::key(folder))?);
         Some(Fate::Removed(way))
     }
 
     /// Call this before an inode's row is removed.
     pub(crate) fn seal_fate(&mut self, id: InodeId) {
-        match (self.view().get(&Fate::key(id)), self.is_shown(id, self.position())) {
-            (Some(Fate::Removed(way)), true) => {
+        match (self.view().fate(id), self.is_shown(id, self.position())) {
+            (Some(FateRow { fate: Fate::Removed(way), is_left_to_owner }), true) => {
                 let inode = self.view().get(&Inode::key(id)).expect("its row is still there");
-                self.set(Fate::key(id), &Fate::Dismantled(way, inode));
+                self.set(Fate::key(id), &FateRow { fate: Fate::Dismantled(way, inode), is_left_to_owner });
             }
             (Some(_), _) => self.remove(Fate::key(id)),
             (None, _) => {}
@@ -125,7 +154,7 @@ impl Draft {
             let id = key.parts().take();
             // What is in a removed folder gets its fate from the folder's.
             let is_folder = || self.view().get::<Inode>(&Inode::key(id)).is_some_and(|inode| inode.kind == Kind::Dir);
-            let has_heirs = matches!(decode(&row.value), Fate::Removed(_)) && is_folder();
+            let has_heirs = matches!(decode::<FateRow>(&row.value).fate, Fate::Removed(_)) && is_folder();
             if !has_heirs && !self.is_shown(id, row.written) {
                 self.remove(key.clone());
             }

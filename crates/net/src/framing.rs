@@ -18,6 +18,10 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
+use crate::shares::{Held, Share};
+
+/// About what an idle connection takes, with its TLS state.
+const IDLE_BYTES: usize = 32 << 10;
 const PREFIX_BYTES: usize = 16;
 const QUEUE_BYTES_MAX: usize = 8 << 20;
 /// Answers to calls that were already taken in cannot wait for room. A peer that leaves this much unread is dropped.
@@ -25,9 +29,15 @@ const UNREAD_BYTES_MAX: usize = 512 << 20;
 /// Parts of frames below this size are gathered in a buffer, on both ends; larger ones bypass it.
 const GATHER_BYTES: usize = 16 << 10;
 
-pub(crate) fn connection(stream: impl AsyncRead + AsyncWrite + Send + 'static, peer: Identity) -> Connection {
+/// Frames that are arriving, and those that wait to be written, count against `share`.
+pub(crate) fn connection(
+    stream: impl AsyncRead + AsyncWrite + Send + 'static,
+    peer: Identity,
+    share: Share,
+) -> Connection {
     let (reader, writer) = tokio::io::split(stream);
-    let outbox = Arc::new(Outbox::default());
+    let idle = share.hold(IDLE_BYTES);
+    let outbox = Arc::new(Outbox { share, ..Outbox::default() });
     let sender = outbox.clone();
     let writing = tokio::spawn(async move {
         _ = write_all(&sender, writer).await;
@@ -37,6 +47,7 @@ pub(crate) fn connection(stream: impl AsyncRead + AsyncWrite + Send + 'static, p
         reader,
         buffer: BytesMut::new(),
         arriving: None,
+        idle,
         outbox: outbox.clone(),
         writing: writing.abort_handle(),
     };
@@ -45,6 +56,7 @@ pub(crate) fn connection(stream: impl AsyncRead + AsyncWrite + Send + 'static, p
 
 #[derive(Default)]
 struct Outbox {
+    share: Share,
     queue: Mutex<Queue>,
     filled: Notify,
     drained: Notify,
@@ -53,11 +65,11 @@ struct Outbox {
 
 #[derive(Default)]
 struct Queue {
-    frames: Vec<Frame>,
+    frames: Vec<(Frame, Held)>,
     /// Counts frames being written too.
     bytes: usize,
     closed: bool,
-    /// Closed for [`UNREAD_BYTES_MAX`]. After a failed write, what the peer has sent is still worth receiving.
+    /// Closed for [`UNREAD_BYTES_MAX`], or for its share. After a failed write, what the peer has sent is still worth receiving.
     is_overrun: bool,
 }
 
@@ -89,13 +101,13 @@ impl FrameSender for Outbox {
             return;
         }
         queue.bytes += size_of(&frame);
-        if queue.bytes > UNREAD_BYTES_MAX {
+        let Some(held) = self.share.hold(size_of(&frame)).filter(|_| queue.bytes <= UNREAD_BYTES_MAX) else {
             tracing::warn!("closing a connection whose peer does not read its answers");
             queue.is_overrun = true;
             drop(queue);
             return self.close();
-        }
-        queue.frames.push(frame);
+        };
+        queue.frames.push((frame, held));
         let first = queue.frames.len() == 1;
         drop(queue);
         if first {
@@ -129,9 +141,9 @@ async fn write_all(outbox: &Outbox, writer: impl AsyncWrite) -> io::Result<()> {
     loop {
         outbox.filled.notified().await;
         let frames = std::mem::take(&mut outbox.queue.lock().frames);
-        let small_bytes = frames.iter().map(|frame| size_of(frame).min(GATHER_BYTES)).sum::<usize>();
+        let small_bytes = frames.iter().map(|(frame, _)| size_of(frame).min(GATHER_BYTES)).sum::<usize>();
         let (mut gathered, mut bytes) = (Vec::with_capacity(small_bytes.min(5 * GATHER_BYTES)), 0);
-        for frame in frames {
+        for (frame, _held) in frames {
             gathered.put_u64_le(frame.call);
             gathered.put_u32_le(frame.head.len() as u32);
             gathered.put_u32_le(frame.body.len() as u32);
@@ -169,6 +181,8 @@ struct Receiver<R> {
     buffer: BytesMut,
     /// Kept here rather than in the future, which makes `receive` safe to cancel.
     arriving: Option<Arriving>,
+    /// Missing if its user had no room for another connection.
+    idle: Option<Held>,
     outbox: Arc<Outbox>,
     writing: AbortHandle,
 }
@@ -178,11 +192,12 @@ struct Arriving {
     head_bytes: usize,
     total_bytes: usize,
     content: Vec<u8>,
+    _held: Held,
 }
 
 impl<R: AsyncRead + Unpin> Receiver<R> {
     async fn next_frame(&mut self) -> Option<Frame> {
-        if self.outbox.queue.lock().is_overrun {
+        if self.idle.is_none() || self.outbox.queue.lock().is_overrun {
             return None;
         }
         while self.arriving.is_none() {
@@ -221,9 +236,13 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
             tracing::warn!(total_bytes, "closing a connection that announced too large a frame");
             return None;
         }
+        let Some(_held) = self.outbox.share.hold(total_bytes) else {
+            tracing::warn!("closing a connection whose user has too many frames under way");
+            return None;
+        };
         let mut content = Vec::with_capacity(total_bytes);
         content.put((&mut self.buffer).take(total_bytes));
-        Some(Arriving { call, head_bytes, total_bytes, content })
+        Some(Arriving { call, head_bytes, total_bytes, content, _held })
     }
 }
 
@@ -253,7 +272,7 @@ mod tests {
     #[tokio::test]
     async fn frames_of_any_size_arrive_whole_and_in_order() {
         let (a, b) = tokio::io::duplex(777);
-        let (a, mut b) = (connection(a, peer()), connection(b, peer()));
+        let (a, mut b) = (connection(a, peer(), Share::default()), connection(b, peer(), Share::default()));
         let sizes = [0, 1, 15, 16, GATHER_BYTES - 1, GATHER_BYTES, 300_000];
         let frames = || sizes.iter().flat_map(|&head| sizes.iter().map(move |&body| (vec![1; head], vec![2; body])));
         for (call, (head, body)) in (0..).zip(frames()) {
@@ -271,6 +290,6 @@ mod tests {
     async fn a_huge_frame_ends_the_connection() {
         let (mut raw, b) = tokio::io::duplex(64);
         raw.write_all(&[0xff; PREFIX_BYTES]).await.unwrap();
-        assert!(connection(b, peer()).receiver.receive().await.is_none());
+        assert!(connection(b, peer(), Share::default()).receiver.receive().await.is_none());
     }
 }

@@ -13,6 +13,7 @@ mod link;
 mod pass;
 mod revoked;
 mod server;
+mod shares;
 mod socket;
 mod tls;
 mod visitor;

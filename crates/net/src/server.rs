@@ -12,10 +12,14 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tokio::sync::SetOnce;
 
+use crate::shares::{Share, Shares};
+
 /// The bytes of requests that one connection may have unanswered.
 const OUTSTANDING_BYTES_MAX: usize = FRAME_BYTES_MAX;
 /// The least that a request counts for, which bounds their number too.
 const REQUEST_BYTES_MIN: usize = 4 << 10;
+/// About what a call takes while it waits, apart from its request.
+const CALL_BYTES: usize = 1 << 10;
 /// About what a value takes once it is decoded.
 const VALUE_BYTES: usize = 32;
 
@@ -100,14 +104,14 @@ where
 {
     let (host, handler) = (host.clone(), Arc::new(handler));
     host.clone().spawn(async move {
-        let mut connections = FuturesUnordered::new();
+        let (mut connections, shares) = (FuturesUnordered::new(), Shares::default());
         loop {
             tokio::select! {
                 biased;
                 Some(()) = connections.next() => {}
                 connection = listener.accept() => {
-                    let line = Arc::<Line>::default();
-                    let task = host.spawn(answer_calls(host.clone(), connection, handler.clone(), Open(line.clone())));
+                    let (line, share) = (Arc::<Line>::default(), shares.of(&connection.peer));
+                    let task = host.spawn(answer_calls(host.clone(), connection, share, handler.clone(), Open(line.clone())));
                     connections.push(async move {
                         line.closed.wait().await;
                         drop(task);
@@ -118,7 +122,7 @@ where
     })
 }
 
-async fn answer_calls<P, H, F>(host: Host, connection: Connection, handler: Arc<H>, open: Open)
+async fn answer_calls<P, H, F>(host: Host, connection: Connection, share: Share, handler: Arc<H>, open: Open)
 where
     P: Protocol,
     H: Fn(Call<P>) -> F,
@@ -154,13 +158,20 @@ where
             tracing::warn!(peer = peer.name, "closing a connection that sent a malformed request");
             return;
         };
-        // Never the whole allowance, or one call that waits for long would keep out all the rest.
         let bytes = head.len() + body.len() + values * VALUE_BYTES;
+        let Some(held) = share.hold(CALL_BYTES + bytes) else {
+            tracing::warn!(peer = peer.name, "closing a connection whose user has too many requests unanswered");
+            return;
+        };
+        // Never the whole allowance, or one call that waits for long would keep out all the rest.
         let weight = bytes.clamp(REQUEST_BYTES_MIN, OUTSTANDING_BYTES_MAX * 3 / 4);
         outstanding_bytes += weight;
         let connection = Caller { line: open.0.clone(), call };
         let reply = handler(Call { peer: peer.clone(), request, body, connection });
-        begun.calls.push(reply.map(move |reply| (reply.into_frame(call), weight)));
+        begun.calls.push(reply.map(move |reply| {
+            drop(held);
+            (reply.into_frame(call), weight)
+        }));
     }
 }
 

@@ -22,6 +22,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use crate::credentials::{BadCredentials, Credentials, NODE_HOST_NAME, identity_in};
 use crate::framing;
 use crate::revoked::Revoked;
+use crate::shares::Shares;
 use crate::socket::Socket;
 use crate::visitor::{Approach, Stream, Visitor};
 
@@ -111,7 +112,14 @@ impl TlsNetwork {
 
     fn door(&self, ordinary: Lane, vital: Lane) -> Arc<Door> {
         let (acceptor, revoked) = (self.acceptor.clone(), self.revoked.clone());
-        Arc::new(Door { acceptor, revoked, visitors: self.visitors.clone(), ordinary, vital })
+        Arc::new(Door {
+            acceptor,
+            revoked,
+            shares: Shares::default(),
+            visitors: self.visitors.clone(),
+            ordinary,
+            vital,
+        })
     }
 
     fn connect_on(
@@ -123,7 +131,11 @@ impl TlsNetwork {
         let (connector, addr, detects_cuts) = (self.connector.clone(), addr.to_owned(), self.detects_cuts);
         let (time_max, revoked) = (self.dial_time_max(), self.revoked.clone());
         let dialing = runtime.spawn(async move {
-            established(timeout(time_max, dial(connector, &addr, detects_cuts, mark)).await??, &revoked)
+            established(
+                timeout(time_max, dial(connector, &addr, detects_cuts, mark)).await??,
+                &revoked,
+                &Shares::default(),
+            )
         });
         Box::pin(async move { dialing.await? })
     }
@@ -234,6 +246,7 @@ impl Lane {
 struct Door {
     acceptor: TlsAcceptor,
     revoked: Arc<Revoked>,
+    shares: Shares,
     visitors: Option<mpsc::Sender<Visitor>>,
     ordinary: Lane,
     vital: Lane,
@@ -282,7 +295,7 @@ impl Door {
         // A socket belongs to the runtime that it was made in.
         let socket = socket.into_std()?;
         let greeting = lane.runtime.spawn(async move {
-            match timeout(time_max, greet(TcpStream::from_std(socket)?, &self.acceptor, &self.revoked)).await?? {
+            match timeout(time_max, greet(TcpStream::from_std(socket)?, &self)).await?? {
                 Arrival::Peer(connection) => _ = lane.proved.send(connection).await,
                 // Never waited for, so that a crowd of visitors keeps no peer out.
                 Arrival::Visitor(visitor) => _ = self.visitors.as_ref().map(|visitors| visitors.try_send(visitor)),
@@ -298,7 +311,7 @@ enum Arrival {
     Visitor(Visitor),
 }
 
-async fn greet(socket: TcpStream, acceptor: &TlsAcceptor, revoked: &Revoked) -> io::Result<Arrival> {
+async fn greet(socket: TcpStream, Door { acceptor, revoked, shares, .. }: &Door) -> io::Result<Arrival> {
     let mut first_byte = [0];
     socket.peek(&mut first_byte).await?;
     let from_here = socket.peer_addr()?.ip().to_canonical().is_loopback();
@@ -310,7 +323,7 @@ async fn greet(socket: TcpStream, acceptor: &TlsAcceptor, revoked: &Revoked) -> 
     let stream: TlsStream<_> =
         acceptor.accept_with(socket, |tls| tls.set_buffer_limit(Some(SOCKET_WRITE_BYTES))).await?.into();
     let approach = match stream.get_ref().1.alpn_protocol() {
-        Some(WIRE_VERSION) => return established(stream, revoked).map(Arrival::Peer),
+        Some(WIRE_VERSION) => return established(stream, revoked, shares).map(Arrival::Peer),
         Some(TUNNEL) => peer_of(&stream, revoked).map(|_| Approach::Private)?,
         _ => Approach::Certified(peer_of(&stream, revoked)?),
     };
@@ -331,12 +344,13 @@ async fn dial(connector: TlsConnector, addr: &str, detects_cuts: bool, mark: &[u
     })
 }
 
-fn established(stream: TlsStream<Socket>, revoked: &Revoked) -> io::Result<Connection> {
+fn established(stream: TlsStream<Socket>, revoked: &Revoked, shares: &Shares) -> io::Result<Connection> {
     if stream.get_ref().1.alpn_protocol() != Some(WIRE_VERSION) {
         return Err(io::Error::other(OTHER_VERSION));
     }
     let (peer, detects_cuts) = (peer_of(&stream, revoked)?, stream.get_ref().0.detects_cuts());
-    Ok(Connection { detects_cuts, ..framing::connection(stream, peer) })
+    let share = shares.of(&peer);
+    Ok(Connection { detects_cuts, ..framing::connection(stream, peer, share) })
 }
 
 fn peer_of(stream: &TlsStream<Socket>, revoked: &Revoked) -> io::Result<Identity> {
@@ -349,6 +363,42 @@ fn peer_of(stream: &TlsStream<Socket>, revoked: &Revoked) -> io::Result<Identity
 mod tests {
     use super::*;
     use crate::Authority;
+
+    /// Each announces a huge frame, or sends a request that counts as one and is never answered.
+    #[tokio::test]
+    async fn a_users_connections_share_a_bound_on_memory() {
+        struct Numbers;
+        impl pactfs_types::wire::Protocol for Numbers {
+            type Request = Vec<u8>;
+            type Response = ();
+        }
+        let (authority, host) = (Authority::generate().unwrap(), pactfs_host::Host::current());
+        let network = |role, name| TlsNetwork::new(&authority.issue(&Identity::new(role, name)).unwrap()).unwrap();
+        let prefix = |head: usize, body: u32| [&[1; 8][..], &(head as u32).to_le_bytes(), &body.to_le_bytes()].concat();
+        let request = pactfs_types::wire::encode(&vec![0u8; 2_000_000]);
+        for sent in [prefix(0, 63 << 20), [&prefix(request.len(), 0)[..], &request].concat()] {
+            let listener = network(Role::Namenode, "nn1").listen("127.0.0.1:0").unwrap();
+            let addr = listener.addr();
+            let _serving = crate::serve(&host, listener, async |call: crate::Call<Numbers>| {
+                if !call.request.is_empty() {
+                    std::future::pending::<()>().await;
+                }
+                crate::Reply::new(())
+            });
+            let mut hang_ups = Vec::new();
+            for _ in 0..20 {
+                let mut stream = dial(network(Role::User, "eve").connector, &addr, false, &[]).await.unwrap();
+                _ = stream.write_all(&sent).await.and(stream.flush().await);
+                hang_ups.push(Box::pin(async move { stream.read_u8().await }));
+            }
+            let first = timeout(Duration::from_secs(120), futures::future::select_all(hang_ups)).await;
+            let (_, _, _others) = first.expect("all are kept");
+
+            let ada: Arc<dyn Network> = Arc::new(network(Role::User, "ada"));
+            let ada = crate::Channel::<Numbers>::new(&host, &ada, &addr, Role::Namenode);
+            ada.call_with_body(&vec![], vec![0; 63 << 20].into(), Duration::from_secs(120)).await.unwrap();
+        }
+    }
 
     #[tokio::test]
     async fn a_peer_of_another_version_is_refused_and_the_caller_is_told_why() {

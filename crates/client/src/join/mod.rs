@@ -11,6 +11,7 @@
 
 mod budget;
 mod courier;
+mod descriptors;
 mod participant;
 mod protocol;
 mod settlers;

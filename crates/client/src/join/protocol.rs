@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
+use super::descriptors;
 use crate::FileRange;
 
 const VERSION: u32 = 1;
@@ -86,11 +87,29 @@ pub struct Connection {
     socket: AsyncFd<UnixStream>,
     /// Received and not yet taken.
     buffer: BytesMut,
+    /// The owner's end, which must beware of [`descriptors`].
+    is_wary: bool,
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        if self.is_wary {
+            descriptors::hang_up(self.socket.get_ref());
+        }
+    }
 }
 
 impl Connection {
     pub fn new(stream: tokio::net::UnixStream) -> io::Result<Self> {
-        Ok(Self { socket: watch(stream.into_std()?, Interest::READABLE)?, buffer: BytesMut::new() })
+        Ok(Self { socket: watch(stream.into_std()?, Interest::READABLE)?, buffer: BytesMut::new(), is_wary: false })
+    }
+
+    pub fn with_participant(stream: tokio::net::UnixStream) -> io::Result<Self> {
+        let mut connection = Self::new(stream)?;
+        connection.is_wary = true;
+        // Otherwise a read would drop an urgent byte, and any descriptor with it, unseen.
+        rustix::net::sockopt::set_socket_oobinline(&connection.socket, true)?;
+        Ok(connection)
     }
 
     pub async fn send(&mut self, message: &impl Serialize, body: &[Bytes]) -> io::Result<()> {
@@ -157,8 +176,10 @@ impl Connection {
             self.buffer.reserve(READ_BYTES_MIN.max(bytes) - self.buffer.len());
             let mut readable = self.socket.readable().await?;
             let room = self.buffer.spare_capacity_mut();
-            let room_bytes = room.len();
-            let received = match rustix::io::read(&self.socket, room) {
+            let room_bytes = if self.is_wary { room.len().min(descriptors::LOOK_BYTES) } else { room.len() };
+            let plain =
+                if self.is_wary { descriptors::plain_bytes(self.socket.get_ref(), room_bytes) } else { Ok(room_bytes) };
+            let received = match plain.and_then(|bytes| rustix::io::read(&self.socket, &mut room[..bytes])) {
                 Ok(([], _)) => return Err(io::ErrorKind::UnexpectedEof.into()),
                 Err(Errno::AGAIN) => 0,
                 read => read?.0.len(),

@@ -11,11 +11,12 @@ use pactfs_host::{Host, Task};
 use pactfs_types::op::{Answer, Op};
 use pactfs_types::{Error, Result, wire};
 use parking_lot::Mutex;
-use tokio::net::{UnixListener, UnixStream};
+use tokio::net::UnixListener;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use super::budget::Budget;
+use super::descriptors::Door;
 use super::protocol::{Action, Connection, Description, Request, Response, ShortPath, take};
 use super::settlers::Settlers;
 use super::{Commands, Courier, Participant};
@@ -60,7 +61,7 @@ impl Sharing {
         });
         Ok(Self {
             socket: socket.to_owned(),
-            _serving: Host::current().spawn(accept(listener, shared.clone())),
+            _serving: Host::current().spawn(accept(Door(listener), shared.clone())),
             shared,
         })
     }
@@ -101,14 +102,18 @@ impl Drop for Sharing {
     }
 }
 
-async fn accept(listener: UnixListener, shared: Arc<Shared>) {
+async fn accept(door: Door, shared: Arc<Shared>) {
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
             biased;
             Some(_) = connections.join_next() => {}
-            accepted = listener.accept(), if connections.len() < CONNECTIONS_MAX => match accepted {
-                Ok((stream, _)) => _ = connections.spawn(shared.clone().serve(stream)),
+            accepted = door.0.accept(), if connections.len() < CONNECTIONS_MAX => match accepted {
+                Ok((stream, _)) => {
+                    if let (Ok(peer), Ok(connection)) = (stream.peer_cred(), Connection::with_participant(stream)) {
+                        connections.spawn(shared.clone().serve(peer.pid(), connection));
+                    }
+                }
                 Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
             },
         }
@@ -157,9 +162,7 @@ impl Drop for InProgress<'_> {
 
 impl Shared {
     /// A request is acted on only when all of it has come, so a participant that dies while sending changes nothing.
-    async fn serve(self: Arc<Self>, stream: UnixStream) -> io::Result<()> {
-        let process = stream.peer_cred()?.pid();
-        let mut connection = Connection::new(stream)?;
+    async fn serve(self: Arc<Self>, process: Option<i32>, mut connection: Connection) -> io::Result<()> {
         if Courier::is_on(&mut connection).await? {
             let courier = Courier::greet(connection).await?;
             self.settlers.settle_for(process).await;
@@ -208,6 +211,7 @@ impl Shared {
             Action::Apply { ops, .. } => ops.iter().try_for_each(Op::check_user_note)?,
             _ => {}
         }
+        at.as_deref().map(pactfs_types::check_name).transpose()?;
         self.budget.log(&action)?;
         // What a snapshot shows depends only on which snapshot has that name.
         let note = |note: &mut dyn FnMut(&mut Footprint)| at.is_none().then(|| note(&mut self.footprint.lock()));

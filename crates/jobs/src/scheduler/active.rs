@@ -45,6 +45,8 @@ pub(super) struct Active {
     pub planned: Mutex<FxHashMap<JobId, Planned>>,
     /// Held while a job fails for another's failure, and while such jobs are resumed.
     pub dependents: tokio::sync::Mutex<()>,
+    /// How many jobs of each user are being recorded, and are not on the board yet. Locked before that.
+    pub entering: Mutex<FxHashMap<String, usize>>,
     board: Mutex<Board>,
     /// Each has a session, which costs a commit to open, so they are kept.
     submitters: Mutex<FxHashMap<User, Client>>,
@@ -94,6 +96,7 @@ impl Active {
             budget: Arc::default(),
             planned: Mutex::default(),
             dependents: Default::default(),
+            entering: Default::default(),
             contact: Mutex::new(Contact { lease_seen: host.now(), stall_ended: host.now(), worker_called: host.now() }),
             term_ended: term_guard.0.clone(),
         });

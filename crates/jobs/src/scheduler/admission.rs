@@ -48,6 +48,17 @@ struct Checked {
     inherited: Inherited,
 }
 
+struct Place<'a> {
+    active: &'a Active,
+    user: &'a str,
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        *self.active.entering.lock().get_mut(self.user).expect("it was counted") -= 1;
+    }
+}
+
 impl Active {
     pub async fn submit(self: &Arc<Self>, user: User, it: Submitted<'_>) -> Result<JobStatus, Refusal> {
         let (mut spec, lines) = Spec::parse(it.text).map_err(Refusal::Mistake)?;
@@ -93,6 +104,7 @@ impl Active {
             let status = JobProgress::new(Arc::new(job.clone()), false, self.host.now()).status();
             let named = Named::new(id, digest, it.nonce, predecessors, status, holder);
             let contents = Contents { bundle: it.bundle.clone(), inherited };
+            let _place = self.take_place(&user.name)?;
             if let Some(job) = self.ledger.create(&job, &named, holder_id, &contents).await? {
                 self.admit(job);
                 return Ok(self.newest_status(&named));
@@ -129,7 +141,6 @@ impl Active {
             if let Some(why) = self.compare_predecessors(&named).await? {
                 return refused(&format!("{why}; submit it with --again"));
             }
-            self.check_job_count(&name.user)?;
             // Joining a group may be just what the submitter has done about the failure.
             if caller.name == job.user.name {
                 job.user = caller.clone();
@@ -142,6 +153,7 @@ impl Active {
     pub async fn revive(self: &Arc<Self>, failed: &Named, job: Job, nonce: u64) -> Result<()> {
         let (id, pin) = self.new_job_id();
         let job = job.resumed_as(id, pin, self.read(|board| board.last_attempt_id()));
+        let _place = self.take_place(&job.user.name)?;
         self.ledger.resume(failed, &job, nonce).await?.into_iter().for_each(|job| self.admit(job));
         Ok(())
     }
@@ -302,7 +314,7 @@ impl Active {
 
     /// Finds what can be known to be wrong with a job before it is made.
     async fn check(self: &Arc<Self>, user: &User, spec: &Spec, lines: &Lines) -> Result<Checked, Refusal> {
-        self.check_job_count(&user.name)?;
+        drop(self.take_place(&user.name)?);
         self.check_resources(spec, lines).await?;
         let blame = |line: u32| {
             move |error: Error| match error.kind.ends_transaction() {
@@ -331,14 +343,20 @@ impl Active {
         Ok(Checked { predecessors, awaited, inherited })
     }
 
-    fn check_job_count(&self, user: &str) -> Result<()> {
+    /// Counts a job against the limits until it is on the board, so that those which arrive together cannot all pass.
+    fn take_place<'a>(&'a self, user: &'a str) -> Result<Place<'a>> {
+        let mut entering = self.entering.lock();
         let of_user = |job: &&JobProgress| job.job.user.name == user;
-        match self.read(|board| (board.jobs.values().filter(of_user).count(), board.jobs.len())) {
+        let (own, all) = self.read(|board| (board.jobs.values().filter(of_user).count(), board.jobs.len()));
+        match (own + entering.get(user).unwrap_or(&0), all + entering.values().sum::<usize>()) {
             (own @ JOBS_PER_USER_MAX.., _) => {
                 Err(Error::denied(format!("you have {own} jobs running; wait for one, or cancel one")))
             }
             (1.., all @ JOBS_MAX..) => Err(Error::denied(format!("the cluster has {all} jobs; wait for one of yours"))),
-            _ => Ok(()),
+            _ => {
+                *entering.entry(user.to_owned()).or_default() += 1;
+                Ok(Place { active: self, user })
+            }
         }
     }
 }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use futures::future::select_all;
-use pactfs_types::Result;
+use pactfs_types::{ErrorKind, Result};
 
 use super::active::Active;
 use super::board::TICK;
@@ -49,7 +49,11 @@ impl Active {
                 && let Some(job) = self.ledger.kept_job(&named.name()).await?.filter(|job| !job.awaited.is_empty())
                 && self.hindrance(&job).await?.is_none()
             {
-                self.revive(&named, job, named.nonce).await?;
+                match self.revive(&named, job, named.nonce).await {
+                    // Its user has too many jobs. It stays failed, and can be resumed by hand.
+                    Err(error) if error.kind == ErrorKind::Denied => break,
+                    revived => revived?,
+                }
             }
         }
         Ok(())

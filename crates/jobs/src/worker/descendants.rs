@@ -25,6 +25,8 @@ use super::working_folder::WorkingFolder;
 const SETTLING_TIME: Duration = Duration::from_secs(1);
 const PAUSE_MIN: Duration = Duration::from_millis(1);
 const PAUSE_MAX: Duration = Duration::from_millis(250);
+/// Processes that stay stopped are all found in two or three. Those that have themselves woken could fork for ever.
+const FREEZING_ROUNDS_MAX: usize = 16;
 const NAMES_MAX: usize = 3;
 
 #[derive(Clone)]
@@ -138,8 +140,9 @@ impl Descendants {
 
     /// Stops them all, and gives each with its parent. They fork and exit meanwhile, so it takes rounds.
     fn freeze(&self) -> Vec<(Pid, Pid)> {
-        let mut stopped = HashSet::new();
+        let (mut stopped, mut rounds) = (HashSet::new(), 0);
         loop {
+            rounds += 1;
             let stopped_before = stopped.len();
             let found = self.walk(|pid, parent| {
                 if stopped.insert((pid, parent)) {
@@ -148,7 +151,9 @@ impl Descendants {
             });
             // Those that we may not stop could go on for ever.
             let mut news = found.iter().filter(|_| stopped.len() > stopped_before);
-            if news.all(|&(pid, _)| rustix::process::test_kill_process(pid) == Err(Errno::PERM)) {
+            if rounds == FREEZING_ROUNDS_MAX
+                || news.all(|&(pid, _)| rustix::process::test_kill_process(pid) == Err(Errno::PERM))
+            {
                 return found;
             }
         }

@@ -95,7 +95,7 @@ impl Transaction {
         let file = self.open_file(path, READ)?;
         let end = offset.checked_add(length).filter(|_| length <= SIDE_READ_BYTES_MAX);
         let end = end.ok_or_else(|| Error::invalid(format!("no side read of {path} can have been so long")))?;
-        self.reads.range(file, offset..end, length);
+        self.reads.range(file, offset..end, |part| part.end - part.start);
         Ok(())
     }
 
@@ -171,9 +171,10 @@ impl Transaction {
             let shown = snapshot.extents(file, gap.clone()).filter_map(|extent| extent.cut_to(gap.clone()));
             let stored_bytes = shown.take_while(|&extent| page.add(extent)).map(|extent| u64::from(extent.bytes)).sum();
             let read = gap.start..gap.end.min(page.end);
-            if !read.is_empty() {
-                self.reads.range(file, read, stored_bytes);
-            }
+            self.reads.range(file, read.clone(), |part| {
+                let extents = || snapshot.extents(file, part.clone()).filter_map(|extent| extent.cut_to(part.clone()));
+                if part == read { stored_bytes } else { extents().map(|extent| u64::from(extent.bytes)).sum() }
+            });
             match own {
                 Some(own) if page.end == within.end && page.add(own) => gap_start = own.end(),
                 _ => break,

@@ -51,14 +51,19 @@ impl Transaction {
 
     /// Climbs from where an inode is now to the root, or to the top of the tree that it was removed with.
     fn is_in_reach(&mut self, mut id: InodeId) -> Result<Option<bool>> {
+        let is_left_to_owner = self.snapshot.newest().fate(id).is_some_and(|row| row.is_left_to_owner);
+        if is_left_to_owner && self.last_row(id).is_some_and(|inode| self.owns(&inode)) {
+            return Ok(Some(true));
+        }
         for _ in 0..NAMES_FOLLOWED_MAX {
             self.spend(1)?;
             let now = self.snapshot.newest();
-            let folder = match now.get(&Fate::key(id)) {
+            let folder = match now.fate(id).map(|row| row.fate) {
                 Some(Fate::Removed(way) | Fate::Dismantled(way, _)) => {
                     return Ok(Some(way.gates.iter().all(|gate| self.may(gate, SEARCH))));
                 }
-                Some(Fate::Named(folder)) => Some(folder),
+                Some(Fate::Named(folder, _)) => Some(folder),
+                Some(Fate::Untraced) => None,
                 None if id == InodeId::ROOT => return Ok(Some(true)),
                 None => now.get::<Inode>(&Inode::key(id)).and_then(|inode| inode.parent),
             };
@@ -73,9 +78,9 @@ impl Transaction {
 
     fn last_row(&self, id: InodeId) -> Option<Inode> {
         let now = self.snapshot.newest();
-        now.get(&Inode::key(id)).or_else(|| match now.get(&Fate::key(id))? {
+        now.get(&Inode::key(id)).or_else(|| match now.fate(id)?.fate {
             Fate::Dismantled(_, inode) => Some(inode),
-            Fate::Named(_) | Fate::Removed(_) => None,
+            Fate::Named(..) | Fate::Untraced | Fate::Removed(_) => None,
         })
     }
 

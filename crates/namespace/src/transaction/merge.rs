@@ -46,6 +46,12 @@ impl Parents {
         }
     }
 
+    /// The step that made `first`, and all later ones, has failed.
+    pub fn undo_from(&mut self, first: InodeId) {
+        self.mergeable.split_off(&first);
+        self.searched.split_off(&first);
+    }
+
     /// Some operation other than `mkdir -p` has named it.
     pub fn observed(&mut self, folder: InodeId) {
         self.mergeable.remove(&folder);
@@ -134,7 +140,7 @@ impl Transaction {
 
     pub(crate) fn fates(&self, merge: &Merge) -> impl Iterator<Item = (InodeId, Fate)> {
         self.writes.fates.iter().map(|(inode, fate)| match fate {
-            Fate::Named(folder) => (*inode, Fate::Named(merge.inode(*folder))),
+            Fate::Named(folder, name) => (*inode, Fate::Named(merge.inode(*folder), name.clone())),
             other => (*inode, other.clone()),
         })
     }
@@ -150,5 +156,32 @@ impl Transaction {
                 && names().all(|(key, _)| merge.drops(key));
             (merge.inode(inode), Touch { changed: touch.changed && !unchanged, ..touch })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use pactfs_store::Store;
+    use pactfs_types::op::Op;
+    use pactfs_types::{FilesystemId, TxnId, User};
+
+    use super::*;
+    use crate::{Sequencer, Snapshot};
+
+    #[test]
+    fn the_folders_of_a_step_that_fails_are_not_remembered() {
+        let store = Store::in_memory();
+        let mut sequencer = Sequencer::new(store.clone());
+        sequencer.draft(0).format(FilesystemId(1), 3);
+        let (position, batch) = sequencer.seal().unwrap();
+        store.apply(position, &batch);
+        let user = Arc::new(User { name: "eve".into(), groups: vec![], superuser: false });
+        let mut txn = Transaction::new(TxnId::default(), user, Snapshot::new(store, position), 0);
+        let mkdir = |path: &str, parents| Op::Mkdir { path: path.parse().unwrap(), parents, mode: None };
+        txn.run(&[mkdir("/kept/a", true)]).unwrap();
+        txn.run(&[mkdir("/undone/a/a/a", true), mkdir("/missing/a", false)]).unwrap_err();
+        assert_eq!((txn.parents.mergeable.len(), txn.parents.searched.len()), (2, 1));
     }
 }

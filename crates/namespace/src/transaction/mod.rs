@@ -39,6 +39,7 @@ use self::resolve::{STICKY, WRITE};
 pub(crate) use self::writes::Touch;
 use self::writes::Writes;
 use crate::commit::too_large;
+use crate::extents::StoredExtent;
 use crate::key::{Key, Table};
 use crate::latest::Lookout;
 use crate::rows::{Inode, is_size_key};
@@ -159,6 +160,10 @@ impl Transaction {
             self.writes.undo_step();
             self.held.undo_step();
         }
+        // A step that is to run again will find its names already looked up, so what it noted of them must stay.
+        if result.is_err() && self.work_left.is_some() {
+            self.parents.undo_from(InodeId { txn: self.id, index: inodes_made.saturating_add(FIRST_INODE_INDEX) });
+        }
         match self.work_left {
             Some(left) => *budget = left,
             None => self.inodes_made = inodes_made,
@@ -268,6 +273,10 @@ impl Transaction {
         self.check_size()?;
         let merge = self.plan_merge(draft);
         self.first_conflict(draft, &merge).map_or(Ok(merge), Err)
+    }
+
+    pub(crate) fn extents_to_check(&self, draft: &Draft) -> impl Iterator<Item = StoredExtent> {
+        self.reads.extents_to_check(draft, self.snapshot())
     }
 
     /// The conflict that it would lose if it wrote something and committed now.

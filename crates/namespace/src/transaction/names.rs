@@ -170,7 +170,7 @@ impl Transaction {
             self.put(Inode::key(id), &Inode { parent: Some(place.folder_id()), ..inode });
             self.regrade(id, None, &place.ancestors);
         } else if !self.made(id) {
-            self.writes.meet(id, Fate::Named(place.folder_id()));
+            self.writes.meet(id, Fate::Named(place.folder_id(), place.name.as_deref().unwrap_or_default().to_owned()));
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 //!
 //! The check compares with versions in the rows themselves, so it is as exact after an hour as after a millisecond.
 
+use std::collections::BTreeMap;
 use std::collections::hash_map::Entry::Vacant;
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use pactfs_types::{InodeId, Position, Read};
 use rustc_hash::FxHashMap;
 
 use super::merge::Merge;
+use crate::extents::StoredExtent;
 use crate::key::{Key, Table};
 use crate::latest::Latest;
 use crate::rows::{Activity, Inode, is_size_key};
@@ -79,8 +81,9 @@ struct RowRead {
 struct FileReads {
     subject: Subject,
     size_at_least: u64,
-    /// Each with how many of its bytes were not holes.
-    ranges: Vec<(Range<u64>, u64)>,
+    /// By its end: each one's start, and how many of its bytes were not holes. No two touch, so that validation scans
+    /// what was read only once, however often it was read.
+    ranges: BTreeMap<u64, (u64, u64)>,
 }
 
 impl Reads {
@@ -141,22 +144,28 @@ impl Reads {
         reads.size_at_least = reads.size_at_least.max(size);
     }
 
-    pub fn range(&mut self, file: InodeId, range: Range<u64>, stored_bytes: u64) {
+    /// `stored_in` tells how many bytes of a part of `range` are not holes. It is asked only of parts that are new.
+    pub fn range(&mut self, file: InodeId, range: Range<u64>, stored_in: impl Fn(Range<u64>) -> u64) {
+        if range.is_empty() || self.overflowed() {
+            return;
+        }
         let ranges = &mut self.file(file).ranges;
-        match ranges.last_mut() {
-            Some((last, _)) if last.start <= range.start && range.end <= last.end => {}
-            Some((last, stored)) if last.end == range.start => {
-                (last.end, *stored) = (range.end, *stored + stored_bytes)
-            }
-            _ => {
-                ranges.push((range, stored_bytes));
-                self.counted();
-            }
+        let (mut joined, mut stored, mut known_to, mut is_apart) = (range.clone(), 0, range.start, true);
+        while let Some((&end, &(start, bytes))) = ranges.range(range.start..).next().filter(|(_, it)| it.0 <= range.end)
+        {
+            ranges.remove(&end);
+            stored += bytes + if known_to < start { stored_in(known_to..start) } else { 0 };
+            (joined, known_to, is_apart) = (joined.start.min(start)..joined.end.max(end), end, false);
+        }
+        stored += if known_to < range.end { stored_in(known_to..range.end) } else { 0 };
+        ranges.insert(joined.end, (joined.start, stored));
+        if is_apart {
+            self.counted();
         }
     }
 
     fn file(&mut self, file: InodeId) -> &mut FileReads {
-        let fresh = || FileReads { subject: self.subject.clone(), size_at_least: 0, ranges: Vec::new() };
+        let fresh = || FileReads { subject: self.subject.clone(), size_at_least: 0, ranges: BTreeMap::new() };
         self.files.entry(file).or_insert_with(fresh)
     }
 
@@ -167,6 +176,14 @@ impl Reads {
         if self.overflowed() {
             *self = Self { count: self.count, ..Self::default() };
         }
+    }
+
+    /// The extents that validation would scan, once for each range that meets them.
+    pub fn extents_to_check(&self, latest: &impl Latest, snapshot: Position) -> impl Iterator<Item = StoredExtent> {
+        let changed = self.files.iter().filter(move |(file, _)| has_changed(**file, latest, snapshot));
+        changed.flat_map(move |(&file, reads)| {
+            reads.ranges.iter().flat_map(move |(&end, &(start, _))| latest.extents(file, start..end))
+        })
     }
 
     /// The reads that would come out differently now than they did at `snapshot`, even with `merge`.
@@ -190,9 +207,7 @@ impl Reads {
             };
             Some(Stale { what: Contested::Row(key), how, subject: &read.subject })
         });
-        let inode_changed = move |inode: InodeId| {
-            latest.may_have_changed(&Activity::key(inode), snapshot) && latest.view().activity(inode).changed > snapshot
-        };
+        let inode_changed = move |inode| has_changed(inode, latest, snapshot);
         let stale = |inode: &InodeId, how, subject: &'a Subject| Stale { what: Contested::Inode(*inode), how, subject };
         let listings = self.listings.iter().filter(move |(folder, _)| inode_changed(**folder));
         let files = self.files.iter().filter(move |(file, _)| inode_changed(**file));
@@ -200,6 +215,10 @@ impl Reads {
         rows.chain(listings.map(move |(folder, subject)| stale(folder, Read::Listing, subject)))
             .chain(files.map(move |(file, reads)| stale(file, Read::Bytes, &reads.subject)))
     }
+}
+
+fn has_changed(inode: InodeId, latest: &impl Latest, since: Position) -> bool {
+    latest.may_have_changed(&Activity::key(inode), since) && latest.view().activity(inode).changed > since
 }
 
 impl RowRead {
@@ -225,6 +244,9 @@ impl FileReads {
             })
         };
         latest.view().size(file) >= self.size_at_least
-            && self.ranges.iter().all(|(range, stored_bytes)| old_bytes_in(range) == Some(*stored_bytes))
+            && self
+                .ranges
+                .iter()
+                .all(|(&end, &(start, stored_bytes))| old_bytes_in(&(start..end)) == Some(stored_bytes))
     }
 }

@@ -3,6 +3,7 @@
 mod bad_input;
 mod block_life;
 mod conflicts;
+mod costs;
 mod harness;
 mod held;
 mod isolation;

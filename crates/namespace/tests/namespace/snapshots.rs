@@ -47,6 +47,11 @@ fn what_has_been_closed_is_refused_however_it_was_closed_and_its_owner_can_resto
         "mkdirs /new/er; mv /d/e /new/er/e, chmod /new/er 700, rm-r /new",
         "ln /d/e/f /closed/f, chmod /d 700, rm /d/e/f, chmod /d 755",
         "ln /d/e/f /open/f, rm /d/e/f, chmod /open/f 600",
+        "ln /d/e/f /closed/f, rm /d/e/f",
+        "ln /d/e/f /open/f, mv /d/e/f /closed/f, rm /open/f",
+        "ln /d/e/f /open/f, mv /d/e/f /closed/f, rm-r /open",
+        "mv /d/e/f /closed/f, ln /closed/f /open/f, rm /open/f",
+        "ln /d/e/f /open/f; mv /d/e/f /closed/f; rm /open/f",
     ] {
         println!("{changes}");
         check(changes, "@s/bob cat /d/e/f => denied \n @s/bob note /d/e/f => denied \n @s/ann cat /d/e/f => data");
@@ -64,9 +69,22 @@ fn what_is_open_or_was_until_its_removal_can_be_read() {
         "mv /d/e/f /open/f, rm-r /open",
         "chmod /d/e/f 600, chmod /d/e/f 644",
         "ln /d/e/f /closed/f",
+        "ln /d/e/f /d/e/g, rm /d/e/f",
+        "ln /d/e/f /closed/f, mv /d/e/f /open/f, rm /closed/f",
     ] {
         println!("{changes}");
         check(changes, "@s/bob cat /d/e/f => data \n @s/bob ls /d/e => f");
+    }
+}
+
+#[test]
+fn anothers_link_does_not_keep_an_owner_from_restoring_her_file() {
+    for link_and_snapshot in ["now/amy ln /f /hers/f \n now snapshot s", "now snapshot s \n now/amy ln /f /hers/f"] {
+        let (mut script, restore) = (Script::new(), "@s/ann cat /f => data");
+        script
+            .play("now/ann put /f data; chmod /f 664 \n now/amy mkdir /hers; chmod /hers 700")
+            .play(link_and_snapshot);
+        script.play("now/ann rm /f").play(restore).play("now/amy rm-r /hers").play(restore).tidy().play(restore);
     }
 }
 

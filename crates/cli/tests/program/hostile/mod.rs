@@ -1,5 +1,6 @@
 //! Peers that hold good credentials and mean harm. They speak the protocols directly, as our own client never would.
 
+mod crowding;
 mod decoders;
 mod exhaustion;
 mod forgery;

@@ -25,4 +25,5 @@ mod scheduling;
 mod sealing;
 mod staleness;
 mod tampering;
+mod wakeful;
 mod wholeness;

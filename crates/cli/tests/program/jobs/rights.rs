@@ -48,6 +48,8 @@ fn users_cannot_reach_past_their_rights_or_into_each_others_jobs() {
     assert_eq!(rig.output("bobs"), "done\n");
     assert!(rig.sh("pactfs stat --json /out/bobs/part-00000").contains("\"bob\""));
 
+    let listed = |user| rig.sh(&format!("pactfs --cluster {user}.toml job list --json"));
+    assert!(listed("ann").contains("/out/anns") && !listed("bob").contains("/out/anns"));
     for command in ["job cancel anns", "job logs anns", "job cancel --user ann anns", "job logs --user ann anns"] {
         rig.refused(&format!("pactfs --cluster bob.toml {command}"));
     }

@@ -1,0 +1,122 @@
+//! One user taking what all of them need: a worker's threads and its connection, the sequencer, or the scheduler's places for jobs.
+
+use std::io::{IoSlice, Write};
+use std::mem::MaybeUninit;
+use std::net::{TcpListener, TcpStream};
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::sync::mpsc;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use pactfs_client::Client;
+use pactfs_jobs::protocol::{self as jobs, Scheduling};
+use pactfs_types::ErrorKind;
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::*;
+
+/// The refusal would quote it, each byte as five, and a frame that is too large ends a worker's only connection.
+#[tokio::test]
+async fn a_huge_name_of_a_snapshot_is_refused_in_few_words() {
+    let target = Target::new();
+    let request = Request::Query { as_user: None, at: Some("\u{1}".repeat(14 << 20)), steps: vec![] };
+    let answer = target.peer(Role::User, "eve").coordinator.call(&request, LONG).await.unwrap();
+    assert!(matches!(answer, Err(Refusal::Failed(it)) if it.kind == ErrorKind::Invalid && it.message.len() < 100));
+}
+
+#[tokio::test]
+async fn submissions_that_arrive_together_do_not_pass_the_limit_on_a_users_jobs() {
+    let target = Target::with_jobs();
+    target.cluster.put("/in", b"x\n");
+    let eve = target.peer(Role::User, "eve");
+    let scheduler = &target.channel::<Scheduling>(&eve.network, "sched1");
+    let submit = async |nth: u64| {
+        let spec = format!("name = 'j{nth}'\ninput = ['/in']\noutput = '/out{nth}'\nmap.command = 'sleep 3000'");
+        let request = jobs::Request::Submit { spec, nonce: nth + 1, again: false };
+        loop {
+            match scheduler.call(&request, 5 * LONG).await.unwrap() {
+                Ok(_) => return true,
+                Err(jobs::Refusal::Failed(error)) if error.kind == ErrorKind::Denied => return false,
+                Err(jobs::Refusal::Mistake(mistake)) => panic!("{mistake:?}"),
+                Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
+            }
+        }
+    };
+    let accepted = futures::future::join_all((0..1200).map(submit)).await.into_iter().filter(|&it| it).count();
+    assert!((1..=1000).contains(&accepted), "{accepted} were accepted");
+}
+
+/// Each of eve's commits is refused, but only after the sequencer has scanned 200,000 extents.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn others_commits_pass_a_users_queue_of_long_ones() {
+    let target = Target::new();
+    let eve = target.peer(Role::User, "eve");
+    for round in 0..4 {
+        let txn = eve.begin().await;
+        let receipts = eve.store(&eve.ticket(txn).await, b"x").await;
+        let pieces = vec![Piece { block_index: 0, offset: 0, bytes: 1 }];
+        let write = |nth: u64| Op::Write { path: path("/f"), at: WriteAt::Offset(nth << 20), pieces: pieces.clone() };
+        let create = Op::Create { path: path("/f"), if_exists: IfExists::Keep, mode: None };
+        let step = [create].into_iter().chain((round * 52_000..(round + 1) * 52_000).map(write)).collect();
+        eve.commit(txn, step, receipts).await.unwrap();
+    }
+    let session = eve.open_session().await;
+    let truncate = |seq| eve.commit(TxnId { session, seq }, vec![Op::Truncate { path: path("/f"), size: 0 }], vec![]);
+    let mut truncates = FuturesUnordered::from_iter((0..1000).map(truncate));
+    truncates.next().await.unwrap().unwrap_err();
+
+    let ada = target.peer(Role::User, "ada");
+    let mkdir = vec![Op::Mkdir { path: path("/adas"), parents: false, mode: None }];
+    let mut adas = std::pin::pin!(async { ada.commit(ada.begin().await, mkdir, vec![]).await.unwrap() });
+    loop {
+        tokio::select! {
+            biased;
+            _ = &mut adas => break,
+            _ = truncates.next() => assert!(truncates.len() > 100, "ada has waited for nearly all of them"),
+        }
+    }
+}
+
+/// Passes a socket whose last close waits for as long as `deaf` is open, and keeps no descriptor of it.
+fn pass_lingering(socket: &Path, deaf: &TcpListener) -> UnixStream {
+    let mut full = TcpStream::connect(deaf.local_addr().unwrap()).unwrap();
+    full.set_nonblocking(true).unwrap();
+    while full.write(&[0; 1 << 16]).is_ok() {}
+    rustix::net::sockopt::set_socket_linger(&full, Some(10 * LONG)).unwrap();
+    let (line, passed) = (UnixStream::connect(socket).unwrap(), [full.as_fd()]);
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut ancillary = SendAncillaryBuffer::new(&mut space);
+    assert!(ancillary.push(SendAncillaryMessage::ScmRights(&passed)));
+    rustix::net::sendmsg(&line, &[IoSlice::new(b"x")], &mut ancillary, SendFlags::empty()).unwrap();
+    line
+}
+
+/// The owner runs on this test's one thread, and so only while the test waits.
+#[tokio::test]
+async fn a_socket_that_a_participant_passes_does_not_hold_up_the_owner() {
+    let target = Target::new();
+    let client = Client::connect(&target.cluster.client_config().unwrap(), Default::default()).unwrap();
+    let (socket, deaf) = (target.cluster.scratch().join("txn"), Arc::new(TcpListener::bind("127.0.0.1:0").unwrap()));
+    let ((finished, finishing), hung_up) = (mpsc::channel::<()>(), deaf.clone());
+    let watchdog = std::thread::spawn(move || {
+        let is_held_up = finishing.recv_timeout(LONG) == Err(mpsc::RecvTimeoutError::Timeout);
+        rustix::net::shutdown(&hung_up, rustix::net::Shutdown::Both).unwrap();
+        is_held_up
+    });
+
+    let sharing = client.begin().await.unwrap().share(&socket).unwrap();
+    let _accepted = pass_lingering(&socket, &deaf);
+    let mut honest = tokio::net::UnixStream::connect(&socket).await.unwrap();
+    let describe = [[1, 2, 0].map(u32::to_le_bytes).as_flattened(), &[0, 0]].concat();
+    for _ in 0..2 {
+        honest.write_all(&describe).await.unwrap();
+        assert_ne!(honest.read(&mut [0; 1024]).await.unwrap(), 0);
+    }
+    let _never_accepted = pass_lingering(&socket, &deaf);
+    drop(sharing);
+    client.begin().await.unwrap().mkdir(&path("/later")).await.unwrap();
+    drop(finished);
+    assert!(!watchdog.join().unwrap(), "the owner's thread was held up");
+}

@@ -1,0 +1,46 @@
+//! Keeping the descriptors that a participant passes away from the owner's threads.
+//!
+//! Whoever reads past such a descriptor, or closes the socket that it waits in, may be the last to close it. For a
+//! socket that lingers, that takes as long as its sender likes. So the owner looks before it reads, hangs up on whoever
+//! passes one, and leaves all that is unread to a thread that nobody waits for.
+
+use std::io::{self, IoSliceMut};
+use std::net::Shutdown;
+use std::os::unix::net::UnixStream;
+
+use rustix::io::Errno;
+use rustix::net::{RecvAncillaryBuffer, RecvFlags, ReturnFlags, SocketFlags};
+use tokio::net::UnixListener;
+
+/// The most that is looked at in one go.
+pub const LOOK_BYTES: usize = 64 << 10;
+
+/// How many bytes can be read now, of at most `bytes_max` and [`LOOK_BYTES`], with no descriptor among them.
+pub fn plain_bytes(socket: &UnixStream, bytes_max: usize) -> Result<usize, Errno> {
+    let mut bytes = [0; LOOK_BYTES];
+    let room = &mut [IoSliceMut::new(&mut bytes[..bytes_max.min(LOOK_BYTES)])];
+    let seen = rustix::net::recvmsg(socket, room, &mut RecvAncillaryBuffer::default(), RecvFlags::PEEK)?;
+    if seen.flags.contains(ReturnFlags::CTRUNC) { Err(Errno::PROTO) } else { Ok(seen.bytes) }
+}
+
+/// Afterwards, closing `socket` does not wait.
+pub fn hang_up(socket: &UnixStream) {
+    _ = socket.shutdown(Shutdown::Read);
+    if rustix::io::ioctl_fionread(socket) != Ok(0)
+        && let Ok(mut unread) = socket.try_clone()
+    {
+        _ = std::thread::Builder::new().name("discard".into()).spawn(move || io::copy(&mut unread, &mut io::sink()));
+    }
+}
+
+/// When it is dropped, it hangs up in that way on those who have yet to be accepted.
+pub struct Door(pub UnixListener);
+
+impl Drop for Door {
+    fn drop(&mut self) {
+        _ = rustix::net::shutdown(&self.0, rustix::net::Shutdown::Read);
+        while let Ok(waiting) = rustix::net::accept_with(&self.0, SocketFlags::CLOEXEC) {
+            hang_up(&waiting.into());
+        }
+    }
+}

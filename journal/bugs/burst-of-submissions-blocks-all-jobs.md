@@ -1,0 +1,15 @@
+# One user's burst of submissions passed the limit on his jobs, and nobody else could submit
+
+**Showed.** 20,500 submissions sent together were nearly all accepted. They held every named snapshot, so others' jobs were refused, also
+after the scheduler was replaced.
+
+**Cause.** The count was checked long before a job was counted, and not at all for dependents that are resumed.
+
+**Fix.** A job takes a place just before it is recorded, and counts from then on. Resuming takes one too.
+
+**Test.** `submissions_that_arrive_together_do_not_pass_the_limit_on_a_users_jobs` was seen to fail without the fix. The reproduction now
+exits 0.
+
+**Cost.** A dependent that finds its user at the limit stays failed, and must be resumed by hand.
+
+**Attempt to break it.** None yet.

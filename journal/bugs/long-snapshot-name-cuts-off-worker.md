@@ -1,0 +1,14 @@
+# A task could break its worker's connection with a huge name of a snapshot
+
+**Showed.** The refusal quoted 14 MiB of control characters and outgrew a frame. The worker closed the connection that all its tasks share,
+and asked again.
+
+**Cause.** The name was not checked.
+
+**Fix.** The worker and the coordinator both refuse what cannot be a name.
+
+**Test.** `a_huge_name_of_a_snapshot_is_refused_in_few_words` was seen to fail without the fix. The reproduction now exits 0.
+
+**Cost.** Such a name is now `invalid`, where it was `not_found`.
+
+**Attempt to break it.** None yet.
