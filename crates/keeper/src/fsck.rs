@@ -130,8 +130,6 @@ impl Shared {
 
     /// Returns the datanodes that are live at the end, less those whose disks hang.
     async fn read_every_copy(&self, progress: &watch::Sender<Fsck>) -> BTreeSet<NodeName> {
-        // Each is about to be read again, and one that failed for a passing reason gets its good name back.
-        self.bad_copies.lock().rotten.clear();
         let mut started = BTreeSet::new();
         loop {
             {

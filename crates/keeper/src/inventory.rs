@@ -12,7 +12,7 @@ use std::sync::Arc;
 use pactfs_host::Instant;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::keeper::{Check, Checked, ITEMS_MAX};
-use pactfs_types::{BlockId, NodeName};
+use pactfs_types::{BlockId, CopyId, NodeName};
 
 use crate::shared::Shared;
 
@@ -38,6 +38,8 @@ struct Slice {
     id: u64,
     through: Option<BlockId>,
     copies: u64,
+    /// Known to be corrupt, and being read again. One that failed for a passing reason gets its good name back.
+    on_trial: Vec<CopyId>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -61,9 +63,13 @@ impl Inventory {
         (self.reading, self.tally) = (true, Tally::default());
     }
 
-    /// Returns whether that ended a pass.
-    fn advance(&mut self, checked: Checked) -> bool {
-        let Some(slice) = self.slice.take_if(|slice| slice.id == checked.id) else { return false };
+    pub fn note_corrupt(&mut self, corrupt: &[CopyId]) {
+        self.slice.iter_mut().for_each(|slice| slice.on_trial.retain(|copy| !corrupt.contains(copy)));
+    }
+
+    /// Returns the slice that this answers.
+    fn advance(&mut self, checked: Checked) -> Option<Slice> {
+        let slice = self.slice.take_if(|slice| slice.id == checked.id)?;
         if self.reading {
             self.tally.copies_read += slice.copies;
             self.tally.corrupt_copies = self.tally.corrupt_copies.saturating_add(checked.corrupt_copies);
@@ -71,7 +77,7 @@ impl Inventory {
         }
         self.after = slice.through;
         self.reading &= slice.through.is_some();
-        slice.through.is_none()
+        Some(slice)
     }
 }
 
@@ -84,13 +90,16 @@ impl Shared {
         let listed: Vec<_> =
             self.host.blocking(move || shared.view().copies_on(name, after).take(page).collect()).await;
         let through = listed.get(page - 1).map(|copy| copy.block);
+        let is_rotten = |&copy: &CopyId| self.bad_copies.lock().rotten.contains(&(copy, name));
+        let mut on_trial = Vec::from_iter(listed.iter().copied().filter(is_rotten));
 
         let mut inventories = self.inventories.lock();
         // Meanwhile fsck may have started the pass over.
         let inventory = inventories.get_mut(&name).filter(|inventory| inventory.after == after)?;
         // The answer to an earlier coordinator's check may still be on its way, and must not pass for this one's.
         let id = self.host.random();
-        inventory.slice = Some(Slice { id, through, copies: listed.len() as u64 });
+        on_trial.retain(|_| inventory.reading);
+        inventory.slice = Some(Slice { id, through, copies: listed.len() as u64, on_trial });
         inventory.due = self.host.now() + self.config.inventory_gap;
         Some(Check { id, after, through, listed, read: inventory.reading })
     }
@@ -109,8 +118,10 @@ impl Shared {
 
     /// Called once what the check found missing is out of the rows.
     pub async fn note_checked(self: &Arc<Self>, name: NodeName, checked: Checked) -> Result<(), Refusal> {
-        let pass_ended = self.inventories.lock().get_mut(&name).is_some_and(|inventory| inventory.advance(checked));
-        if !pass_ended || self.registry.read().is(name, |datanode| datanode.row.inventoried) {
+        let slice = self.inventories.lock().get_mut(&name).and_then(|inventory| inventory.advance(checked));
+        let Some(Slice { through, on_trial, .. }) = slice else { return Ok(()) };
+        on_trial.into_iter().for_each(|copy| _ = self.bad_copies.lock().rotten.remove(&(copy, name)));
+        if through.is_some() || self.registry.read().is(name, |datanode| datanode.row.inventoried) {
             return Ok(());
         }
         self.sequence(move |shared, draft| shared.registry.write().edit_row(draft, name, |row| row.inventoried = true))

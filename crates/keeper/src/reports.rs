@@ -176,6 +176,7 @@ impl Shared {
 
         let open = news.stored.iter().zip(&verdicts).filter(|(_, verdict)| **verdict == Verdict::Open);
         self.note_open(name, incarnation, open.map(|(&stored, _)| stored).collect());
+        self.inventories.lock().entry(name).and_modify(|inventory| inventory.note_corrupt(&news.corrupt));
         let proven = self.note_fetches(name, &news);
         let rotten =
             Vec::from_iter(proven.into_iter().flat_map(|block| self.bad_copies.lock().rotten_of(self.view(), block)));

@@ -1,6 +1,6 @@
 //! Work that cannot be done in full ends, and says why.
 
-use pactfs_types::keeper::{Request, Response};
+use pactfs_types::keeper::{News, Request, Response};
 
 use crate::datanode::BLOCK_BYTES;
 use crate::rig::{Rig, name};
@@ -38,4 +38,36 @@ async fn a_rebalance_that_may_move_nothing_stops_and_says_why() {
         }
     }
     panic!("it never ends");
+}
+
+#[tokio::test]
+async fn fsck_does_not_keep_a_corrupt_copy_from_being_replaced() {
+    let mut rig = Rig::start("a@r/h b@r/h").await;
+    let block = rig.committed_block("a b").await;
+    rig.corrupt(block, "a");
+    rig.report("a").await;
+    while rig.report("b").await.fetch.is_empty() {
+        rig.pause().await;
+    }
+    // It begins just as b has read its copy, and a has yet to be heard again.
+    rig.ask_again(&mut Request::Fsck { id: 1 });
+    while rig.report("a").await.check.is_none() {
+        rig.pause().await;
+    }
+    rig.report("b").await;
+    assert_eq!(rig.listed(block), "b");
+}
+
+#[tokio::test]
+async fn fsck_gives_a_copy_that_failed_only_once_its_good_name_back() {
+    let mut rig = Rig::start("a@r/h b@r/h").await;
+    rig.config.fetches_max = 0;
+    rig.fail_over();
+    let block = rig.committed_block("a b").await;
+    rig.rounds(2).await;
+    let corrupt = vec![rig.receipts(block, "a")[0].claim().copy];
+    rig.tell("a", News { corrupt, ..News::default() }).await;
+    rig.lose(block, "b");
+    let Response::Fsck(found) = rig.ask_until(Request::Fsck { id: 1 }).await else { panic!() };
+    assert_eq!(found.missing, []);
 }
