@@ -12,6 +12,6 @@ programs on a mount. Where growth must wait for a thread that was just told a si
 Three tests in `growth.rs` demanded the old sizes or `ETXTBSY`, and now demand the true size and bytes.
 
 **Cost.** A `stat` can wait up to a second when another mount extends a file just after a `chmod` here. A race in `sendfile` that has never been seen
-is open again, and is under known issues.
+is open again, and is [recorded](sendfile-can-copy-padding.md).
 
 **Attempt to break it.** None yet.

@@ -105,7 +105,9 @@ impl Filesystem for Dispatch {
         let (transfers, fills_cache) = (self.transfers.clone(), owner.is_none());
         let work = async move {
             match transfers.read(handle, offset..offset + u64::from(size), fills_cache).await {
-                Ok(parts) => reply.data_vectored(&Vec::from_iter(parts.iter().map(|part| IoSlice::new(part)))),
+                Ok((parts, _filling)) => {
+                    reply.data_vectored(&Vec::from_iter(parts.iter().map(|part| IoSlice::new(part))))
+                }
                 Err(fault) => reply.error(fault.into()),
             }
         };

@@ -39,6 +39,10 @@ impl Draft {
         Ok(Self { stager: change.stager(None), change, edits: Vec::new(), bytes: 0, mtime_ns: now_ns() })
     }
 
+    pub fn edits(&self) -> usize {
+        self.edits.len()
+    }
+
     pub fn is_full(&self) -> bool {
         self.edits.len() >= EDITS_MAX || self.bytes >= BYTES_MAX
     }

@@ -28,6 +28,7 @@ use crate::draft::Draft;
 use crate::fault::{Fault, Result};
 use crate::nodes::Node;
 use crate::read_ahead::{ReadAhead, Source};
+use crate::spill::Spill;
 use crate::stores::Stores;
 use crate::tree::{Pinned, Tree, last_stat, stat_op};
 
@@ -37,6 +38,8 @@ pub const STAT_TIME: Duration = Duration::from_millis(20);
 const DRAFT_AGE_MAX: Duration = Duration::from_secs(5);
 /// A transaction remembers each of its requests, so a version is replaced after this many even if it is still current.
 const VERSION_READS_MAX: u64 = 1024;
+/// About a third of what a transaction can take. After that a private file's writes go to a [`Spill`].
+const PRIVATE_EDITS_MAX: usize = 32 << 10;
 
 /// What we hold of one file. Its lock comes before the tree's lock on names.
 pub struct State {
@@ -51,6 +54,10 @@ pub struct State {
     version: Option<Arc<Version>>,
     /// Whether the file has no name left, and exists only in `version`.
     pub is_private: bool,
+    /// How many it has taken there, on an everyday mount.
+    private_edits: usize,
+    /// While there is one there is no draft.
+    spill: Option<Spill>,
     draft: Option<Draft>,
     stores: Stores,
     /// When the first of the writes or stores that are waiting was made.
@@ -72,6 +79,8 @@ impl State {
             readers: 0,
             version: None,
             is_private: false,
+            private_edits: 0,
+            spill: None,
             draft: None,
             stores: Stores::default(),
             drafted_at: 0,
@@ -87,6 +96,7 @@ impl State {
         if let Some(draft) = &self.draft {
             (stat.size, stat.mtime_ns) = (draft.size_over(stat.size), draft.mtime_ns);
         }
+        stat.size = self.spill.as_ref().map_or(stat.size, |spill| spill.size);
         Stat { links: if self.is_private { 0 } else { stat.links }, ..stat }
     }
 
@@ -271,6 +281,13 @@ impl Tree {
 
     /// Commits a size and attributes at once. Nothing may be waiting to be settled.
     async fn change(&self, node: &Node, state: &mut State, size: Option<u64>, change: AttributeChange) -> Result<()> {
+        self.spill_if_due(state).await?;
+        if let Some((spill, size)) = state.spill.as_mut().zip(size) {
+            spill.truncate(size).await;
+            node.pages.note_truncate(size);
+            return Ok(());
+        }
+        self.count_edits(state, 1);
         let step = |path: &FsPath| {
             let truncate = size.map(|size| Op::Truncate { path: path.clone(), size });
             truncate.into_iter().chain([Op::SetAttributes { path: path.clone(), change }, stat_op(path)]).collect()
@@ -394,7 +411,14 @@ impl Tree {
         let with = |stores: Stores, parts: Vec<Bytes>| {
             if stores.is_empty() { parts } else { vec![stores.lay_over(range.start, parts.concat())] }
         };
-        let (version, stores) = self.version_after(file, &range, None).await?;
+        let (version, stores) = {
+            let state = &mut *self.lock(&file.node).await?;
+            let (version, stores) = self.version_after(file, state, &range, None).await?;
+            if let Some(spill) = &state.spill {
+                return Ok(vec![stores.lay_over(range.start, spill.read(&*version, range).await?)]);
+            }
+            (version, stores)
+        };
         let fetched = {
             let (serial, read_ahead) = &mut *file.read_ahead.lock();
             if std::mem::replace(serial, version.serial) != version.serial {
@@ -409,7 +433,8 @@ impl Tree {
             return Ok(with(stores, vec![data]));
         }
         // Its transaction may have expired while we were paused.
-        let (version, stores) = self.version_after(file, &range, Some(version.serial)).await?;
+        let failed = Some(version.serial);
+        let (version, stores) = self.version_after(file, &mut *self.lock(&file.node).await?, &range, failed).await?;
         Ok(with(stores, vec![version.read(range.clone()).await.map_err(Fault::of_known_file)?]))
     }
 
@@ -418,11 +443,11 @@ impl Tree {
     async fn version_after(
         &self,
         file: &OpenFile,
+        state: &mut State,
         range: &Range<u64>,
         failed: Option<u64>,
     ) -> Result<(Arc<Version>, Stores)> {
         let node = &file.node;
-        let state = &mut *self.lock(node).await?;
         if state.draft.is_some() {
             // The checks below say who must hear of a failure.
             _ = self.settle(node, state).await;
@@ -435,7 +460,7 @@ impl Tree {
         } else if let Some(worn) = state.version.as_ref().filter(|version| is_shared && is_worn(version)) {
             worn.reads.store(0, Ordering::Relaxed);
             unless_gone(self.renew_version(node, state).await)?;
-        } else if !self.is_transaction() && state.refreshed_at.elapsed() >= STAT_TIME {
+        } else if is_shared && state.refreshed_at.elapsed() >= STAT_TIME {
             // The kernel does not ask for a stat before a read that goes past its cache.
             self.refresh(node, state).await?;
         }
@@ -494,6 +519,13 @@ impl Tree {
         if !state.stores.is_empty() {
             self.settle(&file.node, state).await?;
         }
+        self.spill_if_due(state).await?;
+        if let Some(spill) = &mut state.spill {
+            let offset = if let WriteAt::Offset(offset) = at { offset } else { spill.size };
+            spill.write(offset, data).await?;
+            file.node.pages.note_state(spill.size, false);
+            return Ok(());
+        }
         let draft = self.draft(&file.node, state).await?;
         let (written, is_full) = (draft.write(at, data).await, draft.is_full());
         state.add_author(file);
@@ -502,6 +534,17 @@ impl Tree {
             self.settle(&file.node, state).await?;
         }
         file.node.pages.note_state(state.shown().size, false);
+        Ok(())
+    }
+
+    fn count_edits(&self, state: &mut State, edits: usize) {
+        state.private_edits += if state.is_private && !self.is_transaction() { edits } else { 0 };
+    }
+
+    async fn spill_if_due(&self, state: &mut State) -> Result<()> {
+        if state.private_edits >= PRIVATE_EDITS_MAX && state.spill.is_none() && state.draft.is_none() {
+            state.spill = Some(Spill::over(state.stat.size).await?);
+        }
         Ok(())
     }
 
@@ -552,13 +595,11 @@ impl Tree {
     pub async fn settle(&self, node: &Node, state: &mut State) -> Result<()> {
         if !state.stores.is_empty() {
             let stores = std::mem::take(&mut state.stores);
-            let applied = match self.site(node, state).await {
-                Ok(site) => stores.apply(&site.files, &site.path, node.inode).await.map_err(Fault::of_known_file),
-                Err(fault) => Err(fault),
-            };
+            let applied = self.apply_stores(node, state, stores).await;
             return self.note_settled(node, state, applied).await;
         }
         let Some(draft) = state.draft.take() else { return Ok(()) };
+        self.count_edits(state, draft.edits());
         let (size, mtime_ns) = (draft.size_over(state.stat.size), draft.mtime_ns);
         let applied = match self.site(node, state).await {
             Ok(site) => draft.apply(&site.files, &site.path, state.stat.inode).await.map_err(Fault::of_known_file),
@@ -568,6 +609,20 @@ impl Tree {
             (state.stat.size, state.stat.mtime_ns) = (size, mtime_ns);
         }
         self.note_settled(node, state, applied).await
+    }
+
+    async fn apply_stores(&self, node: &Node, state: &mut State, stores: Stores) -> Result<()> {
+        self.spill_if_due(state).await?;
+        let Some((spill, beneath)) = state.spill.as_mut().zip(state.version.as_deref()) else {
+            self.count_edits(state, stores.runs().len());
+            let site = self.site(node, state).await?;
+            return stores.apply(&site.files, &site.path, node.inode).await.map_err(Fault::of_known_file);
+        };
+        for run in stores.runs() {
+            let old = spill.read(beneath, run.clone()).await?;
+            spill.write(run.start, stores.lay_over(run.start, old)).await?;
+        }
+        Ok(())
     }
 
     async fn note_settled(&self, node: &Node, state: &mut State, applied: Result<()>) -> Result<()> {
@@ -581,7 +636,7 @@ impl Tree {
         (state.draft, state.loss) = (None, Some((self.tick(), fault)));
         state.losers.retain(|knows| !knows.load(Ordering::SeqCst));
         state.losers.append(&mut state.authors);
-        node.pages.note_state(state.stat.size, true);
+        node.pages.note_state(state.shown().size, true);
         self.note_failure("write to", node, fault);
         fault
     }
@@ -603,7 +658,7 @@ impl Tree {
         if !state.is_private || self.is_transaction() {
             _ = self.settle(node, state).await;
         }
-        (state.version, state.is_private) = (None, false);
+        (state.version, state.is_private, state.private_edits, state.spill) = (None, false, 0, None);
         (state.draft, state.stores, state.authors) = (None, Stores::default(), Vec::new());
         node.pages.note_closed();
     }

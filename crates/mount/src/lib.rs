@@ -11,7 +11,7 @@
 //! | `kernel`, `transfers`, `listings` | FUSE's requests, handles, and what the kernel may cache |
 //! | `page_cache` | keeping the kernel's pages and size of a file true while others change it |
 //! | `tree`, `nodes` | names, and the numbers by which the kernel knows them |
-//! | `file`, `draft`, `stores`, `read_ahead` | open files: what they read, and what they have yet to commit |
+//! | `file`, `draft`, `stores`, `spill`, `read_ahead` | open files: what they read, and what they have yet to commit |
 //! | `reservations` | following a path that others keep changing |
 //! | `data` | a second, read-only filesystem, which a worker serves to its tasks |
 //! | `attributes`, `fault` | stats, owners and errors as POSIX has them |
@@ -31,6 +31,7 @@ mod page_cache;
 mod read_ahead;
 mod reservations;
 mod session;
+mod spill;
 mod stores;
 mod transfers;
 mod tree;

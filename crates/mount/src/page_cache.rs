@@ -11,6 +11,7 @@
 //! | Told a larger size in an answer, the kernel shows it first and drops the page afterwards. | No answer is the first to tell of growth. We drop the page, and then raise the size by a notification. |
 //! | The kernel takes the size in the answer to a `chmod`, `link` or truncate however late that is, and zeroes what lies beyond. | The size is not raised until the thread that asked has been heard from again, or has ended, or has had a second. |
 //! | A notification voids the stats in flight, and only an answer can lower the size. | None is sent before an answer that lowers it. The kernel then drops the pages by itself. |
+//! | A short answer to a read lowers the size too. Voided, it leaves zeros from the true end to the old one. | None is sent while such a read is in flight. |
 //!
 //! The kernel never says when a thread has finished with a page. One that stalls in sendfile(2), between taking the last
 //! page and reading the size, can thus still copy padding.
@@ -55,6 +56,8 @@ struct Facts {
     /// The kernel's size is at most this.
     told_bytes: u64,
     may_have_pages: bool,
+    /// Where each read that is filling some ends.
+    fill_ends: Vec<u64>,
     /// Whether the file has changed since they were last dropped.
     is_stale: bool,
     /// Whether it has had pages since it was last closed by all.
@@ -68,6 +71,10 @@ struct Facts {
 }
 
 impl Facts {
+    fn is_being_lowered(&self) -> bool {
+        self.size < self.told_bytes && self.fill_ends.iter().any(|&end| end > self.size)
+    }
+
     fn must_wait_to_grow(&self, thread: u32) -> bool {
         // A thread of a namespace that we cannot see is called 0.
         let lives = |other| Pid::from_raw(other as i32).is_none_or(|pid| test_kill_process(pid) != Err(Errno::SRCH));
@@ -75,6 +82,50 @@ impl Facts {
             (other != thread || other == 0) && since.elapsed() < TAKING_TIME_MAX && lives(other)
         };
         self.sound_bytes < self.size && self.forced.is_some_and(is_pending)
+    }
+}
+
+/// A read that fills pages. Drop it once it has been answered.
+pub struct Filling {
+    node: Arc<Node>,
+    pages: Range<u64>,
+    /// Where the answer ends, if that is before the pages do.
+    short_end: Option<u64>,
+}
+
+impl Filling {
+    /// Call this before reading the bytes.
+    pub fn begin(node: Arc<Node>, pages: Range<u64>) -> Self {
+        let mut facts = node.pages.facts.lock();
+        (facts.may_have_pages, facts.needs_polling) = (true, true);
+        facts.fill_ends.push(pages.end);
+        drop(facts);
+        Self { node, pages, short_end: None }
+    }
+
+    /// Call this before the kernel has the bytes.
+    pub fn note_served(&mut self, parts: &[Bytes]) {
+        let facts = &mut *self.node.pages.facts.lock();
+        let end = self.pages.start + parts.iter().map(|part| part.len() as u64).sum::<u64>();
+        if end < self.pages.end {
+            self.short_end = Some(end);
+        }
+        if facts.updaters > 0 {
+            facts.twins.note_served(self.pages.clone(), &parts.concat());
+            facts.is_stale |= facts.twins.are_too_many();
+        }
+    }
+}
+
+impl Drop for Filling {
+    fn drop(&mut self) {
+        let facts = &mut *self.node.pages.facts.lock();
+        if let Some(place) = facts.fill_ends.iter().position(|&end| end == self.pages.end) {
+            facts.fill_ends.swap_remove(place);
+        }
+        if let Some(end) = self.short_end {
+            facts.told_bytes = facts.told_bytes.min(end.max(facts.size));
+        }
     }
 }
 
@@ -102,20 +153,9 @@ impl Pages {
         self.facts.lock().forced = Some((thread, Instant::now()));
     }
 
-    /// Call this before reading bytes that will fill pages. Says whether the caller must start to poll the file.
-    pub fn note_filling(&self) -> bool {
-        let facts = &mut *self.facts.lock();
-        (facts.may_have_pages, facts.needs_polling) = (true, true);
-        !std::mem::replace(&mut facts.is_polled, true)
-    }
-
-    /// Call this before the kernel has the bytes.
-    pub fn note_served(&self, pages: Range<u64>, parts: &[Bytes]) {
-        let facts = &mut *self.facts.lock();
-        if facts.updaters > 0 {
-            facts.twins.note_served(pages, &parts.concat());
-            facts.is_stale |= facts.twins.are_too_many();
-        }
+    /// Says whether the caller must start to poll the file, since nobody else does.
+    pub fn claim_polling(&self) -> bool {
+        !std::mem::replace(&mut self.facts.lock().is_polled, true)
     }
 
     pub fn find_stores(&self, offset: u64, written_back: &[u8]) -> Stores {
@@ -180,7 +220,8 @@ impl PageCache {
     pub async fn mend(&self, node: &Node, thread: u32) {
         loop {
             let mending = node.pages.mending.lock().await;
-            if self.try_to_mend(node, thread).await {
+            let may_void = node.pages.facts.lock().is_being_lowered();
+            if !may_void && self.try_to_mend(node, thread).await {
                 return;
             }
             drop(mending);

@@ -112,7 +112,7 @@ impl Stores {
     }
 
     /// From the first store to the last, in each row of adjacent pages.
-    fn runs(&self) -> Vec<Range<u64>> {
+    pub fn runs(&self) -> Vec<Range<u64>> {
         let mut runs: Vec<Range<u64>> = Vec::new();
         for (&offset, page) in &self.0 {
             let first = page.iter().position(Option::is_some).unwrap_or(0) as u64;

@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 use crate::fault::{Fault, Result};
 use crate::file::{OpenFile, STAT_TIME};
 use crate::nodes::Node;
-use crate::page_cache::PageCache;
+use crate::page_cache::{Filling, PageCache};
 use crate::tree::Tree;
 
 /// With more files than this to poll, each is polled less often.
@@ -64,24 +64,26 @@ impl Transfers {
         Ok(file)
     }
 
+    /// Keep the second result until the kernel has had the first.
     pub async fn read(
         self: &Arc<Self>,
         handle: FileHandle,
         range: Range<u64>,
         fills_cache: bool,
-    ) -> Result<Vec<Bytes>> {
+    ) -> Result<(Vec<Bytes>, Option<Filling>)> {
         let (file, is_shared) = (self.file(handle)?, !self.tree.is_transaction());
-        if is_shared && fills_cache && file.node.pages.note_filling() {
+        let mut filling = (is_shared && fills_cache).then(|| Filling::begin(file.node.clone(), range.clone()));
+        if filling.is_some() && file.node.pages.claim_polling() {
             tokio::spawn(Self::poll(Arc::downgrade(self), file.node.clone()));
         }
-        let parts = self.tree.read(&file, range.clone()).await?;
-        if is_shared && fills_cache {
-            file.node.pages.note_served(range, &parts);
+        let parts = self.tree.read(&file, range).await?;
+        if let Some(filling) = &mut filling {
+            filling.note_served(&parts);
         } else if is_shared && !file.node.pages.is_polled() {
             // Or a sendfile would end before this read did.
             self.page_cache.mend(&file.node, 0).await;
         }
-        Ok(parts)
+        Ok((parts, filling))
     }
 
     /// Follows others' commits for whoever reads the page cache, since the kernel does not ask us then.

@@ -88,3 +88,26 @@ fn until_a_writer_knows_that_its_writes_are_lost_nobody_is_shown_the_file_withou
         print(attempt(lambda: os.ftruncate(writer, 1)), attempt(lambda: open("mount/f").read()))"#;
     assert_eq!(cluster.sh(&python(cluster, program)), "ENOSPC ENOSPC\nENOSPC ENOSPC\nENOSPC old\n");
 }
+
+#[test]
+fn a_mount_that_is_stopped_in_an_outage_waits_for_all_its_files_at_once() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let mut mounted = Mounted::with_flags(&cluster, "mount", &["--timeout", "5s"]);
+    // One after another they would take over four minutes.
+    let program = r#"
+        files = [os.open(f"mount/{number}", os.O_WRONLY | os.O_CREAT) for number in range(50)]
+        for file in files:
+            os.write(file, b"x")
+        for namenode in sys.argv[2:]:
+            os.kill(int(namenode), 9)
+        os.kill(int(sys.argv[1]), 15)
+        deadline = time.monotonic() + 100
+        while "pactfs" in [line.split()[0] for line in open("/proc/mounts") if os.getcwd() in line]:
+            if time.monotonic() > deadline:
+                os.kill(int(sys.argv[1]), 9)
+                sys.exit("it is still waiting")
+            time.sleep(0.01)"#;
+    let namenodes = ["nn1", "nn2", "nn3"].map(|name| cluster.node(name).unwrap().pid.unwrap().to_string()).join(" ");
+    cluster.sh(&format!("{} {} {namenodes}", python(&cluster, program), mounted.process.id()));
+    mounted.process.wait().unwrap();
+}

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::os::unix::fs::FileExt;
 
 use super::everyday::check_during;
-use super::{Mounted, cluster};
+use super::{Mounted, cluster, python};
 use crate::support::peak_memory_mib;
 
 fn read_all(file: &File) -> Vec<u8> {
@@ -88,4 +88,25 @@ fn reading_one_file_for_long_takes_bounded_memory() {
     };
     let (early, late) = (peak_mib_after(2000), peak_mib_after(12_000));
     assert!(late < early + 25, "{early} MiB, and then {late}");
+}
+
+#[test]
+fn a_removed_file_takes_more_writes_than_a_transaction_could() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = Mounted::new(&cluster, "mount");
+    let program = r#"
+        def use(path):
+            file = os.open(path, os.O_RDWR | os.O_CREAT)
+            os.unlink(path)
+            os.pwrite(file, b"early" * 9000, 0)
+            for count in range(110_000):
+                os.pwrite(file, b"%06d" % count, count * 7 % 1000 * 20)
+            os.ftruncate(file, 30_000)
+            os.pwrite(file, b"late", 50_000)
+            with mmap.mmap(file, 50_004) as pages:
+                pages[29_998:30_004] = b"stored"
+            os.fsync(file)
+            return os.fstat(file).st_size, os.pread(file, 1 << 20, 0), os.pread(file, 9, 60_000)
+        assert use("mount/f") == use("local")"#;
+    cluster.sh(&python(&cluster, program));
 }
