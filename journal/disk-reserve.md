@@ -9,7 +9,7 @@ own records commit. Notes from users and tasks are limited to 4 KiB. Quotas woul
 Four things made it more than a comparison with `statvfs`.
 
 - **Whose disk?** Going by the coordinator's own would stop the cluster when one machine's disk is filled by something else, which it used to survive.
-  So the coordinator asks every member, and goes by the second roomiest, or by the roomiest [while one is silent](fault-check.md#the-last-check).
+  So the coordinator asks every member, and goes by the second roomiest, and [counts on none that is away](bugs/unequal-namenode-disks-stop-all-commits.md).
 - **The database never shrinks**, so after a removal the disk looks as full as before. redb counts its free pages only by walking the file. The engine
   therefore keeps one number: how far its keys and values are below their peak.
 - **A removal takes room before it gives any**, since old versions are kept for snapshots. Taking a removed tree apart goes on only while half of the reserve is left.

@@ -85,8 +85,10 @@ impl Client {
 
     /// Aborts any transaction of ours, unless its commit came first.
     pub async fn abort(&self, txn: TxnId) -> Result<Outcome> {
-        let cluster = &self.account.cluster;
-        cluster.ask_outcome(&Request::Abort { txn }, cluster.deadline()).await
+        match self.account.cluster.order(&Request::Abort { txn }).await? {
+            Response::Outcome(outcome) => Ok(outcome),
+            _ => Err(unexpected()),
+        }
     }
 
     pub async fn transactions(&self) -> Result<Vec<OpenTransaction>> {
@@ -115,7 +117,11 @@ impl Client {
 
     /// Sends any request to the coordinator, through failovers; for administrators' requests.
     pub async fn request(&self, request: &Request) -> Result<Response> {
-        self.account.cluster.ask(request).await
+        use pactfs_types::keeper::Request::{Drain, Forget, Undrain};
+        match request {
+            Request::Keeper(Drain(_) | Undrain(_) | Forget { .. }) => self.account.cluster.order(request).await,
+            _ => self.account.cluster.ask(request).await,
+        }
     }
 
     /// Sends a request once to each namenode, coordinator or not, and returns the answers in the roster's order.

@@ -56,6 +56,14 @@ impl Cluster {
         self.ask_until(request, self.deadline()).await
     }
 
+    /// For a request that changes something, and so may have been carried out although no answer came.
+    pub async fn order(&self, request: &Request) -> Result<Response> {
+        match self.link.call(request, self.deadline()).await {
+            Err(LinkError::GaveUp(why)) => Err(Error::unknown(format!("this may yet take effect; ask again ({why})"))),
+            answer => answer.map(|(_, response)| response).map_err(link_error),
+        }
+    }
+
     pub async fn ask_until(&self, request: &Request, deadline: Instant) -> Result<Response> {
         self.link.call(request, deadline).await.map(|(_, response)| response).map_err(link_error)
     }

@@ -443,7 +443,8 @@ impl Driver {
             Ok(Outcome::Committed) => Ok(()),
             Ok(Outcome::Aborted) => Err(why),
             Ok(Outcome::Open) | Err(_) => Err(Error::unknown(format!(
-                "transaction {txn} may have committed; ask `pactfs txn outcome {txn}` before running it again ({why})"
+                "transaction {txn} may have committed; ask `pactfs txn outcome {txn}` before running it again, \
+                 or settle it at once with `pactfs txn abort {txn}` ({why})"
             ))),
         }
     }

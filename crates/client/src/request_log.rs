@@ -60,6 +60,7 @@ impl RequestLog {
         let newest = self.answered.len();
         let (mut number, mut furthest, mut deadline) = (newest, 0, cluster.deadline());
         let (room_deadline, mut shortages) = (cluster.deadline(), 0);
+        let mut reign = cluster.link.reign();
         loop {
             let sent = self.answered.get(number).unwrap_or(&entry);
             let commit = commit && number == newest;
@@ -75,7 +76,13 @@ impl RequestLog {
             let answer = cluster.link.call(&request, deadline).await;
             self.commit_possibly_sent |= commit && !matches!(answer, Err(LinkError::NotSent(_)));
             let executed = match answer {
-                Ok((_, Response::Executed(executed))) => executed,
+                Ok((answered_in, Response::Executed(executed))) => {
+                    // A new coordinator needs the whole replay again, and each step of that is progress.
+                    if answered_in > reign {
+                        (reign, furthest) = (answered_in, 0);
+                    }
+                    executed
+                }
                 Ok(_) => return Err(Failure::GaveUp(unexpected())),
                 Err(LinkError::Failed(error)) => return Err(Failure::Refused(error)),
                 Err(gave_up) => return Err(Failure::GaveUp(link_error(gave_up))),

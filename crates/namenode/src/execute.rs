@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pactfs_keeper::Authentic;
 use pactfs_namespace::{Draft, Transaction, View};
@@ -22,6 +23,9 @@ use crate::sessions::{Granted, OpenTxn, Session};
 use crate::steps::{Ran, Reading, answer_bytes, check_count, run_briefly};
 use crate::turns::{HeldBack, Losses, Turn};
 
+/// For a namenode that may have room. It is less than a client's usual timeout, so that the client hears why.
+const ROOM_WAIT_MAX: Duration = Duration::from_secs(20);
+const ROOM_LOOK_GAP: Duration = Duration::from_millis(250);
 /// How often a transaction that we may run again loses before it runs alone, where it cannot.
 const LOSSES_BEFORE_ALONE: u32 = 3;
 /// How often a transaction that is too large to run alone is run again, before its client is told of the conflict.
@@ -87,6 +91,8 @@ enum Verdict {
     HeldBack(HeldBack),
     /// It would keep the sequencer for long, and must wait for its user's others of that kind.
     Long,
+    /// The members have no room for it, but a namenode that is away may have.
+    AwaitsNamenode,
     /// These blocks lack receipts. It is still open.
     NeedCopies(Vec<u32>),
     /// The namenodes have no room for it, and its client will wait. It is still open.
@@ -238,9 +244,9 @@ impl Coordinator {
         mut permit: Option<Permit>,
     ) -> Result<Executed, Refusal> {
         // Nobody is refused on an old measurement, since space may just have been freed.
-        if progress.transaction.as_ref().is_some_and(|transaction| self.reserve.is_short_for(transaction)) {
+        if progress.transaction.as_ref().is_some_and(|transaction| self.reserve.is_short_for(transaction, &self.pins)) {
             drop(permit.take());
-            self.reserve.measure().await;
+            self.reserve.measure(&self.leadership).await;
         }
         let (asked, mut losses, mut waited) = (self.host.now(), 0, None);
         let mut is_long = false;
@@ -251,6 +257,7 @@ impl Coordinator {
                 again.clone().filter(|_| was_brief && (LOSSES_BEFORE_ALONE..LOSSES_MAX).contains(&losses));
             let may_lose = again.is_some() && losses < LOSSES_MAX;
             let (alone, waited_before) = (steps_alone.is_some(), waited.take());
+            let may_wait = self.host.now() - asked < ROOM_WAIT_MAX;
             let decide = move |draft: &mut Draft| {
                 if let Some(steps) = steps_alone {
                     results = run_briefly(progress.transaction.insert(this.start_over(&txn)), &steps, false);
@@ -262,6 +269,10 @@ impl Coordinator {
                     && progress.transaction.as_ref().is_some_and(|it| it.has_writes() && draft.would_take_long(it))
                 {
                     return (Verdict::Long, progress, results);
+                }
+                let awaits = |transaction| this.reserve.is_worth_waiting_for(transaction, &this.pins);
+                if may_wait && progress.transaction.as_ref().is_some_and(awaits) {
+                    return (Verdict::AwaitsNamenode, progress, results);
                 }
                 let transaction = progress.transaction.as_ref().filter(|_| waited_before.is_none());
                 let verdict = match transaction.and_then(|transaction| this.turns.hold_back(transaction)) {
@@ -281,6 +292,7 @@ impl Coordinator {
             match (verdict, &again) {
                 (Verdict::Long, _) => is_long = true,
                 (Verdict::HeldBack(held_back), _) => waited.insert(held_back).turn_is_over().await,
+                (Verdict::AwaitsNamenode, _) => self.host.sleep(ROOM_LOOK_GAP).await,
                 (Verdict::Lost, Some(steps)) => {
                     losses += 1;
                     let transaction;
@@ -318,7 +330,9 @@ impl Coordinator {
                 Ok(Executed::NoRoom)
             }
             Verdict::EndedBefore(outcome) => self.answer_for(open.id, outcome, expired(open.id)),
-            Verdict::Lost | Verdict::Long | Verdict::HeldBack(_) => unreachable!("these are tried again"),
+            Verdict::Lost | Verdict::HeldBack(_) | Verdict::Long | Verdict::AwaitsNamenode => {
+                unreachable!("these are tried again")
+            }
         }
     }
 
@@ -358,7 +372,7 @@ impl Coordinator {
                 if !lacking.is_empty() {
                     return Verdict::NeedCopies(lacking);
                 }
-                self.reserve.charge(transaction).and_then(|()| draft.commit(transaction, &blocks))
+                self.reserve.charge(transaction, &self.pins).and_then(|()| draft.commit(transaction, &blocks))
             }
         };
         if waits_for_room && committed.as_ref().is_err_and(Error::is_namenodes_full) {

@@ -49,6 +49,8 @@ pub(crate) struct Marks {
     pub still_open: Vec<u64>,
     /// Below this, the lack of an outcome does not mean an abort: it may have been forgotten.
     pub forgotten_below: u64,
+    /// How many whole quarters of its lease it has let pass, under all coordinators. The next renewal clears it.
+    pub silent_quarters: u32,
 }
 
 impl Marks {
@@ -63,7 +65,12 @@ impl Marks {
         let mut still_open: Vec<u64> = listed.chain(unmentioned).collect();
         still_open.sort_unstable();
         still_open.dedup();
-        Self { done_below: self.done_below.max(next_seq), still_open, forgotten_below: self.forgotten_below }
+        Self {
+            done_below: self.done_below.max(next_seq),
+            still_open,
+            forgotten_below: self.forgotten_below,
+            silent_quarters: 0,
+        }
     }
 
     pub fn oldest_allowed(&self) -> u64 {

@@ -190,7 +190,7 @@ impl Node {
                 coordinator.ok_or(Refusal::NotCoordinator)?.query(&call.peer, applicant, as_user, at, steps).await
             }
             Request::Room if call.peer.role != Role::Namenode => Err(Error::denied("only a namenode may ask").into()),
-            Request::Room => Ok(Response::Room(self.reserve.own_room().await.filter(|_| self.replica.is_member()))),
+            Request::Room => Ok(Response::Room(self.reserve.own_room().await)),
             Request::SideRead(request) => self.side_read(&call.peer, &request).map(Response::Located),
             // Boxed, or every query would carry room for the largest of the others.
             _ => Box::pin(self.coordinator().ok_or(Refusal::NotCoordinator)?.answer(call, class)).await,

@@ -82,6 +82,13 @@ impl Pins {
         Pin { pins: self.clone(), snapshot: snapshot.clone() }
     }
 
+    /// The newest position that has been pinned for more than a moment, not counting one pin at `own`.
+    pub fn newest_lasting_besides(&self, own: Position) -> Option<Position> {
+        let state = self.0.state.lock();
+        let mut lasting = state.holders.range(..state.offered);
+        lasting.rfind(|(position, (_, holders))| **position != own || *holders > 1).map(|(position, _)| *position)
+    }
+
     /// Leaves in `versions` those that no pin can see. `life` is from where one was written to where it was superseded.
     pub fn retain_unseen<T>(&self, versions: &mut Vec<T>, life: impl Fn(&T) -> Range<Position>) {
         let state = self.0.state.lock();

@@ -3,22 +3,29 @@
 //! A removal is a commit like any other, so on a full disk it could not be made, and nobody could free anything. The
 //! coordinator therefore asks the members each second how much room they have, and charges each commit against that
 //! until it asks again. It goes by the second roomiest, since two members can go on alone: one whose disk is smaller, or
-//! is filled by something else, is evicted as before and stops nobody. While a member does not answer it goes by the
-//! roomiest, since the silent one may have room.
+//! is filled by something else, is evicted as before and stops nobody. A namenode that is silent, or is no member, lends
+//! no room. But if it may have some, a commit waits for it before it is refused.
+//!
+//! A removal of what a pin still sees frees nothing, and takes room for the old versions. It may use half of the reserve,
+//! which leaves the rest for deleting the snapshot.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::Duration;
 
 use futures::future::{join, join_all};
 use pactfs_host::{Disk, Host, Instant, Network};
-use pactfs_namespace::Transaction;
+use pactfs_namespace::{Transaction, View};
 use pactfs_net::Channel;
+use pactfs_replica::Leadership;
 use pactfs_store::Store;
 use pactfs_types::config::Roster;
 use pactfs_types::coordinator::{Coordinator, Request, Response, Room};
 use pactfs_types::{Error, NodeName, Position, Role};
 use parking_lot::Mutex;
+
+use crate::pins::Pins;
 
 /// On a small disk it is a quarter.
 const RESERVE_BYTES_MAX: i64 = 1 << 30;
@@ -31,22 +38,42 @@ const UNLIMITED: i64 = i64::MAX / 2;
 
 pub(crate) struct Reserve {
     host: Host,
+    me: NodeName,
     disk: Arc<dyn Disk>,
     store: Store,
-    others: Vec<Channel<Coordinator>>,
+    others: Vec<(NodeName, Channel<Coordinator>)>,
     /// All that commits have ever been charged.
     charged: AtomicI64,
     /// How far `charged` may go before the reserve would be touched.
     charged_max: AtomicI64,
+    /// Whether there could be room, if those that are silent or no members were to take part.
+    may_find_room: AtomicBool,
     upkeep: Mutex<Upkeep>,
-    /// When the last measurement began. Held during one.
-    measured_at: tokio::sync::Mutex<Instant>,
+    /// Held during a measurement.
+    measured: tokio::sync::Mutex<Measured>,
+}
+
+#[derive(Default)]
+struct Measured {
+    began: Instant,
+    /// Each member's last answer, and what had been charged by then.
+    answers: BTreeMap<NodeName, (Room, i64)>,
 }
 
 struct Upkeep {
     room_bytes: i64,
+    /// For removals that free nothing. It is no more than `room_bytes`.
+    pinned_room_bytes: i64,
     /// For each round, the batch before it and what it may take. No measurement shows that until it is flushed.
     unflushed: Vec<(Position, i64)>,
+}
+
+impl Upkeep {
+    fn take(&mut self, bytes: i64, applied: Position) {
+        self.room_bytes -= bytes;
+        self.pinned_room_bytes -= bytes;
+        self.unflushed.push((applied, bytes));
+    }
 }
 
 impl Reserve {
@@ -61,30 +88,59 @@ impl Reserve {
         let others = roster.namenodes.iter().filter(|namenode| namenode.name != me);
         Self {
             host: host.clone(),
+            me,
             disk,
             store,
-            others: others.map(|other| Channel::new(host, network, &other.addr, Role::Namenode)).collect(),
+            others: others
+                .map(|other| (other.name, Channel::new(host, network, &other.addr, Role::Namenode)))
+                .collect(),
             charged: AtomicI64::new(0),
             charged_max: AtomicI64::new(UNLIMITED),
-            upkeep: Mutex::new(Upkeep { room_bytes: UNLIMITED, unflushed: Vec::new() }),
-            measured_at: Default::default(),
+            may_find_room: AtomicBool::new(false),
+            upkeep: Mutex::new(Upkeep { room_bytes: UNLIMITED, pinned_room_bytes: UNLIMITED, unflushed: Vec::new() }),
+            measured: Default::default(),
         }
     }
 
     /// Whether `transaction` must be refused, as far as we know.
-    pub fn is_short_for(&self, transaction: &Transaction) -> bool {
-        !transaction.only_frees()
-            && !transaction.user().is_node()
-            && self.charged.load(Ordering::Relaxed) + cost(transaction) > self.charged_max.load(Ordering::Relaxed)
+    pub fn is_short_for(&self, transaction: &Transaction, pins: &Pins) -> bool {
+        self.need(transaction, pins).is_err()
+    }
+
+    /// Whether it must be refused only because some namenode is silent, or is no member.
+    pub fn is_worth_waiting_for(&self, transaction: &Transaction, pins: &Pins) -> bool {
+        self.may_find_room.load(Ordering::Relaxed) && self.is_short_for(transaction, pins)
     }
 
     /// Call this in the sequencer, for a transaction that is about to commit.
-    pub fn charge(&self, transaction: &Transaction) -> Result<(), Error> {
-        if self.is_short_for(transaction) {
-            return Err(Error::namenodes_full());
+    pub fn charge(&self, transaction: &Transaction, pins: &Pins) -> Result<(), Error> {
+        let pinned_bytes = self.need(transaction, pins)?;
+        if pinned_bytes > 0 {
+            self.upkeep.lock().take(pinned_bytes, self.store.applied());
         }
         self.charged.fetch_add(cost(transaction), Ordering::Relaxed);
         Ok(())
+    }
+
+    /// What it takes of the room for removals that free nothing, unless it must be refused.
+    fn need(&self, transaction: &Transaction, pins: &Pins) -> Result<i64, Error> {
+        if !transaction.has_writes() || transaction.user().is_node() || !self.is_short_of(transaction.written_bytes()) {
+            return Ok(0);
+        }
+        if !transaction.only_frees() {
+            return Err(Error::namenodes_full());
+        }
+        let named = View::newest(&self.store).named_pins().map(|named| named.position);
+        let Some(pinned) = named.chain(pins.newest_lasting_besides(transaction.snapshot())).max() else { return Ok(0) };
+        let (kept, freed): (Vec<_>, Vec<_>) = transaction.rows_given_up().partition(|(written, _)| *written <= pinned);
+        let cost = |rows: &[(Position, usize)]| -> i64 {
+            rows.iter().map(|(_, bytes)| (1 + *bytes as i64 / 1024) * REMOVED_ROW_BYTES).sum()
+        };
+        match cost(&kept) {
+            bytes if bytes <= cost(&freed) => Ok(0),
+            bytes if bytes <= self.upkeep.lock().pinned_room_bytes => Ok(bytes),
+            _ => Err(Error::namenodes_full_for_removal()),
+        }
     }
 
     /// Whether rows of this many bytes would have to come out of the reserve.
@@ -105,45 +161,49 @@ impl Reserve {
         let mut upkeep = self.upkeep.lock();
         let rows = (upkeep.room_bytes / REMOVED_ROW_BYTES).min(rows_max as i64);
         (rows > 0).then(|| {
-            upkeep.room_bytes -= rows * REMOVED_ROW_BYTES;
-            upkeep.unflushed.push((self.store.applied(), rows * REMOVED_ROW_BYTES));
+            upkeep.take(rows * REMOVED_ROW_BYTES, self.store.applied());
             rows as usize
         })
     }
 
-    pub async fn measure_forever(self: Arc<Self>) {
+    pub async fn measure_forever(self: Arc<Self>, leadership: Leadership) {
         loop {
-            self.measure().await;
+            self.measure(&leadership).await;
             self.host.sleep(MEASURE_EVERY).await;
         }
     }
 
     /// Callers that wait together share one measurement.
-    pub async fn measure(&self) {
+    pub async fn measure(&self, leadership: &Leadership) {
         let asked_at = self.host.now();
-        let mut measured_at = self.measured_at.lock().await;
-        if *measured_at > asked_at {
+        let mut measured = self.measured.lock().await;
+        if measured.began > asked_at {
             return;
         }
-        *measured_at = self.host.now();
+        measured.began = self.host.now();
         let (charged, flushed) = (self.charged.load(Ordering::Relaxed), self.store.flushed());
-        let ask = async |other: &Channel<Coordinator>| match other.call(&Request::Room, MEASURE_EVERY).await {
-            Ok(Ok(Response::Room(room))) => room,
-            _ => None,
+        let ask = async |(name, other): &(NodeName, Channel<Coordinator>)| {
+            let answer = other.call(&Request::Room, MEASURE_EVERY).await;
+            (*name, if let Ok(Ok(Response::Room(room))) = answer { room } else { None })
         };
-        let (own, others) = join(self.own_room(), join_all(self.others.iter().map(ask))).await;
-        let second_best = |bytes: fn(&Room) -> i64| {
-            let mut all = Vec::from_iter(own.iter().chain(others.iter().flatten()).map(bytes));
-            all.sort_unstable();
-            // One that is away may have room, and may be back in a moment.
-            let rank = if all.len() > self.others.len() { 2 } else { 1 };
-            all.get(all.len().saturating_sub(rank)).map_or(UNLIMITED, |&bytes| bytes.min(UNLIMITED))
+        let (own, mut rooms) = join(self.own_room(), join_all(self.others.iter().map(ask))).await;
+        rooms.push((self.me, own));
+        // A member that was slow to answer still has what it had, less all that has been charged since.
+        let members = leadership.members();
+        measured.answers.extend(rooms.iter().filter_map(|(name, room)| Some((*name, ((*room)?, charged)))));
+        measured.answers.retain(|name, _| members.contains(name));
+        let known = |bytes: fn(&Room) -> i64| {
+            second_best(measured.answers.values().map(|(room, charged_then)| bytes(room) - (charged - charged_then)))
         };
-        self.charged_max.store(charged + second_best(|room| room.growth_bytes), Ordering::Relaxed);
+        let growth_bytes = known(|room| room.growth_bytes);
+        let hoped = second_best(rooms.iter().map(|(_, room)| room.map_or(UNLIMITED, |room| room.growth_bytes)));
+        self.may_find_room.store(hoped > growth_bytes.max(0), Ordering::Relaxed);
+        self.charged_max.store(charged + growth_bytes, Ordering::Relaxed);
         let mut upkeep = self.upkeep.lock();
         upkeep.unflushed.retain(|&(before, _)| before >= flushed);
         let unflushed_bytes: i64 = upkeep.unflushed.iter().map(|(_, bytes)| bytes).sum();
-        upkeep.room_bytes = second_best(|room| room.upkeep_bytes) - unflushed_bytes;
+        upkeep.room_bytes = known(|room| room.upkeep_bytes) - unflushed_bytes;
+        upkeep.pinned_room_bytes = known(|room| room.pinned_bytes) - unflushed_bytes;
     }
 
     pub async fn own_room(&self) -> Option<Room> {
@@ -155,7 +215,8 @@ impl Reserve {
             // The database never shrinks, but uses again what removals have freed within it. That may be in scraps too
             // small to use, and is of no use to the log, so some of the reserve must be truly free.
             let usable = free + store.reusable_bytes() as i64 - unflushed;
-            Some(Room { growth_bytes: (usable - reserve).min(free - reserve / 4), upkeep_bytes: usable - reserve / 2 })
+            let (growth_bytes, upkeep_bytes) = ((usable - reserve).min(free - reserve / 4), usable - reserve / 2);
+            Some(Room { growth_bytes, upkeep_bytes, pinned_bytes: upkeep_bytes.min(free - reserve / 8) })
         };
         self.host.blocking(measure).await
     }
@@ -163,4 +224,11 @@ impl Reserve {
 
 fn cost(transaction: &Transaction) -> i64 {
     transaction.written_bytes() as i64 * DISK_BYTES_PER_BYTE
+}
+
+/// Nothing, unless there are two.
+fn second_best(rooms: impl Iterator<Item = i64>) -> i64 {
+    let mut rooms = Vec::from_iter(rooms);
+    rooms.sort_unstable();
+    rooms.iter().nth_back(1).map_or(0, |&bytes| bytes.min(UNLIMITED))
 }

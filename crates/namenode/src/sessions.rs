@@ -66,6 +66,8 @@ struct State {
     ended: bool,
     /// Counted in rounds of upkeep, so time that the coordinator itself spent paused is not held against the client.
     silence: Duration,
+    /// What earlier reigns had counted, in quarters of the lease. Otherwise each failover would renew a dead client.
+    inherited_quarters: u32,
     /// Held until the client has told this reign of every snapshot that an earlier one gave it.
     inheritance: Option<Arc<Inheritance>>,
     txns: FxHashMap<u64, Arc<OpenTxn>>,
@@ -93,8 +95,14 @@ impl Sessions {
         let usage = self.usage_of(&row.user);
         usage.sessions.fetch_add(1, Ordering::Relaxed);
         usage.listed.fetch_add(row.marks.still_open.len(), Ordering::Relaxed);
-        let state =
-            State { marks: row.marks, ended: false, silence: Duration::ZERO, inheritance, txns: FxHashMap::default() };
+        let state = State {
+            inherited_quarters: row.marks.silent_quarters,
+            marks: row.marks,
+            ended: false,
+            silence: Duration::ZERO,
+            inheritance,
+            txns: FxHashMap::default(),
+        };
         let (user, state, renewing) = (Arc::new(row.user), Mutex::new(state), Default::default());
         let session = Arc::new(Session { id, user, opener: row.opener, usage, state, renewing });
         self.open.write().insert(id, session.clone());
@@ -112,7 +120,7 @@ impl Sessions {
                 Err(Error::denied(format!("session {id} is not {}'s", peer.name)))
             }
             // Any request shows that its client is alive, even if its renewals are held up.
-            session => Ok(session.inspect(|session| session.state.lock().silence = Duration::ZERO)),
+            session => Ok(session.inspect(|session| session.end_silence())),
         }
     }
 
@@ -199,10 +207,30 @@ impl Session {
     }
 
     /// Adds to the time for which the client has been silent, and returns the sum.
-    pub fn add_silence(&self, time: Duration) -> Duration {
+    pub fn add_silence(&self, time: Duration, lease: Duration) -> Duration {
         let mut state = self.state.lock();
         state.silence += time;
-        state.silence
+        state.silence + lease / 4 * state.inherited_quarters
+    }
+
+    fn end_silence(&self) {
+        let mut state = self.state.lock();
+        (state.silence, state.inherited_quarters) = (Duration::ZERO, 0);
+    }
+
+    /// What its row should say of its silence, if that is not what it says. A successor always allows the last quarter.
+    pub fn unrecorded_silence(&self, lease: Duration) -> Option<u32> {
+        let state = self.state.lock();
+        let quarters = (state.inherited_quarters + state.silence.div_duration_f64(lease / 4) as u32).min(3);
+        (quarters != state.marks.silent_quarters && !state.ended).then_some(quarters)
+    }
+
+    pub fn record_silence(&self, draft: &mut Draft, lease: Duration) {
+        if let Some(quarters) = self.unrecorded_silence(lease) {
+            let mut state = self.state.lock();
+            state.marks.silent_quarters = quarters;
+            self.write_row(draft, &state.marks);
+        }
     }
 
     pub fn release(&self, seq: u64) {

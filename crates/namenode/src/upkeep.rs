@@ -24,7 +24,7 @@ impl Coordinator {
             until_deposed(Box::pin(self.clone().do_chores_forever())),
             until_deposed(Box::pin(self.clone().forget_outcomes_forever())),
             until_deposed(Box::pin(self.clone().expire_snapshots_forever())),
-            self.host.spawn(self.reserve.clone().measure_forever()),
+            self.host.spawn(self.reserve.clone().measure_forever(self.leadership.clone())),
             self.host.spawn(self.clone().expire_sessions_forever()),
         ]
     }
@@ -37,9 +37,15 @@ impl Coordinator {
             if self.check_writable().is_err() || self.keeper.are_reports_late() {
                 continue;
             }
-            let silent =
-                self.sessions.all().into_iter().filter(|session| session.add_silence(round) > self.config.lease);
-            join_all(silent.map(|session| {
+            let lease = self.config.lease;
+            let (silent, mut others): (Vec<_>, Vec<_>) =
+                self.sessions.all().into_iter().partition(|session| session.add_silence(round, lease) > lease);
+            others.retain(|session| session.unrecorded_silence(lease).is_some());
+            join_all(
+                others.into_iter().map(|session| self.change(move |_, draft| session.record_silence(draft, lease))),
+            )
+            .await;
+            join_all(silent.into_iter().map(|session| {
                 // An `OpenSession` that was answered late, and so repeated, leaves one that was never used.
                 let (user, transactions) = (&session.user.name, session.transactions());
                 tracing::info!(session = %session.id, user, transactions, "session expired");

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use pactfs_types::batch::Batch;
 use pactfs_types::coordinator::{Comparison, Refusal};
-use pactfs_types::{Position, Reign, wire};
+use pactfs_types::{NodeName, Position, Reign, wire};
 use tokio::sync::{Notify, SetOnce};
 
 use crate::compare;
@@ -118,6 +118,11 @@ impl Leadership {
     pub async fn confirm(&self) -> Result<(), Deposed> {
         let verdict = self.shared.with(|core| if core.is_in(&self.tenure) { core.read() } else { None });
         *verdict.ok_or(Deposed)?.wait().await
+    }
+
+    /// Of the view that we coordinate.
+    pub fn members(&self) -> Vec<NodeName> {
+        self.shared.with(|core| core.node.status().members)
     }
 
     /// Turns true before our store gets another coordinator's batch, or a checkpoint.

@@ -28,6 +28,10 @@ pub trait Node: Send + Sync + 'static {
 
     fn step(&self, event: Event);
     fn hears(&self, peer: NodeName) -> bool;
+    /// Ends when a session that has been idle since this call is better closed.
+    fn outstays(self: &Arc<Self>, _session: &Self::Session, _peer: NodeName) -> impl Future<Output = ()> + Send {
+        std::future::pending()
+    }
     /// Answers a request from a namenode.
     fn answer(self: &Arc<Self>, session: &mut Self::Session, call: Frame)
     -> impl Future<Output = Option<Frame>> + Send;
@@ -203,6 +207,7 @@ impl Peers {
             let frame = tokio::select! {
                 biased;
                 frame = connection.receiver.receive() => frame,
+                () = node.outstays(&session, name) => return,
                 () = &mut idle => {
                     if !std::mem::take(&mut has_spoken) {
                         return;

@@ -263,6 +263,10 @@ impl Node for Shared {
         self.with(|core| core.node.hears(peer))
     }
 
+    fn outstays(self: &Arc<Self>, session: &Session, peer: NodeName) -> impl Future<Output = ()> + Send {
+        session.outstays(self, peer)
+    }
+
     async fn answer(self: &Arc<Self>, session: &mut Session, call: Frame) -> Option<Frame> {
         session.answer(self, call).await
     }

@@ -1,16 +1,19 @@
 //! Answering another namenode that is catching up, or a coordinator that is comparing stores.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use pactfs_commit::{Epoch, Mark, Standing, Tail};
 use pactfs_host::Frame;
 use pactfs_store::Checkpoint;
-use pactfs_types::{Position, wire};
+use pactfs_types::{NodeName, Position, wire};
 
 use crate::call::{Request, Response};
 use crate::log::{Hold, Lookup};
 use crate::scrub;
 use crate::shared::Shared;
+
+const STALL_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Session {
@@ -22,6 +25,21 @@ pub struct Session {
 }
 
 impl Session {
+    /// While a checkpoint is held the store uses no page again, and its file never shrinks. So one whose receiver has
+    /// stalled is given up if the receiver is silent, or the disk is short of room.
+    pub async fn outstays(&self, shared: &Arc<Shared>, peer: NodeName) {
+        if self.frozen.is_none() {
+            return std::future::pending().await;
+        }
+        loop {
+            shared.host.sleep(STALL_TIME).await;
+            if !shared.with(|core| core.node.hears(peer)) || shared.blocking(|shared| shared.log.is_nearly_full()).await
+            {
+                return tracing::warn!(%peer, "giving up a checkpoint whose receiver has stalled");
+            }
+        }
+    }
+
     pub async fn answer(&mut self, shared: &Arc<Shared>, frame: Frame) -> Option<Frame> {
         if let Some(last) = self.last_answer.as_ref().filter(|last| last.call >= frame.call) {
             return (last.call == frame.call).then(|| last.clone());

@@ -277,3 +277,44 @@ fn stores_that_differ_are_found_out() {
         trial.cluster.start_node("nn3");
     });
 }
+
+#[test]
+fn a_coordinator_whose_read_hangs_hands_over() {
+    run_with(Config { flush_interval: Duration::from_millis(20), ..Config::default() }, async |trial| {
+        // After a restart with nothing to replay, a store has only the root of each tree in memory.
+        for row in 0..10 {
+            commit(&trial.cluster.leaderships, batch(&format!("large {row}"), 3000)).await;
+        }
+        trial.check().await;
+        for (_, store) in trial.cluster.nodes.values().filter_map(|node| node.namenode.as_ref()) {
+            until(|| store.flushed() == store.applied()).await;
+        }
+        NAMENODES.iter().for_each(|name| trial.cluster.kill(name));
+        NAMENODES.iter().for_each(|name| trial.cluster.start_node(name));
+        trial.cluster.whole().await;
+        let (name, reign) = trial.cluster.leader().await;
+        let node = &trial.cluster.nodes[&name];
+        node.is_hung.store(true, Ordering::Relaxed);
+        let store = node.namenode.clone().unwrap().1;
+        let reading = std::thread::spawn(move || store.checkpoint().digest());
+        reign.deposed().await;
+        node.is_hung.store(false, Ordering::Relaxed);
+        reading.join().unwrap();
+    });
+}
+
+#[test]
+fn a_checkpoint_is_not_held_for_a_receiver_that_has_fallen_silent() {
+    run_with(Config { idle_timeout: Duration::from_secs(3600), ..Config::default() }, async |trial| {
+        trial.cluster.kill("nn3");
+        let credentials = trial.cluster.authority.issue(&Identity::new(Role::Namenode, "nn3")).unwrap();
+        let (network, addr) =
+            (TlsNetwork::new(&credentials).unwrap(), &trial.cluster.config.roster.namenodes[0].peer_addr);
+        let mut connection = network.connect(addr).await.unwrap();
+        let freeze = vec![1, 0].into();
+        connection.sender.send(Frame { call: 1, head: freeze, ..Frame::default() });
+        assert!(connection.receiver.receive().await.is_some());
+        assert!(connection.receiver.receive().await.is_none());
+        trial.cluster.start_node("nn3");
+    });
+}

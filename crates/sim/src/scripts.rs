@@ -2,6 +2,7 @@
 //!
 //! A script runs on a calm cluster. It is still run from several seeds, for their shapes, settings and schedules.
 
+mod failovers;
 mod jobs;
 mod repair;
 mod sick;

@@ -114,7 +114,7 @@ pub enum Response {
     Keeper(keeper::Response),
     /// `None` if only the coordinator can tell.
     Located(Option<Located>),
-    /// None unless it is a member, and can measure its disk.
+    /// None if it cannot measure its disk.
     Room(Option<Room>),
 
     /// Transactions that are well are left out.
@@ -302,6 +302,8 @@ pub struct Room {
     pub growth_bytes: i64,
     /// Before taking removed trees apart must wait too.
     pub upkeep_bytes: i64,
+    /// Before removals of what a pin still sees must be refused.
+    pub pinned_bytes: i64,
 }
 
 /// What reading the namenodes' disks showed.

@@ -34,6 +34,13 @@ impl Error {
         Self::no_space(NAMENODES_FULL)
     }
 
+    pub fn namenodes_full_for_removal() -> Self {
+        Self::no_space(
+            "the namenodes' disks are too full for this removal, and nothing was changed; a snapshot, job or open \
+             transaction still sees these files, so removing them would take room: delete or end that first",
+        )
+    }
+
     /// Unlike the limits that are also `NoSpace`, this says nothing against the request, and may pass.
     pub fn is_namenodes_full(&self) -> bool {
         self.kind == ErrorKind::NoSpace && self.message.contains(NAMENODES_FULL)

@@ -181,8 +181,20 @@ impl Op {
         )
     }
 
-    /// Whether it may make the namespace larger.
-    pub fn may_add(&self) -> bool {
+    /// Whether these may make the namespace larger. A truncation changes the file's time anyway, so it may also say to what.
+    pub fn may_add_together(step: &[Self]) -> bool {
+        let truncated = step.iter().find_map(|op| if let Self::Truncate { path, .. } = op { Some(path) } else { None });
+        let times_truncation = |op: &Self| match op {
+            Self::SetAttributes { path, change } => {
+                *change == AttributeChange { mtime_ns: change.mtime_ns, ..AttributeChange::default() }
+                    && truncated == Some(path)
+            }
+            _ => false,
+        };
+        step.iter().any(|op| op.may_add() && !times_truncation(op))
+    }
+
+    fn may_add(&self) -> bool {
         use Op::{DeleteSnapshot, ExpectLastLink, Label, Remove, Truncate};
         let frees = matches!(self, Remove { .. } | DeleteSnapshot { .. } | Truncate { .. } | ExpectLastLink { .. });
         !(frees || self.only_reads() || matches!(self, Label(_)))

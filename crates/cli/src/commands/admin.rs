@@ -90,7 +90,13 @@ impl Admin {
                 (keeper::Request::Rebalance { within_percent: within }, "the datanodes are balanced".to_owned())
             }
         };
-        see_through(client, request).await?;
+        let is_draining = matches!(request, keeper::Request::Survey { only: Some(_), .. });
+        see_through(client, request).await.map_err(|error| match is_draining {
+            true => {
+                Error::unknown(format!("the drain has begun, and goes on; ask again to wait for it ({error:#})")).into()
+            }
+            false => error,
+        })?;
         if is_wait_safe && is_one_machine(&client.datanodes().await.unwrap_or_default()) {
             done = "it is safe to take one disk, or a machine without datanodes; those are all on one".to_owned();
         }

@@ -31,14 +31,14 @@ fn await_advice(cluster: &Cluster, words: &str) {
 }
 
 /// Flips a bit in each place where the file has the genome's name, and returns whether there was one.
-fn rot(cluster: &Cluster, file: &str) -> bool {
+pub fn rot(cluster: &Cluster, file: &str) -> bool {
     let path = cluster.dir().join(file);
     let (content, file) = (fs::read(&path).unwrap(), fs::File::options().write(true).open(&path).unwrap());
     let places = content.windows(19).enumerate().filter(|(_, window)| window == b"genome-of-a-patient");
     places.map(|(at, _)| file.write_all_at(b"f", at as u64).unwrap()).count() > 0
 }
 
-fn await_flush(cluster: &Cluster) {
+pub fn await_flush(cluster: &Cluster) {
     let is_flushed = |name| cluster.try_sh(&format!("grep -q genome-of-a-patient cluster/{name}/store/rows")).code;
     eventually("every store is flushed", || NAMENODES.iter().all(|name| is_flushed(name) == Some(0)));
 }

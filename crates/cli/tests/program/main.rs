@@ -17,6 +17,7 @@ mod local_cluster;
 mod maintenance;
 mod mount;
 mod namenode_disks;
+mod namenode_room;
 mod operations;
 mod revoking;
 mod run;

@@ -37,12 +37,12 @@ impl Drop for SmallDisks {
     }
 }
 
-fn connect(cluster: &Cluster, user: &str) -> Client {
+pub fn connect(cluster: &Cluster, user: &str) -> Client {
     Client::connect(&ClientConfig::load(cluster.add_user(user, "lab")).unwrap(), Options::default()).unwrap()
 }
 
 /// Makes a folder that holds a MiB of notes.
-async fn add_notes(client: &Client, folder: &str, note_bytes: usize) -> Result<()> {
+pub async fn add_notes(client: &Client, folder: &str, note_bytes: usize) -> Result<()> {
     let with_note = |nth| {
         let path: FsPath = format!("{folder}/{nth}").parse().unwrap();
         let note = vec![1; note_bytes].into();

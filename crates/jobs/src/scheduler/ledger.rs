@@ -40,6 +40,8 @@ const PAGES_AT_ONCE: u32 = 16;
 const LINES_AT_ONCE: usize = 400;
 /// Of the lines that go with another commit, which may use the namenodes' reserve.
 const RIDING_BYTES_MAX: usize = 128 << 10;
+/// Of one job's lines that wait for the namenodes to have room.
+const KEPT_BYTES_MAX: usize = 1 << 20;
 /// Of the stderr and reasons in a timeline that is read back. They only serve a failed job's message.
 const RECALLED_TEXT_BYTES_MAX: usize = 4 << 20;
 const RECALLED_REASON_CHARS_MIN: usize = 60;
@@ -113,14 +115,20 @@ impl Ledger {
         .await
     }
 
-    /// Adds to a running job's timeline. Lines for which the namenodes have no room are dropped, or they would pile up here.
+    /// Adds to a running job's timeline. If the namenodes have no room it fails, so that the lines are kept and tried again,
+    /// unless too many have piled up.
     pub async fn save(&self, job: &Job, unsaved: &[Line]) -> Result<()> {
+        let may_keep = count_within(KEPT_BYTES_MAX, unsaved.iter()) == unsaved.len();
         for lines in unsaved.chunks(LINES_AT_ONCE) {
             let mut step = vec![stat(job::lease(self.term)), stat(job.id.folder())];
             step.extend(pages(&job.name().timeline(), lines)?);
             match self.clerk.run(step).await {
-                Err(error) if error.kind == ErrorKind::NoSpace => {
+                Err(error) if error.kind == ErrorKind::NoSpace && !may_keep => {
                     tracing::warn!(job = job.spec.name, %error, "leaving attempts out of a job's logs");
+                }
+                Err(error) if error.kind == ErrorKind::NoSpace => {
+                    tracing::warn!(job = job.spec.name, %error, "keeping a job's logs until there is room");
+                    return Err(error);
                 }
                 saved => _ = saved?,
             }

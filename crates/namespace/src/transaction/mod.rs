@@ -153,7 +153,7 @@ impl Transaction {
         };
         let result: StepResult = step.iter().map(run_one).collect();
         if result.is_ok() && self.work_left.is_some() {
-            self.only_frees &= !step.iter().any(Op::may_add);
+            self.only_frees &= !Op::may_add_together(step);
             self.writes.keep_step();
             self.held.keep_step();
         } else {
@@ -180,6 +180,15 @@ impl Transaction {
     /// Whether all that it changes, if anything, is to remove or truncate.
     pub fn only_frees(&self) -> bool {
         self.only_frees || !self.has_writes()
+    }
+
+    /// When each row of a file or folder that it replaces or removes was written, and its size. An inode's row stands
+    /// for the extents that a truncation drops.
+    pub fn rows_given_up(&self) -> impl Iterator<Item = (Position, usize)> {
+        let (view, snapshots) = (self.snapshot.view(), Key::new(Table::NamedPin).all());
+        let replaced = self.writes.rows.rows.keys().filter(move |key| !snapshots.contains(key)).cloned();
+        let keys = replaced.chain(self.writes.contents.keys().map(|file| Inode::key(*file)));
+        keys.filter_map(move |key| view.row(&key)).map(|row| (row.written, row.value.len()))
     }
 
     /// About how much its commit adds to a batch.

@@ -284,6 +284,11 @@ impl DiskLog {
         Some(number)
     }
 
+    /// Whether under an eighth of the disk is free, and under a GiB.
+    pub fn is_nearly_full(&self) -> bool {
+        self.disk.space().is_ok_and(|space| space.free_bytes < (space.total_bytes / 8).min(1 << 30))
+    }
+
     pub fn is_full(&self) -> bool {
         self.contents.lock().is_full
     }

@@ -9,11 +9,13 @@ use pactfs_host::{Disk, File, LocalDisk, Space};
 pub struct Fillable<T> {
     pub inner: T,
     pub is_full: Arc<AtomicBool>,
+    /// Set it, and reads wait.
+    pub is_hung: Arc<AtomicBool>,
 }
 
 impl Fillable<LocalDisk> {
     fn wrap(&self, inner: Arc<dyn File>) -> Arc<dyn File> {
-        Arc::new(Fillable { inner, is_full: self.is_full.clone() })
+        Arc::new(Fillable { inner, is_full: self.is_full.clone(), is_hung: self.is_hung.clone() })
     }
 }
 
@@ -57,6 +59,9 @@ impl File for Fillable<Arc<dyn File>> {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        while self.is_hung.load(Ordering::Relaxed) {
+            std::thread::sleep(std::time::Duration::from_millis(5));
+        }
         self.inner.read_at(offset, buffer)
     }
 

@@ -38,6 +38,8 @@ pub struct Node {
     pub namenode: Option<(Arc<Replica>, Store)>,
     /// Set it, and the log's files cannot grow.
     pub is_full: Arc<AtomicBool>,
+    /// Set it, and reads of the store's file wait.
+    pub is_hung: Arc<AtomicBool>,
     /// Hold it, and the store cannot be flushed.
     pub flush_turn: Arc<Mutex<()>>,
     _arbiter: Option<Arbiter>,
@@ -46,6 +48,7 @@ pub struct Node {
 
 impl Drop for Node {
     fn drop(&mut self) {
+        self.is_hung.store(false, std::sync::atomic::Ordering::Relaxed);
         tokio::task::block_in_place(|| drop(self.runtime.take()));
     }
 }
@@ -88,15 +91,17 @@ impl Cluster {
         let credentials = self.authority.issue(&Identity::new(role, name)).unwrap();
         let network = Arc::new(TlsNetwork::on_tokio(&credentials, runtime.handle().clone()).unwrap());
         let listener = network.listen(addr).unwrap();
-        let (is_full, flush_turn) = Default::default();
-        let mut node = Node { namenode: None, is_full, flush_turn, _arbiter: None, runtime: Some(runtime) };
+        let (is_full, is_hung, flush_turn) = Default::default();
+        let mut node = Node { namenode: None, is_full, is_hung, flush_turn, _arbiter: None, runtime: Some(runtime) };
         if role == Role::Arbiter {
             node._arbiter = Some(Arbiter::start(host, network, listener, config).unwrap());
         } else {
             std::fs::create_dir_all(self.folder_of(name)).unwrap();
             let disk = LocalDisk::claim(&self.folder_of(name).join("disk"), name).unwrap();
-            let disk = Arc::new(Fillable { inner: disk, is_full: node.is_full.clone() });
-            let store = stallable::open_store(&self.folder_of(name).join("store"), node.flush_turn.clone());
+            let disk = Arc::new(Fillable { inner: disk, is_full: node.is_full.clone(), is_hung: Arc::default() });
+            let inner = LocalDisk::claim(&self.folder_of(name).join("store"), "store").unwrap();
+            let store_disk = Arc::new(Fillable { inner, is_full: Arc::default(), is_hung: node.is_hung.clone() });
+            let store = stallable::open_store(store_disk, node.flush_turn.clone());
             let replica =
                 Arc::new(Replica::start(host.clone(), network, listener, disk, store.clone(), config).unwrap());
             node.namenode = Some((replica.clone(), store));

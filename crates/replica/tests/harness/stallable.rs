@@ -1,10 +1,9 @@
 //! A store's real engine, whose writes can be held up.
 
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 
-use pactfs_host::LocalDisk;
+use pactfs_host::Disk;
 use pactfs_store::Store;
 use pactfs_store::engine::{BtreeEngine, Edit, Engine, Opened, Snapshot};
 use tokio::sync::Mutex;
@@ -15,9 +14,8 @@ struct Stallable {
 }
 
 /// It cannot be flushed while `flush_turn` is held.
-pub fn open_store(folder: &Path, flush_turn: Arc<Mutex<()>>) -> Store {
-    let Opened { engine, was_damaged } =
-        BtreeEngine::open(Arc::new(LocalDisk::claim(folder, "store").unwrap())).unwrap();
+pub fn open_store(disk: Arc<dyn Disk>, flush_turn: Arc<Mutex<()>>) -> Store {
+    let Opened { engine, was_damaged } = BtreeEngine::open(disk).unwrap();
     Store::over(Opened { engine: Box::new(Stallable { inner: engine, flush_turn }), was_damaged }).unwrap()
 }
 

@@ -135,14 +135,35 @@ fn writes_go_on_with_a_rack_paused_another_disk_slow_and_two_failovers() {
 }
 
 #[test]
-fn one_full_namenode_beside_an_absent_one_is_no_lack_of_space() {
+fn one_full_namenode_beside_an_absent_one_makes_writes_wait_and_refuses_none() {
     play_adjusted(8, with_default_timeouts, |world| async move {
         let client = world.client(Role::User);
         longest_write(&world, &client, 3 * SECOND).await;
-        let mut namenodes = world.all(Role::Namenode);
-        namenodes.next().unwrap().disk().set_nearly_full(true);
-        namenodes.next().unwrap().kill();
-        drop(namenodes);
+        let namenodes = Vec::from_iter(world.all(Role::Namenode));
+        namenodes[..1].iter().chain(&namenodes[3..]).for_each(|full| full.disk().set_nearly_full(true));
+        namenodes[1].kill();
+        let away = async {
+            world.host.sleep(8 * SECOND).await;
+            world.start(namenodes[1].name);
+        };
+        let (longest, ()) = futures::future::join(longest_write(&world, &client, 12 * SECOND), away).await;
+        assert!(longest > 4 * SECOND, "the reserve of one of only two members was used");
+    });
+}
+
+#[test]
+fn an_evicted_namenode_with_a_full_disk_lends_no_room() {
+    play_adjusted(8, with_default_timeouts, |world| async move {
+        let client = world.client(Role::User);
+        client.mkdir(&path("/junk")).await.unwrap();
+        let namenodes = Vec::from_iter(world.all(Role::Namenode));
+        namenodes[2..].iter().for_each(|full| full.disk().set_nearly_full(true));
+        // It is left out of the view, but still answers.
+        namenodes[2].environment.disk_micros.store(700_000, Relaxed);
         longest_write(&world, &client, 5 * SECOND).await;
+        namenodes[1].disk().set_nearly_full(true);
+        world.host.sleep(4 * SECOND).await;
+        assert!(client.mkdir(&path("/more")).await.unwrap_err().is_namenodes_full());
+        client.remove(&path("/junk")).await.unwrap();
     });
 }

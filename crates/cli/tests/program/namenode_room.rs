@@ -1,0 +1,118 @@
+//! What still works on namenodes whose small disks have little room left.
+
+use std::time::Duration;
+
+use pactfs_cluster::Settings;
+use pactfs_types::op::{AttributeChange, Op, USER_NOTE_BYTES_MAX};
+use pactfs_types::{ErrorKind, FsPath};
+
+use crate::last_copy::{await_flush, rot};
+use crate::namenode_disks::{SmallDisks, add_notes, connect};
+use crate::support::{Cluster, eventually, small};
+
+/// The reserve is 32 MiB.
+fn leave_free(cluster: &Cluster, namenodes: &str, mib: u32) {
+    cluster.sh(&format!(
+        "for disk in cluster/{namenodes}; do
+            fallocate -l $(( $(df --output=avail -m $disk | tail -1) - {mib} ))M $disk/filler
+        done"
+    ));
+}
+
+fn await_refusal(cluster: &Cluster) {
+    let is_refused = || cluster.try_sh("pactfs mkdir -p /probe/$RANDOM$RANDOM").stderr.contains("too full");
+    eventually("the reserve is reached", is_refused);
+}
+
+/// Makes so many MiB of notes below `/junk`, and waits until the stores have flushed them.
+async fn add_junk(cluster: &Cluster, mib: usize) {
+    let eve = connect(cluster, "eve");
+    for nth in 0..mib {
+        // Until it is flushed, what was added counts several times.
+        while let Err(error) = add_notes(&eve, &format!("/junk/{nth}"), USER_NOTE_BYTES_MAX).await {
+            assert_eq!(error.kind, ErrorKind::NoSpace, "{error}");
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+    eventually("it commits", || cluster.try_sh("pactfs mkdir -p /genome-of-a-patient").code == Some(0));
+    await_flush(cluster);
+}
+
+#[tokio::test]
+async fn removals_that_a_snapshot_makes_useless_leave_room_to_delete_it() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
+    add_junk(cluster, 8).await;
+    cluster.sh("pactfs snapshot create nightly; pactfs mkdir -p /newer/{1..9}");
+    leave_free(cluster, "nn?", 15);
+    await_refusal(cluster);
+
+    let remove = "pactfs rm /junk/0/{0..99}";
+    cluster.try_sh(remove).failed(1, "still sees these files");
+    cluster.sh("pactfs rm /newer/{1..9}; pactfs snapshot delete nightly");
+    eventually("the removal commits", || cluster.try_sh(remove).code == Some(0));
+}
+
+#[tokio::test]
+async fn a_truncation_may_set_its_time_within_the_reserve() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
+    let eve = connect(cluster, "eve");
+    cluster.sh("echo data | pactfs --cluster eve.toml put - /file");
+    leave_free(cluster, "nn?", 24);
+    await_refusal(cluster);
+    let path: FsPath = "/file".parse().unwrap();
+    let change = AttributeChange { mtime_ns: Some(1), ..AttributeChange::default() };
+    let set_time = Op::SetAttributes { path: path.clone(), change };
+    assert_eq!(eve.run(vec![set_time.clone()]).await.unwrap_err().kind, ErrorKind::NoSpace);
+    eve.run(vec![Op::Truncate { path, size: 0 }, set_time]).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_namenode_with_no_room_for_two_stores_gives_up_its_own_while_the_others_serve() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
+    add_junk(cluster, 12).await;
+    cluster.sh("pactfs admin wait-safe");
+    leave_free(cluster, "nn3", 9);
+    assert!(rot(cluster, "nn3/store/rows"));
+    cluster.try_sh("pactfs fsck").failed(1, "nn3 are damaged");
+    cluster.sh("timeout 120 pactfs admin wait-safe; pactfs fsck");
+}
+
+#[test]
+fn attempts_that_end_while_there_is_no_room_are_in_the_jobs_logs_once_there_is() {
+    let settings = Settings { schedulers: 1, workers: 1, slots: Some(2), ..small() };
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(settings) else { return };
+    // Its first five attempts fail once `go` is there, and the sixth waits for `end`.
+    let command = "until [ -e $AT/go ]; do sleep 0.05; done; echo >> $AT/tries
+        [ $(wc -l < $AT/tries) -gt 5 ] || { echo oops >&2; exit 1; }; until [ -e $AT/end ]; do sleep 0.05; done";
+    let spec = format!(
+        "name = 'flaky'\ninput = ['/list']\noutput = '/out'\nmax_attempts = 9\nmap.command = {command:?}\nenv.AT = {:?}",
+        cluster.scratch()
+    );
+    std::fs::write(cluster.scratch().join("flaky.toml"), spec).unwrap();
+    cluster.sh("echo 1 | pactfs put - /list; pactfs job submit flaky.toml");
+    eventually("it runs", || cluster.json("job status flaky")["attempts"] != 0);
+    leave_free(cluster, "nn?", 24);
+    await_refusal(cluster);
+    cluster.sh("touch go");
+    eventually("five have failed", || cluster.try_sh("[ $(wc -l < tries) -gt 5 ]").code == Some(0));
+    eventually("their lines were refused", || cluster.try_sh("grep -q 'too full' cluster/logs/sched*").code == Some(0));
+    cluster.sh("rm cluster/nn?/filler; touch end; pactfs job wait flaky");
+    assert_eq!(cluster.sh("pactfs job logs --failed flaky | grep -c oops || true"), "5\n");
+}
+
+#[test]
+fn an_order_that_may_yet_commit_exits_3() {
+    let cluster = Cluster::new();
+    cluster.sh("pactfs admin wait-safe");
+    let mut batch = cluster.batch();
+    batch.ok(serde_json::json!({"op": "begin", "txn": "a"}));
+    batch.ok(serde_json::json!({"op": "stat", "txn": "a", "path": "/"}));
+    let listed = cluster.sh("pactfs txn list | grep -o '[0-9]*-[0-9]*' | tail -1");
+    let coordinator = cluster.json("status")["coordinator"].clone();
+    let followers = ["nn1", "nn2", "nn3"].into_iter().filter(|name| coordinator != *name);
+    followers.for_each(|name| cluster.pause(name).unwrap());
+    for order in ["admin drain dn1".to_owned(), format!("txn abort {}", listed.trim())] {
+        // On a busy machine it may run out of time before it has sent anything.
+        eventually(&order, || cluster.try_sh(&format!("pactfs {order} --timeout 1s")).code == Some(3));
+    }
+}
