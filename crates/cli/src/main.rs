@@ -13,6 +13,7 @@ mod math;
 mod output;
 mod panics;
 mod replay;
+mod seclusion;
 mod streams;
 mod units;
 mod walk;

@@ -1,14 +1,15 @@
 //! What commands show: reports on stdout; notes, and progress for a terminal, on stderr.
 
+use std::borrow::Cow;
 use std::fmt::{Display, Write as _};
-use std::io::{self, Write};
+use std::io::{self, IsTerminal, Write};
 
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 /// Prints `text` as whole lines. A reader that has left, as `head` does, is no error.
 pub fn print(text: &str) -> Result<()> {
-    match write!(io::stdout().lock(), "{text}{}", missing_newline(text)) {
+    match write!(io::stdout().lock(), "{}{}", fit_for(io::stdout(), text), missing_newline(text)) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
         printed => printed.context("cannot write to stdout"),
     }
@@ -19,7 +20,13 @@ pub fn missing_newline(text: &str) -> &'static str {
 }
 
 pub fn note(text: impl Display) {
-    _ = writeln!(io::stderr(), "{text}");
+    _ = writeln!(io::stderr(), "{}", fit_for(io::stderr(), &text.to_string()));
+}
+
+/// Other users choose the names that we print, and a terminal would obey the escapes in them. Programs get them as they are.
+fn fit_for(stream: impl IsTerminal, text: &str) -> Cow<'_, str> {
+    let is_order = |letter: char| letter.is_control() && !matches!(letter, '\n' | '\t');
+    if text.contains(is_order) && stream.is_terminal() { text.replace(is_order, "?").into() } else { text.into() }
 }
 
 /// Lines up columns.

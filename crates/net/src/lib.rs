@@ -10,6 +10,7 @@ mod credentials;
 mod cut;
 mod framing;
 mod link;
+mod lobby;
 mod pass;
 mod revoked;
 mod server;

@@ -15,12 +15,13 @@ use rustls::{AlertDescription, ClientConfig, RootCertStore, ServerConfig};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::credentials::{BadCredentials, Credentials, NODE_HOST_NAME, identity_in};
 use crate::framing;
+use crate::lobby::{Lobby, Place};
 use crate::revoked::Revoked;
 use crate::shares::Shares;
 use crate::socket::Socket;
@@ -39,9 +40,8 @@ const VITAL_MARK: u8 = 1;
 const VISITORS_WAITING_MAX: usize = 64;
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 /// For a peer whose machine is known to answer. It is only slow, and starting again would give it more to do.
+/// A node gives it only while its lobby is not crowded.
 const SLOW_HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(30);
-/// Once half of these are under way, no more are given the longer time.
-const HANDSHAKES_MAX: usize = 4096;
 const LISTEN_BACKLOG: u32 = 4096;
 /// How much rustls encrypts before it must write.
 const SOCKET_WRITE_BYTES: usize = 256 << 10;
@@ -255,9 +255,8 @@ struct Door {
 impl Door {
     /// Shakes hands with many peers at once, so that a silent one holds up nobody.
     async fn accept_all(self: Arc<Self>, listener: TcpListener) {
-        let handshakes = Arc::new(Semaphore::new(HANDSHAKES_MAX));
-        loop {
-            let permit = handshakes.clone().acquire_owned().await.expect("never closed");
+        let lobby = Lobby::new();
+        for number in 0.. {
             let accepted = tokio::select! {
                 biased;
                 () = self.ordinary.proved.closed() => return,
@@ -271,21 +270,22 @@ impl Door {
                     continue;
                 }
             };
-            let is_crowded = handshakes.available_permits() < HANDSHAKES_MAX / 2;
+            let place = lobby.enter(from.ip(), number).await;
             let (door, time_max) =
-                (self.clone(), if is_crowded { HANDSHAKE_TIME_MAX } else { SLOW_HANDSHAKE_TIME_MAX });
+                (self.clone(), if lobby.is_crowded() { HANDSHAKE_TIME_MAX } else { SLOW_HANDSHAKE_TIME_MAX });
             tokio::spawn(async move {
-                if let Err(error) = door.admit(socket, time_max).await {
+                if let Err(error) = door.admit(socket, place, time_max).await {
                     tracing::debug!(%from, %error, "handshake failed");
                 }
-                drop(permit);
             });
         }
     }
 
-    async fn admit(self: Arc<Self>, mut socket: TcpStream, time_max: Duration) -> io::Result<()> {
+    async fn admit(self: Arc<Self>, mut socket: TcpStream, place: Place, time_max: Duration) -> io::Result<()> {
         let mut first_byte = [0];
-        timeout(time_max, socket.peek(&mut first_byte)).await??;
+        let crowded_out = || io::Error::other("too many from its address are waiting");
+        place.unless_turned_out(timeout(time_max, socket.peek(&mut first_byte))).await.ok_or_else(crowded_out)???;
+        place.has_spoken();
         let lane = if first_byte == [VITAL_MARK] {
             socket.read_u8().await?;
             self.vital.clone()
@@ -295,7 +295,8 @@ impl Door {
         // A socket belongs to the runtime that it was made in.
         let socket = socket.into_std()?;
         let greeting = lane.runtime.spawn(async move {
-            match timeout(time_max, greet(TcpStream::from_std(socket)?, &self)).await?? {
+            let greeting = timeout(time_max, greet(TcpStream::from_std(socket)?, &self));
+            match place.unless_turned_out(greeting).await.ok_or_else(crowded_out)??? {
                 Arrival::Peer(connection) => _ = lane.proved.send(connection).await,
                 // Never waited for, so that a crowd of visitors keeps no peer out.
                 Arrival::Visitor(visitor) => _ = self.visitors.as_ref().map(|visitors| visitors.try_send(visitor)),

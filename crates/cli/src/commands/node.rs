@@ -26,7 +26,7 @@ use tokio::sync::mpsc;
 use super::figures::Measured;
 use crate::address::{default_port, split_addr, with_port};
 use crate::context::{Context, cores, host_name};
-use crate::{allocator, daemon, output, units};
+use crate::{allocator, daemon, output, seclusion, units};
 
 const REPLICA_THREADS: usize = 2;
 /// The sequencer may fill one.
@@ -160,6 +160,11 @@ impl Serve {
         };
         daemon::start_logging(&flags.log, context.json || flags.log_format == "json")?;
         daemon::raise_open_file_limit();
+        if let Self::Worker(WorkerFlags { task_accounts: Some(_), .. }) = &self
+            && let Err(error) = seclusion::hide_processes()
+        {
+            tracing::warn!(%error, "cannot mount a /proc of our own, so tasks may see other users' commands");
+        }
         let stays_small = matches!(role, Role::Datanode | Role::Worker);
         if stays_small {
             allocator::share_one_c_heap();

@@ -1,6 +1,10 @@
-//! Commands that work in local folders which somebody else can change.
+//! Commands that work in local folders which somebody else can change, or show names that somebody else chose.
 
+use std::fs::File;
+use std::io::Read;
 use std::net::TcpListener;
+use std::os::fd::{AsRawFd, FromRawFd};
+use std::os::unix::fs::OpenOptionsExt;
 use std::process::Stdio;
 
 use crate::support::{Cluster, small};
@@ -53,4 +57,36 @@ fn put_follows_no_link_that_comes_into_a_tree_after_it_has_looked() {
         assert_eq!(cluster.sh("pactfs cat /tree/folder/notes || true"), "");
         assert!(said.contains("cannot read tree/folder/notes"), "{said}");
     }
+}
+
+/// What `script` writes to a terminal.
+fn shown(cluster: &Cluster, script: &str) -> String {
+    let mut ours = File::options().read(true).write(true).custom_flags(libc::O_NOCTTY).open("/dev/ptmx").unwrap();
+    // SAFETY: both act on a descriptor that is open, and the second gives one that nothing else owns.
+    let theirs = unsafe {
+        assert_eq!(libc::unlockpt(ours.as_raw_fd()), 0);
+        let theirs = libc::ioctl(ours.as_raw_fd(), libc::TIOCGPTPEER, libc::O_RDWR | libc::O_NOCTTY | libc::O_CLOEXEC);
+        assert!(theirs >= 0);
+        File::from_raw_fd(theirs)
+    };
+    let mut command = cluster.prepare("bash");
+    command.args(["-c", &format!("{script}; echo THE-END")]).stdout(theirs.try_clone().unwrap()).stderr(theirs);
+    let (mut process, mut shown, mut byte) = (command.spawn().unwrap(), Vec::new(), [0]);
+    while !shown.ends_with(b"THE-END") {
+        ours.read_exact(&mut byte).unwrap();
+        shown.extend(byte);
+    }
+    process.wait().unwrap();
+    String::from_utf8(shown).unwrap()
+}
+
+#[test]
+fn a_name_sends_no_escapes_to_a_terminal() {
+    let (cluster, name) = (Cluster::new(), "a\x1b]0;title\x07\u{9b}2Jb");
+    cluster.sh(&format!("pactfs mkdir '/{name}'; pactfs snapshot create '{name}'"));
+    for command in ["ls /", "ls -l /", "snapshot list", &format!("cat '/{name}'")] {
+        let shown = shown(&cluster, &format!("pactfs {command}"));
+        assert!(shown.contains("a?]0;title??2Jb"), "{command}: {shown:?}");
+    }
+    assert_eq!(cluster.sh("pactfs ls /"), format!("{name}\n"));
 }

@@ -6,7 +6,7 @@ use std::process::Child;
 use pactfs_cluster::Settings;
 use pactfs_types::Role;
 
-use super::rig::Rig;
+use super::rig::{Rig, WAYPOINT};
 use crate::support::{Cluster, small};
 
 /// Workers that are started by hand, as their unit starts them: all with the same accounts.
@@ -83,6 +83,22 @@ fn namesakes_in_two_running_clusters_get_different_accounts() {
     let mut clusters = [Machine::new(accounts.clone()), Machine::new(accounts)];
     clusters.iter_mut().for_each(|cluster| cluster.start("worker1", "data"));
     assert_ne!(clusters[0].account_of("ann", "a"), clusters[1].account_of("ann", "a"));
+}
+
+#[test]
+fn a_task_sees_only_its_own_accounts_processes() {
+    let rig = Rig::new(1, 2);
+    if rig.try_sh("unshare --mount --propagation slave mount -t proc proc /proc").code != Some(0) {
+        return eprintln!("not checked: it takes root, with the right to mount");
+    }
+    rig.put("/in", "x\n");
+    rig.sh("pactfs mkdir /out; pactfs chmod 777 /out; pactfs user add ann --out ann.toml");
+    let held = format!("duplicates = false\nmap.command = '''{WAYPOINT}; waypoint held; : anns-sample'''");
+    rig.arm("held");
+    rig.sh(&format!("pactfs --cluster ann.toml job submit {}", rig.spec("anns", "/in", &held)));
+    rig.reach("held");
+    let seen = rig.run("pry", "/in", "map.command = 'cat /proc/[0-9]*/cmdline; : own-sample'");
+    assert!(seen.contains("own-sample") && !seen.contains("anns-sample"));
 }
 
 #[test]

@@ -1,0 +1,16 @@
+# A stranger's silent sockets delayed everybody's commands
+
+**Showed.** With 12,000 sockets open to a namenode, which takes no key, commands waited 12 to 30 s.
+
+**Cause.** A port shook hands with 4,096 at once, and accepted no more until one of them ended or timed out.
+
+**Fix.** When those places are full, the address that holds the most loses one, if it holds over 256: its oldest that has sent nothing, or
+else its newest.
+
+**Test.** `silent_sockets_make_way_for_a_peer` was seen to fail without the fix. The case with 12,000 sockets had no script, and was not run
+again.
+
+**Cost.** A crowd of honest clients on one machine is hung up on at a full port, where it used to wait. A stranger with more than 16
+addresses can still fill the places.
+
+**Attempt to break it.** None yet.
