@@ -8,7 +8,7 @@
 **Fix.** It checks the new record, of the finished tasks only. A failed job with `keep_going` settles that record before it gives up its pin, so that
 its own writes are not held against it. A listing is compared by its names, so a sample may still be replaced in a folder that was globbed.
 
-**Test.** `resuming_is_refused_whichever_way_a_finished_task_saw_what_has_changed` tries eleven routes, and each time first resumes with a file that
+**Test.** `resuming_is_refused_whichever_way_a_finished_task_saw_what_has_changed` tries twelve routes, and each time first resumes with a file that
 only the failed task had looked for. It failed without the fix, and the reproduction now exits 0.
 `what_finished_tasks_read_through_data_must_be_unchanged_to_resume_or_join` had required that a new name in a globbed folder goes unnoticed, and now
 requires the refusal.

@@ -7,16 +7,17 @@ with `pactfs cat` was replaced.
 
 **Fix.** The data mount records each lookup and listing, and the owner of a task's transaction records what each request asks about and writes. Before
 the commit the worker puts those questions again and keeps a digest of each answer. When the job ends the scheduler allows for its own writes, and a
-later check puts the questions once more. `crates/jobs/src/reads.rs` has the reasoning.
+later check puts the questions once more. `crates/jobs/src/reads.rs` has the reasoning. A path below `$PACTFS_OUT` counts only if a link there leads
+out of it; the first 2,000 or so are looked into.
 
-**Test.** `a_published_job_is_stale_whichever_way_its_tasks_saw_what_has_changed` tries eleven routes, and two more tests in `staleness.rs` cover the
-job's own writes and named snapshots. They failed without the fix, and the reproduction now exits 0.
+**Test.** `a_published_job_is_stale_whichever_way_its_tasks_saw_what_has_changed` tries twelve routes, and three more tests in `staleness.rs` cover
+the job's own writes, named snapshots and links in `$PACTFS_OUT`. They failed without the fix, and the reproduction now exits 0.
 `a_folder_of_several_pages_is_listed_whole_and_what_was_opened_is_recorded` had required that a file which a task only looked up may change unnoticed,
 and no longer looks that file up.
 
 **Cost.** The formats of tasks' records and of the scheduler's records have changed. An attempt that has looked at anything makes at least one more
-request before it commits, and lists again what it listed. If one task looks at more than about 2,000 paths, its job can only be run afresh. Two gaps
-remain: another's change to a file that the job itself wrote goes unnoticed if it comes before the job ends, and so does what is read through a link
-that a task made in `$PACTFS_OUT`.
+request before it commits, and lists again what it listed. If one task looks at more than about 2,000 paths, its job can only be run afresh. One gap
+remains: another's change to a file that the job itself wrote goes unnoticed if it comes before the job ends ([its
+test](../../bugs/open/rewritten-file-changed-before-job-ends)).
 
 **Attempt to break it.** None yet.

@@ -1,15 +1,20 @@
 //! Where a task has looked and written, so that its job can later be told whether a fresh run would see the same.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use pactfs_types::FsPath;
-use pactfs_types::op::{Detail, Op, SYSTEM_FOLDER};
+use pactfs_types::op::{Answer, Detail, Op, SYSTEM_FOLDER, is_held_path};
+use pactfs_types::{FsPath, Result};
 use serde::{Deserialize, Serialize};
 
-/// Of its looks, and again of its writes.
+use crate::Files;
+
+/// Of its looks, and again of its writes, and of what it keeps of the system folder.
 const BYTES_MAX: usize = 128 << 10;
 /// What an entry takes in a record beside its text, at most.
 const ENTRY_BYTES: usize = 16;
+/// As in following a path.
+const LINKS_FOLLOWED_MAX: usize = 40;
+const STATS_AT_ONCE: usize = 256;
 
 /// A question that has been put to the filesystem, whatever the answer was.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -36,7 +41,8 @@ pub enum Aspect {
     Tree,
 }
 
-/// It leaves out the system folder, which holds only what jobs have made themselves.
+/// It leaves out the system folder, which holds only what jobs have made themselves, but for what is seen through
+/// [links there](Self::follow_links).
 #[derive(Clone, Debug, Default)]
 pub struct Footprint {
     pub looks: BTreeSet<Look>,
@@ -45,6 +51,11 @@ pub struct Footprint {
     /// The paths that have been changed, each with all below it. One that ends in a slash is only a folder that has been
     /// made. Those that are too many are left out, and so seem to be somebody else's doing.
     pub writes: BTreeSet<String>,
+    /// Those in the system folder, for as long as there is room.
+    inner_looks: BTreeSet<(FsPath, Aspect)>,
+    /// Those that have been made there, with their targets.
+    inner_links: BTreeMap<FsPath, Option<String>>,
+    inner_bytes: usize,
     look_bytes: usize,
     write_bytes: usize,
 }
@@ -53,7 +64,44 @@ impl Footprint {
     pub fn note_look(&mut self, path: &FsPath, aspect: Aspect) {
         if !is_system(path) {
             self.note(Look::At(path.clone(), aspect), path.as_str());
+        } else if self.inner_bytes < BYTES_MAX && !is_held_path(path) && self.inner_looks.insert((path.clone(), aspect))
+        {
+            self.inner_bytes += path.as_str().len() + ENTRY_BYTES;
         }
+    }
+
+    /// Adds the looks that have left `folder`, a job's output, through links in it. `files` shows those that others made.
+    pub async fn follow_links(&mut self, files: &Files, folder: &FsPath) -> Result<()> {
+        let mut targets = std::mem::take(&mut self.inner_links);
+        for _ in 0..LINKS_FOLLOWED_MAX {
+            let looks = std::mem::take(&mut self.inner_looks);
+            self.inner_bytes = 0;
+            for (path, aspect) in looks {
+                // One path at a time, since a deep one has very many folders above it.
+                let above = std::iter::successors(Some(path.clone()), FsPath::parent);
+                let above = above.skip(matches!(aspect, Aspect::Name | Aspect::Tree).into());
+                let followed = Vec::from_iter(above.take_while(|it| it != folder && it.below(folder).is_some()));
+                let unknown = Vec::from_iter(followed.iter().filter(|it| !targets.contains_key(*it)));
+                for paths in unknown.chunks(STATS_AT_ONCE) {
+                    let steps = paths.iter().map(|&path| vec![Op::Stat { path: path.clone(), follow: false }]);
+                    for (&path, answers) in paths.iter().zip(files.run_steps(steps.collect()).await?) {
+                        let stat = answers.ok().and_then(|mut answers| answers.pop());
+                        targets.insert(path.clone(), if let Some(Answer::Stat(it)) = stat { it.target } else { None });
+                    }
+                }
+                if let Some((link, target)) = followed.iter().rev().find_map(|it| Some((it, targets[it].as_ref()?))) {
+                    match through(link, target, path.below(link).unwrap_or_default()) {
+                        Some(path) => self.note_look(&path, aspect),
+                        None => self.is_partial = true,
+                    }
+                }
+                if targets.len() > BYTES_MAX / ENTRY_BYTES {
+                    self.is_partial = true;
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn note_snapshot(&mut self, name: Option<&str>) {
@@ -61,8 +109,14 @@ impl Footprint {
     }
 
     /// A write that fails tells its writer what is, or is not, at its path.
-    pub(crate) fn note_step(&mut self, Trace { looks, writes, lists_snapshots }: &Trace, has_succeeded: bool) {
+    pub(crate) fn note_step(&mut self, Trace { looks, writes, links, lists_snapshots }: &Trace, has_succeeded: bool) {
         looks.iter().for_each(|(path, aspect)| self.note_look(path, *aspect));
+        for (path, target) in links.iter().filter(|(path, _)| has_succeeded && is_system(path)) {
+            if self.inner_bytes < BYTES_MAX {
+                self.inner_links.insert(path.clone(), Some(target.clone()));
+                self.inner_bytes += path.as_str().len() + target.len() + ENTRY_BYTES;
+            }
+        }
         if *lists_snapshots {
             self.note_snapshot(None);
         }
@@ -89,6 +143,7 @@ pub(crate) struct Trace {
     looks: Vec<(FsPath, Aspect)>,
     /// Each with its ending in [`Footprint::writes`].
     writes: Vec<(FsPath, &'static str)>,
+    links: Vec<(FsPath, String)>,
     lists_snapshots: bool,
 }
 
@@ -122,8 +177,11 @@ impl Trace {
             | Op::Write { path, .. }
             | Op::Truncate { path, .. }
             | Op::Remove { path, .. }
-            | Op::Symlink { path, .. }
             | Op::WriteNote { path, .. } => write(path, ""),
+            Op::Symlink { path, target } => {
+                write(path, "");
+                self.links.push((path.clone(), target.clone()));
+            }
             Op::Rename { from, to, .. } => {
                 look(from, &[Name]);
                 write(from, "");
@@ -140,6 +198,22 @@ impl Trace {
             Op::CreateSnapshot { .. } | Op::DeleteSnapshot { .. } | Op::PinInput { .. } | Op::Label(_) => {}
         }
     }
+}
+
+/// Where `rest` is, below the target of `link`. Gives nothing if that cannot be told from the text.
+fn through(link: &FsPath, target: &str, rest: &str) -> Option<FsPath> {
+    let mut path = if target.starts_with('/') { FsPath::root() } else { link.parent()? };
+    let mut has_descended = false;
+    for name in target.split('/').chain(rest.split('/')) {
+        match name {
+            "" | "." => {}
+            // The name before it may be a link too.
+            ".." if has_descended => return None,
+            ".." => path = path.parent().unwrap_or(path),
+            name => (path, has_descended) = (path.join(name).ok()?, true),
+        }
+    }
+    Some(path)
 }
 
 fn is_system(path: &FsPath) -> bool {

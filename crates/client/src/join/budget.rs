@@ -10,6 +10,7 @@
 //! thing at a time.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use pactfs_types::op::{NOTE_BYTES_MAX, Op};
 use pactfs_types::{Error, Result, wire};
@@ -27,6 +28,7 @@ const COMMANDS_BYTES_MAX: usize = 256 << 20;
 const LOGGED_BYTES_MAX: usize = 1 << 30;
 /// Some 100,000 operations.
 const LOGGED_BYTES_ASSURED: usize = 32 << 20;
+const LOG_WAIT_MAX: Duration = Duration::from_secs(30);
 
 /// How much larger a message may grow as it is decoded.
 const DECODED_TIMES: usize = size_of::<Op>();
@@ -113,7 +115,7 @@ impl Budget {
     }
 
     /// Counts what `action` will add to the transaction's log of requests.
-    pub fn log(&self, action: &Action) -> Result<()> {
+    pub async fn log(&self, action: &Action) -> Result<()> {
         let ops = match action {
             Action::Run(steps) => steps.iter().map(|step| step.len().max(1)).sum(),
             Action::Apply { ops, .. } => ops.len(),
@@ -121,22 +123,29 @@ impl Budget {
             Action::Describe | Action::Store { .. } | Action::Flush | Action::Enlist => return Ok(()),
         };
         let bytes = ops * size_of::<Op>() + wire::encode(action).len();
-        let mut log = self.log.lock();
-        if log.bytes + bytes > LOGGED_BYTES_MAX {
-            return Err(Error::invalid(format!(
-                "this transaction's requests fill {} MiB, as some millions do; split the work into several",
-                LOGGED_BYTES_MAX >> 20
-            )));
-        }
-        let lacking = (log.bytes + bytes).saturating_sub(LOGGED_BYTES_ASSURED + log.pooled.num_permits());
-        if lacking > 0 {
-            // Waiting could be for ever, since logs shrink only when their transactions end.
-            let why =
-                "this transaction has made very many requests, and others have taken the memory for more; run it again";
-            log.pooled
-                .merge(self.pool.clone().try_acquire_many_owned(lacking as u32).map_err(|_| Error::unavailable(why))?);
-        }
-        log.bytes += bytes;
+        let (before, after) = {
+            let mut log = self.log.lock();
+            if log.bytes + bytes > LOGGED_BYTES_MAX {
+                return Err(Error::invalid(format!(
+                    "this transaction's requests fill {} MiB, as some millions do; split the work into several",
+                    LOGGED_BYTES_MAX >> 20
+                )));
+            }
+            log.bytes += bytes;
+            (log.bytes - bytes, log.bytes)
+        };
+        let lacking = after.saturating_sub(before.max(LOGGED_BYTES_ASSURED)) as u32;
+        // Logs shrink only when their transactions end. While a long one waits the others are refused, so that one finishes.
+        let room = match self.pool.clone().try_acquire_many_owned(lacking) {
+            Err(_) if before > LOGGED_BYTES_MAX / 2 => {
+                let waiting = tokio::time::timeout(LOG_WAIT_MAX, self.pool.clone().acquire_many_owned(lacking));
+                waiting.await.ok().and_then(Result::ok)
+            }
+            room => room.ok(),
+        };
+        let why =
+            "this transaction has made very many requests, and others have taken the memory for more; run it again";
+        self.log.lock().pooled.merge(room.ok_or_else(|| Error::unavailable(why))?);
         Ok(())
     }
 }
@@ -169,12 +178,31 @@ mod tests {
         assert!(
             honest.room_for_request(large()).now_or_never().is_some() && honest.room_for_command(64 << 20).is_some()
         );
-        let logged = (0..1024).take_while(|_| honest.log(&many_steps).is_ok()).count();
+        let logged = (0..1024).take_while(|_| honest.log(&many_steps).now_or_never().unwrap().is_ok()).count();
         assert!((1..64).contains(&logged), "{logged}");
         drop(held);
-        honest.log(&many_steps).unwrap();
+        honest.log(&many_steps).now_or_never().unwrap().unwrap();
         drop(honest);
         assert_eq!(pool.available_permits(), 128 << 20);
+    }
+
+    #[tokio::test]
+    async fn a_long_log_waits_for_shorter_ones_to_give_way() {
+        let (pool, many_steps) = (Arc::new(Semaphore::new(700 << 20)), Action::Run(vec![Vec::new(); 1 << 16]));
+        let [long, short] = [(); 2].map(|()| Budget::new(pool.clone()));
+        for (budget, bytes) in [(&short, 128 << 20), (&long, LOGGED_BYTES_MAX / 2)] {
+            while budget.log.lock().bytes <= bytes {
+                budget.log(&many_steps).await.unwrap();
+            }
+        }
+        let mut waiting = Box::pin(long.log(&many_steps));
+        while let Some(logged) = (&mut waiting).now_or_never() {
+            logged.unwrap();
+            waiting = Box::pin(long.log(&many_steps));
+        }
+        assert!(short.log(&many_steps).await.is_err());
+        drop(short);
+        waiting.await.unwrap();
     }
 
     #[test]
@@ -184,6 +212,6 @@ mod tests {
         assert_eq!(running.len(), 4);
 
         let many_steps = Action::Run(vec![Vec::new(); 1 << 18]);
-        assert!((0..1024).any(|_| budget.log(&many_steps).is_err()));
+        assert!((0..1024).any(|_| budget.log(&many_steps).now_or_never().unwrap().is_err()));
     }
 }

@@ -212,7 +212,7 @@ impl Shared {
             _ => {}
         }
         at.as_deref().map(pactfs_types::check_name).transpose()?;
-        self.budget.log(&action)?;
+        self.budget.log(&action).await?;
         // What a snapshot shows depends only on which snapshot has that name.
         let note = |note: &mut dyn FnMut(&mut Footprint)| at.is_none().then(|| note(&mut self.footprint.lock()));
         let txn = match &at {

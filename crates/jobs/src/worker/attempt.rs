@@ -233,13 +233,14 @@ impl Attempt {
             *self.upload_permit.lock() = permit.ok();
         }
         drop(slot);
-        let (footprint, used_txn, (input_bytes, printed)) = (sharing.footprint(), sharing.close(), ran?);
+        let (mut footprint, used_txn, (input_bytes, printed)) = (sharing.footprint(), sharing.close(), ran?);
         self.report(Progress::Committing);
         let (mut reads, data_folder) = (Reads::default(), data.as_ref().map(|view| view.path().to_owned()));
         if let Some(footprint) = data.map(|view| view.footprint()) {
             reads.observe(&self.job.client.at(&self.job.job.pin), footprint).await?;
         }
         // Outside the transaction, where it adds nothing that could conflict.
+        footprint.follow_links(&self.job.client, &self.job.job.id.out()).await?;
         reads.observe(&self.job.client, footprint).await?;
         Ok(Ran {
             txn,

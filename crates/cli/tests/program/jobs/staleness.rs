@@ -4,7 +4,7 @@ use super::data::can_mount;
 use super::rig::{Rig, WAYPOINT, check_says, succeeded};
 
 /// A name, the stage's keys, a command that reads below `/DIR`, and the file there that is then written.
-const ROUTES: [(&str, &str, &str, &str); 11] = [
+const ROUTES: [(&str, &str, &str, &str); 12] = [
     ("listed", "data = true", "cat $PACTFS_DATA/DIR/*", "b"),
     ("missing", "data = true", "cat $PACTFS_DATA/DIR/b || echo none", "b"),
     ("measured", "data = true", "stat -c %s $PACTFS_DATA/DIR/a", "a"),
@@ -15,6 +15,7 @@ const ROUTES: [(&str, &str, &str, &str); 11] = [
     ("tree", "", "pactfs cp -r /DIR $PACTFS_OUT/$PACTFS_LINE", "deep/a"),
     ("rewritten", "", "pactfs cat /DIR/a | tr a-z A-Z > new; pactfs put new /DIR/a", "a"),
     ("mounted", "mount = true", "cat $PACTFS_MOUNT/DIR/a", "a"),
+    ("patched", "mount = true", "echo more >> $PACTFS_MOUNT/DIR/a; cat $PACTFS_MOUNT/DIR/a", "a"),
     ("browsed", "mount = true", "echo $PACTFS_MOUNT/DIR/*", "b"),
 ];
 
@@ -75,6 +76,24 @@ fn what_a_job_wrote_itself_does_not_make_it_stale_nor_hide_what_others_wrote() {
         rig.sh(&format!("pactfs rm {other}"));
     }
     assert_eq!(rig.cat("/count"), b"2\n");
+}
+
+#[test]
+fn what_a_task_reads_through_a_link_in_its_jobs_output_is_tracked() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    let link = "pactfs ln -s /ref $PACTFS_OUT/ref; pactfs ln -s ../out/ref/a $PACTFS_OUT/a";
+    for (name, stages) in [
+        ("own", format!("map.command = '{link}; pactfs cat $PACTFS_OUT/a'")),
+        ("anothers", format!("setup.command = '{link}'\nmap.command = 'pactfs cat $PACTFS_OUT/a'")),
+        ("copied", format!("setup.command = '{link}'\nmap.command = 'pactfs cp $PACTFS_OUT/ref/a $PACTFS_OUT/copy'")),
+    ] {
+        rig.put("/ref/a", "old\n");
+        let run = format!("pactfs job run {}", rig.spec(name, "/in", &stages));
+        check_says(&rig.sh(&format!("{run}; echo | pactfs put - /ref/unread; {run}")), &["nothing ran"]);
+        rig.put("/ref/a", "new\n");
+        check_says(&rig.refused(&run), &["/ref/a has changed"]);
+    }
 }
 
 #[test]
