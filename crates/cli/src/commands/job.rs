@@ -156,9 +156,14 @@ async fn cancel_directly(context: &Context, job: &Which, silence: Error) -> Resu
     let client = context.client()?;
     let cancelled = cancel_without_scheduler(&client, job.user.as_ref().unwrap_or(&caller), &job.name).await;
     client.close().await;
-    // If the job has ended, the request that went unanswered may be what ended it.
+    // If the job has ended, the request that went unanswered may be what ended it. But a scheduler refuses a stranger too.
+    let is_stranger = job.user.as_ref().is_some_and(|user| *user != caller);
     let explain = |error: Error| Error {
-        kind: if error.kind == ErrorKind::Unknown { error.kind } else { silence.kind },
+        kind: match error.kind {
+            ErrorKind::Unknown => error.kind,
+            ErrorKind::Denied if is_stranger => error.kind,
+            _ => silence.kind,
+        },
         message: format!("{silence}; and without one: {error}"),
         ..error
     };

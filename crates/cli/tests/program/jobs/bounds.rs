@@ -93,3 +93,13 @@ fn a_waiting_job_is_kept_for_as_long_as_the_one_that_it_waits_for() {
     eventually("the second had failed again", || rig.status("second").state == JobState::Failed);
     assert!(rig.status("second").kept_until_ms >= rig.status("first").kept_until_ms);
 }
+
+#[test]
+fn cancelling_anothers_job_is_plainly_refused_while_the_schedulers_are_silent() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    rig.add_user("bob", "lab");
+    rig.sh(&format!("pactfs job submit {}", rig.spec("job", "/in", "map.command = 'sleep 1000'")));
+    rig.nodes(Role::Scheduler).iter().for_each(|scheduler| rig.pause(scheduler).unwrap());
+    check_says(&rig.refused("pactfs --cluster bob.toml --timeout 1s job cancel --user admin job"), &["bob is refused"]);
+}
