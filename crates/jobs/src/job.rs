@@ -6,9 +6,9 @@
 //!     named/USER:NAME/          note: the newest job of that name, running or ended
 //!         timeline/             pages of its attempts
 //!         work                  a link to its `work`, by which it can be cancelled with no scheduler
-//!         manifest              with `keep_going`: the list of its tasks
-//!         reads                 what the tasks of a published job saw through `data` or their transactions
-//!         kept-reads            the same of a failed job's finished tasks
+//!         manifest/             with `keep_going`: the list of its tasks
+//!         reads/                what the tasks of a published job saw through `data` or their transactions
+//!         kept-reads/           the same of a failed job's finished tasks
 //!         kept/                 what was `active/ID`, while a failed job may be resumed
 //!     active/ID/                note: the `Job`, which only schedulers can read or change
 //!         mapping               if it has reduces: there for as long as maps may commit

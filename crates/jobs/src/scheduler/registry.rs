@@ -25,6 +25,9 @@ const NAMES_AT_ONCE: u32 = 512;
 /// So many of a name's former jobs are remembered, for those who still wait for them.
 const FORMER_JOBS_MAX: usize = 8;
 const FORMER_ERROR_CHARS_MAX: usize = 2000;
+/// A stored value up to this size takes no block, which would outlast all of its user's files.
+const NOTED_BYTES_MAX: usize = 16 << 10;
+const LARGE_VALUE: &str = "value";
 
 /// The record of a name.
 #[derive(Clone, Serialize, Deserialize)]
@@ -248,14 +251,24 @@ impl Ledger {
         .await
     }
 
-    /// Writes a file below the name of a job, if the job has not ended.
+    /// Keeps a value below the name of a job, if the job has not ended: as the note of a folder, or if it is large as a
+    /// file in that folder.
     pub async fn store(&self, job: &Job, path: &FsPath, value: &impl Serialize) -> Result<()> {
         let content = &encode(value);
         self.transact_patiently(|txn| async move {
-            let [Some(_)] = self.look(&txn, [stat(job.id.folder())]).await? else { return Ok(()) };
+            let [Some(_), old] = self.look(&txn, [job.id.folder(), path.clone()].map(stat)).await? else {
+                return Ok(());
+            };
             let mut change = txn.change().await?;
-            change.push(Op::Create { path: path.clone(), if_exists: IfExists::Truncate, mode: Some(0o600) });
-            change.write(path, WriteAt::Offset(0), content.clone()).await?;
+            change.extend(old.map(|_| Op::Remove { path: path.clone(), what: Removal::Tree }));
+            change.push(folder(path.clone(), 0o700));
+            if content.len() <= NOTED_BYTES_MAX {
+                change.push(Op::WriteNote { path: path.clone(), note: content.clone() });
+            } else {
+                let file = path.join(LARGE_VALUE)?;
+                change.push(Op::Create { path: file.clone(), if_exists: IfExists::Refuse, mode: Some(0o600) });
+                change.write(&file, WriteAt::Offset(0), content.clone()).await?;
+            }
             change.commit().await
         })
         .await
@@ -289,7 +302,11 @@ impl Ledger {
 
     /// What [`Self::store`] wrote there, if anything.
     pub async fn load<T: DeserializeOwned>(&self, path: &FsPath) -> Result<Option<T>> {
-        absent_as_none(self.client.read(path).await)?.map(|content| decode(&content)).transpose()
+        let files = self.client.consistent().await?;
+        match absent_as_none(files.read_note(path).await)? {
+            Some(note) if note.is_empty() => decode(&files.read(&path.join(LARGE_VALUE)?).await?).map(Some),
+            note => note.map(|note| decode(&note)).transpose(),
+        }
     }
 }
 

@@ -194,3 +194,19 @@ fn waiting_for_a_job_that_was_published_earlier_says_if_it_is_stale() {
     assert!(!rig.sh("pactfs job wait job 2>&1").contains("stale"));
     check_says(&rig.sh("pactfs rm -r /out/job; pactfs job wait job 2>&1"), &["stale", "/out/job is gone"]);
 }
+
+#[test]
+fn a_record_of_reads_takes_a_file_only_if_it_is_large() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    let files_kept = || rig.sh("pactfs ls -R /.pactfs/jobs/named/admin:job | grep -c reads/ || true");
+    for (names, files) in [(2, "0\n"), (100, "1\n")] {
+        let command = format!("for n in $(seq {names}); do pactfs stat /{}$n || true; done", "x".repeat(200));
+        let spec = rig.spec("job", "/in", &format!("replace = true\nkeep_going = true\nmap.command = '{command}'"));
+        check_says(&rig.sh(&format!("pactfs job run --again {spec}; pactfs job run {spec}")), &["nothing ran"]);
+        assert_eq!(rig.json("stat /.pactfs/jobs/named/admin:job/reads")["size"], 0);
+        assert_eq!(files_kept(), files);
+        rig.sh(&format!("pactfs mkdir /{}{names}", "x".repeat(200)));
+        check_says(&rig.refused(&format!("pactfs job run {spec}")), &["has changed"]);
+    }
+}

@@ -1,0 +1,14 @@
+# Each ended job that had used its transaction kept a block for 30 days
+
+**Showed.** After [reads through transactions were recorded](up-to-date-ignores-listings-and-transaction.md), `faults/run --minutes 4 --seed 8101
+--racks` broke `reclaim`: with every user's file removed, 293 small files were left.
+
+**Cause.** A job's record of reads was always a file, and now nearly every job has one.
+
+**Fix.** A record or manifest of up to 16 KiB is the note of a folder, as a page of a timeline is. Only a larger one is a file.
+
+**Test.** `a_record_of_reads_takes_a_file_only_if_it_is_large`. It failed without the fix. RERUN
+
+**Cost.** Such records lie on the namenodes' disks until their job is forgotten.
+
+**Attempt to break it.** None yet.
