@@ -19,14 +19,20 @@ const PATHS_BYTES_MAX: usize = 64 << 20;
 const PATH_OVERHEAD_BYTES: usize = 96;
 /// Samples of keys beyond this are left out, which can only make a sort's parts less even.
 const SAMPLES_BYTES_MAX: usize = 64 << 20;
+/// What a page should take, if its records are like those before it. The allocator keeps many times that.
+const PAGE_BYTES: usize = 512 << 10;
+const FIRST_PAGE_RECORDS: u32 = 16;
 
 /// The wins of a job that has this many maps. A file that several have read is listed only by the first.
 ///
 /// A record that cannot be read is an error, since its attempt has committed.
 pub(super) async fn read_wins(files: &Files, job: &Job, maps: u32) -> Result<Vec<(TaskId, Win)>> {
     let (mut wins, mut kept, mut after) = (Vec::new(), Kept::default(), None);
+    let mut limit = FIRST_PAGE_RECORDS;
     loop {
-        let Listing { entries, more } = read_page(files, &job.wins(), after).await?;
+        let Listing { entries, more } = read_page(files, &job.wins(), after, limit).await?;
+        let largest = entries.iter().filter_map(|entry| Some(entry.note.as_ref()?.len())).max().unwrap_or(0);
+        limit = (PAGE_BYTES / largest.max(1)).clamp(1, PAGE_MAX as usize) as u32;
         for entry in &entries {
             if let Some(task) = task_of(entry, job, maps) {
                 let win = Win::from_note(entry.note.as_deref().unwrap_or_default())?;
@@ -40,8 +46,8 @@ pub(super) async fn read_wins(files: &Files, job: &Job, maps: u32) -> Result<Vec
     }
 }
 
-async fn read_page(files: &Files, folder: &FsPath, after: Option<String>) -> Result<Listing> {
-    let list = Op::List { path: folder.clone(), after, limit: PAGE_MAX, detail: Detail::StatsAndNotes };
+async fn read_page(files: &Files, folder: &FsPath, after: Option<String>, limit: u32) -> Result<Listing> {
+    let list = Op::List { path: folder.clone(), after, limit, detail: Detail::StatsAndNotes };
     let mut answers = files.run_steps(vec![vec![stat(folder.clone())], vec![list]]).await?.into_iter();
     let mut next = || answers.next().transpose().map(|step| step?.pop());
     if !matches!(next()?, Some(Answer::Stat(found)) if found.kind == Kind::Dir) {
