@@ -7,7 +7,8 @@
 
 **Fix.** A record or manifest of up to 16 KiB is the note of a folder, as a page of a timeline is. Only a larger one is a file.
 
-**Test.** `a_record_of_reads_takes_a_file_only_if_it_is_large`. It failed without the fix. RERUN
+**Test.** `a_record_of_reads_takes_a_file_only_if_it_is_large`. It failed without the fix. The same fault run, on a debug build, then held `reclaim`.
+It broke `alive`, as twelve of its sleeping clients died of SIGHUP; that was probably because the shell which had started it in the background ended.
 
 **Cost.** Such records lie on the namenodes' disks until their job is forgotten.
 
