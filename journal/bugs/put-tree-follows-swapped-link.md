@@ -10,6 +10,8 @@ those of what was opened. If a link has come in the way, `put` fails and stores 
 
 **Test.** `put_follows_no_link_that_comes_into_a_tree_after_it_has_looked` swaps a file, and then a folder. It was seen to fail without the
 fix. The reproduction now exits 0.
+A first form of the test took any connection to a stopped namenode's port as the sign that `put` had looked, and failed once with no
+error from `put`. It now waits until `put` opens a subfolder.
 
 **Cost.** One `openat` for each name on a file's path below the top.
 

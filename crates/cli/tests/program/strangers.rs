@@ -2,12 +2,13 @@
 
 use std::fs::File;
 use std::io::Read;
-use std::net::TcpListener;
 use std::os::fd::{AsRawFd, FromRawFd};
 use std::os::unix::fs::OpenOptionsExt;
 use std::process::Stdio;
 
-use crate::support::{Cluster, small};
+use rustix::fs::inotify;
+
+use crate::support::{Cluster, eventually, small};
 
 #[test]
 fn a_cluster_folder_that_another_account_could_have_planted_is_refused() {
@@ -37,22 +38,26 @@ fn a_cluster_folder_that_another_account_could_have_planted_is_refused() {
     assert_eq!(cluster.sh("find tmp -type f"), "");
 }
 
-/// `put` calls no namenode until it has looked at the whole tree, and reads no file until one has answered.
+/// `put` opens a folder only when it has looked at all that lies beside it, and reads no file until a namenode answers.
 #[test]
 fn put_follows_no_link_that_comes_into_a_tree_after_it_has_looked() {
     let cluster = Cluster::new();
     cluster.sh("mkdir -m 700 private; echo secret > private/notes");
-    let swaps = ["ln -sf ../../private/notes tree/folder/notes", "rm -r tree/folder; ln -s ../private tree/folder"];
+    let swaps =
+        ["ln -sf ../../private/notes tree/folder/notes", "mv tree/folder tree/aside; ln -s ../private tree/folder"];
     for swap in swaps {
-        cluster.sh("rm -rf tree; mkdir -p tree/folder; echo harmless > tree/folder/notes");
-        cluster.down().unwrap();
-        let in_its_place = TcpListener::bind(cluster.node("nn1").unwrap().addr).unwrap();
+        cluster.sh("rm -rf tree; mkdir -p tree/folder/below; echo harmless > tree/folder/notes");
+        let mut opened = File::from(inotify::init(inotify::CreateFlags::CLOEXEC).unwrap());
+        inotify::add_watch(&opened, cluster.scratch().join("tree/folder/below"), inotify::WatchFlags::OPEN).unwrap();
+        ["nn1", "nn2", "nn3"].iter().for_each(|name| cluster.pause(name).unwrap());
+        let pids = ["nn1", "nn2", "nn3"].map(|name| cluster.node(name).unwrap().pid.unwrap().to_string()).join(",");
+        let running = format!("grep -h ^State /proc/{{{pids}}}/task/*/status | grep -v stopped || true");
+        eventually("they have stopped", || cluster.sh(&running).is_empty());
         let mut put = cluster.command(["--timeout", "5m", "put", "-r", "tree", "/tree"]);
         let put = put.stderr(Stdio::piped()).spawn().unwrap();
-        in_its_place.accept().unwrap();
-        drop(in_its_place);
+        assert_ne!(opened.read(&mut [0; 4096]).unwrap(), 0);
         cluster.sh(swap);
-        cluster.up().unwrap();
+        ["nn1", "nn2", "nn3"].iter().for_each(|name| cluster.resume(name).unwrap());
         let said = String::from_utf8(put.wait_with_output().unwrap().stderr).unwrap();
         assert_eq!(cluster.sh("pactfs cat /tree/folder/notes || true"), "");
         assert!(said.contains("cannot read tree/folder/notes"), "{said}");
