@@ -9,6 +9,7 @@ that two others are fit. That covers queries, takeovers and flushes too.
 
 **Test.** `a_coordinator_whose_read_hangs_hands_over` in `replica/tests/cluster.rs`, on the real store. It never ended with the fix taken out. The
 reproduction exits 0.
+With its debug assertions redb reads the whole file as it opens, so that no later read reached the disk. They are now off in tests too.
 
 **Cost.** Such a failover takes about 2 s, where a hung write takes 0.6 s. Each read from the disk takes one more short lock.
 

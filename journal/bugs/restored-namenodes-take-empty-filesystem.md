@@ -9,6 +9,8 @@ one.
 checkpoint, with no file of its own to lose. A namenode ignores one of another origin, and `status` names both. An empty one copies neither, unless
 one of them is served. Within one filesystem, a namenode that has decided batches which a view lacks now stays out and keeps them. Empty namenodes
 make no filesystem while an arbiter remembers a view. The runbook now says to put all folders back at once.
+If the arbiters have restarted too, a new filesystem is still made. No datanode serves it, and `status` now says why
+(`status_says_when_the_datanodes_have_known_another_filesystem`).
 
 **Test.** `a_namenode_never_takes_another_filesystem_for_its_own`, `namenodes_on_empty_folders_make_no_filesystem_while_an_arbiter_remembers_one` and
 `a_namenode_keeps_commits_that_a_view_of_older_backups_lacks` in `cli/tests/program/last_copy.rs`. All failed without the fix, waiting for a refusal

@@ -1,5 +1,6 @@
 //! One reign's service: taking over, and routing each request to the part that owns it.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -56,6 +57,9 @@ pub(crate) struct Coordinator {
     inheritance: Weak<Inheritance>,
     took_over: Instant,
     served_before: ServedTime,
+    filesystem: FilesystemId,
+    /// The datanodes whose last reports came from another filesystem's disks.
+    foreign_datanodes: parking_lot::Mutex<BTreeSet<String>>,
 }
 
 impl Coordinator {
@@ -110,6 +114,8 @@ impl Coordinator {
                 turns: Turns::default(),
                 alone: tokio::sync::Mutex::new(()),
                 commits: Default::default(),
+                filesystem,
+                foreign_datanodes: Default::default(),
                 inheritance: Arc::downgrade(&inheritance),
                 config,
                 leadership,
@@ -177,6 +183,7 @@ impl Coordinator {
             Request::Transactions => Ok(Response::Transactions(self.transactions_seen_by(&rights_of(peer, None)?))),
             Request::Datanodes => Ok(Response::Datanodes(self.keeper.datanodes())),
             Request::Report(report) => {
+                self.note_allegiance(peer, report.filesystem);
                 let has_hung_up = move || call.connection.is_closed();
                 Ok(Response::Orders(Box::new(self.keeper.report(peer, *report, has_hung_up).await?)))
             }
@@ -247,7 +254,25 @@ impl Coordinator {
         tickets.collect::<Result<_, _>>().map(Response::Tickets)
     }
 
+    /// If every namenode and arbiter starts with nothing, only the datanodes know that there was a filesystem before.
+    fn note_allegiance(&self, peer: &Identity, filesystem: Option<FilesystemId>) {
+        let mut foreign = self.foreign_datanodes.lock();
+        if peer.role == Role::Datanode && filesystem.is_some_and(|theirs| theirs != self.filesystem) {
+            foreign.insert(peer.name.clone());
+        } else if peer.role == Role::Datanode {
+            foreign.remove(&peer.name);
+        }
+    }
+
     pub fn add_figures(&self, status: &mut Status) {
+        let foreign = self.foreign_datanodes.lock().clone();
+        if let Some(first) = foreign.first() {
+            status.advice.push(format!(
+                "The disks of {} of the datanodes, {first} among them, belong to another filesystem. If the namenodes \
+                 were started on empty folders, this one is new: stop them all, and put their folders back.",
+                foreign.len()
+            ));
+        }
         let census = self.keeper.census();
         status.reign = self.leadership.reign();
         status.clients_unheard = self.inheritance.strong_count() as u64;

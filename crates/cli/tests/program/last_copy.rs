@@ -107,6 +107,16 @@ fn namenodes_on_empty_folders_make_no_filesystem_while_an_arbiter_remembers_one(
 }
 
 #[test]
+fn status_says_when_the_datanodes_have_known_another_filesystem() {
+    let cluster = with_genome();
+    cluster.down().unwrap();
+    cluster.sh("rm -r cluster/nn?");
+    // A datanode may stop as soon as it is refused.
+    cluster.ps().iter().for_each(|node| _ = cluster.start(&node.name));
+    await_advice(&cluster, "belong to another filesystem");
+}
+
+#[test]
 fn a_namenode_keeps_commits_that_a_view_of_older_backups_lacks() {
     let cluster = with_genome();
     cluster.down().unwrap();
