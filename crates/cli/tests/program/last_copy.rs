@@ -38,6 +38,12 @@ pub fn rot(cluster: &Cluster, file: &str) -> bool {
     places.map(|(at, _)| file.write_all_at(b"f", at as u64).unwrap()).count() > 0
 }
 
+/// A damaged coordinator hands over, and may have mended itself by the time that `fsck` asks its successor.
+pub fn follower(cluster: &Cluster, nth: usize) -> &'static str {
+    let coordinator = cluster.json("status")["coordinator"].clone();
+    NAMENODES.into_iter().filter(|name| coordinator != *name).nth(nth).unwrap()
+}
+
 pub fn await_flush(cluster: &Cluster) {
     let is_flushed = |name| cluster.try_sh(&format!("grep -q genome-of-a-patient cluster/{name}/store/rows")).code;
     eventually("every store is flushed", || NAMENODES.iter().all(|name| is_flushed(name) == Some(0)));
@@ -142,13 +148,14 @@ fn fsck_finds_rot_in_a_store_or_a_log_and_the_namenode_mends_it() {
     let cluster = with_genome();
     await_flush(&cluster);
     cluster.sh("pactfs admin wait-safe");
-    for (name, file) in [("nn3", "log/000000000001.segment"), ("nn1", "store/rows"), ("nn2", "store/rows")] {
+    for (nth, file) in [(0, "log/000000000001.segment"), (0, "store/rows"), (1, "store/rows")] {
+        let name = follower(&cluster, nth);
         assert!(rot(&cluster, &format!("{name}/{file}")));
         cluster.try_sh("pactfs fsck").failed(1, &format!("the files of {name} are damaged"));
         cluster.sh("pactfs admin wait-safe; pactfs fsck");
     }
     cluster.down().unwrap();
-    cluster.sh("rm -r cluster/nn3");
+    cluster.sh("rm -r cluster/nn1");
     cluster.up().unwrap();
     assert_eq!(genome(&cluster), "precious\n");
 }

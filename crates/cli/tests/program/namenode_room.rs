@@ -6,7 +6,7 @@ use pactfs_cluster::Settings;
 use pactfs_types::op::{AttributeChange, Op, USER_NOTE_BYTES_MAX};
 use pactfs_types::{ErrorKind, FsPath};
 
-use crate::last_copy::{await_flush, rot};
+use crate::last_copy::{await_flush, follower, rot};
 use crate::namenode_disks::{SmallDisks, add_notes, connect};
 use crate::support::{Cluster, eventually, small};
 
@@ -71,9 +71,10 @@ async fn a_namenode_with_no_room_for_two_stores_gives_up_its_own_while_the_other
     let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
     add_junk(cluster, 12).await;
     cluster.sh("pactfs admin wait-safe");
-    leave_free(cluster, "nn3", 9);
-    assert!(rot(cluster, "nn3/store/rows"));
-    cluster.try_sh("pactfs fsck").failed(1, "nn3 are damaged");
+    let name = follower(cluster, 1);
+    leave_free(cluster, name, 9);
+    assert!(rot(cluster, &format!("{name}/store/rows")));
+    cluster.try_sh("pactfs fsck").failed(1, &format!("{name} are damaged"));
     cluster.sh("timeout 120 pactfs admin wait-safe; pactfs fsck");
 }
 
