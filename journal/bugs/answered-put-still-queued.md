@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read the fix and its tests. The count is given back on every way out of a put, a refusal
+and a dropped call included.

@@ -10,4 +10,4 @@
 
 **Cost.** A script that wrote months so must write `2months` or `60d`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review tried `2M`, `2 M` and `2Ms`. All are refused.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review tried `-111` and an empty mode, and the same mistake in `truncate -s +2`. All are refused.

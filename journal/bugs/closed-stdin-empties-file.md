@@ -12,4 +12,5 @@ reproduction now exits 0.
 
 **Cost.** Two system calls at each start.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, and tried it under `run` and in a task. It broke the fix by naming
+the stream: see [closed-stream-reopened-by-name](closed-stream-reopened-by-name.md), which also changed what fills the place.

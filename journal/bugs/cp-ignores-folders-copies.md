@@ -11,4 +11,4 @@ reproduction now exits 0.
 
 **Cost.** The further copies are made in the background.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, and read the fix and the model's new rule. It found nothing.

@@ -12,4 +12,5 @@ Devices, pipes and descriptors such as `/dev/stdout` are written through, and ne
 
 **Cost.** It needs the right to write in the folder of the link's target.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, and tried names with a final slash, `.`, links to folders,
+`/dev/full`, named pipes and open descriptors. The last showed a new bug: [get-appends-to-open-file](get-appends-to-open-file.md).

@@ -11,4 +11,4 @@ gets it. If it replaces one that has more, it takes that. A change to the folder
 
 **Cost.** Further copies are made in the background.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, and read the fix. It found nothing.

@@ -12,4 +12,5 @@ through the transaction's own handle.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read the fix. A clone of the `Files` that a `Transaction` dereferences to can still
+commit, which the simulator uses.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, and started four `init`s of one folder at once. One made it.

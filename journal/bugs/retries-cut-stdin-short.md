@@ -11,4 +11,5 @@ makes the pipe one page again.
 
 **Cost.** Two more system calls for each page. The command does not keep its larger pipe.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, and had a command resize its pipe at random before each read of a
+random length. It got all of 1.3 MB.

@@ -13,4 +13,6 @@ program from before the fix. The reproduction now exits 0.
 
 **Cost.** One more variable. A task that names any cluster file is now refused, unless it unsets `PACTFS_TXN`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, and tried a `run` as another user inside a `run`, and a cluster file
+that is a pipe. Both behave. The check is of files, and is no barrier: a script that rewrites the owner's file, or drops
+`PACTFS_TXN_CLUSTER` but keeps `PACTFS_TXN`, joins as the owner whatever `PACTFS_CLUSTER` then names.

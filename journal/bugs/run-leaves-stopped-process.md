@@ -12,4 +12,4 @@ left no process in 365 tries.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, and it left no process in 456 tries. Otherwise it only read the fix.

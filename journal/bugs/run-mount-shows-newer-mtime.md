@@ -11,4 +11,5 @@ reproduction now exits 0. The test reads through commands, not through a mount.
 
 **Cost.** None beyond that one's.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, and read how the mount uses a stat's count of links and last change.
+It found nothing.

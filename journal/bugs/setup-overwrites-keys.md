@@ -13,4 +13,5 @@ makes only new files.
 
 **Cost.** After a crash in the middle of `init`, or for a user's file from an earlier cluster, the old files must be moved away by hand.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, and gave `user add --out` a link, a folder, `/dev/stdout` and a
+node's file behind a linked folder, and `init` a folder that had lost only its `cluster.toml`. All are refused.

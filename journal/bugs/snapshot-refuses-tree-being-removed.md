@@ -11,4 +11,4 @@ fate was there.
 
 **Cost.** Such a look may wait for one batch to be applied.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, and read the fix. It found nothing.

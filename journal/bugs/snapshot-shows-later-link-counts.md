@@ -11,4 +11,6 @@ reproduction now exits 0.
 
 **Cost.** None beyond that one's.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, and added links after a snapshot, killed every namenode and removed
+the tree. The snapshot's count stayed. One that is made just after an `rm -r` keeps a count that is too high: see
+[link-count-counts-removed-tree](link-count-counts-removed-tree.md).

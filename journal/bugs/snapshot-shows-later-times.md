@@ -12,4 +12,5 @@ reproduction now exits 0.
 **Cost.** Store format 5: the table has a new tag. Each batch that changes a folder or an existing file leaves one more old version to
 prune, and a snapshot keeps one for each inode that has changed since. The cost in speed was not measured.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, and appended after a snapshot, killed every namenode and removed the
+tree. The snapshot's times stayed. By reading, jobs look for changed inputs at the present, and so still see them.

@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read every command that reports. `user revoke`, `node revoke`, `node rekey` and `txn abort`
+still exited 1 after their change, and now do not. `user revoke` was seen to, and has the test
+`a_revocation_that_cannot_be_reported_is_not_called_a_failure`.

@@ -9,7 +9,8 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 /// Prints `text` as whole lines. A reader that has left, as `head` does, is no error.
 pub fn print(text: &str) -> Result<()> {
-    match write!(io::stdout().lock(), "{}{}", fit_for(io::stdout(), text), missing_newline(text)) {
+    let lines = [&fit_for(io::stdout(), text), missing_newline(text)].concat();
+    match crate::streams::stdout().and_then(|mut stdout| stdout.write_all(lines.as_bytes())) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
         printed => printed.context("cannot write to stdout"),
     }

@@ -48,6 +48,11 @@ impl Cluster {
         self.host.now() + self.options.timeout
     }
 
+    /// Whether to give up on something that has this [`deadline`](Self::deadline).
+    pub fn is_past(&self, deadline: Instant) -> bool {
+        self.host.now() >= self.host.postponed(deadline, self.options.timeout)
+    }
+
     pub fn patience(&self) -> Patience<'_> {
         Patience { cluster: self, deadline: self.deadline() }
     }
@@ -137,7 +142,7 @@ pub struct Patience<'a> {
 
 impl Patience<'_> {
     pub fn has_run_out(&self) -> bool {
-        self.cluster.host.now() >= self.cluster.host.postponed(self.deadline)
+        self.cluster.is_past(self.deadline)
     }
 
     /// Waits between two tries, and for the retry budget.

@@ -199,7 +199,7 @@ impl Upload {
             {
                 Err(Error::datanodes_full())
             }
-            _ if self.tickets.cluster.host.now() < self.tickets.cluster.host.postponed(deadline) => Ok(()),
+            _ if !self.tickets.cluster.is_past(deadline) => Ok(()),
             last => {
                 let why = last.as_ref().map_or("none answered".to_owned(), |(name, why)| format!("{name}: {why}"));
                 Err(Error::unavailable(format!("two datanodes could not be written to ({why}); see `pactfs status`")))
@@ -374,7 +374,7 @@ pub async fn restore(
                 upload.finish().await;
                 return Ok(upload.receipts);
             }
-            Err(Miss::NotNow(_)) if cluster.host.now() < cluster.host.postponed(deadline) => tries += 1,
+            Err(Miss::NotNow(_)) if !cluster.is_past(deadline) => tries += 1,
             Err(miss) => return Err(lost(id, &miss)),
         }
         cluster.host.sleep(backoff::pause(&cluster.host, tries + 2)).await;

@@ -10,6 +10,8 @@ use futures::future::{AbortHandle, Abortable, BoxFuture, Either, select};
 
 /// After a hold-up a process gets this long to read the answers that have come, before it gives up on any.
 const CATCHING_UP_TIME: Duration = Duration::from_secs(10);
+/// Or a process that is held up now and then would outstay the shortest of timeouts by minutes.
+const POSTPONEMENT_FACTOR_MAX: u32 = 10;
 const POSTPONEMENT_MAX: Duration = Duration::from_secs(300);
 
 /// A reading of one process's monotonic clock.
@@ -123,11 +125,12 @@ impl Host {
         self.0.sleep_until(deadline)
     }
 
-    /// When to really give up on something that is due at `deadline`. That is later while this process keeps being held
-    /// up, since the answer may only be waiting for us to read it.
-    pub fn postponed(&self, deadline: Instant) -> Instant {
+    /// When to really give up on something that was `allowed` so long, until `deadline`. That is later while this process
+    /// keeps being held up, since the answer may only be waiting for us to read it.
+    pub fn postponed(&self, deadline: Instant, allowed: Duration) -> Instant {
+        let most = allowed.saturating_mul(POSTPONEMENT_FACTOR_MAX).clamp(CATCHING_UP_TIME, POSTPONEMENT_MAX);
         let caught_up = self.0.last_held_up().map(|held_up| held_up + CATCHING_UP_TIME);
-        caught_up.map_or(deadline, |caught_up| caught_up.clamp(deadline, deadline + POSTPONEMENT_MAX))
+        caught_up.map_or(deadline, |caught_up| caught_up.clamp(deadline, deadline + most))
     }
 
     /// Sleeps in steps, and does not count the time by which each ends late. So a process that is short of processor time
@@ -138,8 +141,8 @@ impl Host {
             self.sleep(time / STEPS).await;
         }
         let end = self.now();
-        while self.now() < self.postponed(end) {
-            self.sleep_until(self.postponed(end)).await;
+        while self.now() < self.postponed(end, time) {
+            self.sleep_until(self.postponed(end, time)).await;
         }
     }
 

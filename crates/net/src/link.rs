@@ -125,6 +125,7 @@ impl CoordinatorLink {
         let (mut resend_after, mut failed, mut trouble) = (RESEND_AFTER, 0, None);
         let (mut _searching, mut possibly_sent) = (None, false);
         let (began, first_deadline) = (host.now(), deadline);
+        let allowed = first_deadline - began;
         while let Some(deadline) = self.0.deadline_ahead(began, first_deadline) {
             let (reign, coordinator) = {
                 let known = self.0.known.lock();
@@ -140,9 +141,9 @@ impl CoordinatorLink {
                 host.sleep_until(resend_at.min(host.now() + PATIENCE)).await;
                 _ = host.timeout(resend_at - host.now(), next_reign(reign)).await;
                 // Here a resend would only lose its place in the queue.
-                if channel.loses_no_calls() && host.now() < host.postponed(deadline) {
+                if channel.loses_no_calls() && host.now() < host.postponed(deadline, allowed) {
                     let time_is_up = async {
-                        host.sleep_awake(deadline - host.now()).await;
+                        host.sleep_awake(allowed.min(deadline - host.now())).await;
                         while let Some(stretched) = self.0.deadline_ahead(began, first_deadline) {
                             host.sleep_until(stretched).await;
                         }
@@ -263,7 +264,8 @@ impl Link {
     fn deadline_ahead(&self, began: Instant, first_deadline: Instant) -> Option<Instant> {
         let allowed = first_deadline - began;
         let renewed = self.last_served.lock().map_or(began, |served| served.max(began)) + allowed;
-        Some(self.host.postponed(renewed.min(began + allowed * self.stretch))).filter(|&end| self.host.now() < end)
+        let end = self.host.postponed(renewed.min(began + allowed * self.stretch), allowed);
+        (self.host.now() < end).then_some(end)
     }
 
     fn host_of(&self, lane: Lane) -> &Host {

@@ -26,3 +26,24 @@ async fn a_caller_that_had_no_processor_time_does_not_give_up_on_a_healthy_coord
     let (answer, ()) = tokio::join!(biased; call, async { std::thread::sleep(Duration::from_secs(1)) });
     answer.unwrap();
 }
+
+#[tokio::test]
+async fn a_short_call_is_not_drawn_out_for_minutes_by_hold_ups_that_go_on() {
+    let (host, authority) = (Host::current(), Authority::generate().unwrap());
+    let network: Arc<dyn Network> =
+        Arc::new(TlsNetwork::new(&authority.issue(&Identity::new(Role::User, "ada")).unwrap()).unwrap());
+    let nobody = Roster { namenodes: Vec::new(), arbiters: Vec::new(), schedulers: Vec::new() };
+    let link = CoordinatorLink::new(&host, &network, &nobody);
+
+    let hold_ups = async {
+        for _ in 0..60 {
+            let hold_up = async { std::thread::sleep(Duration::from_secs(1)) };
+            tokio::join!(biased; host.sleep(Duration::from_millis(10)), hold_up);
+        }
+    };
+    tokio::select! {
+        biased;
+        answer = link.call(&Request::Datanodes, host.now() + Duration::from_millis(100)) => assert!(answer.is_err()),
+        () = hold_ups => panic!("it is still waiting"),
+    }
+}

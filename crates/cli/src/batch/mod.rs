@@ -77,7 +77,7 @@ impl Batch {
             };
             let result = tokio::select! {
                 biased;
-                failed = writing => failed?.context("cannot write to stdout"),
+                failed = writing => failed?.map_err(|error| replies_lost(&error).into()),
                 answered = all_answered => answered,
             };
             dispatcher.executor.close().await;
@@ -170,13 +170,24 @@ impl Dispatcher {
 }
 
 fn write_replies(replies: &mpsc::Receiver<Reply>) -> io::Result<()> {
-    let mut stdout = BufWriter::with_capacity(PIPE_BYTES, io::stdout().lock());
+    let mut stdout = BufWriter::with_capacity(PIPE_BYTES, crate::streams::stdout()?);
     while let Ok(first) = replies.recv() {
         let ready: Vec<Reply> = std::iter::once(first).chain(replies.try_iter()).collect();
-        ready.iter().try_for_each(|reply| stdout.write_all(&reply.line))?;
-        stdout.flush()?;
+        if let Err(error) =
+            ready.iter().try_for_each(|reply| stdout.write_all(&reply.line)).and_then(|()| stdout.flush())
+        {
+            // If they gave their cost back, they would pass for answered.
+            std::mem::forget(ready);
+            return Err(error);
+        }
     }
     Ok(())
+}
+
+fn replies_lost(error: &io::Error) -> pactfs_types::Error {
+    pactfs_types::Error::unknown(format!(
+        "cannot write to stdout: {error}; requests that got no reply may have committed"
+    ))
 }
 
 fn on_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> oneshot::Receiver<T> {

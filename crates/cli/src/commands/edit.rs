@@ -1,6 +1,6 @@
 //! The commands that change names and attributes. Each is one step, so it happens wholly or not at all.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Subcommand;
 use pactfs_client::Files;
 use pactfs_types::FsPath;
@@ -38,7 +38,7 @@ pub enum Edit {
         /// Remove whole trees
         #[arg(short, short_alias = 'R')]
         recursive: bool,
-        #[arg(required = true, value_name = "PATH")]
+        #[arg(required = true, value_name = "PATH", value_parser = parse_removable)]
         paths: Vec<FsPath>,
     },
     /// Give a file another name, or make a symbolic link
@@ -75,6 +75,12 @@ pub enum Edit {
     /// Set how many copies a file's blocks have. What is made in a folder later takes the folder's number
     #[command(after_help = "Example:\n  pactfs set-copies 5 /reference/genome.fa")]
     SetCopies { copies: u8, path: FsPath },
+}
+
+/// As rm(1) does, it refuses `/results/.`, which is what a script makes of the first line from `find .`.
+fn parse_removable(text: &str) -> Result<FsPath> {
+    ensure!(!text.trim_end_matches('/').ends_with("/."), "to remove a folder, call it by its own name");
+    Ok(text.parse()?)
 }
 
 impl Edit {

@@ -2,7 +2,6 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
-use std::os::fd::AsFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
@@ -75,7 +74,7 @@ pub struct Stdout(File);
 
 impl Stdout {
     pub fn new() -> io::Result<Self> {
-        Ok(Self(io::stdout().as_fd().try_clone_to_owned()?.into()))
+        crate::streams::stdout().map(Self)
     }
 }
 
@@ -116,7 +115,6 @@ impl Get {
         ensure!(!self.local.is_dir(), "that is a folder; give the new file's own name");
         let progress = output::byte_progress(Some(stat.size));
         let Some(name) = name_to_replace(&self.local)? else {
-            // A file that is reached so is some process's output, which its shell has emptied if that was wanted.
             let stream = File::options().write(true).append(self.local.is_file()).open(&self.local)?;
             return download(files, &self.path, &stream, &progress).await;
         };
@@ -178,7 +176,12 @@ fn name_to_replace(local: &Path) -> Result<Option<PathBuf>> {
     let file = local.metadata().context("that is a link which cannot be followed; name the file itself")?;
     let mut name = local.to_owned();
     for _ in 0..=LINKS_FOLLOWED_MAX {
-        if !file.is_file() || rustix::fs::statfs(folder_of(&name))?.f_type == rustix::fs::PROC_SUPER_MAGIC {
+        if !file.is_file() {
+            return Ok(None);
+        }
+        if rustix::fs::statfs(folder_of(&name))?.f_type == rustix::fs::PROC_SUPER_MAGIC {
+            let is_clear = file.len() == 0 || writes_at_end(&name, file.len());
+            ensure!(is_clear, "that is open before the end of what it holds; empty it, or name the file itself");
             return Ok(None);
         }
         match name.symlink_metadata()? {
@@ -189,6 +192,15 @@ fn name_to_replace(local: &Path) -> Result<Option<PathBuf>> {
         }
     }
     bail!("that is a link which changed as it was followed; try again")
+}
+
+/// Whether the descriptor that has this name in `/proc` would itself add to its file, as a process's output does.
+fn writes_at_end(descriptor: &Path, size: u64) -> bool {
+    let facts = folder_of(descriptor).join("../fdinfo").join(descriptor.file_name().unwrap_or_default());
+    let facts = fs::read_to_string(facts).unwrap_or_default();
+    let fact =
+        |name, radix| facts.lines().find_map(|line| u64::from_str_radix(line.strip_prefix(name)?.trim(), radix).ok());
+    fact("pos:", 10) == Some(size) || fact("flags:", 8).is_some_and(|flags| flags & libc::O_APPEND as u64 != 0)
 }
 
 fn draft_builder() -> tempfile::Builder<'static, 'static> {

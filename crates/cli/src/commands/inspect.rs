@@ -1,10 +1,10 @@
 //! `ls`, `stat` and `du`.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
 use pactfs_client::Files;
 use pactfs_types::op::{self, Detail, Kind};
-use pactfs_types::{ErrorKind, FsPath};
+use pactfs_types::{Error, ErrorKind, FsPath};
 use rustc_hash::FxHashSet;
 use serde::Serialize;
 use serde_json::json;
@@ -102,8 +102,18 @@ impl Ls {
         // Asking for names alone also keeps the files' sizes out of a transaction's read set.
         let detail = if self.long || context.json { Detail::Stats } else { Detail::Names };
         let entries = match self.entries(&files, detail).await {
-            Err(error) if error.kind == ErrorKind::NotADirectory => {
-                vec![(self.path.name().unwrap_or_default().to_owned(), Some(files.lstat(&self.path).await?))]
+            Err(error) if means_no_folder(&error) => {
+                let stat = files.lstat(&self.path).await?;
+                // A walk may have failed further down.
+                let is_folder = match stat.kind {
+                    Kind::Symlink => match files.stat(&self.path).await {
+                        Err(error) if means_no_folder(&error) => false,
+                        end => end?.kind == Kind::Dir,
+                    },
+                    kind => kind == Kind::Dir,
+                };
+                ensure!(!is_folder, error);
+                vec![(self.path.name().unwrap_or_default().to_owned(), Some(stat))]
             }
             listed => listed?,
         };
@@ -141,6 +151,11 @@ impl Ls {
         entries.sort_unstable_by(|(a, _), (b, _)| a.cmp(b));
         Ok(entries)
     }
+}
+
+/// The path may be a file's, or that of a link which leads nowhere or in a loop.
+fn means_no_folder(error: &Error) -> bool {
+    matches!(error.kind, ErrorKind::NotADirectory | ErrorKind::NotFound | ErrorKind::Invalid)
 }
 
 #[derive(Args)]

@@ -187,8 +187,8 @@ impl Serve {
         let site = Site { credentials, measure: Box::new(move |metrics| measured.measure(metrics)), dashboard };
         let _site = site.serve(&Host::current(), visitors);
         tracing::info!(name = %node.config.name, role = role.name(), listen = node.listen_addr, "started");
-        // `cluster up` waits for this line.
-        output::print(&format!("{} has started", node.config.name))?;
+        // `cluster up` waits for this line. Otherwise a node needs no stdout.
+        _ = output::print(&format!("{} has started", node.config.name));
 
         runtime.block_on(async {
             tokio::select! {

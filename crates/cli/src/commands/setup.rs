@@ -199,7 +199,7 @@ impl Node {
                 blueprint.revoke_node(name)?;
                 blueprint.save(dir)?;
                 return context
-                    .report(&blueprint.node(name)?, || not_yet_obeyed(name, &format!("{name}, the namenodes")));
+                    .announce(&blueprint.node(name)?, || not_yet_obeyed(name, &format!("{name}, the namenodes")));
             }
             (Self::Rekey { .. }, local) => {
                 let is_up = local.is_some_and(|cluster| cluster.ps().iter().any(|node| node.pid.is_some()));
@@ -208,7 +208,7 @@ impl Node {
                 blueprint.save(dir)?;
                 let advice = "Every key is new. Stop all nodes, hand out their files, and start them. Then make each \
                     user a new file with `pactfs user add`.";
-                return context.report(&blueprint.nodes(), || advice.to_owned());
+                return context.announce(&blueprint.nodes(), || advice.to_owned());
             }
             (Self::Rewrite { .. }, _) => {
                 blueprint.save(dir)?;
@@ -272,7 +272,7 @@ impl User {
                 let mut blueprint = Blueprint::load(&dir)?;
                 blueprint.revoke_user(&name)?;
                 blueprint.save(&dir)?;
-                context.report(&json!({"name": name}), || not_yet_obeyed(&name, "the namenodes"))
+                context.announce(&json!({"name": name}), || not_yet_obeyed(&name, "the namenodes"))
             }
             Self::Pem { dir } => Self::write_pem(context, &dir),
         }

@@ -72,15 +72,17 @@ pub enum Txn {
 
 impl Txn {
     pub async fn run(self, context: &Context, client: &Client) -> Result<()> {
-        let report = |txid: TxnId, state: Outcome| {
-            context.report(&json!({"txid": txid.to_string(), "state": state}), || format!("{state:?}").to_lowercase())
-        };
+        let object = |txid: TxnId, state: Outcome| json!({"txid": txid.to_string(), "state": state});
+        let word = |state: Outcome| format!("{state:?}").to_lowercase();
         match self {
-            Self::Outcome { txid } => report(txid, client.outcome(txid).await?),
+            Self::Outcome { txid } => {
+                let state = client.outcome(txid).await?;
+                context.report(&object(txid, state), || word(state))
+            }
             Self::Abort { txid } => {
                 let state = client.abort(txid).await?;
                 ensure!(state != Outcome::Committed, "transaction {txid} has committed, and cannot be aborted");
-                report(txid, state)
+                context.announce(&object(txid, state), || word(state))
             }
             Self::List => {
                 let (status, open) = (client.status().await?, client.transactions().await?);

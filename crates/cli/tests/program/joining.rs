@@ -67,3 +67,21 @@ fn a_tree_that_fits_in_a_transaction_can_be_put_under_run() {
     cluster.sh("mkdir tree; (cd tree; seq 55000 | xargs touch); pactfs run --timeout 5m -- pactfs put -r tree /tree");
     assert_eq!(cluster.sh("pactfs ls /tree | wc -l"), "55000\n");
 }
+
+#[test]
+fn a_participant_with_no_call_under_way_keeps_one_connection() {
+    let cluster = Cluster::new();
+    let mut command = cluster.command(["run", "--", "sh", "-c", "echo $$; exec pactfs batch"]);
+    let mut run = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let (mut requests, mut lines) = (run.stdin.take().unwrap(), BufReader::new(run.stdout.take().unwrap()).lines());
+    let descriptors = format!("/proc/{}/fd", lines.next().unwrap().unwrap());
+    let mut sockets_after = |count: usize| {
+        requests.write_all("{\"op\": \"stat\", \"path\": \"/\"}\n".repeat(count).as_bytes()).unwrap();
+        assert_eq!(lines.by_ref().take(count).count(), count);
+        let targets = std::fs::read_dir(&descriptors).unwrap().filter_map(|it| it.unwrap().path().read_link().ok());
+        targets.filter(|target| target.to_string_lossy().starts_with("socket:")).count()
+    };
+    assert_eq!(sockets_after(1), sockets_after(100));
+    drop(requests);
+    assert!(run.wait().unwrap().success());
+}

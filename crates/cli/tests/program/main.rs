@@ -18,6 +18,7 @@ mod maintenance;
 mod mount;
 mod namenode_disks;
 mod namenode_room;
+mod namesakes;
 mod operations;
 mod revoking;
 mod run;

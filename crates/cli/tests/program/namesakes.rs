@@ -1,0 +1,60 @@
+//! More ways to reach a stream or to spell a path, on which a command must not do worse than its namesake in coreutils.
+
+use crate::support::Cluster;
+
+#[test]
+fn a_closed_stream_cannot_be_reached_by_its_name_either() {
+    let cluster = Cluster::new();
+    cluster.put("/f", b"precious");
+    for command in ["put /dev/stdin /f <&-", "run -- pactfs put /dev/stdin /f <&-", "get /f /dev/stdout >&-"] {
+        cluster.try_sh(&format!("pactfs {command}")).failed(1, "/dev/std");
+    }
+    assert_eq!(cluster.cat("/f"), b"precious");
+}
+
+#[test]
+fn an_answer_that_cannot_be_printed_is_a_failure() {
+    let cluster = Cluster::new();
+    cluster.sh(r#"pactfs mkdir /d; echo '{"op": "mkdir", "path": "/d/e"}' > request"#);
+    for stdout in [">&-", "1< /dev/null", "> /dev/full"] {
+        cluster.try_sh(&format!("pactfs ls / {stdout}")).failed(1, "cannot write to stdout");
+        cluster.try_sh(&format!("pactfs batch < request {stdout}")).failed(3, "cannot write to stdout");
+    }
+}
+
+#[test]
+fn get_does_not_join_a_file_to_what_an_open_one_held_before() {
+    let cluster = Cluster::new();
+    cluster.put("/f", b"new\n");
+    for open in ["3<> held", "3< held"] {
+        cluster.try_sh(&format!("echo old > held; pactfs get /f /dev/fd/3 {open}")).failed(1, "name the file itself");
+        assert_eq!(cluster.sh("cat held"), "old\n");
+    }
+    assert_eq!(cluster.sh("(echo head; pactfs get /f /dev/stdout) > held; cat held"), "head\nnew\n");
+}
+
+#[test]
+fn rm_refuses_a_path_that_ends_in_a_dot() {
+    let cluster = Cluster::new();
+    cluster.put("/d/f", b"precious");
+    for path in ["/d/.", "/d/./", "/d//.//"] {
+        cluster.try_sh(&format!("pactfs rm -r {path}")).failed(2, "by its own name");
+    }
+    assert_eq!(cluster.sh("pactfs mkdir /e. /.f; pactfs rm /e./ /./.f; pactfs ls -R /"), "d\nd/f\n");
+}
+
+#[test]
+fn ls_shows_a_link_that_leads_nowhere() {
+    let cluster = Cluster::new();
+    cluster.sh("pactfs ln -s nowhere /dangling; pactfs ln -s loop /loop");
+    assert_eq!(cluster.sh("pactfs ls /dangling; pactfs ls -R /loop"), "dangling\nloop\n");
+    for path in ["/nowhere", "/dangling/"] {
+        cluster.try_sh(&format!("pactfs ls {path}")).failed(1, "does not exist");
+    }
+}
+
+#[test]
+fn a_revocation_that_cannot_be_reported_is_not_called_a_failure() {
+    let cluster = Cluster::stopped(crate::support::small());
+    cluster.sh("pactfs user revoke --dir cluster bob > /dev/full");
+}

@@ -1,0 +1,13 @@
+# `put /dev/stdin` with stdin closed emptied the file
+
+**Showed.** `pactfs put /dev/stdin /f <&-` exited 0 and left nothing in `/f`. `get /f /dev/stdout >&-` exited 0 too.
+
+**Cause.** A closed stream's place was filled with `/dev/null`, open the other way. Its name under `/dev` opens that anew, either way.
+
+**Fix.** The place is filled with a descriptor that only names a link. It can be neither used nor opened anew.
+
+**Test.** `a_closed_stream_cannot_be_reached_by_its_name_either` failed without the fix, and passes with it.
+
+**Cost.** None.
+
+**Attempt to break it.** None yet.
