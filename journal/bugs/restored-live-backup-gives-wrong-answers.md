@@ -6,6 +6,8 @@
 
 **Fix.** The same check of each page against its parent, so neither an answer nor a checkpoint can rest on such a page. A namenode also reads its
 whole disk once after it starts, and `wait-safe` waits for that. `fsck` names a replica that is damaged, or differs from the rest.
+Up to 128 MiB are read before it speaks to its peers, so a small store that is damaged is replaced before it joins. Without that step the
+reproduction still saw `fsck` report such a member, though none answered wrongly. A larger store may be a member until the reading finds the page.
 
 **Test.** The same test in `store/tests/store/last_copy.rs`, which also requires that a scrub finds each stale page. The reproduction exits 0.
 

@@ -67,6 +67,7 @@ impl Replica {
         let node = Namenode::new(peers.me, Names::of(&config.roster), config.settings.clone(), stored);
         let (links, dialers) = peers.links();
         let shared = Arc::new(Shared::new(host.clone(), config, peers.clone(), node, links, log, store));
+        scrub::scrub_at_start(&shared);
         let mut tasks = peers.run(listener, dialers, &shared);
         tasks.push(host.spawn(writer::write_log(shared.clone())));
         tasks.push(host.spawn(applier::apply_decided(shared.clone())));

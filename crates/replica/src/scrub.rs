@@ -3,6 +3,7 @@
 //!
 //! What is found is only reported, as [`Damage`]. An error may pass, so a damaged disk is soon read again.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +14,8 @@ use serde::{Deserialize, Serialize};
 use crate::shared::Shared;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Each reads 4 MiB. A start must not cost in proportion to the namespace.
+const STEPS_AT_START: usize = 32;
 const DAMAGED_PAUSE: Duration = Duration::from_secs(5);
 /// In the background, the disk is left alone for this many times as long as each read took.
 const REST_FACTOR: u32 = 3;
@@ -37,6 +40,18 @@ pub struct Findings {
 impl Findings {
     pub fn note_import(&mut self) {
         (self.imports, self.is_damaged) = (self.imports + 1, false);
+    }
+}
+
+/// Reads the beginning of the store, which is all of a small one, before any peer has heard of us. Blocks.
+pub fn scrub_at_start(shared: &Shared) {
+    let step = |last: &io::Result<Option<Scrub>>| Some(shared.store.scrub((*last.as_ref().ok()?)?));
+    let steps = std::iter::successors(Some(Ok(Some(Scrub::default()))), step);
+    if steps.take(STEPS_AT_START).any(|step| step.is_err()) {
+        shared.with(|core| {
+            core.findings.is_damaged = true;
+            core.node.set_damage(Some(Damage::Store));
+        });
     }
 }
 
