@@ -9,7 +9,9 @@ whole disk once after it starts, and `wait-safe` waits for that. `fsck` names a 
 Up to 128 MiB are read before it speaks to its peers, so a small store that is damaged is replaced before it joins. Without that step the
 reproduction still saw `fsck` report such a member, though none answered wrongly. A larger store may be a member until the reading finds the page.
 
-**Test.** The same test in `store/tests/store/last_copy.rs`, which also requires that a scrub finds each stale page. The reproduction exits 0.
+**Test.** The same test in `store/tests/store/last_copy.rs`, which also requires that a scrub finds each stale page. The reproduction no longer
+sees a wrong answer, but still exits 1: for 1 of 11 backups `fsck` did not say that the replicas agree. Before the reading at the start it was 6 of 12.
+We have not found out why that one remains.
 
 **Cost.** After a namenode starts, `wait-safe` takes as long as that reading, which uses a quarter of the disk's time.
 
