@@ -13,4 +13,5 @@ fix. The reproduction then exited 0.
 
 **Cost.** A file cannot be saved after one of its writes was interrupted.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, read the fix, and interrupted zarr. That found
+[zarr-writes-outlive-abort](zarr-writes-outlive-abort.md).

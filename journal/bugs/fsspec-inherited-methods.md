@@ -15,4 +15,5 @@ replaced a file that appeared meanwhile. `cat_file(-2, -3)` returned bytes.
 
 **Cost.** A recursive `put` lists the local tree twice. `get` needs to write in the local file's folder, and replaces the file rather than filling it.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review tried `Path`s, lists, brackets in folders' names and final slashes, and found
+[fsspec-copies-replace-each-other](fsspec-copies-replace-each-other.md).

@@ -14,4 +14,5 @@ exited 0.
 **Cost.** A walk holds a snapshot while it lasts. `find` now raises at a folder that the user may not read. Importing `pactfs.fsspec` wraps two
 methods of `fsspec.FSMap`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read with pandas, pyarrow and zarr while namenodes and datanodes were killed and paused. Of 1,294
+reads, 12 raised `Unavailable` and the rest were whole.

@@ -13,4 +13,5 @@ links lead to, and refuses a circle.
 **Cost.** A pattern no longer finds files beyond a link that a wildcard matches, and a dataset does not include a partition that is only linked into
 it.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction and read the fix. It found no way through a link, but `rm("*/")` took files: see
+[fsspec-copies-replace-each-other](fsspec-copies-replace-each-other.md).

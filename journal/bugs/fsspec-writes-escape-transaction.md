@@ -14,4 +14,6 @@ from that thread's own work.
 
 **Cost.** To look from outside one's own transaction takes `pactfs.connect()`, and no longer a second instance.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review found three more ways out. [zarr's late writes](zarr-writes-outlive-abort.md) and [pyarrow's
+threads](fsspec-url-escapes-on-pyarrows-threads.md) are fixed, and [a URL on one's own thread](fsspec-url-on-own-thread-escapes-transaction.md) is
+open.

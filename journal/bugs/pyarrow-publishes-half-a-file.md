@@ -17,4 +17,5 @@ which is expected to fail. The tests failed without the fix. The reproduction th
 **Cost.** A compressed or buffered stream of pyarrow's that is never closed is now discarded, as a plain one was. With pyarrow loaded, opening and
 closing a file for writing each read the stack. That needs glibc's `backtrace`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review wrote Parquet, ORC, Feather, IPC and CSV with pyarrow, and no sound `close` was taken for a
+destructor's. While nodes failed, every dataset was whole or absent. It agrees that the rest cannot be fixed.

@@ -13,4 +13,4 @@ reads off the text layer, ours or a library's.
 **Cost.** One more request for each `open` to append. In a transaction, such encodings conflict with other appenders, and a library's text layer costs
 a scan of Python's heap.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction and read the fix. It found nothing.

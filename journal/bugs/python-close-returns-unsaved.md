@@ -12,4 +12,5 @@ exited 0.
 
 **Cost.** Closing a file after its transaction has aborted now raises.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review wrote compressed CSV files with pandas while nodes failed. The 252 calls that returned had saved their
+files, and the 9 that raised had left none.

@@ -11,4 +11,4 @@ exited 0.
 
 **Cost.** A task that names a file must also say `join=False`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction and read the fix. It found nothing.

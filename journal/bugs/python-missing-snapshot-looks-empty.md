@@ -11,4 +11,4 @@ absence.
 
 **Cost.** One more request for each missing file at a snapshot.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read the fix and ran its test. It found nothing.

@@ -13,4 +13,4 @@ No operation names a file by inode alone, so the file cannot follow its new name
 **Cost.** In a transaction, opening with `r` or `+` asks for the inode and with it the size, so it conflicts with a change of size. Each read there
 makes one more request.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction and read the fix. It found nothing.

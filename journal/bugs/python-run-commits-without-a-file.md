@@ -12,4 +12,5 @@ The reproduction then exited 0.
 
 **Cost.** Such a process exits with 1 even if it asked for another failing status. A joined script must close its `+` files too.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review got past the handler with `os._exit`, a kill and a pool's worker. The transaction's owner now keeps the
+account in its place: see [python-lost-file-hidden-from-run](python-lost-file-hidden-from-run.md).

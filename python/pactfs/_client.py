@@ -129,7 +129,7 @@ class Client(Files):
 
     def _opened_for_writing(self, file: IO[Any]) -> None:
         if self.joined:
-            _io.raw_of(file).fail_process_if_lost()
+            _io.raw_of(file).owe_to(self._native)
 
 
 class _Part(Files):
@@ -149,7 +149,7 @@ class _Part(Files):
         return result
 
     def _opened_for_writing(self, file: IO[Any]) -> None:
-        _io.raw_of(file).fail_process_if_lost()
+        _io.raw_of(file).owe_to(self._native)
         self._writers.add(file)
 
 

@@ -37,7 +37,8 @@ class Raw(io.RawIOBase):
         self._lock = threading.RLock()
         self._finish = finish
         self._unsaved = finish is not None
-        self._owed = self._collected = self.failed_to_close = False
+        self._owed_to: _native.Files | None = None
+        self._collected = self.failed_to_close = False
         # One that fails or is interrupted stays counted. Buffers would repeat it, and compressors leave it out.
         self.writes_begun = 0
         # Whether the rest of its transaction must not commit: it was lost with nobody told, or a part has gone in.
@@ -116,19 +117,21 @@ class Raw(io.RawIOBase):
     def prepare_for_text(self, encoding: str | None) -> None:
         """Called before a text layer asks where it is, which decides whether it writes a byte order mark."""
 
-    def fail_process_if_lost(self) -> None:
-        """For a joined transaction, which commits if this process exits with 0."""
-        self._owed = True
-        _native.owe(self.name)
+    def owe_to(self, joined: _native.Files) -> None:
+        """That transaction will not commit if this file is lost with nobody told, however the process ends."""
+        joined.owe(self.name)
+        self._owed_to = joined
 
     def _end(self, failure: BaseException | None) -> None:
         self._finish = None
         self._release()
         super().close()
-        owed, self._owed = self._owed, False
+        joined, self._owed_to = self._owed_to, None
         passes_for_success = isinstance(failure, SystemExit) and not failure.code
-        if owed and not self.spoils and not passes_for_success:
-            _native.settle(self.name)
+        if joined and not self.spoils and not passes_for_success:
+            # Either the transaction has ended, or we were forked and the file is the parent's.
+            with contextlib.suppress(errors.Error):
+                joined.settle(self.name)
 
     def _dealloc_warn(self, _: object) -> None:
         """Python's buffered and text layers call this on the file beneath them, when they are collected unclosed."""

@@ -34,7 +34,7 @@ _TYPES = {"file": "file", "dir": "directory", "symlink": "other"}
 _MISSING = (errors.NotFound, errors.NotADirectory, errors.IsADirectory)
 
 # Libraries that are given a URL make instances of their own, as zarr does on its own threads. Those must take part too.
-_begun_here: contextvars.ContextVar[tuple[PactFileSystem, ...]] = contextvars.ContextVar("begun_here", default=())
+_begun_here: contextvars.ContextVar[tuple[_RealTransaction, ...]] = contextvars.ContextVar("begun_here", default=())
 
 
 def _compress(compressor: Callable[..., Any], file: Any, *args: Any, **options: Any) -> Any:
@@ -50,7 +50,7 @@ for _name in filter(None, list(compr)):
 class _RealTransaction(fsspec.transaction.Transaction):
     """fsspec's own defers each file and then commits them one by one. Ours covers every operation, and is atomic."""
 
-    awaits_block = False
+    awaits_block = is_open = failed = False
 
     def __enter__(self) -> _RealTransaction:
         if not self.awaits_block:
@@ -59,20 +59,29 @@ class _RealTransaction(fsspec.transaction.Transaction):
         return self
 
     def start(self) -> None:
-        if self.fs._open_transaction:
+        if self.is_open:
             raise errors._of("invalid", "transactions do not nest")
-        self.fs._open_transaction = self.fs.client.transaction()
-        _begun_here.set((self.fs, *_begun_here.get()))
+        self.identity: str = self.fs._identity
+        self.txn: Transaction = self.fs.client.transaction()
+        self.is_open = True
+        _begun_here.set((self, *_begun_here.get()))
         super().start()
 
     def complete(self, commit: bool = True) -> None:
-        if not self.fs or not self.fs._open_transaction:
+        if not self.is_open:
             raise errors._of("invalid", "no transaction is open")
-        txn, self.fs._open_transaction = self.fs._open_transaction, None
-        _begun_here.set(tuple(fs for fs in _begun_here.get() if fs is not self.fs))
+        self.failed, self.is_open = True, False
+        _begun_here.set(tuple(each for each in _begun_here.get() if each is not self))
         self.fs._transaction = None
         super().complete(commit)
-        txn.commit() if commit else txn.abort()
+        self.txn.commit() if commit else self.txn.abort()
+        self.failed = not commit
+
+
+def _begun_for(identity: str) -> _RealTransaction | None:
+    """The transaction that this work began in. Once that has failed, what is left of the work must fail too."""
+    begun = (each for each in _begun_here.get() if each.identity == identity)
+    return next((each for each in begun if each.is_open or each.failed), None)
 
 
 def _in_place_of(theirs: Callable[..., None]) -> Callable[[Callable[..., None]], None]:
@@ -122,24 +131,15 @@ class _CachedByCluster(type(AbstractFileSystem)):  # type: ignore[misc]
         identity = hashlib.sha256(meant).hexdigest()
         if options.setdefault("identity", identity) != identity:
             raise errors._of("invalid", "this filesystem was pickled for another cluster, user or joined transaction")
-        return super().__call__(**options)
-
-
-class _Rehearsal:
-    """Stands in for a filesystem in fsspec's `copy`, which alone knows where each path goes, and copies nothing."""
-
-    def __init__(self, fs: PactFileSystem) -> None:
-        self._fs = fs
-        self.targets: dict[str, str] = {}
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self._fs, name)
-
-    def expand_path(self, path: Any, **options: Any) -> list[str]:
-        return self._fs.expand_path(path, follow_links=False, **options)
-
-    def cp_file(self, path1: str, path2: str, **_: Any) -> None:
-        self.targets[self._fs._strip_protocol(path1)] = self._fs._strip_protocol(path2)
+        begun = _begun_for(identity)
+        if not begun or not begun.is_open:
+            return super().__call__(**options)
+        # It must take part on every thread, as on pyarrow's. The cached one may be in use for other work.
+        if options == begun.fs.storage_options:
+            return begun.fs
+        made = super().__call__(**options | {"skip_instance_cache": True})
+        made._made_within = begun
+        return made
 
 
 class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
@@ -160,15 +160,20 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
         super().__init__(**options)
         self.client = connect(cluster, timeout=timeout, join=join)
         self._snapshot = None if at is None else self.client.at(at)
-        self._open_transaction: Transaction | None = None
+        self._made_within: _RealTransaction | None = None
 
     @property
     def _files(self) -> Files:
         return self._snapshot or self._current_transaction() or self.client
 
     def _current_transaction(self) -> Transaction | None:
-        begun = (fs._open_transaction for fs in (self, *_begun_here.get()) if fs._identity == self._identity)
-        return next(filter(None, begun), None)
+        # Either may end at any moment, on another thread.
+        own, here = self._transaction, _begun_for(self._identity)
+        if own and own.is_open and not (here and here.failed):
+            return cast(Transaction, own.txn)
+        if here:
+            return here.txn
+        return self._made_within.txn if self._made_within and self._made_within.is_open else None
 
     def start_transaction(self) -> Any:
         """fsspec's own only sets a flag."""
@@ -288,14 +293,15 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
     ) -> list[str]:
         """What a call on many files acts on. A recursive copy takes what links lead to, and a pattern never does.
 
-        fsspec's own takes an existing name such as `a[1]` for a pattern, and drops missing names from a list.
+        fsspec's own takes an existing name such as `a[1]` for a pattern, drops missing names from a list, and lets
+        `*/` match files.
         """
         if maxdepth is not None and maxdepth < 1:
             raise ValueError("maxdepth must be at least 1")
         found: set[str] = set()
-        for each in self._strip_protocol([path] if isinstance(path, (str, os.PathLike)) else list(path)):
+        for each in map(stringify_path, [path] if isinstance(path, (str, os.PathLike)) else path):
             is_one = self._is_one(each)
-            tops = [each] if is_one else self.glob(each, maxdepth)
+            tops = [_named(self, each)] if is_one else self.glob(each, maxdepth)
             depth = maxdepth if is_one or maxdepth is None else maxdepth - 1
             found.update(tops)
             for top in tops if recursive and depth != 0 else []:
@@ -338,7 +344,7 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
 
     def rm(self, path: str | list[str], recursive: bool = False, maxdepth: int | None = None) -> None:
         if recursive and maxdepth is None and self._is_one(path):
-            self._files.remove(self._strip_protocol(path), recursive=True)
+            self._files.remove(_named(self, path), recursive=True)
         else:
             paths = self.expand_path(path, recursive, maxdepth, follow_links=False)
             for each in reversed(_stopping_at(self._is_link, paths)):
@@ -354,12 +360,14 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
         **options: Any,
     ) -> None:
         """fsspec's own passes over the files that have gone from a tree since it was listed."""
-        super().copy(path1, path2, recursive, maxdepth, on_error or "raise", **options)
+        sources, targets = _places(self, path1, self, path2, recursive, maxdepth)
+        super().copy(sources, targets, on_error=on_error or "raise", **options)
 
     def cp_file(self, path1: str, path2: str, **_: Any) -> None:
         info = self.info(path1)
         if info["type"] == "directory":
             return self.makedirs(path2, exist_ok=True)
+        _check_may_name_file(path2)
         source = self._files._resolve(info["name"])[0] if info["islink"] and info["type"] == "file" else info["name"]
         self.makedirs(self._parent(path2), exist_ok=True)
         self._files.copy(source, self._strip_protocol(path2))
@@ -372,11 +380,10 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
         plain = not any(isinstance(path, list) or os.fspath(path).endswith("/") for path in (path1, path2))
         if plain and self._is_one(path1) and maxdepth is None and not self.isdir(path2):
             return self._rename(self._strip_protocol(path1), self._strip_protocol(path2))
-        rehearsal = _Rehearsal(self)
-        path1, path2 = (path if isinstance(path, list) else os.fspath(path) for path in (path1, path2))
         recursive = recursive or (self._is_one(path1) and maxdepth is None)
-        AbstractFileSystem.copy(rehearsal, path1, path2, recursive, maxdepth, on_error="raise")
-        self._move_all({source: target for source, target in rehearsal.targets.items() if source != target})
+        places = _places(self, path1, self, path2, recursive, maxdepth, follow_links=False)
+        moves = zip(*map(self._strip_protocol, places))
+        self._move_all({source: target for source, target in moves if source != target})
 
     def _move_all(self, targets: dict[str, str]) -> None:
         def merges(source: str) -> bool:
@@ -413,6 +420,17 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
             start, end, _step = slice(start, end).indices(files.stat(path).size)
         return files.read(path, start, None if end is None else max(end - start, 0))
 
+    def get(
+        self,
+        rpath: Any,
+        lpath: Any,
+        recursive: bool = False,
+        callback: Any = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        super().get(*_places(self, rpath, _Local(), lpath, recursive, maxdepth), callback=callback, **options)
+
     def get_file(self, rpath: str, lpath: Any = None, *args: Any, **options: Any) -> None:
         """fsspec's own empties the local file first, and leaves half of one after an error."""
         is_named = lpath is not None and not isfilelike(lpath) and options.get("outfile") is None
@@ -444,12 +462,12 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
         **options: Any,
     ) -> None:
         """fsspec's own makes an empty folder of a local one that it cannot list, or that a link leads to."""
+        sources, targets = _places(_Local(), lpath, self, rpath, recursive, maxdepth)
         if recursive and maxdepth is None and not isinstance(rpath, list):
-            found = LocalFileSystem().expand_path(lpath, recursive=True)
-            for path in set(found) - set(map(os.path.dirname, found)):
+            for path in set(sources) - set(map(os.path.dirname, sources)):
                 if os.path.isdir(path) and os.listdir(path):
                     raise errors._of("invalid", f"{path} is a link to a folder, whose files would be left out")
-        super().put(lpath, rpath, recursive, callback, maxdepth, **options)
+        super().put(sources, targets, callback=callback, **options)
 
     def put_file(
         self, lpath: str, rpath: str, callback: Any = DEFAULT_CALLBACK, mode: str = "overwrite", **_: Any
@@ -504,6 +522,7 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
                 return cast(IO[bytes], file)
             return _io.text(file, options.get("encoding"), options.get("errors"), options.get("newline"))
 
+        _check_may_name_file(path)
         return self._files._open(self._strip_protocol(path), mode, True, layers)
 
     def _is_one(self, path: Any) -> bool:
@@ -518,6 +537,75 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
             return str(self.info(path)["type"])
         except errors.NotFound:
             return None
+
+
+class _Local(LocalFileSystem):
+    """For `get` and `put`. Here too, a name that exists is no pattern."""
+
+    def _is_one(self, path: str) -> bool:
+        return not glob.has_magic(path) or os.path.lexists(self._strip_protocol(path))
+
+    def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> Any:
+        if not isinstance(path, str) or not self._is_one(path):
+            return super().expand_path(path, recursive, maxdepth, **options)
+        name = _named(self, path)
+        return sorted({name, *(self.find(name, maxdepth, withdirs=True) if recursive else [])})
+
+
+def _places(
+    origin: Any, path1: Any, destination: Any, path2: Any, recursive: bool, maxdepth: int | None, **options: Any
+) -> tuple[list[str], list[str]]:
+    """What a copy or a move takes, and where each goes.
+
+    fsspec's rules, but for those by which files replace one another unasked. It flattens a folder that is given in a
+    list or as a `Path`, and spills into the target one that has a name like `a[1]`. Its tests demand that a pattern's
+    only match be spilled too, so that is refused where it would do harm.
+    """
+    is_list = not isinstance(path1, (str, os.PathLike))
+
+    def expand(path: str) -> list[str]:
+        found: list[str] = origin.expand_path(path, recursive, maxdepth, **options)
+        return found if is_list or (recursive and maxdepth is None) else [it for it in found if not origin.isdir(it)]
+
+    if not isinstance(path2, (str, os.PathLike)):
+        sources = list(path1) if is_list else expand(stringify_path(path1))
+        for source, target in zip(sources, path2, strict=True):
+            if stringify_path(target).endswith("/") and not origin.isdir(source):
+                _check_may_name_file(target)
+        return sources, list(path2)
+    folder = destination._strip_protocol(path2)
+    into = is_list or stringify_path(path2).endswith("/") or destination.isdir(folder)
+    places: dict[str, str] = {}
+    for path in map(stringify_path, path1 if is_list else [path1]):
+        name, found = origin._strip_protocol(path), expand(path)
+        base, spills = posixpath.commonpath(found or [name]), False
+        if origin._is_one(path):
+            base = base if not into else name if path.endswith("/") and not is_list else posixpath.dirname(name)
+        elif found == [base] or (is_list and base in found):
+            base = posixpath.dirname(base)
+        else:
+            spills = base in found and not name.startswith(posixpath.join(base, ""))
+        for source in found:
+            target = posixpath.join(folder, source[len(base) :].lstrip("/")).rstrip("/") or "/"
+            if places.setdefault(target, source) != source:
+                raise errors._of("invalid", f"{source} would replace {places[target]} at {target}")
+            if spills and destination.isfile(target):
+                message = f"{path} matches only {base}, whose content would replace {target}; name the folder instead"
+                raise errors._of("invalid", message)
+    return list(places.values()), list(places)
+
+
+def _named(fs: Any, path: Any) -> str:
+    """A final slash says that it is a folder. fsspec drops it."""
+    name: str = fs._strip_protocol(path)
+    if stringify_path(path).endswith("/") and fs.isfile(name):
+        _check_may_name_file(path)
+    return name
+
+
+def _check_may_name_file(path: Any) -> None:
+    if stringify_path(path).endswith("/"):
+        raise errors._of("not_a_directory", f"{path} ends with a slash, and so cannot name a file")
 
 
 def _describe(files: Files, path: str, stat: Stat) -> dict[str, Any]:

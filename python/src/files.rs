@@ -77,6 +77,14 @@ impl Files {
         Ok(Self { at_snapshot: self.at_snapshot, ..Self::new(files) })
     }
 
+    fn owe(&self, py: Python, name: &str) -> PyResult<()> {
+        self.files.call(py, |files| files.owe(name))
+    }
+
+    fn settle(&self, py: Python, name: &str) -> PyResult<()> {
+        self.files.call(py, |files| files.settle(name))
+    }
+
     fn stat(&self, py: Python, path: &str, follow: bool) -> PyResult<String> {
         let path = parse(path)?;
         self.look(py, async |files| if follow { files.stat(&path).await } else { files.lstat(&path).await }).map(json)

@@ -3,7 +3,6 @@
 //! All that makes it feel like Python is in `pactfs/*.py`, and `_native.pyi` describes what is here. Records cross as
 //! JSON, so that Python's dataclasses are their only description on that side.
 
-mod exit;
 mod files;
 mod jobs;
 mod runtime;
@@ -23,7 +22,7 @@ use crate::runtime::{Local, raise};
 #[pymodule]
 mod _native {
     #[pymodule_export]
-    use super::{Client, Transaction, exit::owe, exit::settle, files::Files, jobs::Jobs, writer::Writer};
+    use super::{Client, Transaction, files::Files, jobs::Jobs, writer::Writer};
 }
 
 #[pyclass(frozen)]

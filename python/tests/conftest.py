@@ -17,6 +17,10 @@ PROGRAM = os.environ.get("PACTFS_PROGRAM") or shutil.which("pactfs")
 PATIENCE_S = 120
 
 
+class StillThere(Exception):
+    """An open bug has shown itself. Any other failure of its test is a broken set-up."""
+
+
 class Cluster:
     def __init__(self, folder: Path):
         self.folder = folder

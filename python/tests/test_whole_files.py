@@ -14,8 +14,9 @@ import fsspec
 import pandas
 import pyarrow.csv
 import pyarrow.fs
+import pyarrow.ipc
 import pytest
-from conftest import PATIENCE_S
+from conftest import PATIENCE_S, StillThere
 
 from pactfs import errors
 
@@ -275,10 +276,6 @@ def test_run_never_commits_without_a_file_that_was_lost_in_silence(cluster, clie
     assert client.listdir(home) == names
 
 
-class StillThere(Exception):
-    """An open bug has shown itself. Any other failure of its test is a broken set-up."""
-
-
 @pytest.mark.xfail(strict=True, raises=StillThere, reason="a close that shows no sign of the failure looks deliberate")
 def test_a_library_that_hides_its_failure_while_it_closes_publishes_nothing(client, spec, home):
     client.put(f"{home}/f", b"old")
@@ -292,3 +289,13 @@ def test_a_library_that_hides_its_failure_while_it_closes_publishes_nothing(clie
     if client.read(f"{home}/f") == b"half":
         raise StillThere
     assert client.read(f"{home}/f") == b"old"
+
+
+@pytest.mark.xfail(strict=True, raises=StillThere, reason="only C++ holds the file, where Python cannot see")
+def test_a_commit_refuses_a_file_whose_end_pyarrows_cpp_holds(client, spec, home):
+    table = pyarrow.table({"depth": [30]})
+    with contextlib.suppress(errors.Invalid), spec.transaction:
+        writer = pyarrow.ipc.new_file(spec.open(f"{home}/f", "wb"), table.schema)
+        writer.write_table(table)
+    if client.listdir(home):
+        raise StillThere

@@ -95,6 +95,23 @@ impl Files {
         }
     }
 
+    /// For a participant that holds a file's bytes back: the owner will not commit until [`Self::settle`] has named
+    /// that file too, even if this process dies. Anybody else commits for themselves, and for them it does nothing.
+    pub async fn owe(&self, name: &str) -> Result<()> {
+        match &self.0 {
+            Backend::Joined(participant) => participant.owe(name).await,
+            _ => Ok(()),
+        }
+    }
+
+    /// The file has been written, or whoever wanted it knows that it has not.
+    pub async fn settle(&self, name: &str) -> Result<()> {
+        match &self.0 {
+            Backend::Joined(participant) => participant.settle(name).await,
+            _ => Ok(()),
+        }
+    }
+
     /// Does [`Client::close`] if this is a client, and nothing for a transaction or a snapshot. Call it before a process exits.
     pub async fn close(&self) {
         if let Backend::Cluster(Outside { account, at: None }) = &self.0 {

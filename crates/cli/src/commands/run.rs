@@ -131,7 +131,7 @@ impl Run {
         txn.watch(Watch::OnceWritten);
         let folder = private_folder()?;
         let socket = folder.path().join("txn");
-        let _sharing = txn.share(&socket)?;
+        let sharing = txn.share(&socket)?;
         command.env(TRANSACTION_VARIABLE, &socket);
         let (started, mounted) = self.spawn(command, txn.files(), &socket).await?;
         let running = running.insert(started);
@@ -147,7 +147,13 @@ impl Run {
             // News of the command's death can overtake that of the transaction's end, for which we stopped it.
             status = running.wait() => match txn.ended().now_or_never() {
                 Some(ended) => ended.map_err(anyhow::Error::from),
-                None => return Mounted::finish(mounted, status?).await,
+                None => {
+                    let status = Mounted::finish(mounted, status?).await?;
+                    if status.success() && let Err(error) = sharing.check_finished() {
+                        bail!("{error}, so transaction {} changed nothing", txn.id());
+                    }
+                    return Ok(status);
+                }
             },
         };
         stop();

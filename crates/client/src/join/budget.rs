@@ -121,6 +121,7 @@ impl Budget {
             Action::Apply { ops, .. } => ops.len(),
             Action::Read(ranges) => ranges.len(),
             Action::Describe | Action::Store { .. } | Action::Flush | Action::Enlist => return Ok(()),
+            Action::Owe(_) | Action::Settle(_) => return Ok(()),
         };
         let bytes = ops * size_of::<Op>() + wire::encode(action).len();
         let (before, after) = {

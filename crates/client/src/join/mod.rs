@@ -16,6 +16,7 @@ mod participant;
 mod protocol;
 mod settlers;
 mod sharing;
+mod unfinished;
 
 pub use courier::{Commands, Courier};
 pub use participant::Participant;

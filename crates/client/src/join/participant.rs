@@ -93,6 +93,14 @@ impl Participant {
         self.call(Action::Flush, &[]).await.map(drop)
     }
 
+    pub async fn owe(&self, name: &str) -> Result<()> {
+        self.call(Action::Owe(name.to_owned()), &[]).await.map(drop)
+    }
+
+    pub async fn settle(&self, name: &str) -> Result<()> {
+        self.call(Action::Settle(name.to_owned()), &[]).await.map(drop)
+    }
+
     pub async fn read_round(&self, ranges: &[FileRange]) -> Result<Vec<Result<Portion>>> {
         let (portions, mut body) = match self.call(Action::Read(ranges.to_vec()), &[]).await? {
             (Response::Portions(portions), body) if portions.len() == ranges.len() => (portions, body),

@@ -56,6 +56,9 @@ pub enum Action {
     Read(Vec<FileRange>),
     /// Turns the connection into a [`Settler`](super::Settler)'s.
     Enlist,
+    /// The transaction must not commit until `Settle` has named this file too.
+    Owe(String),
+    Settle(String),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -19,6 +19,7 @@ use super::budget::Budget;
 use super::descriptors::Door;
 use super::protocol::{Action, Connection, Description, Request, Response, ShortPath, take};
 use super::settlers::Settlers;
+use super::unfinished::Unfinished;
 use super::{Commands, Courier, Participant};
 use crate::backend::{Backend, Edit};
 use crate::change::HELD_BYTES_MAX;
@@ -54,6 +55,7 @@ impl Sharing {
             txn,
             commands,
             settlers: Settlers::default(),
+            unfinished: Unfinished::default(),
             budget: Budget::new(pool),
             snapshots: Mutex::default(),
             activity: Mutex::default(),
@@ -86,6 +88,11 @@ impl Sharing {
     /// Where the participants have looked and written so far.
     pub fn footprint(&self) -> Footprint {
         self.shared.footprint.lock().clone()
+    }
+
+    /// Fails if a participant still [owes](Files::owe) a file. Call it when their work has ended, before the commit.
+    pub fn check_finished(&self) -> Result<()> {
+        self.shared.unfinished.check()
     }
 
     /// Cuts the participants off, and says whether any of them made a request. If none did, none will be acted on.
@@ -125,6 +132,7 @@ pub(super) struct Shared {
     commands: Option<Commands>,
     budget: Budget,
     settlers: Settlers,
+    unfinished: Unfinished,
     /// A transaction for each named snapshot being read, so that a name cannot change its meaning in mid-file.
     snapshots: Mutex<BTreeMap<String, Transaction>>,
     activity: Mutex<Activity>,
@@ -227,6 +235,14 @@ impl Shared {
         let response = match action {
             Action::Describe => Response::Description(self.describe()),
             Action::Enlist => return Err(Error::invalid("only a process with a connection of its own can enlist")),
+            Action::Owe(name) => {
+                self.unfinished.add(&name);
+                Response::Done
+            }
+            Action::Settle(name) => {
+                self.unfinished.remove(&name);
+                Response::Done
+            }
             Action::Run(steps) => {
                 let traces = Vec::from_iter(steps.iter().map(|step| Trace::of(step)));
                 let mut results = driver.run(steps).await?;

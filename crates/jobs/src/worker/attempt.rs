@@ -233,6 +233,7 @@ impl Attempt {
             *self.upload_permit.lock() = permit.ok();
         }
         drop(slot);
+        let ran = ran.and_then(|ran| Ok(sharing.check_finished().map(|()| ran)?));
         let (mut footprint, used_txn, (input_bytes, printed)) = (sharing.footprint(), sharing.close(), ran?);
         self.report(Progress::Committing);
         let (mut reads, data_folder) = (Reads::default(), data.as_ref().map(|view| view.path().to_owned()));

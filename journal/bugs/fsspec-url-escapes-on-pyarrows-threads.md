@@ -1,0 +1,14 @@
+# A partitioned dataset that was written by URL escaped its transaction
+
+**Showed.** If `spec` had any option, such as a timeout, `to_parquet(url, partition_cols=...)` within `with spec.transaction` committed each file at
+once.
+
+**Cause.** The URL gave another instance, which found the transaction through `contextvars`. pyarrow's threads have none.
+
+**Fix.** An instance that is asked for within a transaction is `spec` itself, or a new one that takes part on every thread while that lasts.
+
+**Test.** `test_a_url_is_in_the_transaction_on_pyarrows_threads_too`, in `python/tests/test_threads.py`, failed without the fix.
+
+**Cost.** Within a transaction, each URL whose options differ from `spec`'s makes a client.
+
+**Attempt to break it.** None yet.

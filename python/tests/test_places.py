@@ -1,0 +1,78 @@
+"""`copy`, `mv`, `get` and `put` send each file to the place that was meant, and `rm` heeds a final slash."""
+
+from pathlib import Path
+
+import fsspec
+import pytest
+
+from pactfs import errors
+
+NAMES = ["f", "run/f", "run/step/f", "run[1]/f", "done/f"]
+
+
+@pytest.fixture
+def spec(cluster):
+    return fsspec.filesystem("pactfs")
+
+
+@pytest.fixture
+def tree(spec, home, tmp_path):
+    """The same files here and there. Each holds its first name."""
+    for name in NAMES:
+        spec.pipe(f"{home}/{name}", name.encode())
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        (tmp_path / name).write_text(name)
+
+
+def found(fs, folder):
+    return {path.removeprefix(f"{folder}/"): fs.cat_file(path).decode() for path in fs.find(folder)}
+
+
+@pytest.mark.parametrize("call", ["copy", "mv", "get", "put"])
+@pytest.mark.parametrize(
+    "source, arrive",
+    [
+        (lambda root: Path(root, "run"), ["run/f", "run/step/f"]),
+        (lambda root: f"{root}/run[1]", ["run[1]/f"]),
+        (lambda root: f"{root}/ru*", ["run/f", "run/step/f", "run[1]/f"]),
+        (lambda root: [f"{root}/run", f"{root}/run[1]"], ["run/f", "run/step/f", "run[1]/f"]),
+    ],
+    ids=["pathlib", "brackets", "pattern", "list"],
+)
+def test_a_folder_arrives_whole_and_under_its_name(spec, home, tmp_path, tree, call, source, arrive):
+    target = (fsspec.filesystem("file"), f"{tmp_path}/done") if call == "get" else (spec, f"{home}/done")
+    getattr(spec, call)(source(tmp_path if call == "put" else home), target[1], recursive=True)
+    assert found(*target) == {"f": "done/f"} | {name: name for name in arrive}
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda spec, home, _: spec.mv(f"{home}/f/", f"{home}/new/"),
+        lambda spec, home, _: spec.mv([f"{home}/f"], [f"{home}/new/"]),
+        lambda spec, home, _: spec.cp_file(f"{home}/f", f"{home}/new/"),
+        lambda spec, home, local: spec.put_file(f"{local}/f", f"{home}/new/"),
+        lambda spec, home, _: spec.mv(f"{home}/ru?", f"{home}/done/", recursive=True),
+        lambda spec, home, local: spec.put(f"{local}/ru?", f"{home}/done/", recursive=True),
+        lambda spec, home, _: spec.rm(f"{home}/f/"),
+        lambda spec, home, _: spec.rm(f"{home}/f/", recursive=True),
+        lambda spec, home, _: spec.copy([f"{home}/f", f"{home}/run/f"], f"{home}/new/"),
+        lambda spec, home, local: spec.put([f"{local}/f", f"{local}/run/f"], f"{home}/new/"),
+    ],
+)
+def test_what_would_lose_a_file_unasked_is_refused(spec, home, tmp_path, tree, call):
+    with pytest.raises((errors.NotADirectory, errors.Invalid)):
+        call(spec, home, tmp_path)
+    assert found(spec, home) == {name: name for name in NAMES}
+
+
+def test_moves_into_a_folder_that_is_missing_replace_nothing(spec, home):
+    for name in "a", "b":
+        spec.pipe(f"{home}/{name}", name.encode())
+        spec.mv(f"{home}/{name}", f"{home}/done/")
+    assert found(spec, home) == {"done/a": "a", "done/b": "b"}
+
+
+def test_a_pattern_with_a_final_slash_matches_only_folders(spec, home, tree):
+    spec.rm(f"{home}/*/", recursive=True)
+    assert spec.ls(home, detail=False) == [f"{home}/f"]
