@@ -15,4 +15,5 @@ reproduction then passed.
 
 **Cost.** One `fstat` for each new copy, and one `open` for each that is verified.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, which passed. Beyond that it only read the code, and found
+nothing.

@@ -15,4 +15,5 @@ lost block does not stop every retirement.
 **Cost.** The datanode's row has a new field, within store format 5. Forgetting a dead datanode reads every block's row. While any
 block is lost it needs `--force`, even if that datanode never had the block.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, which passed. Under load it forgot a drained datanode and a
+wiped one, and then lost a rack, with no loss of data.

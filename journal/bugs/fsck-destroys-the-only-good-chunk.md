@@ -17,4 +17,5 @@ one be kept, and now demands two.
 **Cost.** With two copies, mending one takes a read of the other first. A datanode that is told to fetch a block which it holds
 now reads it.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, which passed. It mended what was left for damage within one
+MiB: see [rot-in-one-part-is-never-mended](rot-in-one-part-is-never-mended.md).

@@ -13,4 +13,4 @@ without the fix. The seed then passed.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read the fix, and found nothing.

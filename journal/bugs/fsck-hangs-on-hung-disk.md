@@ -12,4 +12,5 @@ the fix. The reproduction then passed.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, which passed. It found that the fix needs writers: see
+[fsck-hangs-on-idle-hung-disk](fsck-hangs-on-idle-hung-disk.md).

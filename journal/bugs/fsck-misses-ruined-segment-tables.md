@@ -12,4 +12,5 @@ fix. The reproduction then passed.
 
 **Cost.** `fsck` and the scrubber always read from the disk, and read the table for each copy.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, which passed. It read the mending for races with deletion,
+and found none.

@@ -13,4 +13,5 @@ first signs for it, whether it is asked to sign again, is sent the block again, 
 
 **Cost.** A commit after a datanode's restart waits until that has read the transaction's blocks.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, which passed. Beyond that it only read the code, and found
+nothing.

@@ -12,4 +12,5 @@ without the fix. The reproduction then passed.
 
 **Cost.** The keeper keeps each order in memory until its fetch ends.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, which passed. Beyond that it only read the code, and found
+nothing.

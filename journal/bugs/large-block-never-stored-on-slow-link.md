@@ -13,4 +13,6 @@ without the fix. The reproduction then passed.
 
 **Cost.** A slow upload asks for tickets every 2.5 s. They live 10 s, as before.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, which passed. It then put one datanode of three behind a
+slow link, and found that clients now waited for that one: see
+[one-slow-link-holds-up-clients](one-slow-link-holds-up-clients.md).

@@ -14,4 +14,5 @@ without the fix. The reproduction then passed.
 
 **Cost.** Two `stat` calls for each new copy.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, which passed. Beyond that it only read the code, and found
+nothing.

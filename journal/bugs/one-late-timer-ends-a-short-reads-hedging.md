@@ -12,4 +12,4 @@ none. No test in the repository brings the late timer about on purpose.
 
 **Cost.** A client that is often held up may ask a second copy a little more often, within its retry budget.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read the fix, and found nothing.

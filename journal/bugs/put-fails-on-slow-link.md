@@ -15,4 +15,6 @@ failed without the fix. The reproduction then passed.
 **Cost.** A datanode that stalls in the middle of a transfer is given up after up to 10 s, not 5, and a spare is tried 0.1 s later
 than before. The effect of the smaller kernel queue on fast links was not measured.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, which passed. It then put one datanode of three behind a
+slow link, and found that clients now waited for that one: see
+[one-slow-link-holds-up-clients](one-slow-link-holds-up-clients.md).

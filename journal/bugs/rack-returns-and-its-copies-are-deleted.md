@@ -18,4 +18,5 @@ failed without the fix. The reproduction then passed.
 would keep its blocks as widely spread are down or full. With one of two machines dead, `wait-safe` waits until it returns or its
 datanodes are forgotten.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, which passed. Under load it kept a rack of three away for
+36 s, waited until it was safe, and wiped another. Nothing was lost.

@@ -11,4 +11,6 @@ failed without the fix. The reproduction then passed.
 
 **Cost.** As in [put-fails-on-slow-link](put-fails-on-slow-link.md).
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, which passed. It then put one datanode of three behind a
+slow link, and found that clients now waited for that one: see
+[one-slow-link-holds-up-clients](one-slow-link-holds-up-clients.md).

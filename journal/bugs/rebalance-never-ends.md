@@ -11,4 +11,5 @@ without the fix. The reproduction then passed.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, which passed. Beyond that it only read the code, and found
+nothing.

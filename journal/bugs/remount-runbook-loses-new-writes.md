@@ -13,4 +13,5 @@ the runbook's own commands. It failed on the old runbook, but only because that 
 
 **Cost.** The procedure takes as long as the drains.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, which passed. It followed the runbook for two datanodes in
+different racks, under load and with a transaction open, and lost nothing.

@@ -12,4 +12,5 @@ It failed without the fix. The reproduction then passed.
 
 **Cost.** Reports have a new list.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, which passed. By reading, it found a further cost: a fetch
+now stays with a slow source though another is fast.

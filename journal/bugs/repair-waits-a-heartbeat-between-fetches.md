@@ -13,4 +13,4 @@ seed's settings, 530 blocks and the same limit of 120 s. It failed without the f
 
 **Cost.** One more report at the end of each spell of repair.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read the fix and its script, and found nothing.

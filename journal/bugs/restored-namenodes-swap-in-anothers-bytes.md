@@ -15,4 +15,6 @@ without the fix. The reproduction then passed. The client's check has no test.
 **Cost.** Session ids have 16 digits, and so do the ids of transactions and blocks that people see. Rows and messages that hold
 them are a few bytes longer.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, which passed. It found that the fix rested on the clock:
+see [block-ids-repeat-with-the-clock](block-ids-repeat-with-the-clock.md), which changed the leap. It gave the client's check a
+test, `receipts_for_other_bytes_under_a_blocks_id_are_not_taken`, which failed without the check.

@@ -19,4 +19,5 @@ the fix. The reproduction then passed.
 the background after each failover or change of datanodes. A second rack or machine that is added gets a copy of every block.
 `status` does not count these blocks. A survey's state has one more field on the wire.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, which passed. It followed the datanode runbooks under load,
+with three racks, 2 copies and 64 MiB blocks, and lost nothing.

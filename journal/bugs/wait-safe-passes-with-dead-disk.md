@@ -16,4 +16,5 @@ failed without the fix. The reproduction then passed.
 **Cost.** Orders and reports each have a new field. An idle disk gets two fsyncs every 5 s, so it never spins down. Each
 `wait-safe` reads about 100 KiB for each segment.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, which passed. With the probe's errors ignored, the store's
+test failed. With an idle datanode's filesystem frozen, `wait-safe` waited and named it.

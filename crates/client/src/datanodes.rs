@@ -7,7 +7,7 @@
 //!
 //! Past overload a datanode may have so many clients that each hears nothing for seconds. So a writer asks after its
 //! block, and waits on for as long as that is in a queue which moves. On a slow link too an answer may take any time, so
-//! bytes that are crossing count as one.
+//! bytes that are crossing count as one. Such a call goes on, but a faster datanode is asked as well.
 //!
 //! One client cannot tell a slow datanode from a busy one. The coordinator can, and a sick datanode passes its verdict on.
 
@@ -29,11 +29,14 @@ use parking_lot::Mutex;
 
 use crate::Options;
 use crate::cluster::{link_error, unexpected};
+use crate::paces::Paces;
 
 /// An older directory is refreshed in the background when it is next used.
 const DIRECTORY_AGE_MAX: Duration = Duration::from_secs(10);
 /// However many callers meet trouble, the directory is fetched no more often than this.
 const DIRECTORY_AGE_MIN: Duration = Duration::from_millis(250);
+/// A call during which less has crossed says nothing of a link.
+const PACED_BYTES_MIN: u64 = 256 << 10;
 
 pub struct Datanodes {
     host: Host,
@@ -42,6 +45,7 @@ pub struct Datanodes {
     options: Arc<Options>,
     directory: Mutex<Directory>,
     refreshing: tokio::sync::Mutex<()>,
+    paces: Arc<Paces>,
 }
 
 #[derive(Default)]
@@ -54,7 +58,8 @@ struct Directory {
 
 impl Datanodes {
     pub fn new(host: Host, network: Arc<dyn Network>, link: CoordinatorLink, options: Arc<Options>) -> Arc<Self> {
-        Arc::new(Self { host, network, link, options, directory: Mutex::default(), refreshing: Default::default() })
+        let (directory, refreshing, paces) = Default::default();
+        Arc::new(Self { host, network, link, options, directory, refreshing, paces })
     }
 
     pub fn peer(&self, name: NodeName) -> Option<Arc<Peer>> {
@@ -153,6 +158,7 @@ pub struct Peer {
     host: Host,
     options: Arc<Options>,
     budget: RetryBudget,
+    paces: Arc<Paces>,
     /// By [`Lane`].
     channels: [Channel<Datanode>; 2],
     calls_in_flight: AtomicUsize,
@@ -164,6 +170,8 @@ pub struct Peer {
 struct Health {
     /// By [`Lane`]. Probes do not count, but word that a put is in a moving queue does.
     last_answer: [Instant; 2],
+    /// By [`Lane`], whether the last call to stall did so only for a slow link.
+    is_slow: [bool; 2],
     last_sign_of_life: Instant,
     last_failed_probe: Option<Instant>,
     /// Set for a suspect, which stays one until it answers a probe. No user's call has to find that out.
@@ -184,6 +192,7 @@ impl Peer {
             host: host.clone(),
             options: options.clone(),
             budget: datanodes.link.budget().clone(),
+            paces: datanodes.paces.clone(),
             calls_in_flight: AtomicUsize::new(0),
             health: Mutex::new(Health {
                 next_probe: info.sickness.map(|_| host.now() + options.suspect_for),
@@ -227,8 +236,13 @@ impl Peer {
             // It is not put off, since a call has no other way to go. But a client that dials much hedges less.
             self.budget.try_spend_spare();
         }
-        let answer = self.channels[lane as usize].call_until(request, body, give_up).await;
+        let channel = &self.channels[lane as usize];
+        let (started, bulk_bytes) = (self.host.now(), channel.bulk_bytes());
+        let answer = channel.call_until(request, body, give_up).await;
         let (answer, body) = answer.map_err(CallFailure::Lost).inspect_err(|failure| self.suspect(failure))?;
+        if let crossed @ PACED_BYTES_MIN.. = channel.bulk_bytes().saturating_sub(bulk_bytes) {
+            self.paces.note(self.name, crossed, started, self.host.now());
+        }
         {
             let (mut health, now) = (self.health.lock(), self.host.now());
             (health.last_answer[lane as usize], health.last_sign_of_life) = (now, now);
@@ -305,33 +319,48 @@ impl Peer {
         self.budget.spend().await;
     }
 
+    /// Whether a call on `lane` that has just stalled is only slow.
+    pub fn is_getting_on(&self, lane: Lane) -> bool {
+        self.health.lock().is_slow[lane as usize]
+    }
+
     async fn falls_silent(&self, lane: Lane) {
         let (started, options) = (self.host.now(), &self.options);
         // A needless second read costs little, and a reader is waiting.
         let stuck_after = if lane == Lane::Read { options.stuck_after / 4 } else { options.stuck_after };
         let channel = &self.channels[lane as usize];
-        let mut bulk_bytes = channel.bulk_bytes();
+        let at_first = channel.bulk_bytes();
+        let (mut bulk_bytes, mut last_crossing) = (at_first, started);
+        let unanswered_for = || self.host.now() - started.max(self.health.lock().last_answer[lane as usize]);
         let mut quiet_for = || {
-            let (carried, mut health) = (channel.bulk_bytes(), self.health.lock());
+            let (carried, now) = (channel.bulk_bytes(), self.host.now());
             if std::mem::replace(&mut bulk_bytes, carried) != carried {
-                health.last_answer[lane as usize] = self.host.now();
+                last_crossing = now;
+                self.paces.note(self.name, carried.saturating_sub(at_first), started, now);
             }
-            self.host.now() - started.max(health.last_answer[lane as usize])
+            unanswered_for().min(now - last_crossing)
         };
-        loop {
+        let is_slow = loop {
             self.host.sleep(options.probe_after).await;
             let quiet = quiet_for();
             // A probe waits behind the answers that are crossing.
             if quiet >= options.probe_after && !self.seems_alive().await && quiet_for() >= options.probe_after {
-                return self.suspect(&"it answers no probe");
+                self.suspect(&"it answers no probe");
+                break false;
             }
             if quiet_for() >= stuck_after {
-                return self.suspect(&"it answers only probes");
+                self.suspect(&"it answers only probes");
+                break false;
+            }
+            if unanswered_for() >= stuck_after && self.paces.may_be_outrun(self.name, self.host.now()) {
+                self.suspect(&"its link is slow");
+                break true;
             }
             if self.health.lock().is_sick && self.host.now() - started >= stuck_after {
-                return;
+                break false;
             }
-        }
+        };
+        self.health.lock().is_slow[lane as usize] = is_slow;
     }
 
     /// As `stalled`, for a read so short that asking another copy too costs less than waiting to be sure.

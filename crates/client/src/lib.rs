@@ -48,6 +48,7 @@ mod fetch;
 mod files;
 mod footprint;
 mod join;
+mod paces;
 mod pinned;
 mod proven;
 mod race;

@@ -4,7 +4,7 @@
 //! spares, suspects, new tickets. The remaining copies go only to datanodes that look well, and if there are none
 //! the cluster makes them later.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -50,6 +50,8 @@ pub struct Upload {
     puts: Race<NodeName, Stored>,
     /// The running puts, and for each whether we still count on it.
     running: BTreeMap<NodeName, bool>,
+    /// Those that are not counted on only because their links are slow. They are awaited once the ticket has no spare.
+    slow: BTreeSet<NodeName>,
     last_failure: Option<(NodeName, CallFailure)>,
     /// Whether a datanode could not be reached.
     has_lost_a_put: bool,
@@ -77,6 +79,7 @@ impl Upload {
             candidates: Vec::new(),
             puts: Race::new(),
             running: BTreeMap::new(),
+            slow: BTreeSet::new(),
             last_failure: None,
             has_lost_a_put: false,
             parts_taken: Arc::default(),
@@ -109,7 +112,7 @@ impl Upload {
         }
         while self.ticket.is_none() || !self.is_safe() {
             self.start_puts();
-            if self.counted_on() > 0 {
+            if self.counted_on() > 0 || !self.slow.is_empty() {
                 self.await_progress().await?;
                 continue;
             }
@@ -254,9 +257,13 @@ impl Upload {
         let Some((name, progress)) = self.puts.next().await else { return Ok(()) };
         let Progress::Ended(stored) = progress else {
             self.running.insert(name, false);
+            if self.tickets.cluster.datanodes.peer(name).is_some_and(|peer| peer.is_getting_on(Lane::Write)) {
+                self.slow.insert(name);
+            }
             return Ok(());
         };
         self.running.remove(&name);
+        self.slow.remove(&name);
         match stored {
             Ok(receipt) => self.receipts.push(receipt),
             Err(CallFailure::Refused(Refusal::Revoked)) => {

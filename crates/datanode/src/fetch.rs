@@ -1,7 +1,7 @@
 //! Making a copy out of other datanodes' copies, for repair and for compaction.
 //!
-//! Each piece is tried at each of its holders in turn, so two copies that are rotten in different places can still
-//! yield a good one. Only a few pieces are in memory at a time, whatever the block's size.
+//! Each piece is tried at each of its holders in turn, and then chunk by chunk, so two copies that are rotten in different
+//! places can still yield a good one. Only a few pieces are in memory at a time, whatever the block's size.
 //!
 //! Repair passes chunks on as they are stored. Compaction cuts across them, so it decompresses and compresses anew.
 
@@ -29,6 +29,9 @@ const CHANNELS_MAX: usize = 64;
 
 /// An order as it was last given. Only its tickets change, since a fetch may take longer than they live.
 pub type Order = watch::Receiver<Fetch>;
+
+/// Each holder's address, and why it could not be read.
+type Failures = Vec<(String, Refusal)>;
 
 pub struct Fetcher {
     host: Host,
@@ -62,7 +65,7 @@ impl Fetcher {
         let chunks_of = |piece: &Piece| (piece.source, checksum::whole_chunks(piece.range.clone(), u32::MAX));
         let groups = Vec::from_iter(pieces.chunk_by(|a, b| chunks_of(a) == chunks_of(b)).map(<[_]>::to_vec));
         let read = |group: Vec<Piece>| async move {
-            let chunks = self.read_anywhere(order, group[0].source, group[0].range.clone()).await;
+            let chunks = self.read_piece(order, group[0].source, group[0].range.clone()).await;
             chunks.map(|chunks| (chunks, group))
         };
         let mut groups = stream::iter(groups).map(read).buffered(PIECES_IN_FLIGHT);
@@ -122,9 +125,30 @@ impl Fetcher {
     }
 
     /// The whole chunks that hold `range`.
-    async fn read_anywhere(&self, order: &Order, nth: usize, range: Range<u32>) -> Result<StoredChunks, String> {
+    async fn read_piece(&self, order: &Order, nth: usize, range: Range<u32>) -> Result<StoredChunks, String> {
+        let source = order.borrow().sources[nth].clone();
+        let (block, chunks) = (source.ticket.claim.block, checksum::whole_chunks(range, source.block_bytes));
+        let explain = |failures: Failures| match failures.last() {
+            Some((addr, failure)) => format!("cannot read block {block}: at {addr}: {failure}"),
+            None => format!("cannot read block {block}: no datanode holds it"),
+        };
+        match self.read_anywhere(order, nth, chunks.clone()).await {
+            Err(failures) if failures.iter().filter(|(_, failure)| *failure == Refusal::Corrupt).count() > 1 => {}
+            read => return read.map_err(explain),
+        }
+        let (mut table, mut body) = (Vec::new(), BytesMut::new());
+        for start in chunks.clone().step_by(checksum::CHUNK_BYTES as usize) {
+            let chunk = self.read_anywhere(order, nth, start..start + 1).await.map_err(explain)?;
+            table.extend_from_slice(chunk.table());
+            body.extend_from_slice(chunk.body());
+        }
+        Ok(StoredChunks::verified(block, chunks, table, body.freeze()).expect("each chunk has been verified"))
+    }
+
+    /// The same, all from one holder.
+    async fn read_anywhere(&self, order: &Order, nth: usize, range: Range<u32>) -> Result<StoredChunks, Failures> {
         let latest = || order.borrow().sources[nth].clone();
-        let (mut source, mut why) = (latest(), "no datanode holds it".to_owned());
+        let (mut source, mut failures) = (latest(), Failures::new());
         for addr in source.addrs.clone() {
             loop {
                 let failure = match self.read(&addr, &source, range.clone()).await {
@@ -134,12 +158,12 @@ impl Fetcher {
                 let tried = std::mem::replace(&mut source, latest());
                 // The ticket may have grown old behind other reads.
                 if failure != Refusal::OldTicket || tried.ticket.claim.validity == source.ticket.claim.validity {
-                    why = format!("at {addr}: {failure}");
+                    failures.push((addr, failure));
                     break;
                 }
             }
         }
-        Err(format!("cannot read block {}: {why}", source.ticket.claim.block))
+        Err(failures)
     }
 
     async fn read(&self, addr: &str, source: &Source, range: Range<u32>) -> Result<StoredChunks, Refusal> {

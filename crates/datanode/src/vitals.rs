@@ -51,6 +51,18 @@ struct State {
     waking: Mean,
     /// When each write that the disk has in hand was begun.
     begun: Vec<Instant>,
+    /// The same for checks.
+    checks_begun: Vec<Instant>,
+}
+
+/// One step of a check, which the disk has in hand until this is dropped.
+pub struct Checking<'a>(&'a Meter, Instant);
+
+impl Drop for Checking<'_> {
+    fn drop(&mut self) {
+        let begun = &mut self.0.state.lock().checks_begun;
+        begun.swap_remove(begun.iter().position(|at| *at == self.1).expect("it was added when it began"));
+    }
 }
 
 impl Meter {
@@ -65,11 +77,19 @@ impl Meter {
         state.writing.add(now - began, 1.0 + bytes as f64 / UNIT_BYTES as f64, now);
     }
 
+    pub fn checking(&self, host: &Host) -> Checking<'_> {
+        let began = host.now();
+        self.state.lock().checks_begun.push(began);
+        Checking(self, began)
+    }
+
     pub fn vitals(&self, now: Instant) -> Vitals {
         let state = self.state.lock();
+        let oldest = |begun: &[Instant]| begun.iter().min().map_or(Duration::ZERO, |began| now - *began);
         Vitals {
             write_time: state.writing.get(now),
-            busy_for: state.begun.iter().min().map_or(Duration::ZERO, |began| now - *began),
+            busy_for: oldest(&state.begun),
+            checking_for: oldest(&state.checks_begun),
             lateness: state.waking.get(now).unwrap_or_default(),
         }
     }

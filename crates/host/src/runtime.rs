@@ -106,10 +106,11 @@ impl Host {
     /// Where to go on from with a counter that was found at `last`, if no number may ever come twice.
     ///
     /// Its disk may have been restored from a backup, after the numbers that follow `last` were used. The wall clock is
-    /// past those, since it counts a thousand to the millisecond. Where it is wrong, chance keeps them apart.
+    /// past those, since it counts two billion to the second. Where it stands or was set back too, chance keeps them apart.
     pub fn leap_from(&self, last: u64) -> u64 {
-        let by_clock = self.wall_clock().as_micros() as u64;
-        if by_clock > last { by_clock + self.random() % 1000 } else { last + 1 + self.random() % (1 << 40) }
+        const PER_SECOND: u64 = 1 << 31;
+        let by_clock = self.wall_clock().as_secs().min(u32::MAX.into()) * PER_SECOND;
+        last.max(by_clock) + 1 + self.random() % PER_SECOND
     }
 
     /// See [`Runtime::halt`].
@@ -181,5 +182,63 @@ impl Host {
                 Err(oneshot::Canceled) => std::future::pending().await,
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+    use super::*;
+
+    /// Its wall clock stands still, and its random numbers are the same in each run.
+    struct Stopped(Duration, AtomicU64);
+
+    impl Runtime for Stopped {
+        fn now(&self) -> Instant {
+            Instant::default()
+        }
+
+        fn wall_clock(&self) -> Duration {
+            self.0
+        }
+
+        fn sleep_until(&self, _: Instant) -> BoxFuture<'static, ()> {
+            Box::pin(std::future::pending())
+        }
+
+        fn spawn(&self, _: BoxFuture<'static, ()>) {}
+
+        fn spawn_blocking(&self, _: Box<dyn FnOnce() + Send>) {}
+
+        fn random(&self) -> u64 {
+            self.1.fetch_add(1, Relaxed).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 7
+        }
+
+        fn halt(&self, why: &str) -> ! {
+            panic!("{why}")
+        }
+    }
+
+    fn host_at(seconds: u64) -> Host {
+        Host::new(Arc::new(Stopped(Duration::from_secs(seconds), 1.into())))
+    }
+
+    /// As when a whole machine goes back to a snapshot, time after time.
+    #[test]
+    fn leaps_from_one_place_land_far_apart_though_the_clock_is_rolled_back_too() {
+        for (seconds, last) in [(1_800_000_000, 1), (0, 1 << 62), (u64::MAX >> 24, 1)] {
+            let host = host_at(seconds);
+            let mut landings = [(); 10].map(|()| host.leap_from(last));
+            landings.sort_unstable();
+            assert!(last < landings[0] && landings.windows(2).all(|it| it[1] - it[0] > 1_000_000), "{landings:?}");
+        }
+    }
+
+    #[test]
+    fn a_right_clock_carries_a_leap_past_all_that_was_lost() {
+        let (earlier, later) = (host_at(1_800_000_000), host_at(1_800_000_010));
+        let lost = (0..3).fold(1, |last, _| earlier.leap_from(last) + 1_000_000);
+        assert!(later.leap_from(1) > lost);
     }
 }

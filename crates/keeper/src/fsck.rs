@@ -24,6 +24,8 @@ use crate::spread::could_be_wider;
 const WAIT: Duration = Duration::from_secs(1);
 /// A run that nobody has asked after for this long gives way to a new one.
 const ABANDONED_AFTER: Duration = Duration::from_secs(5);
+/// A disk that takes so long over one read is given up. While nobody writes, it has no peers to be compared with.
+const READ_TIME_MAX: Duration = Duration::from_secs(20);
 const MISSING_NAMED_MAX: usize = 100;
 /// How often the datanodes' progress is looked at, for each tick.
 const LOOKS_PER_TICK: u32 = 5;
@@ -135,7 +137,8 @@ impl Shared {
             {
                 let registry = self.registry.read();
                 let mut inventories = self.inventories.lock();
-                let (live, down): (Vec<&Datanode>, _) = registry.all().partition(|it| it.is_live() && !it.hangs());
+                let hangs = |it: &Datanode| it.hangs() || it.gauges.vitals.checking_for > READ_TIME_MAX;
+                let (live, down): (Vec<&Datanode>, _) = registry.all().partition(|it| it.is_live() && !hangs(it));
                 for datanode in live.iter().filter(|datanode| started.insert(datanode.name)) {
                     inventories.entry(datanode.name).or_default().start_reading();
                 }

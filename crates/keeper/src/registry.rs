@@ -91,7 +91,12 @@ impl Gauges {
         uncompressed_bytes: 0,
         free_bytes: 1 << 40,
         load: 0,
-        vitals: Vitals { write_time: None, busy_for: Duration::ZERO, lateness: Duration::ZERO },
+        vitals: Vitals {
+            write_time: None,
+            busy_for: Duration::ZERO,
+            checking_for: Duration::ZERO,
+            lateness: Duration::ZERO,
+        },
     };
 
     pub fn of(report: &Report) -> Self {

@@ -69,6 +69,8 @@ pub struct Vitals {
     pub write_time: Option<Duration>,
     /// The age of the oldest write that its disk has in hand.
     pub busy_for: Duration,
+    /// The same for the reads that verify copies.
+    pub checking_for: Duration,
     /// How late its timers fire.
     pub lateness: Duration,
 }

@@ -199,10 +199,10 @@ fn no_block_id_is_used_again_after_the_namenodes_are_restored() {
     assert!(later.iter().all(|id| !lost.contains(id)), "{lost:?} came again as {later:?}");
 }
 
-#[test]
-fn two_copies_that_are_rotten_in_different_places_make_a_good_one() {
-    let layout = Layout { block_bytes: 4 << 20, copies: 2 };
-    let (cluster, data) = (Cluster::with(Settings { datanodes: 3, layout, ..small() }), random_bytes(4 << 20));
+/// Each of a block's two copies rots at one of these `offsets`.
+fn make_a_good_copy(block_bytes: u32, offsets: [u64; 2]) {
+    let (layout, data) = (Layout { block_bytes, copies: 2 }, random_bytes(block_bytes as usize));
+    let cluster = Cluster::with(Settings { datanodes: 3, layout, ..small() });
     cluster.put("/data", &data);
     cluster.sh(WAIT_SAFE);
     let holders = cluster.json("blocks /data")[0]["datanodes"].as_array().unwrap().clone();
@@ -210,8 +210,19 @@ fn two_copies_that_are_rotten_in_different_places_make_a_good_one() {
         let files = segments(&cluster, holders[holder].as_str().unwrap());
         files.iter().for_each(|file| file.write_all_at(&[0; 100], offset).unwrap());
     };
-    rot(0, 500_000);
-    rot(1, 3_500_000);
+    rot(0, offsets[0]);
+    rot(1, offsets[1]);
     cluster.sh(&format!("pactfs fsck || true; timeout 100 {WAIT_SAFE}; pactfs fsck"));
     assert!(cluster.cat("/data") == data);
+}
+
+#[test]
+fn two_copies_that_are_rotten_in_different_places_make_a_good_one() {
+    make_a_good_copy(4 << 20, [500_000, 3_500_000]);
+}
+
+/// With the usual size of block, any two rotten copies are so.
+#[test]
+fn two_copies_that_are_rotten_in_the_same_part_make_a_good_one() {
+    make_a_good_copy(1 << 20, [300_000, 800_000]);
 }

@@ -1,9 +1,9 @@
-//! A transfer that is making progress is never given up, however long it takes.
+//! A transfer that is making progress is never given up, however long it takes. But nobody waits for it needlessly.
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Child, Stdio};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use crate::support::{Cluster, random_bytes, small};
 
 const MIB: usize = 1 << 20;
 
-/// Two datanodes, of which dn1 is behind a relay. Both directions share its rate.
+/// Some datanodes, of which dn1 is behind a relay. Both directions share its rate.
 struct Rig {
     dn1: Child,
     link: Arc<Link>,
@@ -24,6 +24,7 @@ struct Rig {
 struct Link {
     bytes_per_s: usize,
     is_slow: AtomicBool,
+    slow_bytes: AtomicUsize,
     turn: Mutex<()>,
 }
 
@@ -33,6 +34,7 @@ impl Link {
         while let Ok(bytes @ 1..) = from.read(&mut buffer) {
             if self.is_slow.load(Relaxed) && bytes > 1000 {
                 let _turn = self.turn.lock().unwrap();
+                self.slow_bytes.fetch_add(bytes, Relaxed);
                 std::thread::sleep(Duration::from_secs_f64(bytes as f64 / self.bytes_per_s as f64));
             }
             if to.write_all(&buffer[..bytes]).is_err() {
@@ -45,9 +47,13 @@ impl Link {
 
 impl Rig {
     fn new(block_bytes: usize, bytes_per_s: usize) -> Self {
+        Self::of(2, block_bytes, bytes_per_s)
+    }
+
+    fn of(datanodes: u32, block_bytes: usize, bytes_per_s: usize) -> Self {
         let layout = Layout { block_bytes: block_bytes as u32, copies: 2 };
-        let cluster = Cluster::with(Settings { datanodes: 2, layout, ..small() });
-        let link = Arc::new(Link { bytes_per_s, is_slow: false.into(), turn: Mutex::default() });
+        let cluster = Cluster::with(Settings { datanodes, layout, ..small() });
+        let link = Arc::new(Link { bytes_per_s, is_slow: false.into(), slow_bytes: 0.into(), turn: Mutex::default() });
         let (node, listener) = (cluster.node("dn1").unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
         cluster.kill("dn1").unwrap();
         let mut dn1 = cluster.command(["datanode", "--config", "cluster/nodes/dn1.toml", "--listen", &node.addr]);
@@ -123,4 +129,24 @@ fn blocks_are_repaired_though_each_takes_longer_than_a_call_may_be_silent() {
 #[test]
 fn a_block_is_repaired_though_it_takes_longer_than_a_ticket_lives() {
     is_repaired(64 * MIB, 3 * MIB / 2, 24 * MIB);
+}
+
+/// The copies have half of the file each to supply, at first.
+#[test]
+fn a_reader_turns_from_a_slow_link_to_a_fast_one() {
+    let (rig, data) = (Rig::new(64 * MIB, MIB / 2), random_bytes(60 * MIB));
+    rig.cluster.put("/data", &data);
+    rig.link.is_slow.store(true, Relaxed);
+    assert!(rig.cluster.cat("/data") == data);
+    assert!(rig.link.slow_bytes.load(Relaxed) < 24 * MIB, "it waited for the slow link");
+}
+
+#[test]
+fn a_writer_turns_from_a_slow_link_to_a_fast_one() {
+    let (rig, data) = (Rig::of(3, 64 * MIB, 3 * MIB / 4), random_bytes(48 * MIB));
+    rig.link.is_slow.store(true, Relaxed);
+    while rig.link.slow_bytes.load(Relaxed) < MIB / 4 {
+        rig.cluster.put("/data", &data);
+    }
+    assert!(rig.link.slow_bytes.load(Relaxed) < data.len(), "it waited for the slow link");
 }

@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use pactfs_client::Options;
 use pactfs_types::ErrorKind;
+use pactfs_types::checksum::Chunk;
 
 use crate::stage::{BLOCK_BYTES, Mood, NEVER, Stage, patient};
 use crate::{noise, path, text};
@@ -171,6 +172,24 @@ async fn copies_on_restarted_datanodes_are_signed_again_and_lost_ones_are_made_a
         txn.commit().await.unwrap();
         assert_eq!(stage.copies(), [1, 1, 1]);
         assert_eq!(stage.client.read(&path("/a")).await.unwrap(), data);
+    }
+}
+
+#[tokio::test]
+async fn receipts_for_other_bytes_under_a_blocks_id_are_not_taken() {
+    let stage = Stage::new("aaa", patient());
+    let txn = stage.client.begin().await.unwrap();
+    txn.put(&path("/a"), noise(1000)).await.unwrap();
+    txn.flush().await.unwrap();
+    for disk in &mut stage.world().disks {
+        disk.incarnation += 1;
+        for (&id, stored) in &mut disk.blocks {
+            stored.body = vec![7; 1000].into();
+            stored.table = vec![Chunk::of(id, 0, &stored.body)];
+        }
+    }
+    if txn.commit().await.is_ok() {
+        assert_eq!(stage.client.read(&path("/a")).await.unwrap(), noise(1000));
     }
 }
 

@@ -209,7 +209,9 @@ impl BlockStore {
         self.wait_for_disk(move |store| {
             let record = store.index.lock().readable(copy.block).filter(|record| record.copy == copy);
             let record = record.ok_or(Refusal::NoCopy)?;
-            match store.mend(&[record]).and_then(|file| record.verify(&*file)) {
+            let mut _step = store.meter.checking(&store.host);
+            let next_step = || _step = store.meter.checking(&store.host);
+            match store.mend(&[record]).and_then(|file| record.verify(&*file, next_step)) {
                 Ok(()) => store.index.lock().judge(copy, true),
                 Err(error) => Err(store.refuse_read(copy, &error)),
             }

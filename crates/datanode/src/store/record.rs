@@ -116,7 +116,7 @@ impl Record {
     }
 
     /// Reads the whole copy, a part at a time.
-    pub fn verify(&self, file: &dyn File) -> io::Result<()> {
+    pub fn verify(&self, file: &dyn File, mut after_each_part: impl FnMut()) -> io::Result<()> {
         let (bytes, mut sums, mut part) = (self.place.size.bytes, Vec::new(), Vec::new());
         let span = self.place.span();
         file.forget_cached(span.start, span.end - span.start);
@@ -124,6 +124,7 @@ impl Record {
             part.clear();
             let table = self.read_in_part(file, offset..bytes.min(offset + PART_BYTES), Reach::Disk, &mut part)?;
             sums.push(PartSum::of(&table, &part));
+            after_each_part();
         }
         if BlockSum::of(sums) == self.checksum { Ok(()) } else { Err(mismatch()) }
     }

@@ -212,7 +212,7 @@ impl Segments {
         for (slot, number) in table.as_chunks().0.iter().zip(0..) {
             let Some(Slot { record, marked }) = slot::decode(segment, number, slot)? else { continue };
             if !marked {
-                if record.verify(file).is_err() {
+                if record.verify(file, || ()).is_err() {
                     file.write_at(slot::offset(&record.place), &slot::EMPTY)?;
                     continue;
                 }

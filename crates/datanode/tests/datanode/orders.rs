@@ -257,3 +257,23 @@ async fn scrubbing_comes_back_to_old_copies_while_new_ones_keep_coming() {
     }
     panic!("the rot was never found");
 }
+
+#[tokio::test]
+async fn a_disk_that_hangs_in_a_check_is_reported_though_nobody_writes() {
+    let (node, block) = (Cluster::new().ready_node("dn1").await, Block::new(1, 9000));
+    let copy = put_judged(&node, &block, Verdict::Keep).await;
+    let (disk, (release, released), (hold, held)) =
+        (node.disk.clone(), std::sync::mpsc::channel::<()>(), tokio::sync::oneshot::channel());
+    std::thread::spawn(move || {
+        let _hanging = disk.state();
+        _ = hold.send(());
+        _ = released.recv();
+    });
+    held.await.unwrap();
+    let check = Check { id: 1, after: None, through: None, listed: vec![copy], read: true };
+    node.answer(|_| Orders { check: Some(check), ..orders() }).await;
+    let hearing = async { while node.answer(|_| orders()).await.vitals.checking_for.is_zero() {} };
+    tokio::time::timeout(Duration::from_secs(60), hearing).await.expect("it is never reported");
+    drop(release);
+    assert_eq!(node.hear(|news| news.checked.is_some(), orders()).await.corrupt, []);
+}

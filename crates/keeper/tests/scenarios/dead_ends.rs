@@ -1,5 +1,7 @@
 //! Work that cannot be done in full ends, and says why.
 
+use std::time::Duration;
+
 use pactfs_types::keeper::{News, Request, Response};
 
 use crate::datanode::BLOCK_BYTES;
@@ -22,6 +24,15 @@ async fn fsck_lists_a_datanode_whose_disk_hangs_as_not_read() {
     rig.set_write_time("a b c", 2, 0);
     rig.set_write_time("d", 2, 5000);
     rig.until("it is found sick", |rig| !rig.keeper.sick_datanodes().is_empty()).await;
+    let Response::Fsck(found) = rig.ask_until(Request::Fsck { id: 1 }).await else { panic!() };
+    assert_eq!((found.finished, found.datanodes_unread), (true, vec![name("d")]));
+}
+
+#[tokio::test]
+async fn fsck_does_so_even_while_nobody_writes() {
+    let mut rig = Rig::start(crate::FOUR).await;
+    rig.set_checking_for("d", Duration::from_secs(60));
+    rig.rounds(1).await;
     let Response::Fsck(found) = rig.ask_until(Request::Fsck { id: 1 }).await else { panic!() };
     assert_eq!((found.finished, found.datanodes_unread), (true, vec![name("d")]));
 }

@@ -102,6 +102,10 @@ impl Rig {
         }
     }
 
+    pub fn set_checking_for(&mut self, datanode: &str, time: Duration) {
+        self.datanode(datanode).vitals.checking_for = time;
+    }
+
     pub fn wipe(&mut self, datanode: &str) {
         self.datanode(datanode).wipe();
     }

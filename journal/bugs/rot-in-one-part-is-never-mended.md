@@ -1,0 +1,16 @@
+# Two copies that were rotten within the same MiB were never mended
+
+**Showed.** Both copies of a block were damaged, in different chunks. Both were kept, but no good one was made, and `wait-safe`
+never returned. With the usual 1 MiB blocks, that is so for any two rotten copies.
+
+**Cause.** A fetch took each MiB whole from one holder.
+
+**Fix.** If several holders find a piece corrupt, it is fetched again chunk by chunk, each from any holder.
+
+**Test.** `two_copies_that_are_rotten_in_the_same_part_make_a_good_one`, in `crates/cli/tests/program/datanode_disks.rs`. It
+failed without the fix.
+
+**Cost.** Each try at a block that cannot be mended takes up to 32 more short reads. The good copy still needs a third datanode
+with room, and until it is made a read that spans both damaged chunks fails.
+
+**Attempt to break it.** None yet.
