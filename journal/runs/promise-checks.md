@@ -1,3 +1,72 @@
 # Checks of every promise
 
-These are the runs behind [the list of promises](../../docs/promise-list.md), the failing ones too. They were made independently of the program's code.
+These are the runs behind [the list of promises](../../docs/promise-list.md), the failing ones too. They were made independently of the program's code, with release builds.
+All were on one machine of 32 cores that was busy with builds and tests. *Load* is its load average over a minute, lowest and highest.
+No breach below was one that starvation explains.
+
+## While the bugs of `e9bd3a6` were being fixed
+
+| commit | its subject |
+|---|---|
+| `ea6d0df` | Keep every block spread, and let no command call a disk safe unseen |
+| `bc7c65a` | Say again that a refused pass may be from another cluster |
+| `2f144d9` | Let a removed file outgrow its transaction, and void no read that lowers a size |
+| `649e51e` | Have the test of a swapped link wait for put itself, and not for any connection |
+| `41b4680` | Keep Python's late writes, copies and lost files from doing harm |
+
+Every `faults/run` in this table had the Python client. *Full disks* is `--only "full disk: namenode" --only "full disk: coordinator" --only "cut one link: coordinator" --only "kill: namenode"`.
+
+| commit | check | seed | length | load | result |
+|---|---|---|---|---|---|
+| `ea6d0df` | `faults/run --racks` | 8101 | 4 min, 31 faults | 57–111 | **Broke `reclaim`** (1) |
+| `ea6d0df` | `outside` | 8102 | 227 s, 63 faults | 38–56 | **Broke B5, F3, F5** (`link-count-counts-removed-tree`), **J13, M4 and M6** (known bugs, whose fixes came later) |
+| `bc7c65a` | `faults/run --racks --harsh` | 8201 | 13 min, 49 faults | 73–169 | **Broke `reclaim`** (1), **`alive`** (2) and **`progress`** (the slow link, whose fix came later) |
+| `bc7c65a` | `outside` | 8202 | 307 s, 114 faults | 73–103 | **Broke F3, F5** (`link-count-counts-removed-tree`) |
+| `bc7c65a` | `faults/run`, full disks | 6003 | 2 min, 29 faults | 99–157 | held |
+| `bc7c65a` | the simulator | 150 from 8300000; with jobs, 100 from 8310000 | | about 100 | held |
+| `2f144d9` | `faults/run --harsh --block-size 64MiB`, only the slow link and five interludes of disks | 8203 | 4 min | 71–122 | **Broke `reclaim`** (1) |
+| `649e51e` | `faults/run` | 8204 | 5 min, 33 faults | 82–236 | held |
+| `649e51e` | `outside --impatient` | 8205 | 318 s, 108 faults | 82–236 | **Broke F7** (3), **and F3, F5** (`link-count-counts-removed-tree`) |
+| `649e51e` | 7 acceptance checks, and 23 reproductions of bugs that were mended before `e9bd3a6` | | | 88–172 | all passed |
+| `649e51e` | the 145 reproductions of the bugs of `e9bd3a6`, once each | | | over 100 | 141 no longer showed their bug. **`link-count-counts-removed-tree` and `restored-live-backup-gives-wrong-answers` did**, the second as damaged members that gave no wrong answer. `last-transaction-number-commits-twice` and `copies-of-a-block-can-differ` could not tell, since they speak the old wire |
+
+The acceptance checks and the reproductions are kept outside this repository. Several reproductions are races, so one pass proves little.
+
+1. **New, from the fix of `up-to-date-ignores-listings-and-transaction`.** Each ended job that had used its transaction kept a block, so the disks never emptied.
+   `2b0503e` keeps small records in notes, and `reclaim` has held since.
+2. **New, though the code is old.** A coordinator whose reads hung stood down. When they returned, its sequencer went on with the change that it was in, and aborted
+   with "the queue has no gaps". It probably read its successor's batches, since it asks whether it is deposed only before each change. No answer was wrong.
+3. **New, from the fix of `hard-link-reopens-file-in-snapshot`.** A file that is renamed, linked, and loses that link is refused to colleagues in an
+   earlier snapshot, though nothing was closed. This is `snapshot-refuses-file-that-lost-a-link`, which `e9bd3a6` did not have.
+
+Not done: 30 minutes of each recorder on one program, seed 7101 on a quiet machine, and `faults/outside/doctor` on these records.
+
+## What `--harsh` finds in `e9bd3a6`
+
+Each run had `--harsh`, and `--only` for the interludes named. All but the first were held to 6 cores, and most had one interlude and lasted about a minute.
+Those marked *cut* were stopped early, most of them once a file was lost. A cut record lacks its last audit, so it also shows false breaches, which are left out.
+The load is that at the start and at the end.
+
+| interlude or request | seed | load | result |
+|---|---|---|---|
+| late disk; foreign disk (1.5 min) | 8001 | about 50 | `durable`: a namenode and a datanode each changed the disk that came late. No foreign disk was found harmed; the interlude did not yet ask whether the node had joined |
+| the four races between mounts | 8001 | | `mounts`: all 67 races went wrong |
+| a snapshot's details | 8001 | | `snapshots`, 40 times |
+| stale jobs | 8001 | | `resume`: all 74 were joined, by each of the five routes |
+| a file moved into a failing job | 8017 | 61, 63 | `durable`, 6 times |
+| errors on every namenode, first two forms | 8002 (cut), 8008 | 30 to 46 | Nothing was lost. Errors at a start only stopped the nodes, and under `fsck` only two of three met one |
+| errors on every namenode | 8013 (cut) | 88, 87 | `durable`: the filesystem was erased |
+| rot each namenode | 8006 (cut) | 33, 43 | `durable`: the filesystem was erased |
+| empty each running namenode | 8005 (cut) | 31, 33 | `durable`: the filesystem was erased |
+| empty a running datanode | 8003 (cut) | 30, 22 | `durable`: the file was lost |
+| dead disk under a datanode, first form | 8004 (cut) | 22, 31 | Nothing was lost: a late deletion stopped the node |
+| dead disk under a datanode | 8009 (cut) | 46, 47 | `durable`: the file was lost |
+| stale pages, first form | 8007 | 43, 34 | Nothing was found with one run of 1,024 pages put back |
+| stale pages | 8011 | 72, 60 | `durable`: 8 folders were listed with names missing, and no error |
+| foreign disk of a namenode; hang a cold coordinator; slow link of 32 Mbit/s (2.2 min, 64 MiB blocks) | 8010 | 47, 72 | `durable`: it took the disk over, twice. `progress`: no write for the 25 s of the hang, and `put` failed twice |
+| slow link (64 MiB blocks) | 8014 | 87, 70 | `progress`: `put` failed |
+| racks away | 8012 | 60, 88 | `repair`: 201 of 256 blocks were left in one rack |
+| a user fills the namenodes | 8016 | 77, 70 | `waits`, 25 times, and `conflicts` once. The removals committed |
+| disk errors and hung reads of one node (1.5 min, 26 faults) | 8015 | 70, 77 | **These find nothing**, and nor does the foreign disk of a datanode |
+
+Without the flag, `faults/run --minutes 0.7 --seed 1` still held on `e9bd3a6`, at a load of 69. Seeds 1, 6003 and 7101 deal the same decks as before.
