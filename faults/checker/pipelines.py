@@ -124,6 +124,8 @@ def _joining(job):
     """A fault may make either command exit 1, but cannot make it speak of `--again`."""
     if (joined := job.get("joined")) and ("--again" in joined["said"]) != ("nothing ran" in joined["said"]):
         yield "resume", f"it was called stale though nothing had changed: {joined}"
+    elif joined and "has changed" in joined["said"]:
+        yield "resume", f"it was told of a change though there had been none: {joined}"
     elif joined and joined["code"] == 0 and "nothing ran" not in joined["said"]:
         yield "resume", f"joining it did not say that nothing ran: {joined}"
     if job["joined_stale"]["code"] == 0:

@@ -163,6 +163,8 @@ class Samples:
 
     def _join(self):
         """Submits the published job again: as it is, and then once it is stale."""
+        # The tasks listed the folder in which the next job has since published, and that alone would make it stale.
+        self._load.remove(f"{self._root}/called")
         if self._plan != "changing":
             self._seen["joined"] = self._user.with_spec("run", self._align)
         if self._draw.random() < 0.5:

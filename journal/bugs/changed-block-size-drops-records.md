@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and its test, and reran the reproduction, which exited 0. It tried no variants.

@@ -11,4 +11,4 @@ and the task is run again.
 
 **Cost.** Spilled bytes are hashed and copied once more in each direction. That was not measured.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only reran the reproduction, which exited 0.

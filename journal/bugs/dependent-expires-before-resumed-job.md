@@ -11,4 +11,4 @@ behind.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only reran the reproduction, which exited 0.

@@ -12,6 +12,7 @@ is a denial and never `EXDEV`, so `mv` in a mount stops too. Moves within the fo
 the reproduction now exits 0.
 
 **Cost.** A job can no longer move its input into its output: it must copy it, which shares the blocks. A task that itself removes a file after
-copying it still removes it at its own commit. Python's `shutil.move` does that when a rename is refused.
+copying it still removes it at its own commit.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review still lost a file [through Python's `shutil.move`](refused-move-becomes-removal.md), and [through `mv`
+to the working folder](move-to-working-folder-loses-file.md). Both are fixed.

@@ -13,4 +13,4 @@ now exits 0.
 **Cost.** A task fails if `outputs` takes in the log of a daemon that it leaves running. A daemon that has the file closed at that moment is not
 noticed.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and its test, and reran the reproduction, which exited 0. It tried no variants.

@@ -12,4 +12,4 @@ kept.
 
 **Cost.** A job with large records takes more requests to read.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read the fix, and ran its test.

@@ -13,4 +13,4 @@ exits 0.
 **Cost.** Such a merge passes over its data once for each doubling of the number of runs. Two runs of the longest lines allowed can still take over 1
 GiB.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only reran the reproduction, which exited 0.

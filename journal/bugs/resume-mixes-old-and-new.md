@@ -16,4 +16,5 @@ requires the refusal.
 **Cost.** A missing sample cannot be added to a folder that a finished task globbed, since nobody but the task knows its pattern. The guide now names
 a sample's files with braces.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review mended a corrupt sample under a glob, through `data` and through the mount, and added a missing one
+under braces: each was resumed. Adding one under a glob was refused, as was a change to the old output that a task had read. It found no mixed result.

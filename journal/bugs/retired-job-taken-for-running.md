@@ -13,4 +13,4 @@ the fix. The older test now also waits for its previous job to be retired before
 
 **Cost.** One more read for each submission that meets a running job.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read the fix, and ran its test.

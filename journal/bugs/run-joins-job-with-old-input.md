@@ -14,4 +14,4 @@ They failed without the fix, and the reproduction now exits 0.
 **Cost.** Joining walks the input twice. It is refused if the user's budget of tasks has no room for that walk, and so is joining a job that has
 rewritten its own input. The scheduler has a new request, `Check`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and its test, and reran the reproduction, which exited 0. It tried no variants.

@@ -12,4 +12,4 @@ reproduction now exits 0.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only reran the reproduction, which exited 0.

@@ -12,4 +12,4 @@ task's ends before the command can start.
 
 **Cost.** A running task takes up to two more threads in its worker.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only reran the reproduction, which exited 0.

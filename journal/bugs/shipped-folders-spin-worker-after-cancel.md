@@ -11,4 +11,4 @@ checks again.
 
 **Cost.** A larger tree must be packed with `tar`. Making a working folder still cannot be interrupted, but is now bounded.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only reran the reproduction, which exited 0.

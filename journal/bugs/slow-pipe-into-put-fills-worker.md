@@ -10,4 +10,4 @@
 
 **Cost.** None: they were copied together at the end before.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and its test, and reran the reproduction, which exited 0. It tried no variants.

@@ -15,4 +15,5 @@ could not be run without the fix. The reproduction now exits 0.
 **Cost.** Tasks that each make hundreds of thousands of requests may be interrupted by one another. Sorts and merges are still bounded only for each
 task.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction on a debug build and a very busy machine. It ran out of its ten minutes once,
+and then exited 0 after eight, since the tasks take turns. Its log showed [two tasks waiting for each other](long-logs-wait-for-each-other.md).

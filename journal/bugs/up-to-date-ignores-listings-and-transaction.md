@@ -16,8 +16,8 @@ the job's own writes, named snapshots and links in `$PACTFS_OUT`. They failed wi
 and no longer looks that file up.
 
 **Cost.** The formats of tasks' records and of the scheduler's records have changed. An attempt that has looked at anything makes at least one more
-request before it commits, and lists again what it listed. If one task looks at more than about 2,000 paths, its job can only be run afresh. One gap
-remains: another's change to a file that the job itself wrote goes unnoticed if it comes before the job ends ([its
-test](../../bugs/open/rewritten-file-changed-before-job-ends)).
+request before it commits, and lists again what it listed. If one task looks at more than about 2,000 paths, its job can only be run afresh.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read a reference through a linked folder in nine ways, imported Python code from `data`, and built an
+index, logs and temporary folders through the mount. It found that [reads through a task's own links](read-through-own-link-is-forgotten.md) were
+missed, and that [a job's writes hid later ones](rewritten-file-changed-before-job-ends.md). The first is fixed, and the second all but one batch.

@@ -11,4 +11,4 @@ the job fails and says how to keep the file whole.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only reran the reproduction, which exited 0.

@@ -12,4 +12,4 @@ or its output is gone.
 
 **Cost.** Waiting for a job that is published already walks its input and output.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read the fix, and ran its test.

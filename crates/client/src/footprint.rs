@@ -49,18 +49,24 @@ pub struct Footprint {
     /// Whether there were more looks than could be kept.
     pub is_partial: bool,
     /// The paths that have been changed, each with all below it. One that ends in a slash is only a folder that has been
-    /// made. Those that are too many are left out, and so seem to be somebody else's doing.
+    /// made, and one that ends in [`Self::REMOVED`] was last removed. Those that are too many are left out, and so seem to be somebody else's doing.
     pub writes: BTreeSet<String>,
+    /// The first of the names that have been removed outright, and not moved.
+    pub unlinked: BTreeSet<FsPath>,
     /// Those in the system folder, for as long as there is room.
     inner_looks: BTreeSet<(FsPath, Aspect)>,
-    /// Those that have been made there, with their targets.
-    inner_links: BTreeMap<FsPath, Option<String>>,
+    /// Every target that a link has been given, and whence a name has been moved or copied, since that may have brought
+    /// links along. Nobody else can see these before the commit, and they may be gone by then.
+    origins: BTreeMap<FsPath, BTreeSet<String>>,
     inner_bytes: usize,
+    origin_bytes: usize,
     look_bytes: usize,
     write_bytes: usize,
 }
 
 impl Footprint {
+    pub const REMOVED: &str = "//";
+
     pub fn note_look(&mut self, path: &FsPath, aspect: Aspect) {
         if !is_system(path) {
             self.note(Look::At(path.clone(), aspect), path.as_str());
@@ -70,18 +76,29 @@ impl Footprint {
         }
     }
 
-    /// Adds the looks that have left `folder`, a job's output, through links in it. `files` shows those that others made.
+    /// Adds the looks that have gone through the task's own links, or have left `folder`, a job's output, through those
+    /// that `files` shows there.
     pub async fn follow_links(&mut self, files: &Files, folder: &FsPath) -> Result<()> {
-        let mut targets = std::mem::take(&mut self.inner_links);
+        let (mut targets, mut done) = (BTreeMap::new(), BTreeSet::new());
+        let (has_dropped_some, look_count) = (self.inner_bytes >= BYTES_MAX, self.looks.len());
         for _ in 0..LINKS_FOLLOWED_MAX {
-            let looks = std::mem::take(&mut self.inner_looks);
+            let outer = self.looks.iter().filter_map(|look| match look {
+                Look::At(path, aspect) if !self.origins.is_empty() => Some((path.clone(), *aspect)),
+                _ => None,
+            });
+            let looks = Vec::from_iter(outer.chain(std::mem::take(&mut self.inner_looks)));
+            let looks = Vec::from_iter(looks.into_iter().filter(|look| done.insert(look.clone())));
+            if looks.is_empty() {
+                break;
+            }
             self.inner_bytes = 0;
             for (path, aspect) in looks {
                 // One path at a time, since a deep one has very many folders above it.
                 let above = std::iter::successors(Some(path.clone()), FsPath::parent);
-                let above = above.skip(matches!(aspect, Aspect::Name | Aspect::Tree).into());
-                let followed = Vec::from_iter(above.take_while(|it| it != folder && it.below(folder).is_some()));
-                let unknown = Vec::from_iter(followed.iter().filter(|it| !targets.contains_key(*it)));
+                let followed = Vec::from_iter(above.skip(matches!(aspect, Aspect::Name | Aspect::Tree).into()));
+                let is_unknown =
+                    |it: &&FsPath| *it != folder && it.below(folder).is_some() && !targets.contains_key(*it);
+                let unknown = Vec::from_iter(followed.iter().filter(is_unknown));
                 for paths in unknown.chunks(STATS_AT_ONCE) {
                     let steps = paths.iter().map(|&path| vec![Op::Stat { path: path.clone(), follow: false }]);
                     for (&path, answers) in paths.iter().zip(files.run_steps(steps.collect()).await?) {
@@ -89,18 +106,24 @@ impl Footprint {
                         targets.insert(path.clone(), if let Some(Answer::Stat(it)) = stat { it.target } else { None });
                     }
                 }
-                if let Some((link, target)) = followed.iter().rev().find_map(|it| Some((it, targets[it].as_ref()?))) {
-                    match through(link, target, path.below(link).unwrap_or_default()) {
+                let shown = followed.iter().rev().find_map(|it| Some((it, targets.get(it)?.as_ref()?)));
+                let own =
+                    followed.iter().flat_map(|it| self.origins.get(it).into_iter().flatten().map(move |to| (it, to)));
+                let ends = own.chain(shown).map(|(link, to)| through(link, to, path.below(link).unwrap_or_default()));
+                for end in Vec::from_iter(ends) {
+                    match end {
                         Some(path) => self.note_look(&path, aspect),
                         None => self.is_partial = true,
                     }
                 }
-                if targets.len() > BYTES_MAX / ENTRY_BYTES {
+                if self.is_partial || targets.len() > BYTES_MAX / ENTRY_BYTES {
                     self.is_partial = true;
                     return Ok(());
                 }
             }
         }
+        // If some have led out, so may those for which there was no room.
+        self.is_partial |= has_dropped_some && self.looks.len() > look_count;
         Ok(())
     }
 
@@ -109,13 +132,16 @@ impl Footprint {
     }
 
     /// A write that fails tells its writer what is, or is not, at its path.
-    pub(crate) fn note_step(&mut self, Trace { looks, writes, links, lists_snapshots }: &Trace, has_succeeded: bool) {
+    pub(crate) fn note_step(&mut self, trace: &Trace, has_succeeded: bool) {
+        let Trace { looks, writes, origins, unlinked, lists_snapshots } = trace;
         looks.iter().for_each(|(path, aspect)| self.note_look(path, *aspect));
-        for (path, target) in links.iter().filter(|(path, _)| has_succeeded && is_system(path)) {
-            if self.inner_bytes < BYTES_MAX {
-                self.inner_links.insert(path.clone(), Some(target.clone()));
-                self.inner_bytes += path.as_str().len() + target.len() + ENTRY_BYTES;
+        for (path, origin) in origins.iter().filter(|_| has_succeeded) {
+            if self.origin_bytes < BYTES_MAX && self.origins.entry(path.clone()).or_default().insert(origin.clone()) {
+                self.origin_bytes += path.as_str().len() + origin.len() + ENTRY_BYTES;
             }
+        }
+        if has_succeeded && self.write_bytes < BYTES_MAX {
+            self.unlinked.extend(unlinked.iter().filter(|path| !is_system(path)).cloned());
         }
         if *lists_snapshots {
             self.note_snapshot(None);
@@ -123,7 +149,12 @@ impl Footprint {
         for (path, end) in writes.iter().filter(|(path, _)| !is_system(path)) {
             if !has_succeeded {
                 self.note_look(path, Aspect::Name);
-            } else if self.write_bytes < BYTES_MAX && self.writes.insert(format!("{}{end}", path.as_str())) {
+                continue;
+            }
+            if end.is_empty() && self.writes.remove(&format!("{}{}", path.as_str(), Self::REMOVED)) {
+                self.write_bytes -= path.as_str().len() + ENTRY_BYTES;
+            }
+            if self.write_bytes < BYTES_MAX && self.writes.insert(format!("{}{end}", path.as_str())) {
                 self.write_bytes += path.as_str().len() + ENTRY_BYTES;
             }
         }
@@ -143,7 +174,8 @@ pub(crate) struct Trace {
     looks: Vec<(FsPath, Aspect)>,
     /// Each with its ending in [`Footprint::writes`].
     writes: Vec<(FsPath, &'static str)>,
-    links: Vec<(FsPath, String)>,
+    origins: Vec<(FsPath, String)>,
+    unlinked: Vec<FsPath>,
     lists_snapshots: bool,
 }
 
@@ -176,20 +208,25 @@ impl Trace {
             Op::Create { path, .. }
             | Op::Write { path, .. }
             | Op::Truncate { path, .. }
-            | Op::Remove { path, .. }
             | Op::WriteNote { path, .. } => write(path, ""),
+            Op::Remove { path, .. } => {
+                write(path, Footprint::REMOVED);
+                self.unlinked.push(path.clone());
+            }
             Op::Symlink { path, target } => {
                 write(path, "");
-                self.links.push((path.clone(), target.clone()));
+                self.origins.push((path.clone(), target.clone()));
             }
             Op::Rename { from, to, .. } => {
                 look(from, &[Name]);
-                write(from, "");
+                write(from, Footprint::REMOVED);
                 write(to, "");
+                self.origins.push((to.clone(), from.as_str().to_owned()));
             }
             Op::Clone { from, to, recursive } => {
                 look(from, if *recursive { &[Name, Tree] } else { &[Name] });
                 write(to, "");
+                self.origins.push((to.clone(), from.as_str().to_owned()));
             }
             Op::Link { target, path } => {
                 look(target, &[Target]);

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pactfs_client::{Aspect, Files, Footprint, Look};
 use pactfs_types::op::{Answer, Detail, JOB_SNAPSHOT_PREFIX, Kind, Op, Stat, StepResult};
-use pactfs_types::{Error, ErrorKind, FsPath, Position, Result, wire};
+use pactfs_types::{Error, ErrorKind, FsPath, Position, Result, TxnId, wire};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -29,6 +29,19 @@ pub struct Reads {
     pub writes: BTreeSet<String>,
     /// There was too much to record, so any change may matter.
     pub is_partial: bool,
+    /// Of a task that has a record, once that has been read: its transaction, and when that committed.
+    #[serde(skip)]
+    pub commit: Option<(TxnId, Position)>,
+}
+
+/// Enough to tell what a job's tasks have left at a path from what somebody else has made of it since.
+#[derive(Default)]
+struct Authorship<'a> {
+    /// The last commit for each of the tasks' `writes`.
+    commits: BTreeMap<&'a str, Position>,
+    transactions: BTreeSet<TxnId>,
+    /// The answers that tasks have had. A file that they have moved is known by its own.
+    digests: BTreeSet<u64>,
 }
 
 /// A job's reads when it ended.
@@ -73,19 +86,20 @@ impl Reads {
         all
     }
 
-    /// Allows for what the job has written, and for its `output` if it is about to publish one.
+    /// Allows for what the job's `tasks` have written, and for its `output` if it is about to publish one.
     ///
-    /// What it wrote counts as it is `now`. A folder that it wrote in counts as it was when the input was `pinned`, but
-    /// for the names that lead to those writes.
-    pub async fn settle(mut self, pinned: &Files, now: &Files, output: Option<&FsPath>) -> Result<Settled> {
+    /// What they wrote counts as it is `now`, unless somebody else has changed it since. A folder that they wrote in counts
+    /// as it was when the input was `pinned`, but for the names that lead to those writes.
+    pub async fn settle(tasks: &[&Self], pinned: &Files, now: &Files, output: Option<&FsPath>) -> Result<Settled> {
+        let (mut all, authorship) = (Self::of_all(tasks.iter().copied()), Authorship::of(tasks));
         let output = BTreeSet::from_iter(output.map(|path| path.as_str().to_owned()));
-        self.writes.extend(output.iter().cloned());
-        let (writes, mut written, mut around) = (Writes(&self.writes), Vec::new(), Vec::new());
-        self.seen.retain(|(look, answer)| match look {
+        all.writes.extend(output.iter().cloned());
+        let (writes, mut written, mut around) = (Writes(&all.writes), Vec::new(), Vec::new());
+        all.seen.retain(|(look, answer)| match look {
             Look::At(path, _) if Writes(&output).cover(path) => false,
             Look::At(path, _) if writes.cover(path) => {
                 written.push(look.clone());
-                false
+                true
             }
             Look::At(path, aspect) if writes.lie_below(path) && is_listing(*aspect) => {
                 around.push(look.clone());
@@ -94,12 +108,16 @@ impl Reads {
             Look::At(path, _) => *answer != NOTHING || !writes.lie_below(path),
             Look::Snapshot(_) => true,
         });
-        for (files, mut looks) in [(now, written), (pinned, around)] {
-            looks.dedup();
-            let answers = answers(files, &looks, &writes).await?;
-            self.seen.extend(looks.into_iter().zip(answers));
-        }
-        Ok(Settled(self))
+        written.dedup();
+        // The answers come first, so that whatever has got into them is then found out.
+        let left = answers(now, &written, &writes).await?;
+        let own = authorship.own_among(now, &written).await?;
+        all.seen.retain(|(look, _)| !own.contains(look));
+        all.seen.extend(written.iter().cloned().zip(left).filter(|(look, _)| own.contains(look)));
+        around.dedup();
+        let before = answers(pinned, &around, &writes).await?;
+        all.seen.extend(around.into_iter().zip(before));
+        Ok(Settled(all))
     }
 
     /// For want of a settled record. It takes the job's own writes for changes.
@@ -128,13 +146,76 @@ impl Settled {
     }
 }
 
+impl<'a> Authorship<'a> {
+    fn of(tasks: &[&'a Reads]) -> Self {
+        let mut it = Self::default();
+        for task in tasks {
+            it.digests.extend(task.seen.iter().map(|(_, digest)| *digest));
+            let Some((txn, position)) = task.commit else { continue };
+            it.transactions.insert(txn);
+            for path in &task.writes {
+                it.commits.entry(path).and_modify(|last| *last = position.max(*last)).or_insert(position);
+            }
+        }
+        it
+    }
+
+    /// Those of the `looks` that find what the tasks left there.
+    async fn own_among<'b>(&self, files: &Files, looks: &'b [Look]) -> Result<BTreeSet<&'b Look>> {
+        let mut own = BTreeSet::new();
+        for looks in looks.chunks(LOOKS_AT_ONCE) {
+            let places = Vec::from_iter(looks.iter().filter_map(|look| match look {
+                Look::At(path, aspect) => Some((look, path, *aspect)),
+                Look::Snapshot(_) => None,
+            }));
+            let ask =
+                |&(_, path, aspect): &(_, &FsPath, _)| Op::Stat { path: path.clone(), follow: aspect != Aspect::Name };
+            let results = files.run_steps(places.iter().map(|place| vec![ask(place)]).collect()).await?;
+            for ((look, path, aspect), result) in places.into_iter().zip(results) {
+                let is_own = match result.map(|mut answers| answers.pop()) {
+                    Ok(Some(Answer::Stat(stat))) => self.has_left(path, aspect, &stat),
+                    Ok(_) => return Err(Error::unavailable("an answer is missing")),
+                    Err(error) => {
+                        let removed = self.last_over(path, Footprint::REMOVED);
+                        refusal(error)? == NOTHING && removed.is_some() && removed >= self.last_over(path, "")
+                    }
+                };
+                own.extend(is_own.then_some(look));
+            }
+        }
+        Ok(own)
+    }
+
+    fn has_left(&self, path: &FsPath, aspect: Aspect, stat: &Stat) -> bool {
+        let (written, changed) =
+            (self.last_over(path, "").max(self.last_over(path, Footprint::REMOVED)), Some(stat.changed));
+        if stat.kind == Kind::Dir {
+            let prefix = format!("{}/", path.as_str());
+            let mut within = self.commits.range(prefix.as_str()..).take_while(|(it, _)| it.starts_with(&prefix));
+            return !is_listing(aspect) || changed <= written || within.any(|(_, last)| *last == stat.changed);
+        }
+        let is_known = self.transactions.contains(&stat.inode.txn) || self.digests.contains(&version(stat));
+        changed == written || (changed < written && is_known)
+    }
+
+    /// The last commit of the path, or of a folder above it, with this ending.
+    fn last_over(&self, path: &FsPath, end: &str) -> Option<Position> {
+        with_folders_above(path).filter_map(|path| self.commits.get(format!("{path}{end}").as_str())).max().copied()
+    }
+}
+
+fn with_folders_above(path: &FsPath) -> impl Iterator<Item = &str> {
+    let path = path.as_str();
+    path.match_indices('/').skip(1).map(|(slash, _)| &path[..slash]).chain([path])
+}
+
 struct Writes<'a>(&'a BTreeSet<String>);
 
 impl Writes<'_> {
-    /// Whether the path, or a folder above it with all that it holds, has been written.
+    /// Whether the path, or a folder above it with all that it holds, has been written or removed.
     fn cover(&self, path: &FsPath) -> bool {
-        let path = path.as_str();
-        self.0.contains(path) || path.match_indices('/').any(|(slash, _)| self.0.contains(&path[..slash]))
+        with_folders_above(path)
+            .any(|path| self.0.contains(path) || self.0.contains(&(path.to_owned() + Footprint::REMOVED)))
     }
 
     fn lie_below(&self, folder: &FsPath) -> bool {

@@ -230,6 +230,10 @@ impl Draft {
         if touch.changed && !is_new {
             (activity.changed, activity.mtime_ns) = (self.position(), Some(self.now_ns));
         }
+        // But a file with a note is a record, such as a task's, whose readers must know when it was committed.
+        if touch.noted {
+            activity.changed = self.position();
+        }
         activity.mtime_ns = touch.mtime_ns.or(activity.mtime_ns);
         activity.fragments += fragments;
         if activity.fragments >= FRAGMENTS_MAX {
@@ -239,7 +243,7 @@ impl Draft {
         if touch.recopy && !is_new {
             self.queue_chore(&Chore::Recopy { file: inode, offset: 0 });
         }
-        if !is_new || activity.links > 1 || activity.mtime_ns.is_some() {
+        if !is_new || activity.links > 1 || activity.mtime_ns.is_some() || touch.noted {
             self.set(Activity::key(inode), &activity);
         }
     }

@@ -93,7 +93,8 @@ pub(crate) fn named_pin_key(name: &str) -> Key {
 /// written once by the transaction that makes them, never have one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Activity {
-    /// The last batch that changed a folder's names or a file's bytes, if any did since it was made.
+    /// The last batch that changed a folder's names or a file's bytes, if any did since it was made, or that made a file
+    /// with its note.
     pub changed: Position,
     /// `None` means when it was made.
     pub mtime_ns: Option<i64>,

@@ -299,7 +299,8 @@ pub struct Stat {
     pub mtime_ns: i64,
     pub links: u32,
     /// The last batch that changed a file's bytes or a folder's names since it was made. Unlike `mtime_ns` nobody
-    /// can set it, so it tells whether anything changed between some position and the snapshot.
+    /// can set it, so it tells whether anything changed between some position and the snapshot. A file that was made with a
+    /// note starts at the batch that made it.
     pub changed: Position,
 }
 

@@ -28,6 +28,8 @@ const COMMANDS_BYTES_MAX: usize = 256 << 20;
 const LOGGED_BYTES_MAX: usize = 1 << 30;
 /// Some 100,000 operations.
 const LOGGED_BYTES_ASSURED: usize = 32 << 20;
+/// The smallest pool has no room for two logs that are longer, which would wait for each other.
+const LOGGED_BYTES_LONG: usize = LOGGED_BYTES_ASSURED + LOGGED_BYTES_MAX / 2;
 const LOG_WAIT_MAX: Duration = Duration::from_secs(30);
 
 /// How much larger a message may grow as it is decoded.
@@ -138,7 +140,7 @@ impl Budget {
         let lacking = after.saturating_sub(before.max(LOGGED_BYTES_ASSURED)) as u32;
         // Logs shrink only when their transactions end. While a long one waits the others are refused, so that one finishes.
         let room = match self.pool.clone().try_acquire_many_owned(lacking) {
-            Err(_) if before > LOGGED_BYTES_MAX / 2 => {
+            Err(_) if before > LOGGED_BYTES_LONG => {
                 let waiting = tokio::time::timeout(LOG_WAIT_MAX, self.pool.clone().acquire_many_owned(lacking));
                 waiting.await.ok().and_then(Result::ok)
             }
@@ -204,6 +206,15 @@ mod tests {
         assert!(short.log(&many_steps).await.is_err());
         drop(short);
         waiting.await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn of_two_logs_that_grow_together_one_gives_way_at_once() {
+        let (pool, many_steps) = (Arc::new(Semaphore::new(LOGGED_BYTES_MAX)), Action::Run(vec![Vec::new(); 1 << 16]));
+        let both = [(); 2].map(|()| Budget::new(pool.clone()));
+        let mut answers = both.iter().cycle().map(|budget| budget.log(&many_steps).now_or_never());
+        let first_without_room = answers.find(|answer| !matches!(answer, Some(Ok(())))).unwrap();
+        assert!(matches!(first_without_room, Some(Err(_))));
     }
 
     #[test]

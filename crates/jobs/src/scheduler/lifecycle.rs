@@ -217,9 +217,9 @@ impl Active {
         let submitter = self.submitter(&job.user);
         let wins = self.ledger.standing_wins(&submitter, job, maps).await?;
         let sealed = self.ledger.seal_of(job).await?.map(|seal| seal.wins).unwrap_or_default();
-        let reads = Reads::of_all(wins.iter().map(|(_, win)| win).chain(&sealed).map(|win| &win.reads));
+        let tasks = Vec::from_iter(wins.iter().map(|(_, win)| win).chain(&sealed).map(|win| &win.reads));
         let output = is_publishing.then_some(&job.spec.output);
-        let reads = reads.settle(&submitter.at(&job.pin), &submitter, output).await?;
+        let reads = Reads::settle(&tasks, &submitter.at(&job.pin), &submitter, output).await?;
         match is_publishing {
             true => self.ledger.store(job, &job.name().reads(), &reads).await,
             false => self.ledger.store(job, &job.name().kept_reads(), &(wins.len(), reads)).await,

@@ -13,7 +13,7 @@ use crate::Stage;
 use crate::job::{Job, TaskId, Win};
 use crate::reads::Reads;
 
-/// Of the paths that a job's tasks have looked at or written, each counted once. Beyond it, the job has read too many.
+/// Of the paths that a job's tasks have looked at, each counted once, or written. Beyond it, the job has read too many.
 const PATHS_BYTES_MAX: usize = 64 << 20;
 /// What a path takes in memory beside its text.
 const PATH_OVERHEAD_BYTES: usize = 96;
@@ -35,7 +35,9 @@ pub(super) async fn read_wins(files: &Files, job: &Job, maps: u32) -> Result<Vec
         limit = (PAGE_BYTES / largest.max(1)).clamp(1, PAGE_MAX as usize) as u32;
         for entry in &entries {
             if let Some(task) = task_of(entry, job, maps) {
-                let win = Win::from_note(entry.note.as_deref().unwrap_or_default())?;
+                let mut win = Win::from_note(entry.note.as_deref().unwrap_or_default())?;
+                let stat = entry.stat.as_ref().filter(|_| !win.reads.writes.is_empty());
+                win.reads.commit = stat.map(|stat| (stat.inode.txn, stat.changed));
                 wins.push((task, if win.is_revoked(job.generation) { win.abridged() } else { kept.trim(win) }));
             }
         }
@@ -71,7 +73,7 @@ fn task_of(entry: &Entry, job: &Job, maps: u32) -> Option<TaskId> {
 /// How much of the large parts of records is in memory so far.
 #[derive(Default)]
 struct Kept {
-    /// Hashes of the looks and writes.
+    /// Hashes of the looks.
     known: FxHashSet<u128>,
     path_bytes: usize,
     sample_bytes: usize,
@@ -83,7 +85,8 @@ impl Kept {
             win.reads = Reads::partial();
         }
         win.reads.seen.retain(|seen| self.is_new(&wire::encode(seen)));
-        win.reads.writes.retain(|path| self.is_new(path.as_bytes()));
+        // Each task keeps its writes, since it matters which of them came last.
+        self.path_bytes += win.reads.writes.iter().map(|path| path.len() + PATH_OVERHEAD_BYTES).sum::<usize>();
         self.sample_bytes += win.run.as_ref().map_or(0, |run| run.sample.bytes());
         if self.sample_bytes > SAMPLES_BYTES_MAX { win.without_sample() } else { win }
     }

@@ -113,6 +113,9 @@ impl Transaction {
         }
         let (id, inode) = self.open(path, Walk::ThroughLinks)?;
         self.require_owner_or_writer(&inode, path)?;
+        if inode.kind == Kind::File && self.made(id) {
+            self.writes.touch(Entry { inode: id, kind: Kind::File }).noted = true;
+        }
         self.writes.put(note_key(id), (!note.is_empty()).then(|| RowValue::from_slice(note)));
         Ok(())
     }

@@ -19,7 +19,7 @@ mod resolve;
 mod trail;
 mod writes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pactfs_types::batch::RowValue;
@@ -68,6 +68,8 @@ pub struct Transaction {
     work_left: Option<usize>,
     hindsight: bool,
     label: Option<TaskLabel>,
+    /// What it has been refused to move into a job's folder. Programs answer that by copying and removing.
+    spared: BTreeSet<InodeId>,
     held: Held,
     parents: Parents,
     reads: Reads,
@@ -99,6 +101,7 @@ impl Transaction {
             work_left: Some(usize::MAX),
             hindsight: false,
             label: None,
+            spared: BTreeSet::new(),
             held: Held::default(),
             parents: Parents::default(),
             reads: Reads::default(),

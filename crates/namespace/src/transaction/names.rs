@@ -149,6 +149,7 @@ impl Transaction {
         while let Some(entry) = unseen.pop() {
             self.spend(1)?;
             if !self.made(entry.inode) {
+                self.spared.insert(moved.inode);
                 return Err(Error::denied(format!(
                     "{from} would be lost if the job failed: only what a task has made itself may be moved into a job's \
                      folder; copy it instead, which shares its blocks"
@@ -357,6 +358,13 @@ impl Transaction {
 
     /// Gives up one link. Only the commit can tell whether it was the last, unless this transaction made the inode.
     fn release(&mut self, entry: Entry, place: &Place<'_>) -> Result<()> {
+        if place.ancestors.iter().chain([&entry.inode]).any(|inode| self.spared.contains(inode)) {
+            return Err(Error::denied(format!(
+                "{} could not be moved into a job's folder, and would be lost if the job failed; remove it once the job \
+                 has published",
+                place.path
+            )));
+        }
         self.writes.touch(entry).links -= 1;
         if self.discarded(entry.inode) {
             // A held file still needs its row, which the commit leaves out.

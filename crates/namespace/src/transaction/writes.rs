@@ -35,6 +35,8 @@ pub(crate) struct Touch {
     pub mtime_ns: Option<i64>,
     /// Whether the copies wanted of a file changed.
     pub recopy: bool,
+    /// Whether it is a new file that has been given a note.
+    pub noted: bool,
 }
 
 pub(crate) struct Writes {
@@ -129,6 +131,7 @@ impl Writes {
             changed: false,
             mtime_ns: None,
             recopy: false,
+            noted: false,
         })
     }
 

@@ -19,6 +19,7 @@ mod names;
 mod outputs;
 mod processes;
 mod resuming;
+mod rewriting;
 mod rig;
 mod rights;
 mod scheduling;

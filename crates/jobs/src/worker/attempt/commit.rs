@@ -14,7 +14,7 @@ use crate::job::Win;
 use crate::protocol::{Input, Verdict};
 use crate::shuffle::{self, Recipe, Run, RunSummary, StoredRun, UNSAVED_WORK_MAX};
 use crate::waypoint::waypoint;
-use crate::worker::outputs::{LocalPlaces, Outputs, refuse_local_links};
+use crate::worker::outputs::{LocalPlaces, Outputs, Unlinked, refuse_local_links};
 use crate::worker::premises::AttemptFolder;
 use crate::worker::setback::{Fallible, Setback};
 use crate::worker::streams::on_thread;
@@ -164,10 +164,11 @@ impl Attempt {
                     working: folder.folder.path.clone(),
                     mounts: mounts.chain(ran.data_folder.clone()).collect(),
                 };
-                let account = folder.account;
+                let (account, unlinked) = (folder.account, Unlinked::find(&self.job.client, &ran.unlinked).await?);
                 let find = move || {
                     let folder = WorkingFolder::open(&places.working, account)?;
                     let entries = folder.find(&wanted)?;
+                    unlinked.refuse_moved(&folder, &entries)?;
                     refuse_local_links(&places, &folder, &entries).map(|()| (entries, folder))
                 };
                 let ((entries, folder), bytes_max) =

@@ -73,6 +73,7 @@ impl Attempt {
             last_ops,
             folder: None,
             data_folder: None,
+            unlinked: Vec::new(),
         })
     }
 

@@ -1,0 +1,122 @@
+//! Tasks that change older files: what they only meant to move is not lost, and their writes do not hide those of others.
+
+use super::data::can_mount;
+use super::rig::{Rig, WAYPOINT, check_says};
+
+/// Python copies and removes whatever it could not rename, and for whatever reason.
+#[test]
+fn a_task_cannot_remove_what_it_was_not_allowed_to_move_into_its_output() {
+    let rig = Rig::without_accounts(1, 1);
+    rig.put("/in", "x\n");
+    rig.put("/reads/deep/a", "precious\n");
+    std::fs::write(rig.local.join("move.py"), "import shutil, sys\nshutil.move(*sys.argv[1:])").unwrap();
+    for path in ["/reads/deep/a", "/reads"] {
+        let by_hand =
+            format!("pactfs mv {path} $PACTFS_OUT/a || pactfs cp -r {path} $PACTFS_OUT/a; pactfs rm -r {path}");
+        let python = format!("python3 $LOCAL/move.py $PACTFS_MOUNT{path} $PACTFS_MOUNT$PACTFS_OUT/a");
+        for (mount, command) in [(false, by_hand), (true, python)].into_iter().filter(|it| !it.0 || can_mount()) {
+            let stages = format!("map = {{ mount = {mount}, command = '{command}' }}\nreduce.command = 'false'");
+            let spec = rig.spec("job", "/in", &format!("max_attempts = 1\n{stages}"));
+            let said = rig.refused(&format!("pactfs job run {spec}"));
+            assert_eq!(rig.cat("/reads/deep/a"), b"precious\n");
+            check_says(&said, &[if mount { "PermissionError" } else { "once the job has published" }]);
+        }
+    }
+}
+
+/// How `setup` changes `/DIR/a`, having looked at it.
+const REWRITES: [(&str, bool, &str); 7] = [
+    ("put", false, "pactfs cat /DIR/a | tr a-z A-Z > new; pactfs put new /DIR/a"),
+    ("made", false, "pactfs cat /DIR/a > new; pactfs rm /DIR/a; pactfs put new /DIR/a"),
+    ("copied", false, "pactfs cat /DIR/a; pactfs cp /DIR/b /DIR/a"),
+    ("moved", false, "pactfs cat /DIR/a; pactfs mv /DIR/b /DIR/a"),
+    ("removed", false, "pactfs cat /DIR/a; pactfs rm /DIR/a"),
+    ("appended", true, "cat $PACTFS_MOUNT/DIR/a; echo more >> $PACTFS_MOUNT/DIR/a"),
+    ("edited", true, "sed -i s/o/O/ $PACTFS_MOUNT/DIR/a"),
+];
+
+#[test]
+fn a_change_to_what_a_job_has_rewritten_is_noticed_though_it_comes_before_the_job_ends() {
+    let rig = Rig::without_accounts(1, 1);
+    rig.put("/in", "x\n");
+    let changes = ["true", "echo other | pactfs put - /DIR/a", "pactfs mv /DIR/older /DIR/a", "pactfs rm /DIR/a"];
+    for (how, mount, command) in REWRITES.into_iter().filter(|it| !it.1 || can_mount()) {
+        for (number, change) in changes.into_iter().enumerate().filter(|&(it, _)| how != "removed" || it != 3) {
+            let name = format!("{how}-{number}");
+            rig.sh(&format!("for file in a b older; do echo old | pactfs put - /{name}/$file; done"));
+            let setup = format!("setup = {{ mount = {mount}, command = '{}' }}", command.replace("DIR", &name));
+            let map = format!("map.command = '''{WAYPOINT}; waypoint {name}'''");
+            let spec = rig.spec(&name, "/in", &format!("duplicates = false\n{setup}\n{map}"));
+            rig.arm(&name);
+            rig.sh(&format!("pactfs job submit {spec}"));
+            rig.reach(&name);
+            rig.sh(&change.replace("DIR", &name));
+            rig.release(&name);
+            rig.sh(&format!("pactfs job wait {name}"));
+            let again = format!("pactfs job run {spec}");
+            match number {
+                0 => check_says(&rig.sh(&again), &["up to date"]),
+                _ => check_says(&rig.refused(&again), &[&format!("/{name}/a has changed")]),
+            }
+        }
+    }
+}
+
+#[test]
+fn tasks_that_moved_their_samples_away_do_not_keep_their_job_from_being_resumed() {
+    let rig = Rig::new(1, 1);
+    rig.put("/samples", "s1\ns2\n");
+    rig.sh("echo good | pactfs put - /new/s1; echo bad | pactfs put - /new/s2; echo 0 | pactfs put - /done/count");
+    let command =
+        "set -e; s=$PACTFS_LINE; pactfs cat /new/$s | grep good; pactfs mv /new/$s /done/$s; pactfs cat /done/$s
+        echo $(( $(pactfs cat /done/count) + 1 )) | pactfs put - /done/count";
+    let rest = format!("format = 'each-line'\nkeep_going = true\nmax_attempts = 1\nmap.command = '''{command}'''");
+    let run = format!("pactfs job run {}", rig.spec("job", "/samples", &rest));
+    rig.refused(&run);
+    check_says(&rig.sh(&format!("echo good | pactfs put - /new/s2; pactfs job resume job; {run}")), &["up to date"]);
+    assert_eq!(rig.cat("/done/count"), b"2\n");
+}
+
+/// Between two filesystems, `mv` copies and removes without asking either.
+#[test]
+fn a_task_cannot_move_an_older_file_into_its_outputs_by_way_of_its_working_folder() {
+    if !can_mount() {
+        return;
+    }
+    let rig = Rig::without_accounts(1, 1);
+    rig.put("/in", "x\n");
+    rig.put("/reads/a", "precious\n");
+    let run = |command: &str, reduce: &str| {
+        let map = format!("map = {{ mount = true, outputs = ['kept'], command = 'set -e; {command}; echo' }}");
+        format!("pactfs job run {}", rig.spec("job", "/in", &format!("max_attempts = 1\n{map}\n{reduce}")))
+    };
+    for path in ["/reads/a", "/reads"] {
+        let said = rig.refused(&run(&format!("mv $PACTFS_MOUNT{path} kept"), "reduce.command = 'false'"));
+        assert_eq!(rig.cat("/reads/a"), b"precious\n");
+        check_says(&said, &["moved /reads/a", "copy it instead"]);
+    }
+    rig.put("/reads/b", "unwanted\n");
+    rig.sh(&run("cp -p $PACTFS_MOUNT/reads/a kept; cd $PACTFS_MOUNT/reads; mv a done; rm b", ""));
+}
+
+#[test]
+fn what_a_task_reads_through_a_link_that_it_has_moved_copied_or_removed_is_tracked() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    rig.put("/other/a", "");
+    rig.sh("pactfs mkdir /project; pactfs ln -s /ref /project/ref");
+    for (name, command) in [
+        ("moved", "pactfs ln -s /ref $O/x; pactfs mv $O/x $O/y; pactfs cat $O/y/a"),
+        ("copied", "pactfs cp -r /project $O/p; pactfs cat $O/p/ref/a"),
+        ("relinked", "for to in /ref /other; do pactfs ln -s $to $O/x; pactfs cat $O/x/a; pactfs rm $O/x; done"),
+        ("outside", "pactfs ln -s /ref /kept; pactfs cat /kept/a"),
+        ("passing", "pactfs ln -s /ref /passing; pactfs cat /passing/a; pactfs rm /passing"),
+    ] {
+        rig.put("/ref/a", "old\n");
+        let spec = rig.spec(name, "/in", &format!("map.command = 'set -e; O=$PACTFS_OUT; {command}'"));
+        let run = format!("pactfs job run {spec}");
+        check_says(&rig.sh(&format!("{run}; echo | pactfs put - /ref/unread; {run}")), &["up to date"]);
+        rig.put("/ref/a", "new\n");
+        check_says(&rig.refused(&run), &["/a has changed"]);
+    }
+}

@@ -1,0 +1,15 @@
+# A failed job lost a file that `mv` had taken from the mount into its `outputs`
+
+**Showed.** A task ran `mv $PACTFS_MOUNT/reads/a .`, and named the file in `outputs`. A reduce failed, and the file was nowhere.
+
+**Cause.** Between two filesystems `mv` copies and removes, so the cluster saw no rename to refuse.
+
+**Fix.** Before it stores `outputs`, the worker looks up the older files that the task has removed. If an output has the size and the time of one, to
+the nanosecond, the attempt fails.
+
+**Test.** `a_task_cannot_move_an_older_file_into_its_outputs_by_way_of_its_working_folder` failed without the fix.
+
+**Cost.** One more request for each 256 names that a task with `outputs` removes, of which the first 2,000 or so are looked at. A task that compresses
+or converts a file and removes the original has asked for that removal, which still stands if the job fails.
+
+**Attempt to break it.** None yet.
