@@ -92,6 +92,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [edges-review](edges-review.md) | What did a second reader find in the mount, the benchmarks and Python? |
 | [last-review](last-review.md) | What did a second reader find in the last changes, and are their fault tests as strict? |
 | [hostile-and-careless-users](reviews/hostile-and-careless-users.md) | What could a hostile user and a careless one still do, once jobs had `data`, `outputs` and `resume`? |
+| [security-fixes](reviews/security-fixes.md) | Do the fixes for hostile users hold, and what else could a request cost? |
 | [jobs-as-a-new-user](reviews/jobs-as-a-new-user.md) | Does each sentence about jobs hold for a new user, and which test did each known bug leave? |
 | [blocks-fixes](reviews/blocks-fixes.md) | Do the fixes for spread, probes, rot, ids and slow links hold, and are the tests that they changed as strict? |
 | [jobs-fixes](reviews/jobs-fixes.md) | Do the fixes to jobs hold for a careless analyst, and are the tests that they changed as strict? |

@@ -78,6 +78,7 @@ All by reading, unless a figure is given.
   as on a local cluster, a task can read its worker's key.
 - A named snapshot kept the modes that it was made with, so a later `chmod` did not reach it. [That is mended](snapshot-rights.md).
 - Removing a tree checked only its top folder. [That is mended](removing-a-tree.md).
-- **Someone with no credentials can hold all 2,048 handshakes** of a port for 5 s at a time, and so delay new connections.
+- **Someone with no credentials and over a thousand addresses can hold all 4,096 handshakes** of a port for 5 s at a time, and so delay new
+  connections. [With fewer he cannot](bugs/silent-sockets-delay-commands.md).
 - **Namenodes and arbiters are not fuzzed with well-formed messages from each other**, nor disks with damage that keeps its
   checksum. Their decoders are.

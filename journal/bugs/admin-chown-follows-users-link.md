@@ -13,4 +13,5 @@ reproduction now exits 0.
 
 **Cost.** An administrator must sometimes spell a path out. His reads and writes still follow users' links, as root's do on Linux.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, and [had an administrator destroy a file through such a
+link](admin-writes-follow-users-link.md). That is fixed.

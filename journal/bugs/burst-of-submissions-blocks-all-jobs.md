@@ -12,4 +12,4 @@ exits 0.
 
 **Cost.** A dependent that finds its user at the limit stays failed, and must be resumed by hand.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction and read the fix, and found nothing. It tried no variant.

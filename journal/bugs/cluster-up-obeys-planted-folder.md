@@ -14,4 +14,4 @@ now exits 0.
 **Cost.** Root can no longer list or stop another account's local cluster with `pactfs cluster`. A folder that its group may write to is
 still trusted.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction and read the fix, and found nothing. It tried no variant.

@@ -14,4 +14,5 @@ no longer tell.
 **Cost.** The wire, the namenodes' store (format 5) and the datanodes' slots (version 3) change. A block's row grows by about 15 bytes, as
 does each copy in a datanode's memory. The writer, each datanode and the scrubber hash every stored byte; that was not measured.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review carried the reproduction over to the new wire format, and it exits 0. It also sent the odd
+text under the others' digest, and all 60 reads gave one text.

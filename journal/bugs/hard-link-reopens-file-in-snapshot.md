@@ -14,4 +14,6 @@ without the fix. The reproduction now exits 0.
 **Cost.** The rows of fates change, within format 5. A colleague may be refused a removed name although the file is open under another. A
 file whose links are all older than the snapshots, and none moved since, is still judged by the name that was last removed.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** The second recorder found that [it closed files that were open](removed-link-closes-file-in-snapshot.md), which is
+fixed. An independent review reran the reproduction. By reading, a file whose links are all older than the snapshots is given only to those
+who could read it just before a removal, as promised.

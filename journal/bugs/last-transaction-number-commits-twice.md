@@ -14,4 +14,5 @@ refused the number outright; `the_coordinator_takes_any_transaction` uses it, an
 
 **Cost.** One more lookup in the sequencer for each new block.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review carried the reproduction over to the new wire format, and it exits 0: the number commits
+once, and is not open an hour later. It read the ledger for other numbers that could open again, and found none.

@@ -11,4 +11,5 @@ and asked again.
 
 **Cost.** Such a name is now `invalid`, where it was `not_found`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, saw that its request still reaches the worker and is refused in few
+words, and found [two more ways to outgrow a frame](refusals-outgrow-a-frame.md). They are fixed.

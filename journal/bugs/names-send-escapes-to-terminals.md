@@ -11,4 +11,4 @@ the name as it is.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read the fix, and found nothing.

@@ -11,4 +11,4 @@ left in `/dev/shm`.
 
 **Cost.** Emptying the scratch folder no longer frees ids.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction and read the fix, and found nothing. It tried no variant.

@@ -12,4 +12,5 @@ time](refused-truncates-stall-all-commits.md).
 
 **Cost.** A commit still scans every extent that it read of a file that has since changed.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, and [reached the same scans without a
+commit](doomed-questions-stall-all-commits.md). That is fixed.

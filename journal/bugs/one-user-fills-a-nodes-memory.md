@@ -13,4 +13,5 @@ The reproduction now exits 0.
 **Cost.** A user who really has that much under way at one node sees connections break, and retries. The bound is for each user, so several
 together can still take more than a machine has.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, and found [requests that the scheduler
+multiplied](scheduler-multiplies-huge-requests.md). That is fixed.

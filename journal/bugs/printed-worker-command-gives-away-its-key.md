@@ -12,4 +12,4 @@ without the fix. The reproduction now exits 0.
 
 **Cost.** The printed command needs root.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction and read the fix, and found nothing. It tried no variant.

@@ -15,4 +15,5 @@ error from `put`. It now waits until `put` opens a subfolder.
 
 **Cost.** One `openat` for each name on a file's path below the top.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction and read the fix. With `O_NOFOLLOW` taken out, the test's present form
+stored the secret and failed.

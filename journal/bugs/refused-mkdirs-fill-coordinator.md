@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, in which the coordinator grew by 465 MiB. Reading what else a failed
+step costs found [work that was not charged](failed-steps-are-not-charged.md), which is fixed.

@@ -14,4 +14,5 @@ waited at most 1.2 s.
 **Cost.** The sequencer looks at a commit's first extents twice. One user's long commits no longer share a batch. Others still wait for one
 such commit at a time.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, and [reached the same scans without a
+commit](doomed-questions-stall-all-commits.md). That is fixed.

@@ -15,4 +15,5 @@ fix an earlier form of it lost the coordinator in the first flood. The reproduct
 anything himself. Superusers are exempt. The counts are in memory, so a failover gives each user a new share. A user can still take all room
 outside the reserve for an hour, as he can with folders.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, and read every request that adds a row to the ledger. It mended [the
+cost to a user who keeps trying](spent-allowance-bars-removals.md).

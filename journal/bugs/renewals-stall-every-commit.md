@@ -13,4 +13,5 @@ lists, and not the wait. The reproduction now exits 0.
 
 **Cost.** A session's renewals are taken one at a time. Others' commits can still wait for one renewal of 80,000.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, and [stalled commits with requests about no
+session](unknown-sessions-stall-all-commits.md). That is fixed.

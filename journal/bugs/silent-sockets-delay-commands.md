@@ -13,4 +13,6 @@ again.
 **Cost.** A crowd of honest clients on one machine is hung up on at a full port, where it used to wait. A stranger with more than 16
 addresses can still fill the places.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review filled the places from 256 addresses, and nobody made way. The bound of 256 is now 4, so it
+takes over a thousand addresses. `a_stranger_with_many_addresses_makes_way_too` was seen to fail without that. A crowd of honest machines is
+now hung up on at a full port too.

@@ -15,4 +15,5 @@ does not cover cancelling a leaver's jobs. Without the fix each test failed for 
 **Cost.** A node obeys the list only once it has restarted with its new file, and `rekey` needs the whole cluster stopped. A refused user is
 not told why. Files gain two optional fields.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review followed each of the runbook's three parts on eleven processes made by `init`, with a job and
+a transaction of the leaver's under way and another job across the change of all keys. Everything went as it says.

@@ -13,4 +13,5 @@ connections that were never accepted too, is discarded by a thread of its own.
 **Cost.** Each read from a participant is a peek and a read, of at most 64 KiB; that was not measured. Each socket that lingers keeps a
 sleeping thread, and nothing bounds their number.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, and [ended the threads that piled
+up](lingering-sockets-pile-up-threads.md).

@@ -11,4 +11,4 @@ first form of the test, with fewer processes, passed without the fix.
 
 **Cost.** The processes of such a task may see each other die.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only reran the reproduction, which exits 0.

@@ -11,4 +11,5 @@
 **Cost.** Where mounts are not shared, tasks do not see those made after their worker started. The worker's `data` mount cannot be seen from
 outside. A worker that may not mount only warns.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, and showed the bug on [a worker that may not
+mount](unprivileged-worker-shows-commands.md). That is open.

@@ -13,4 +13,6 @@ seen to fail without the fix. The reproduction now exits 0.
 **Cost.** A worker with accounts must be able to write to `/var/lib`. The table in its scratch folder is no longer read. Namesakes in two
 clusters that share a range, and run one after the other, share an id.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, and found that [a restart could hand on a namesake's
+account](namesake-takes-over-an-account.md). That is fixed. Three fault checks side by side had also used up their fixed range, so each now
+draws its own.

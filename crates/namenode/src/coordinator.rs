@@ -142,9 +142,12 @@ impl Coordinator {
             Request::Renew(renewal) => self.renew(peer, renewal).await,
             Request::CloseSession { session } => {
                 match self.sessions.get_own(session, peer)? {
-                    Some(_) => self.end_session(session).await?,
+                    Some(_) => {
+                        let _share = self.admit_bookkeeping(&peer.name, 0).await;
+                        self.end_session(session).await?
+                    }
                     // It may be just ending; or just being opened, by someone else.
-                    None => self.change(|_, _| ()).await?,
+                    None => self.change_for(peer, |_, _| ()).await?,
                 }
                 Ok(Response::Done)
             }
@@ -160,16 +163,15 @@ impl Coordinator {
             }
             Request::Abort { txn } => {
                 let user = rights_of(peer, None)?;
-                let _share = self.admit_bookkeeping(&user, 0).await;
                 let outcome = match self.sessions.get(txn.session) {
                     Some(session) if user.superuser || session.user.name == user.name => {
                         if session.txn(txn.seq).is_none() {
                             self.check_ledger_room(&user, 1)?;
                         }
-                        self.abort(txn).await?
+                        self.abort_for(peer, txn).await?
                     }
                     Some(_) => return Err(Error::denied(format!("transaction {txn} is another user's")).into()),
-                    None => self.outcome_without_session(txn).await?,
+                    None => self.outcome_without_session(peer, txn).await?,
                 };
                 Ok(Response::Outcome(outcome))
             }
@@ -243,7 +245,7 @@ impl Coordinator {
         let session = self.sessions.get_own(txn.session, peer)?;
         if !session.is_some_and(|session| session.allows(txn.seq)) || self.has_outcome(txn) {
             // Its end may still be on its way to the members.
-            self.change(|_, _| ()).await?;
+            self.change_for(peer, |_, _| ()).await?;
             return Err(expired(txn).into());
         }
         let (bearer, validity) = (Bearer::of(peer), self.validity());

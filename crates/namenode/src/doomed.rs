@@ -11,7 +11,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use pactfs_namespace::{Draft, Lookout};
 use pactfs_types::coordinator::{Prognosis, Refusal, Response, Watch};
-use pactfs_types::{Error, Identity, SessionId, TxnId};
+use pactfs_types::{Error, Identity, SessionId, TxnId, User};
 use tokio::sync::OwnedMutexGuard;
 
 use crate::coordinator::Coordinator;
@@ -27,7 +27,7 @@ impl Coordinator {
         let Some(session) = self.sessions.get_own(session, peer)? else { return Ok(Response::Prognoses(Vec::new())) };
         watched.truncate(self.config.user_transactions_max);
         let admitted = self.sessions.admit_long_request(&session.user).await;
-        let lookout = self.pipeline.lookout.clone();
+        let (lookout, user) = (self.pipeline.lookout.clone(), session.user.clone());
         let find_suspects = move || {
             let suspects = watched.into_iter().filter_map(|(seq, watch)| {
                 let open = session.txn(seq)?;
@@ -39,23 +39,37 @@ impl Coordinator {
         };
         let suspects = self.host.blocking(find_suspects).await;
         drop(admitted);
-        let prognoses = try_join_all(suspects.into_iter().map(|(txn, progress)| self.prognosis(txn, progress))).await?;
+        let prognoses =
+            try_join_all(suspects.into_iter().map(|(txn, progress)| self.prognosis(&user, txn, progress))).await?;
         Ok(Response::Prognoses(prognoses.into_iter().flatten().collect()))
     }
 
     async fn prognosis(
         self: &Arc<Self>,
+        user: &User,
         txn: TxnId,
         mut progress: OwnedMutexGuard<Progress>,
     ) -> Result<Option<(u64, Prognosis)>, Refusal> {
         if progress.next == 0 {
             return Ok(Some((txn.seq, Prognosis::NeedsReplay)));
         }
-        if progress.doomed.is_none() {
-            let confirm = move |this: &Self, draft: &mut Draft| (this.confirm_loss(txn, &progress, draft), progress);
-            let conflict;
-            (conflict, progress) = self.change(confirm).await?;
-            progress.doomed = conflict;
+        // Confirming costs what validating a commit does, so a long one waits for its user's others likewise.
+        let mut long_commit = None;
+        while progress.doomed.is_none() {
+            let confirm = move |this: &Self, draft: &mut Draft| {
+                let is_long = |transaction| draft.would_take_long(transaction);
+                let must_wait = long_commit.is_none() && progress.transaction.as_ref().is_some_and(is_long);
+                if !must_wait {
+                    progress.doomed = this.confirm_loss(txn, &progress, draft);
+                }
+                (must_wait, progress, long_commit)
+            };
+            let must_wait;
+            (must_wait, progress, _) = self.change(confirm).await?;
+            if !must_wait {
+                break;
+            }
+            long_commit = Some(self.admit_long_commit(user).await);
         }
         Ok(progress.doomed.clone().map(|conflict| (txn.seq, Prognosis::Doomed(conflict))))
     }

@@ -111,7 +111,7 @@ impl Coordinator {
         let Some(session) = self.sessions.get_own(request.txn.session, peer)? else {
             return self.answer_for(
                 request.txn,
-                Some(self.outcome_without_session(request.txn).await?),
+                Some(self.outcome_without_session(peer, request.txn).await?),
                 expired(request.txn),
             );
         };
@@ -404,22 +404,31 @@ impl Coordinator {
         ledger::outcome(draft.view(), txn)
     }
 
-    pub(crate) async fn abort(self: &Arc<Self>, txn: TxnId) -> Result<Outcome, Refusal> {
-        let outcome = self.change(move |this, draft| this.end(draft, txn)).await?.ok_or_else(|| forgotten(txn))?;
+    pub(crate) async fn abort_for(self: &Arc<Self>, peer: &Identity, txn: TxnId) -> Result<Outcome, Refusal> {
+        self.announced(txn, self.change_for(peer, move |this, draft| this.end(draft, txn)).await?)
+    }
+
+    fn announced(&self, txn: TxnId, outcome: Option<Outcome>) -> Result<Outcome, Refusal> {
+        let outcome = outcome.ok_or_else(|| forgotten(txn))?;
         self.announce_end(txn, outcome);
         Ok(outcome)
     }
 
     /// For a session that was not open when we looked for its owner. It ends nothing: by the time this is sequenced, the
     /// id may have been given to another user.
-    pub(crate) async fn outcome_without_session(self: &Arc<Self>, txn: TxnId) -> Result<Outcome, Refusal> {
-        let outcome = self.change(move |_, draft| ledger::outcome(draft.view(), txn)).await?;
+    pub(crate) async fn outcome_without_session(
+        self: &Arc<Self>,
+        peer: &Identity,
+        txn: TxnId,
+    ) -> Result<Outcome, Refusal> {
+        let outcome = self.change_for(peer, move |_, draft| ledger::outcome(draft.view(), txn)).await?;
         Ok(outcome.filter(|outcome| *outcome != Outcome::Open).ok_or_else(|| forgotten(txn))?)
     }
 
     /// Aborts a transaction that cannot go on, and says why; unless it turns out to have committed.
     async fn refuse(self: &Arc<Self>, txn: TxnId, why: Error) -> Result<Executed, Refusal> {
-        self.answer_for(txn, Some(self.abort(txn).await?), why)
+        let outcome = self.change(move |this, draft| this.end(draft, txn)).await?;
+        self.answer_for(txn, Some(self.announced(txn, outcome)?), why)
     }
 
     /// The answer to a request for a transaction whose end has been decided.

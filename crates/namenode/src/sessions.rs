@@ -325,14 +325,14 @@ impl Coordinator {
         let expired = Error::expired(format!("session {} has expired, and its transactions with it", renewal.session));
         let Some(session) = self.sessions.get_own(renewal.session, peer)? else {
             // Its end may still be on its way to the members.
-            self.change(|_, _| ()).await?;
+            self.change_for(peer, |_, _| ()).await?;
             return Err(expired.into());
         };
         if renewal.open.len() > self.listed_max() {
             return Err(too_many_open(&session.user));
         }
         let _renewing = session.renewing.lock().await;
-        let share = self.admit_bookkeeping(&session.user, renewal.open.len() + session.weight()).await;
+        let share = self.admit_bookkeeping(&session.user.name, renewal.open.len() + session.weight()).await;
 
         // An older renewal may lack snapshots that an earlier reign gave after it was drawn up.
         let mut complete = renewal.reign == self.leadership.reign();

@@ -199,7 +199,13 @@ fn run_within(
         if reads > STEP_READS_MAX || (wants_answer && answered_bytes > ANSWER_BYTES_MAX) {
             return Some(Err(Error::invalid("one request asks for too much; ask for less at a time")));
         }
-        let result = transaction.run_within(step, &mut budget)?;
+        let mut result = transaction.run_within(step, &mut budget)?;
+        // Changes are never refused for their answers, but a refusal may quote paths that the request does not.
+        if let Err(error) = &mut result
+            && answered_bytes > ANSWER_BYTES_MAX
+        {
+            error.message = "refused, with no room left to say why".to_owned();
+        }
         answered_bytes += answer_bytes(std::slice::from_ref(&result));
         Some(result)
     };

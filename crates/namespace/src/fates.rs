@@ -19,14 +19,15 @@ use crate::view::{View, decode};
 
 /// More kinds of closed folder than this on one path count as one that is closed to all.
 const GATES_MAX: usize = 32;
+/// Older ones are forgotten.
+const NAMES_MAX: usize = 8;
 
 /// Where an inode is, as far as the changes to its names tell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Fate {
-    /// A file was given this name in this folder. A folder's own row says where it is.
-    Named(InodeId, String),
-    /// That name has been removed since, and we do not know where the file's others are.
-    Untraced,
+    /// The names that a file has been given and still has, each with its folder. If there are none, we do not know where
+    /// its others are. A folder's own row says where it is.
+    Named(Vec<(InodeId, String)>),
     Removed(Way),
     /// It has been taken apart, and this was its row.
     Dismantled(Way, Inode),
@@ -106,12 +107,18 @@ impl Draft {
     pub(crate) fn meet_fate(&mut self, inode: InodeId, fate: Fate, lives_on: bool) {
         let (old, loses_one) = (self.view().fate(inode), lives_on && matches!(fate, Fate::Removed(_)));
         let is_left_to_owner = loses_one || old.as_ref().is_some_and(|old| old.is_left_to_owner);
-        let is_there = |key| self.view().get::<Entry>(&key).is_some_and(|entry| entry.inode == inode);
-        // Removing a name that was open must not reopen a file that has been moved out of reach.
-        let fate = match old.filter(|_| loses_one).map(|old| old.fate) {
-            Some(Fate::Named(folder, name)) if is_there(Entry::key(folder, &name)) => Fate::Named(folder, name),
-            Some(Fate::Named(..) | Fate::Untraced) => Fate::Untraced,
-            _ => fate,
+        let is_there = |(folder, name): &(InodeId, String)| {
+            self.view().get::<Entry>(&Entry::key(*folder, name)).is_some_and(|entry| entry.inode == inode)
+        };
+        let fate = match (old.map(|old| old.fate), fate) {
+            (Some(Fate::Named(mut names)), Fate::Named(given)) => {
+                names.retain(|name| !given.contains(name) && is_there(name));
+                names.extend(given);
+                Fate::Named(names.split_off(names.len().saturating_sub(NAMES_MAX)))
+            }
+            // Removing a name that was open must not reopen a file that has been moved out of reach.
+            (Some(Fate::Named(names)), _) if loses_one => Fate::Named(names.into_iter().filter(is_there).collect()),
+            (_, fate) => fate,
         };
         self.set(Fate::key(inode), &FateRow { fate, is_left_to_owner });
     }

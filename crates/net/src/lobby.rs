@@ -1,7 +1,7 @@
 //! The sockets at one port whose peers have yet to prove who they are.
 //!
-//! There is room for only so many, and anybody can take it. So when it is full, an address that has far more than its
-//! share loses one: its oldest that has sent nothing, or else its newest, on which the least has been spent.
+//! There is room for only so many, and anybody can take it. So when it is full, the address that has the most
+//! loses one: its oldest that has sent nothing, or else its newest, on which the least has been spent.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -12,8 +12,8 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 const PLACES: usize = 4096;
-/// No machine of a cluster makes so many connections to one node at once.
-const SHARE_MAX: usize = PLACES / 16;
+/// What one process needs. If no address has more, newcomers wait.
+const SHARE_MAX: usize = 4;
 
 pub(crate) struct Lobby {
     room: Arc<Semaphore>,
@@ -99,5 +99,26 @@ impl Drop for Place {
         if guests.len() == 0 {
             waiting.remove(&self.from);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_stranger_with_many_addresses_makes_way_too() {
+        let (lobby, mut places) = (Lobby::new(), Vec::new());
+        for number in 0..PLACES as u64 {
+            places.push(lobby.enter([10, 0, 0, number as u8].into(), number).now_or_never().unwrap());
+        }
+        places.iter().for_each(Place::has_spoken);
+        let mut entering = Box::pin(lobby.enter([10, 1, 0, 1].into(), PLACES as u64));
+        assert!((&mut entering).now_or_never().is_none());
+        places.retain(|place| place.unless_turned_out(async {}).now_or_never() != Some(None));
+        assert_eq!(places.len(), PLACES - 1);
+        assert!(entering.now_or_never().is_some());
     }
 }

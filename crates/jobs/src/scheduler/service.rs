@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use pactfs_net::{Call, Caller};
-use pactfs_types::{Error, NodeName, Role, User};
+use pactfs_types::{Error, NAME_BYTES_MAX, NodeName, Role, User};
 
 use super::active::Active;
 use super::admission::Submitted;
@@ -267,6 +267,9 @@ impl Active {
 impl WhichJob {
     /// Every request about one job passes through here, so this is all that keeps users from each other's.
     fn resolve(self, caller: &User) -> Result<JobName, Error> {
+        if self.user.iter().chain([&self.name]).any(|name| name.len() > NAME_BYTES_MAX) {
+            return Err(Error::invalid(format!("no job or user has a name of more than {NAME_BYTES_MAX} bytes")));
+        }
         match self.user {
             Some(user) if user != caller.name && !caller.superuser => {
                 Err(Error::denied(format!("only {user} or an administrator may ask about {user}'s jobs")))

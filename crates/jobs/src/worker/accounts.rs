@@ -7,7 +7,7 @@
 //! A worker keeps a shared lock on each file that it uses. That keeps a namesake in another cluster out of the account.
 
 use std::collections::BTreeMap;
-use std::fs::{DirBuilder, File};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read};
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
@@ -37,27 +37,32 @@ impl Accounts {
         if !held.contains_key(user) {
             let table = File::open(TABLE)?;
             table.lock()?;
-            let taken = self.take(&table, user);
+            let taken = self.take(user);
             // Closing it would not do, since a warden that is just being started has it open too.
             table.unlock()?;
-            held.insert(user.to_owned(), taken?);
+            // Only now, since all the machine's workers wait for that lock. A crash before this loses an account that
+            // nobody has used yet.
+            let (id, file) = taken?;
+            file.sync_all()?;
+            table.sync_all()?;
+            held.insert(user.to_owned(), (id, file));
         }
         Ok(held[user].0)
     }
 
-    fn take(&self, table: &File, user: &str) -> io::Result<(u32, File)> {
+    /// The user's own, or else a namesake's that is not in use, or else a new one.
+    fn take(&self, user: &str) -> io::Result<(u32, File)> {
         let ours = format!("{} {user}\n", self.cluster);
-        for id in self.ids.clone() {
-            let path = Path::new(TABLE).join(id.to_string());
-            let mut file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        let path = |id: u32| Path::new(TABLE).join(id.to_string());
+        let mut entries = self.ids.clone().map_while(|id| Some((id, fs::read(path(id)).ok()?)));
+        let own = entries.find(|(_, entry)| entry == ours.as_bytes()).map(|(id, _)| id);
+        for id in own.into_iter().chain(self.ids.clone()) {
+            let mut file = File::options().read(true).write(true).create(true).truncate(false).open(path(id))?;
             let mut entry = Vec::new();
             file.read_to_end(&mut entry)?;
             let is_namesakes = entry.get(self.cluster.len()..) == ours.as_bytes().get(self.cluster.len()..);
             if entry == ours.as_bytes() || entry.is_empty() || (is_namesakes && file.try_lock().is_ok()) {
-                // A crash here loses at most an account that nobody has used yet.
                 file.write_all_at(ours.as_bytes(), 0)?;
-                file.sync_all()?;
-                table.sync_all()?;
                 file.lock_shared()?;
                 return Ok((id, file));
             }

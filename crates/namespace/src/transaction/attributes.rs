@@ -41,8 +41,8 @@ impl Transaction {
         if new != old && !self.owns(&old) {
             return Err(Error::denied(format!("only its owner, {}, may change the attributes of {path}", old.owner)));
         }
-        if (new.mode, &new.owner, &new.group) != (old.mode, &old.owner, &old.group) && !self.made(id) {
-            self.check_not_misled(&place, &old)?;
+        if new != old {
+            self.check_not_misled(&place, id, None)?;
         }
         // Or others could be led to put files there, which a scheduler will remove with an administrator's rights.
         if new.mode != old.mode && !self.user.superuser && self.is_top_of_jobs_folder(&place)? {
@@ -64,17 +64,6 @@ impl Transaction {
             self.regrade(id, Some(Removers::of(&old)), &place.ancestors);
         }
         Ok(())
-    }
-
-    /// A superuser can give anything away, so a user's link may lead one only to what is that user's own.
-    fn check_not_misled(&self, place: &Place<'_>, inode: &Inode) -> Result<()> {
-        match place.link_owners.iter().find(|&owner| *owner != self.user.name && *owner != inode.owner) {
-            Some(stranger) if self.user.superuser => Err(Error::denied(format!(
-                "{} leads through a link of {stranger}'s to something of {}'s; if you mean that, use its own path",
-                place.path, inode.owner
-            ))),
-            _ => Ok(()),
-        }
     }
 
     /// Whether `place` leads to something of the user's that pactfs keeps in a folder of its own.
@@ -111,7 +100,10 @@ impl Transaction {
         if note.len() > NOTE_BYTES_MAX {
             return Err(Error::invalid(format!("a note has {} bytes; the most is {NOTE_BYTES_MAX}", note.len())));
         }
-        let (id, inode) = self.open(path, Walk::ThroughLinks)?;
+        let place = self.resolve(path, Walk::ThroughLinks)?;
+        let id = place.found()?.inode;
+        self.check_not_misled(&place, id, Some(WRITE))?;
+        let inode = self.read_inode(id)?;
         self.require_owner_or_writer(&inode, path)?;
         if inode.kind == Kind::File && self.made(id) {
             self.writes.touch(Entry { inode: id, kind: Kind::File }).noted = true;
@@ -127,6 +119,7 @@ impl Transaction {
     }
 
     pub(super) fn create_snapshot(&mut self, name: &str, only_for: Option<&String>) -> Result<()> {
+        check_name(name)?;
         if only_for.is_some() && !self.user.superuser {
             return Err(Error::denied("only a scheduler may pin a job's input"));
         }

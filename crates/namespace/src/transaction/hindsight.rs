@@ -11,12 +11,20 @@ use pactfs_types::{Error, FsPath, InodeId, Result};
 
 use super::Transaction;
 use super::resolve::{NAMES_FOLLOWED_MAX, READ, SEARCH};
-use crate::fates::Fate;
+use crate::fates::{Fate, Way};
 use crate::key::Key;
 use crate::rows::{Entry, Inode};
 
 /// Each look takes far less time than a batch does, so this many in a row hardly ever meet one.
 const LOOKS_MAX: usize = 64;
+
+/// Of one name. Among a file's names the greatest counts, so one that was removed opens nothing that lives on closed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Reach {
+    OpenUntilRemoved,
+    Closed,
+    Open,
+}
 
 impl Transaction {
     /// Makes this refuse whatever has been closed to its user since its snapshot.
@@ -49,38 +57,53 @@ impl Transaction {
             && self.require_still_in_reach(&Entry::key(folder, name), entry, path).is_ok()
     }
 
-    /// Climbs from where an inode is now to the root, or to the top of the tree that it was removed with.
-    fn is_in_reach(&mut self, mut id: InodeId) -> Result<Option<bool>> {
-        let is_left_to_owner = self.snapshot.newest().fate(id).is_some_and(|row| row.is_left_to_owner);
+    fn is_in_reach(&mut self, id: InodeId) -> Result<Option<bool>> {
+        let row = self.snapshot.newest().fate(id);
+        let is_left_to_owner = row.as_ref().is_some_and(|row| row.is_left_to_owner);
         if is_left_to_owner && self.last_row(id).is_some_and(|inode| self.owns(&inode)) {
             return Ok(Some(true));
         }
+        let reach = match row.map(|row| row.fate) {
+            Some(Fate::Named(names)) => {
+                let each = names.iter().map(|&(folder, _)| self.reach_within(folder));
+                each.collect::<Result<Vec<_>>>()?.into_iter().max().flatten()
+            }
+            Some(Fate::Removed(way) | Fate::Dismantled(way, _)) => Some(self.reach_by(&way)),
+            None => match self.snapshot.newest().get::<Inode>(&Inode::key(id)).and_then(|inode| inode.parent) {
+                Some(parent) => self.reach_within(parent)?,
+                None => None,
+            },
+        };
+        Ok(reach.map(|reach| reach != Reach::Closed))
+    }
+
+    /// Climbs from a folder to the root, or to the top of the tree that it was removed with.
+    fn reach_within(&mut self, mut folder: InodeId) -> Result<Option<Reach>> {
         for _ in 0..NAMES_FOLLOWED_MAX {
             self.spend(1)?;
-            let now = self.snapshot.newest();
-            let folder = match now.fate(id).map(|row| row.fate) {
-                Some(Fate::Removed(way) | Fate::Dismantled(way, _)) => {
-                    return Ok(Some(way.gates.iter().all(|gate| self.may(gate, SEARCH))));
-                }
-                Some(Fate::Named(folder, _)) => Some(folder),
-                Some(Fate::Untraced) => None,
-                None if id == InodeId::ROOT => return Ok(Some(true)),
-                None => now.get::<Inode>(&Inode::key(id)).and_then(|inode| inode.parent),
-            };
-            match folder.and_then(|folder| Some((folder, self.last_row(folder)?))) {
-                Some((folder, inode)) if self.may(&inode, SEARCH) => id = folder,
-                Some(_) => return Ok(Some(false)),
-                None => break,
+            let Some(inode) = self.last_row(folder) else { break };
+            if !self.may(&inode, SEARCH) {
+                return Ok(Some(Reach::Closed));
             }
+            let now = self.snapshot.newest();
+            folder = match (now.fate(folder).map(|row| row.fate), inode.parent) {
+                (Some(Fate::Removed(way) | Fate::Dismantled(way, _)), _) => return Ok(Some(self.reach_by(&way))),
+                (_, Some(parent)) => parent,
+                (_, None) => return Ok(Some(Reach::Open)),
+            };
         }
         Ok(None)
+    }
+
+    fn reach_by(&self, way: &Way) -> Reach {
+        if way.gates.iter().all(|gate| self.may(gate, SEARCH)) { Reach::OpenUntilRemoved } else { Reach::Closed }
     }
 
     fn last_row(&self, id: InodeId) -> Option<Inode> {
         let now = self.snapshot.newest();
         now.get(&Inode::key(id)).or_else(|| match now.fate(id)?.fate {
             Fate::Dismantled(_, inode) => Some(inode),
-            Fate::Named(..) | Fate::Untraced | Fate::Removed(_) => None,
+            Fate::Named(_) | Fate::Removed(_) => None,
         })
     }
 

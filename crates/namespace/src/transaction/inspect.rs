@@ -74,7 +74,14 @@ impl Transaction {
         }
         let entries = self.view().scan(Entry::after(folder, after));
         let named = entries.map(|(key, entry)| (Entry::name(&key).to_owned(), entry));
-        named.filter(|(name, _)| !is_system_folder(folder, name)).take(limit).collect()
+        let page = Vec::from_iter(named.filter(|(name, _)| !is_system_folder(folder, name)).take(limit));
+        // The scan has also passed every name that this transaction has removed there.
+        let mut scanned = Entry::after(folder, after);
+        if let Some((last, _)) = page.last().filter(|_| page.len() == limit) {
+            scanned.end = Entry::key(folder, last).successor();
+        }
+        self.owe(self.writes.rows.rows.range(scanned).filter(|(_, row)| row.is_none()).count());
+        page
     }
 }
 

@@ -140,7 +140,9 @@ impl Transaction {
 
     pub(crate) fn fates(&self, merge: &Merge) -> impl Iterator<Item = (InodeId, Fate)> {
         self.writes.fates.iter().map(|(inode, fate)| match fate {
-            Fate::Named(folder, name) => (*inode, Fate::Named(merge.inode(*folder), name.clone())),
+            Fate::Named(names) => {
+                (*inode, Fate::Named(names.iter().map(|(folder, name)| (merge.inode(*folder), name.clone())).collect()))
+            }
             other => (*inode, other.clone()),
         })
     }

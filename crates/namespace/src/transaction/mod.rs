@@ -147,7 +147,7 @@ impl Transaction {
             self.spend(1)?;
             let answer = self.run_op(op)?;
             let bytes = inspect::answer_bytes(&answer);
-            self.work_left = self.work_left.map(|left| left.saturating_sub(bytes / ANSWER_BYTES_PER_ROW));
+            self.owe(bytes / ANSWER_BYTES_PER_ROW);
             answer_bytes += bytes;
             if answer_bytes > ANSWER_BYTES_MAX {
                 return Err(Error::invalid("the answers to these operations are too large; send fewer at a time"));
@@ -160,7 +160,8 @@ impl Transaction {
             self.writes.keep_step();
             self.held.keep_step();
         } else {
-            self.writes.undo_step();
+            let replayed = self.writes.undo_step();
+            self.owe(replayed);
             self.held.undo_step();
         }
         // A step that is to run again will find its names already looked up, so what it noted of them must stay.
@@ -178,6 +179,11 @@ impl Transaction {
     fn spend(&mut self, rows: usize) -> Result<()> {
         self.work_left = self.work_left.and_then(|left| left.checked_sub(rows));
         self.work_left.map(drop).ok_or_else(|| Error::invalid("the step has used up its budget"))
+    }
+
+    /// For work that has been done already. If that was too much, it is the next piece that finds the budget gone.
+    fn owe(&mut self, rows: usize) {
+        self.work_left = self.work_left.map(|left| left.saturating_sub(rows));
     }
 
     /// Whether all that it changes, if anything, is to remove or truncate.

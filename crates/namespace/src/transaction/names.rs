@@ -48,6 +48,7 @@ impl Transaction {
             (Some(Entry { inode: file, .. }), IfExists::Truncate) => {
                 let inode = self.read_inode(file)?;
                 self.require(&inode, WRITE, path)?;
+                self.check_not_misled(&place, file, Some(WRITE))?;
                 self.edit(file, Edit::Truncate(0), path)
             }
             (Some(Entry { inode: file, .. }), IfExists::Overwrite) => self.overwrite(file, &place, mode),
@@ -57,6 +58,7 @@ impl Transaction {
     fn overwrite(&mut self, file: InodeId, place: &Place<'_>, mode: Option<u16>) -> Result<()> {
         let (inode, path) = (self.read_inode(file)?, place.path);
         let mode = mode.map(check_mode).transpose()?;
+        self.check_not_misled(place, file, Some(WRITE))?;
         // A write-protected file can be put a second time.
         if !(self.owns(&inode) && mode.is_some_and(|mode| mode & 0o200 == 0)) {
             self.require(&inode, WRITE, path)?;
@@ -71,6 +73,7 @@ impl Transaction {
             )));
         }
         if let Some(mode) = mode.filter(|&mode| mode != inode.mode && self.owns(&inode)) {
+            self.check_not_misled(place, file, None)?;
             self.put(Inode::key(file), &Inode { mode, ..inode });
         }
         self.expected = Some(file);
@@ -89,10 +92,13 @@ impl Transaction {
     }
 
     pub(super) fn link(&mut self, target: &FsPath, path: &FsPath) -> Result<()> {
-        let (file, inode) = self.open(target, Walk::ThroughLinks)?;
+        let source = self.resolve(target, Walk::ThroughLinks)?;
+        let file = source.found()?.inode;
+        let inode = self.read_inode(file)?;
         if inode.kind == Kind::Dir {
             return Err(is_a_folder(target));
         }
+        self.check_not_misled(&source, file, Some(READ | WRITE))?;
         // As Linux's protected hard links: otherwise anyone could keep another's file from ever being freed.
         if !self.owns(&inode) {
             self.require(&inode, READ | WRITE, target)?;
@@ -171,7 +177,8 @@ impl Transaction {
             self.put(Inode::key(id), &Inode { parent: Some(place.folder_id()), ..inode });
             self.regrade(id, None, &place.ancestors);
         } else if !self.made(id) {
-            self.writes.meet(id, Fate::Named(place.folder_id(), place.name.as_deref().unwrap_or_default().to_owned()));
+            let name = place.name.as_deref().unwrap_or_default().to_owned();
+            self.writes.meet(id, Fate::Named(vec![(place.folder_id(), name)]));
         }
         Ok(())
     }
@@ -208,7 +215,9 @@ impl Transaction {
     /// The copies belong to the user, keep the originals' modes, times and notes, and share no inode. Each wants as many
     /// copies as its original or as the folder that is copied into, whichever is more.
     pub(super) fn clone_to(&mut self, from: &FsPath, to: &FsPath, recursive: bool) -> Result<()> {
-        let original = self.resolve(from, Walk::to_read(from))?.found()?;
+        let source = self.resolve(from, Walk::to_read(from))?;
+        let original = source.found()?;
+        self.check_not_misled(&source, original.inode, Some(READ))?;
         if original.kind == Kind::Dir && !recursive {
             return Err(is_a_folder(from));
         }

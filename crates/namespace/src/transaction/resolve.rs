@@ -184,6 +184,30 @@ impl Transaction {
         folder.mode & (STICKY | WRITE) == STICKY | WRITE && inode.owner != self.user.name && inode.owner != folder.owner
     }
 
+    /// A superuser may do anything, so a user's link leads one to change or copy only what that user could: what is his
+    /// own, or what `access`, if any, allows everybody. We do not know his groups.
+    pub(super) fn check_not_misled(&mut self, place: &Place<'_>, id: InodeId, access: Option<u16>) -> Result<()> {
+        if !self.user.superuser || self.made(id) {
+            return Ok(());
+        }
+        let user = self.user.clone();
+        for stranger in place.link_owners.iter().filter(|&owner| *owner != user.name) {
+            let allows = |inode: &Inode, access| inode.owner == *stranger || inode.mode & access == access;
+            let inode = self.read_inode(id)?;
+            let mut is_open = inode.owner == *stranger || access.is_some_and(|access| allows(&inode, access));
+            for &folder in place.ancestors.iter().take_while(|_| inode.owner != *stranger) {
+                is_open = is_open && allows(&self.read_folder(folder)?, SEARCH);
+            }
+            if !is_open {
+                return Err(Error::denied(format!(
+                    "{} leads through a link of {stranger}'s to something of {}'s; if you mean that, use its own path",
+                    place.path, inode.owner
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// It notes no read: if the answer is yes, the walk to `place` has read the same row.
     pub(super) fn is_below_system_folder(&self, place: &Place<'_>) -> bool {
         let system = self.snapshot.view().get::<Entry>(&Entry::key(InodeId::ROOT, SYSTEM_FOLDER));
@@ -204,12 +228,16 @@ impl Transaction {
     }
 
     pub(super) fn open_file(&mut self, path: &FsPath, access: u16) -> Result<InodeId> {
-        let file = self.reach(path, Walk::ThroughLinks)?.found()?.inode;
+        let place = self.reach(path, Walk::ThroughLinks)?;
+        let file = place.found()?.inode;
         let inode = self.read_inode(file)?;
         if inode.kind == Kind::Dir {
             return Err(is_a_folder(path));
         }
         self.require_still(file, access, path)?;
+        if access == WRITE {
+            self.check_not_misled(&place, file, Some(WRITE))?;
+        }
         if self.expected == Some(file) && self.owns(&inode) {
             return Ok(file);
         }
@@ -252,6 +280,10 @@ impl Transaction {
             return Err(Error::invalid("the root folder cannot be made, moved, replaced or removed"));
         };
         self.require(&place.folder, WRITE | SEARCH, place.path)?;
+        // What has the name may be a tree, or be in a sticky folder, so being allowed to write there is not enough.
+        if place.entry.is_none_or(|entry| self.check_not_misled(place, entry.inode, None).is_err()) {
+            self.check_not_misled(place, place.folder_id(), place.entry.is_none().then_some(WRITE))?;
+        }
         if is_system_folder(place.folder_id(), name) && !self.user.superuser {
             return Err(Error::denied(format!("/{SYSTEM_FOLDER} belongs to pactfs itself; choose another name")));
         }

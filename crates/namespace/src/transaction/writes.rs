@@ -173,8 +173,10 @@ impl Writes {
         self.step = StepUndo { bytes: self.bytes, fates: self.fates.len(), ..StepUndo::default() };
     }
 
-    pub(super) fn undo_step(&mut self) {
+    /// Returns how many earlier edits it had to apply again.
+    pub(super) fn undo_step(&mut self) -> usize {
         let step = std::mem::take(&mut self.step);
+        let replayed = step.edit_counts.values().sum();
         step.rows.iter().for_each(|(key, _)| self.trail.cut_at(key));
         self.rows.restore(step.rows);
         for (inode, before) in step.touches.into_iter().rev() {
@@ -192,5 +194,6 @@ impl Writes {
         self.fates.truncate(step.fates);
         self.bytes = step.bytes;
         self.keep_step();
+        replayed
     }
 }

@@ -1,6 +1,6 @@
 //! What a transaction can make the coordinator hold, or the sequencer do.
 
-use pactfs_types::op::{IfExists, Op, WriteAt};
+use pactfs_types::op::{IfExists, Op, Removal, WriteAt};
 use pactfs_types::{ErrorKind, FsPath};
 
 use crate::harness::{Action, Filesystem};
@@ -50,5 +50,23 @@ fn what_is_read_again_is_not_remembered_again() {
         assert_eq!(txn.bytes(), bytes);
         commit(&mut fs, &[write(changed)]);
         assert_eq!(fs.commit(&txn).map(drop).map_err(|error| error.kind), expected);
+    }
+}
+
+/// A request stays on the threads that serve everybody until it has spent its budget.
+#[test]
+fn a_step_pays_for_going_through_its_transactions_earlier_changes() {
+    let mut fs = with_scattered_file(1);
+    commit(&mut fs, &Vec::from_iter((0..1001).map(|nth| Action::Op(mkdir(&format!("/d/{nth:04}"))))));
+    let mut txn = fs.begin("ann");
+    fs.run(&mut txn, &Vec::from_iter((0..1000).map(|nth| write(nth * 10)))).unwrap();
+    let remove = |name: &str| Op::Remove { path: path(name), what: Removal::EmptyFolder };
+    txn.run(&Vec::from_iter((0..1000).map(|nth| remove(&format!("/d/{nth:04}"))))).unwrap();
+
+    let undone = vec![Op::Truncate { path: path("/f"), size: 0 }, remove("/missing")];
+    for step in [undone, vec![remove("/d")]] {
+        let mut budget = 2000;
+        txn.run_within(&step, &mut budget).unwrap().unwrap_err();
+        assert!(budget <= 1000, "{step:?} has left {budget}");
     }
 }

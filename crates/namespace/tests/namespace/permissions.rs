@@ -168,10 +168,34 @@ fn a_users_link_cannot_lead_an_administrator_to_give_away_what_is_anothers() {
         now/bob cat /private/file => denied
         now cat /home/bob/file => x
         now chmod /home/alias 600; stat /home/own => file 1 600 bob
-        now mkdir /home/bob/new; chmod /home/bob/new 500
+        now/bob ln-s . /home/here
+        now mkdir /home/here/new; chmod /home/here/new 500
         now ln-s /private /direct
         now/ann chmod /direct/file 600
         now chown /direct bob
+    ",
+    );
+}
+
+#[test]
+fn a_users_link_cannot_lead_an_administrator_to_destroy_or_copy_what_is_closed_to_him() {
+    check(
+        "
+        now/ann mkdir /private; put /private/file x; chmod /private/file 666; chmod /private 700; put /public x
+        now/bob mkdir /home; ln-s /private /home/old; ln-s /public /home/report; ln-s / /home/top; ln-s . /home/here
+        now put /home/report y => denied
+        now truncate /home/report 0 => denied
+        now put /home/old/file y => denied
+        now mkdir /home/old/new => denied
+        now rm /home/old/file => denied
+        now rm-r /home/top/private => denied
+        now mv /home/old/file /home/file => denied
+        now cp /home/old/file /home/file => denied
+        now ln /home/old/file /home/file => denied
+        now ln /home/report /home/file => denied
+        now cat /home/old/file => x
+        now cat /public => x
+        now cp /home/top/public /home/copy; put /home/here/new x; put /home/top/new x; rm /home/here/copy; rm /home/old
     ",
     );
 }

@@ -48,6 +48,7 @@ fn what_has_been_closed_is_refused_however_it_was_closed_and_its_owner_can_resto
         "ln /d/e/f /closed/f, chmod /d 700, rm /d/e/f, chmod /d 755",
         "ln /d/e/f /open/f, rm /d/e/f, chmod /open/f 600",
         "ln /d/e/f /closed/f, rm /d/e/f",
+        "mv /d/e/f /closed/f, ln /closed/f /open/f, rm-r /open",
         "ln /d/e/f /open/f, mv /d/e/f /closed/f, rm /open/f",
         "ln /d/e/f /open/f, mv /d/e/f /closed/f, rm-r /open",
         "mv /d/e/f /closed/f, ln /closed/f /open/f, rm /open/f",
@@ -70,6 +71,10 @@ fn what_is_open_or_was_until_its_removal_can_be_read() {
         "chmod /d/e/f 600, chmod /d/e/f 644",
         "ln /d/e/f /closed/f",
         "ln /d/e/f /d/e/g, rm /d/e/f",
+        "mv /d/e/f /d/e/g, ln /d/e/g /d/e/h, rm /d/e/h",
+        "mv /d/e/f /d/e/g; ln /d/e/g /d/e/h; rm /d/e/h",
+        "mv /d/e/f /d/e/g, ln /d/e/g /open/f, rm-r /open",
+        "mv /d/e/f /d/e/g, ln /d/e/g /closed/f",
         "ln /d/e/f /closed/f, mv /d/e/f /open/f, rm /closed/f",
     ] {
         println!("{changes}");

@@ -80,7 +80,7 @@ async fn others_commits_pass_a_users_queue_of_long_ones() {
 }
 
 /// Passes a socket whose last close waits for as long as `deaf` is open, and keeps no descriptor of it.
-fn pass_lingering(socket: &Path, deaf: &TcpListener) -> UnixStream {
+pub fn pass_lingering(socket: &Path, deaf: &TcpListener) -> UnixStream {
     let mut full = TcpStream::connect(deaf.local_addr().unwrap()).unwrap();
     full.set_nonblocking(true).unwrap();
     while full.write(&[0; 1 << 16]).is_ok() {}

@@ -2,6 +2,7 @@
 
 mod crowding;
 mod decoders;
+mod detours;
 mod exhaustion;
 mod forgery;
 mod ledger;

@@ -82,7 +82,11 @@ fn namesakes_in_two_running_clusters_get_different_accounts() {
     let Some(accounts) = unused_accounts() else { return };
     let mut clusters = [Machine::new(accounts.clone()), Machine::new(accounts)];
     clusters.iter_mut().for_each(|cluster| cluster.start("worker1", "data"));
-    assert_ne!(clusters[0].account_of("ann", "a"), clusters[1].account_of("ann", "a"));
+    let anns = clusters.each_ref().map(|cluster| cluster.account_of("ann", "a"));
+    assert_ne!(anns[0], anns[1]);
+    clusters.iter_mut().for_each(Machine::stop);
+    clusters[1].start("worker1", "data");
+    assert_eq!(clusters[1].account_of("ann", "b"), anns[1], "she has been handed her namesake's");
 }
 
 #[test]
