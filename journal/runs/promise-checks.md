@@ -28,18 +28,31 @@ Every `faults/run` in this table had the Python client. *Full disks* is `--only 
 | `649e51e` | `faults/run` | 8204 | 5 min, 33 faults | 82–236 | held |
 | `649e51e` | `outside --impatient` | 8205 | 318 s, 108 faults | 82–236 | **Broke F7** (3), **and F3, F5** (`link-count-counts-removed-tree`) |
 | `649e51e` | 7 acceptance checks, and 23 reproductions of bugs that were mended before `e9bd3a6` | | | 88–172 | all passed |
-| `649e51e` | the 145 reproductions of the bugs of `e9bd3a6`, once each | | | over 100 | 141 no longer showed their bug. **`link-count-counts-removed-tree` and `restored-live-backup-gives-wrong-answers` did**, the second as damaged members that gave no wrong answer. `last-transaction-number-commits-twice` and `copies-of-a-block-can-differ` could not tell, since they speak the old wire |
+| `649e51e` | the 145 reproductions of the bugs of `e9bd3a6`, once each | | | over 100 | 140 no longer showed their bug. **`link-count-counts-removed-tree` and `restored-live-backup-gives-wrong-answers` did**, the second as damaged members that gave no wrong answer. `last-transaction-number-commits-twice` and `copies-of-a-block-can-differ` could not tell, since they speak the old wire, and `tasks-together-fill-worker` was stopped after 420 s |
+| `41b4680` | `faults/run --racks` | 8301 | 10 min, 75 faults | 84–231 | held |
+| `41b4680` | `faults/run --harsh` | 8302 | 9 min, 42 faults, 7 harsh interludes | 100–231 | held |
+| `41b4680` | `faults/run`, full disks | 6003 | 2 min, 28 faults | 100–178 | held |
+| `41b4680` | `faults/run --racks --harsh`, only a cold coordinator and stale pages | 8304 | 4 min, 3 of each | 176–231 | **Broke `alive`** (2), once |
+| `41b4680` | `outside` | 8303 | 544 s, 173 faults | 100–231 | **Broke F7** (3), **M6** (4), **and B5, F3, F5** (`link-count-counts-removed-tree`) |
+| `41b4680` | the simulator | 600 from 8320000; with jobs, 400 from 8330000 | | 187–216 | held |
+| `41b4680` | the 7 acceptance checks and 23 older reproductions | | | over 100 | all passed |
+| `41b4680` | `restored-live-backup-gives-wrong-answers` | | | 155 | **Still showed** a damaged member, for 1 of 11 backups, and no wrong answer |
 
 The acceptance checks and the reproductions are kept outside this repository. Several reproductions are races, so one pass proves little.
+Wrong counts of links are put down to `link-count-counts-removed-tree` by their look, and were not traced one by one.
 
 1. **New, from the fix of `up-to-date-ignores-listings-and-transaction`.** Each ended job that had used its transaction kept a block, so the disks never emptied.
    `2b0503e` keeps small records in notes, and `reclaim` has held since.
 2. **New, though the code is old.** A coordinator whose reads hung stood down. When they returned, its sequencer went on with the change that it was in, and aborted
    with "the queue has no gaps". It probably read its successor's batches, since it asks whether it is deposed only before each change. No answer was wrong.
+   On `41b4680` it aborted in a commit, with "no count goes below zero".
 3. **New, from the fix of `hard-link-reopens-file-in-snapshot`.** A file that is renamed, linked, and loses that link is refused to colleagues in an
    earlier snapshot, though nothing was closed. This is `snapshot-refuses-file-that-lost-a-link`, which `e9bd3a6` did not have.
+4. **New, and not explained.** A mount's `truncate` failed with `ENOSPC` after 17 ms, and did not wait. Something else had filled all three namenodes' disks,
+   and one namenode had just been killed. Nothing changed, and a `chmod` on that mount committed 0.2 s later.
 
-Not done: 30 minutes of each recorder on one program, seed 7101 on a quiet machine, and `faults/outside/doctor` on these records.
+`faults/outside/doctor` spoilt the record of seed 8202 in its 22 ways, and the judge found each.
+Not yet done: 30 minutes of each recorder on one program, seed 7101 on a quiet machine, and any run on a commit after `41b4680`.
 
 ## What `--harsh` finds in `e9bd3a6`
 
