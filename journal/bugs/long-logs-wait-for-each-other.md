@@ -7,7 +7,7 @@ fitted a pool of 1 GiB.
 
 **Fix.** Only one that holds over 512 MiB of the pool itself waits.
 
-**Test.** `of_two_logs_that_grow_together_one_gives_way_at_once`. It has not been run without the fix.
+**Test.** `of_two_logs_that_grow_together_one_gives_way_at_once`. It failed without the fix.
 
 **Cost.** None. In a larger pool several may still wait together, for 30 s at most.
 

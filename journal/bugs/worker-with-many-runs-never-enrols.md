@@ -12,4 +12,4 @@ MiB, which keeps those out of the list and of the seal.
 **Cost.** Maps of a job with over 16,000 of them save their runs sooner if they read through `data`. A worker with very many runs has some recomputed
 after a takeover.
 
-**Attempt to break it.** An independent review read the fix and its test, and reran the reproduction, which exited 0. It tried no variants.
+**Attempt to break it.** An independent review read the fix and its test, and reran the reproduction, which exited 0. The test failed when the bound was lifted.

@@ -7,6 +7,7 @@ The reviewer wrote none of those fixes. Everything ran on a debug build, on a ve
 All 26 reproductions were run again. 25 exited 0. `tasks-together-fill-worker` ran out of its ten minutes, and exited 0 when given longer.
 The two acceptance checks of jobs and of pipelines passed. Then came pipelines as a careless analyst writes them: globs and braces over samples that
 are corrupt or missing, references behind links, an index built beside its reference, logs and temporary folders on the mount, and inputs that are moved.
+The tests of the memory pool, of the inventory's bound and of the wait for room each failed when their bound was taken out.
 
 ## What was found
 
@@ -17,6 +18,7 @@ are corrupt or missing, references behind links, an index built beside its refer
 | [A job's writes hid later ones](../bugs/rewritten-file-changed-before-job-ends.md) | fixed, but for [one batch](../bugs/rewritten-file-changed-in-same-batch.md) |
 | [Reads through a task's own links were missed](../bugs/read-through-own-link-is-forgotten.md) | fixed |
 | [Two tasks waited for each other's memory](../bugs/long-logs-wait-for-each-other.md) | fixed |
+| [A name that comes and goes in a listed folder is missed](../bugs/passing-name-in-listed-folder-is-missed.md) | open |
 
 Two costs stay. A missing sample cannot be added to a folder that a finished task globbed, as with `_R[12]`: the filesystem sees a listing and never
 the pattern, so it cannot tell that task from one that read every file. A corrupt sample can be replaced there. And a task that looks at over 2,000
@@ -38,5 +40,4 @@ and a half every resumed job was then up to date, and afterwards stale for the i
 
 ## Not tried
 
-Faults during the new checks, beyond that one run. Variants of the fixes to pipes, spills, gzip, leases and full disks. A name that somebody adds to a
-listed folder and removes again, while the job also writes in that folder: by reading, the job would be called up to date.
+Faults during the new checks, beyond that one run. Variants of the fixes to pipes, spills, gzip, leases and full disks.
