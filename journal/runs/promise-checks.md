@@ -14,7 +14,7 @@ No breach below was one that starvation explains.
 | `649e51e` | Have the test of a swapped link wait for put itself, and not for any connection |
 | `41b4680` | Keep Python's late writes, copies and lost files from doing harm |
 
-Every `faults/run` in this table had the Python client. *Full disks* is `--only "full disk: namenode" --only "full disk: coordinator" --only "cut one link: coordinator" --only "kill: namenode"`.
+Every `faults/run` in this table but CI's had the Python client. *Full disks* is `--only "full disk: namenode" --only "full disk: coordinator" --only "cut one link: coordinator" --only "kill: namenode"`.
 
 | commit | check | seed | length | load | result |
 |---|---|---|---|---|---|
@@ -34,6 +34,7 @@ Every `faults/run` in this table had the Python client. *Full disks* is `--only 
 | `41b4680` | `faults/run`, full disks | 6003 | 2 min, 28 faults | 100–178 | held |
 | `41b4680` | `faults/run --racks --harsh`, only a cold coordinator and stale pages | 8304 | 4 min, 3 of each | 176–231 | **Broke `alive`** (2), once |
 | `41b4680` | `outside` | 8303 | 544 s, 173 faults | 100–231 | **Broke F7** (3), **M6** (4), **and B5, F3, F5** (`link-count-counts-removed-tree`) |
+| `41b4680` | CI's two short runs, with no Python client | 1 | 0.7 and 0.5 min | about 70 | held |
 | `41b4680` | the simulator | 600 from 8320000; with jobs, 400 from 8330000 | | 187–216 | held |
 | `41b4680` | the 7 acceptance checks and 23 older reproductions | | | over 100 | all passed |
 | `41b4680` | `restored-live-backup-gives-wrong-answers` | | | 155 | **Still showed** a damaged member, for 1 of 11 backups, and no wrong answer |
@@ -48,8 +49,8 @@ Wrong counts of links are put down to `link-count-counts-removed-tree` by their 
    On `41b4680` it aborted in a commit, with "no count goes below zero".
 3. **New, from the fix of `hard-link-reopens-file-in-snapshot`.** A file that is renamed, linked, and loses that link is refused to colleagues in an
    earlier snapshot, though nothing was closed. This is `snapshot-refuses-file-that-lost-a-link`, which `e9bd3a6` did not have.
-4. **New, and not explained.** A mount's `truncate` failed with `ENOSPC` after 17 ms, and did not wait. Something else had filled all three namenodes' disks,
-   and one namenode had just been killed. Nothing changed, and a `chmod` on that mount committed 0.2 s later.
+4. **New, where two fixes meet.** With the namenodes' disks full, a mount's `truncate` failed with `ENOSPC` after 17 ms, and did not wait. Nothing changed.
+   Its log has the refusal of a removal that something still sees. A mount waits only for what `Error::is_namenodes_full` matches, and that is another message.
 
 `faults/outside/doctor` spoilt the record of seed 8202 in its 22 ways, and the judge found each.
 Not yet done: 30 minutes of each recorder on one program, seed 7101 on a quiet machine, and any run on a commit after `41b4680`.
