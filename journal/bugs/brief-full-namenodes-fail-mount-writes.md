@@ -16,4 +16,4 @@ presumably because the shell that had started the run exited. The second broke `
 **Cost.** The protocol gains a field and an answer. On a cluster that stays full, each change through a mount takes `--timeout` to fail, and that
 mount's removals and renames queue behind it.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction and read the code, and found nothing. It tried no variants.

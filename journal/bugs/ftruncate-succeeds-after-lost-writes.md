@@ -11,4 +11,4 @@ on the program before the fix. There is no reproduction.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read the code and ran the test, and found nothing.

@@ -11,4 +11,5 @@ reproduction exits 0.
 
 **Cost.** One more commit for each rewrite of a file. Other mounts see the file empty until its new bytes commit, as on a disk.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review's [random calls](../reviews/mount-fixes.md) lost nothing, but found that the fix [left the opener without a
+snapshot](truncating-reader-gets-estale.md). That is fixed.

@@ -12,4 +12,5 @@ The reproduction exits 0.
 
 **Cost.** Writes and stores to one file that take turns cost a commit at each turn.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction and read the code. Its [random calls](../reviews/mount-fixes.md) on two mounts, with
+and without faults, found no way back to this bug.

@@ -13,4 +13,5 @@ programs on a mount. A file that has pages is polled every 20 ms, and they are a
 **Cost.** Fifty requests a second for each open file that has been mapped or sent, and at most 3,200 for a mount. Any commit to a file drops all its
 pages, the mount's own too.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction and read the code. Its [random calls](../reviews/mount-fixes.md) on two mounts, with
+and without faults, found no way back to this bug.

@@ -16,4 +16,5 @@ differ. It commits them over the file's present bytes in one transaction, and ne
 **Cost.** Up to 256 MiB of twins for each such file, beyond which its pages are dropped. Each commit of stores first reads the bytes that it replaces.
 We did not measure the speed.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review's [random calls](../reviews/mount-fixes.md) on two mounts undid no write. But it found that [a store of an
+outdated byte is lost](store-of-an-outdated-byte-is-lost.md), which is open.

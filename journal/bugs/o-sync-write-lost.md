@@ -11,4 +11,5 @@ reproduction exits 0.
 
 **Cost.** A commit for each such write.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction and read the code. Its [random calls](../reviews/mount-fixes.md) included `O_SYNC`,
+but killed no mount. It found nothing.

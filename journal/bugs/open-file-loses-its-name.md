@@ -12,4 +12,5 @@ reproduction exits 0. The forgotten folder has a unit test in `nodes.rs`, which 
 
 **Cost.** One more request for each use of a file that has been seen under several names.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction and read the code. Its [random calls](../reviews/mount-fixes.md) on two mounts, with
+and without faults, found no way back to this bug.

@@ -14,4 +14,4 @@ fix, and passes now. The reproduction exits 0.
 
 **Cost.** A writer that idles after such a loss keeps the file from being read on its mount.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction and read the code, and found nothing. It tried no variants.

@@ -15,4 +15,5 @@ exits 0.
 
 **Cost.** One more request after each commit to a file that is open for reading.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review found [one more way](truncating-reader-gets-estale.md), which is fixed, and showed that [the gap that is
+left](rename-just-after-commit-fails-reader.md) is easy to hit.

@@ -11,4 +11,4 @@ reproduction exits 0.
 
 **Cost.** Those writes take space in the mount's `$TMPDIR` until the file is closed.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction and read the code, and found nothing. It tried no variants.

@@ -14,4 +14,5 @@ reproduction exits 0.
 
 **Cost.** A transaction now fails if a process outside it keeps one of its files open for reading and writing for 30 s after the command.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction and read the code. Its [random calls](../reviews/mount-fixes.md) under `run --mount`,
+through a failover, matched the model, and so did what committed match what the command saw. No `pactfs` command was among those calls.

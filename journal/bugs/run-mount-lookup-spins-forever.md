@@ -12,4 +12,5 @@ passes now. The reproduction exits 0.
 
 **Cost.** As for [run-mount-removes-wrong-link](run-mount-removes-wrong-link.md).
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction and read the code. Its [random calls](../reviews/mount-fixes.md) under `run --mount`,
+through a failover, matched the model, and so did what committed match what the command saw. No `pactfs` command was among those calls.

@@ -12,4 +12,5 @@ reproduction exits 0. The test makes the swap once, where the old code gave `EST
 
 **Cost.** Such reads are always located by the coordinator, never by another replica. They no longer need a second request to it.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction and read the code. Its [random calls](../reviews/mount-fixes.md) under `run --mount`,
+through a failover, matched the model, and so did what committed match what the command saw. No `pactfs` command was among those calls.

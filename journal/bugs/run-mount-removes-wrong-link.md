@@ -13,4 +13,5 @@ exits 0.
 
 **Cost.** The protocol gains an operation. The coordinator keeps about 200 bytes for each file held, counted against its user's limit.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction and read the code. Its [random calls](../reviews/mount-fixes.md) under `run --mount`,
+through a failover, matched the model, and so did what committed match what the command saw. No `pactfs` command was among those calls.

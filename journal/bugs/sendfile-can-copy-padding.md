@@ -15,4 +15,7 @@ Failing that read would give a mapping `SIGBUS`, and keeping an old size [loses 
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review saw the script show zeros, and show none on the program from before files had one node again. It looked for
+a cure by reading only, and found none: an append goes to where the kernel last saw the end, and raises the kernel's size after our answer, so a padded
+page could only be refused, which kills a program that maps it. With no truncation by another mount, its [random calls](../reviews/mount-fixes.md) saw no
+zeros.

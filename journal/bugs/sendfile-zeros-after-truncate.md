@@ -13,4 +13,5 @@ reproduction exits 0.
 
 **Cost.** As for [write-at-end-overwrites-append](write-at-end-overwrites-append.md).
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction and read the code. Its [random calls](../reviews/mount-fixes.md) on two mounts, with
+and without faults, found no way back to this bug.

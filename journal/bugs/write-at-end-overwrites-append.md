@@ -14,4 +14,5 @@ Three tests in `growth.rs` demanded the old sizes or `ETXTBSY`, and now demand t
 **Cost.** A `stat` can wait up to a second when another mount extends a file just after a `chmod` here. A race in `sendfile` that has never been seen
 is open again, and is [recorded](sendfile-can-copy-padding.md).
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction and read the code. Its [random calls](../reviews/mount-fixes.md) on two mounts, with
+and without faults, found no way back to this bug.

@@ -102,6 +102,11 @@ impl Driver {
         Arc::new(Self { id, account, session, blocks, state: Mutex::new(state), has_ended: Notify::new() })
     }
 
+    /// Lets it forget its reads. Call this before its first request, and only if nobody can ever commit it.
+    pub fn never_commit(&self) {
+        self.state.lock().idle_log.iter_mut().for_each(|log| log.never_commits = true);
+    }
+
     pub fn snapshot(&self) -> Option<Position> {
         self.state.lock().grant.as_ref().map(|grant| grant.claim.snapshot)
     }

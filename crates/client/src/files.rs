@@ -67,7 +67,7 @@ impl Files {
     /// is never committed.
     pub async fn consistent(&self) -> Result<Self> {
         match &self.0 {
-            Backend::Cluster(outside) => Ok(outside.begin().await?.files()),
+            Backend::Cluster(outside) => Ok(outside.begin().await?.never_committed()),
             _ => Ok(self.clone()),
         }
     }

@@ -1,11 +1,13 @@
 //! A transaction's requests so far, from which a new coordinator rebuilds it.
 //!
 //! Every request is kept, those that only read or that failed included: they make up the read set, and a replay
-//! without them would admit write skew.
+//! without them would admit write skew. But one that will never commit needs no read set, and keeps only what changes it.
+
+use std::collections::BTreeMap;
 
 use pactfs_net::{LinkError, backoff};
 use pactfs_types::coordinator::{Execute, Executed, Grant, Request, Response, Start};
-use pactfs_types::op::{Step, StepResult};
+use pactfs_types::op::{Op, Step, StepResult};
 use pactfs_types::ticket::{Receipt, Signed};
 use pactfs_types::{Error, TxnId};
 
@@ -14,8 +16,11 @@ use crate::cluster::{Cluster, link_error, unexpected};
 pub struct RequestLog {
     txn: TxnId,
     start: Start,
-    /// The answered requests. Each one's number is its index.
-    answered: Vec<Entry>,
+    /// How many requests have been answered.
+    count: usize,
+    /// Those requests, by number. One that is missing is replayed with no steps.
+    answered: BTreeMap<usize, Entry>,
+    pub never_commits: bool,
     commit_possibly_sent: bool,
 }
 
@@ -23,6 +28,13 @@ pub struct RequestLog {
 pub struct Entry {
     pub steps: Vec<Step>,
     pub receipts: Vec<Signed<Receipt>>,
+}
+
+impl Entry {
+    fn has_effect(&self) -> bool {
+        let has_effect = |op: &Op| !op.only_reads() || matches!(op, Op::Hold { .. });
+        !self.receipts.is_empty() || self.steps.iter().flatten().any(has_effect)
+    }
 }
 
 pub enum Reply {
@@ -40,7 +52,7 @@ pub enum Failure {
 
 impl RequestLog {
     pub fn new(txn: TxnId, start: Start) -> Self {
-        Self { txn, start, answered: Vec::new(), commit_possibly_sent: false }
+        Self { txn, start, count: 0, answered: BTreeMap::new(), never_commits: false, commit_possibly_sent: false }
     }
 
     pub fn grant(&self) -> Option<&Signed<Grant>> {
@@ -57,12 +69,12 @@ impl RequestLog {
 
     /// Sends the next request, and before it as much of the log as the coordinator lacks.
     pub async fn execute(&mut self, cluster: &Cluster, entry: Entry, commit: bool) -> Result<Reply, Failure> {
-        let newest = self.answered.len();
+        let (newest, nothing) = (self.count, Entry::default());
         let (mut number, mut furthest, mut deadline) = (newest, 0, cluster.deadline());
         let (room_deadline, mut shortages) = (cluster.deadline(), 0);
         let mut reign = cluster.link.reign();
         loop {
-            let sent = self.answered.get(number).unwrap_or(&entry);
+            let sent = if number == newest { &entry } else { self.answered.get(&number).unwrap_or(&nothing) };
             let commit = commit && number == newest;
             let request = Request::Execute(Execute {
                 txn: self.txn,
@@ -116,7 +128,10 @@ impl RequestLog {
                 }
             };
             self.start = Start::Granted(grant);
-            self.answered.push(entry);
+            if !self.never_commits || entry.has_effect() {
+                self.answered.insert(newest, entry);
+            }
+            self.count += 1;
             return Ok(reply);
         }
     }

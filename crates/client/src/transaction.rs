@@ -117,6 +117,12 @@ impl Transaction {
         let Backend::Owned(owner, _) = &self.files.0 else { unreachable!("a transaction is its own") };
         Files(Backend::Owned(owner.clone(), Power::Work))
     }
+
+    /// Gives up the only handle that could commit a new transaction.
+    pub(crate) fn never_committed(self) -> Files {
+        self.driver.never_commit();
+        self.files()
+    }
 }
 
 impl Deref for Transaction {

@@ -378,6 +378,10 @@ impl Tree {
             }
             truncated => truncated?,
         }
+        if access.read && state.version.is_none() {
+            // The truncation has outdated it, and did not count this handle among the readers.
+            _ = self.renew_version(node, state).await;
+        }
         Ok(self.add_handle(node, state, access))
     }
 

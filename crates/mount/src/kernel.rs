@@ -19,7 +19,7 @@ use fuser::asynchronous::{
 };
 use fuser::{
     AccessFlags, Errno, FileHandle, FopenFlags, Forget, Generation, INodeNo, InitFlags, KernelConfig, LockOwner, Mode,
-    OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr,
+    OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr, TimeOrNow,
 };
 use nix::libc::{O_ACCMODE, O_EXCL, O_RDONLY, O_TRUNC, O_WRONLY};
 use pactfs_types::coordinator::{Request, Response};
@@ -210,7 +210,10 @@ impl AsyncFilesystem for Kernel {
         };
         match self.end_path(request, set) {
             Ok(stat) => Ok(self.attributes(stat)),
-            Err(Errno::EACCES) if asked.size.is_none() => Err(Errno::EPERM),
+            // To truncate or to touch takes only the right to write, and all else takes ownership.
+            Err(Errno::EACCES) if asked.size.is_none() && !matches!(asked.mtime, Some(TimeOrNow::Now)) => {
+                Err(Errno::EPERM)
+            }
             Err(errno) => Err(errno),
         }
     }
@@ -368,8 +371,9 @@ impl AsyncFilesystem for Kernel {
     }
 
     /// Programs open folders just to sync or enter them, so this must not read the listing.
-    async fn opendir(&self, request: &RequestContext, _: INodeNo, _: OpenFlags) -> Result<OpenResponse> {
+    async fn opendir(&self, request: &RequestContext, ino: INodeNo, _: OpenFlags) -> Result<OpenResponse> {
         self.reservations.end(request.pid());
+        self.tree.check_may_list(ino).await?;
         Ok(OpenResponse::new(FileHandle(self.tree.tick()), FopenFlags::empty()))
     }
 

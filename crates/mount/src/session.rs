@@ -1,20 +1,23 @@
 //! Mounting and unmounting.
 //!
-//! This process must never use its own mount. Killed during such a call, it would wait for its own answer for good.
+//! This process must never use its own mount, other than as [`reopen`] does. Killed during such a call, it would wait for
+//! its own answer for good.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use fuser::{Config, Filesystem, MountOption, Session, SessionUnmounter};
+use nix::libc;
 use nix::unistd::Uid;
 use pactfs_client::Settler;
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, statx};
 use tokio::sync::watch;
 
 use crate::Scope;
@@ -33,6 +36,7 @@ const UNMAPPING_TIME_MAX: Duration = Duration::from_secs(30);
 
 /// Dropping it unmounts, and loses the writes that were not yet committed.
 pub struct Mount {
+    folder: PathBuf,
     tree: Arc<Tree>,
     transfers: Arc<Transfers>,
     unmounter: SessionUnmounter,
@@ -63,9 +67,9 @@ impl Mount {
             }
             drop(serves);
         });
-        let mount = Self { tree, transfers, unmounter, serving, _janitor: janitor };
+        let mount = Self { folder, tree, transfers, unmounter, serving, _janitor: janitor };
         if !Uid::effective().is_root() {
-            tokio::task::block_in_place(|| introduce_top_folder(&folder)).context("cannot start sh")?;
+            tokio::task::block_in_place(|| introduce_top_folder(&mount.folder)).context("cannot start sh")?;
         }
         Ok(mount)
     }
@@ -74,13 +78,15 @@ impl Mount {
     /// that are still open.
     pub async fn settle_for_participants(&self, socket: &Path) -> Result<()> {
         let settler = Settler::enlist(socket).await.context("cannot reach the transaction")?;
-        let transfers = Arc::downgrade(&self.transfers);
+        let (folder, tree, transfers) =
+            (self.folder.clone(), Arc::downgrade(&self.tree), Arc::downgrade(&self.transfers));
         tokio::spawn(settler.serve(move || {
-            let transfers = transfers.upgrade();
+            let (folder, mounted) = (folder.clone(), tree.upgrade().zip(transfers.upgrade()));
             async move {
-                if let Some(transfers) = transfers {
-                    transfers.settle_all().await;
-                }
+                let Some((tree, transfers)) = mounted else { return };
+                let names = transfers.mapped_files().into_iter().flat_map(|node| tree.nodes.lock().paths(node.number));
+                reopen(names.map(|(_, path)| folder.join(path.as_str().trim_start_matches('/'))).collect()).await;
+                transfers.settle_all().await;
             }
         }));
         Ok(())
@@ -98,7 +104,7 @@ impl Mount {
             self.tree.forget_failures();
             self.transfers.settle_all().await;
         } else if tokio::time::timeout(UNMAPPING_TIME_MAX, self.transfers.unmapped()).await.is_err()
-            && let Some(node) = self.transfers.mapped_file()
+            && let Some(node) = self.transfers.mapped_files().pop()
         {
             self.tree.note_failure("wait for the last writes to", &node, Fault(fuser::Errno::ETXTBSY));
         }
@@ -112,6 +118,24 @@ impl Drop for Mount {
             tracing::warn!("cannot unmount: {error}");
         }
     }
+}
+
+/// Opens and closes files of our own mount, which has the kernel write back what was stored through their mappings.
+///
+/// The thread that does so first gives up its share in our descriptors. So if we are killed the connection closes, which
+/// ends its wait. Before Linux 5.9 it cannot, and does nothing.
+async fn reopen(files: BTreeSet<PathBuf>) {
+    if files.is_empty() {
+        return;
+    }
+    let open_all = move || {
+        // SAFETY: other threads keep their descriptors, and this one uses none before it ends. It must not even wake a task.
+        if unsafe { libc::syscall(libc::SYS_close_range, 0, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } == 0 {
+            let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK;
+            files.iter().for_each(|file| _ = rustix::fs::open(file, flags, Mode::empty()));
+        }
+    };
+    _ = tokio::task::spawn_blocking(|| std::thread::spawn(open_all).join()).await;
 }
 
 /// It blocks. The janitor unmounts if we are killed.

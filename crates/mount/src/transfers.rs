@@ -138,7 +138,7 @@ impl Transfers {
     /// Settles all that has been written so far. Failures are left for the writers to hear of.
     pub async fn settle_all(&self) {
         let settle = async |file: Arc<OpenFile>| {
-            // Killed during this, a mount needs a janitor to let it die, and a transaction's has none.
+            // Killed during this, a mount needs a janitor to let it die. A transaction's has none, and reopens its files.
             if file.access.may_store() && !self.tree.is_transaction() {
                 self.page_cache.write_back(&file.node).await;
             }
@@ -148,16 +148,16 @@ impl Transfers {
         join_all(writers.into_iter().map(settle)).await;
     }
 
-    /// A file that may still be mapped for writing.
-    pub fn mapped_file(&self) -> Option<Arc<Node>> {
-        self.files.lock().values().find(|file| file.access.may_store()).map(|file| file.node.clone())
+    /// The files that may be mapped for writing.
+    pub fn mapped_files(&self) -> Vec<Arc<Node>> {
+        self.files.lock().values().filter(|file| file.access.may_store()).map(|file| file.node.clone()).collect()
     }
 
-    /// Resolves when there is no [`Self::mapped_file`]. The kernel releases a handle only after its last write-back.
+    /// Resolves when there are no [`Self::mapped_files`]. The kernel releases a handle only after its last write-back.
     pub async fn unmapped(&self) {
         loop {
             let removed = self.removed.notified();
-            if self.mapped_file().is_none() {
+            if self.mapped_files().is_empty() {
                 return;
             }
             removed.await;

@@ -189,6 +189,17 @@ impl Tree {
         Ok(target)
     }
 
+    /// It reads the folder's note, which takes the same right as its listing. A folder that has gone can still be opened.
+    pub async fn check_may_list(&self, folder: INodeNo) -> Result<()> {
+        let _names = self.names.read().await;
+        let mut checks = Step::new();
+        let Ok(path) = self.expect(folder, &mut checks) else { return Ok(()) };
+        match run_checked(&self.files, checks, vec![Op::ReadNote { path }]).await {
+            Err(Fault::STALE) => Ok(()),
+            read => read.map(drop),
+        }
+    }
+
     /// A whole folder, at one snapshot.
     pub async fn list(&self, folder: INodeNo) -> Result<Vec<Entry>> {
         let _names = self.names.read().await;

@@ -75,6 +75,15 @@ fn a_file_that_its_own_mount_keeps_replacing_can_always_be_read() {
 
 #[test]
 fn reading_one_file_for_long_takes_bounded_memory() {
+    check_memory_of_reads(":");
+}
+
+#[test]
+fn so_does_reading_one_that_has_lost_its_name() {
+    check_memory_of_reads("pactfs rm -r /$(pactfs ls /)");
+}
+
+fn check_memory_of_reads(after_opening: &str) {
     let Some(cluster) = cluster(&[]) else { return };
     let mounted = Mounted::new(&cluster, "mount");
     // Each read was remembered, with its path. Those of a hole need no datanode.
@@ -82,6 +91,7 @@ fn reading_one_file_for_long_takes_bounded_memory() {
     cluster.put(&format!("/{path}"), b"");
     cluster.sh(&format!("pactfs truncate --size 1000000000000 /{path}"));
     let file = File::open(mounted.path(&path)).unwrap();
+    cluster.sh(after_opening);
     let peak_mib_after = |reads: u64| {
         (0..reads).for_each(|nth| file.read_exact_at(&mut [0], nth << 24).unwrap());
         peak_memory_mib(mounted.process.id()).unwrap()
@@ -109,4 +119,50 @@ fn a_removed_file_takes_more_writes_than_a_transaction_could() {
             return os.fstat(file).st_size, os.pread(file, 1 << 20, 0), os.pread(file, 9, 60_000)
         assert use("mount/f") == use("local")"#;
     cluster.sh(&python(&cluster, program));
+}
+
+/// Its transaction is rebuilt without the reads.
+#[test]
+fn a_removed_file_keeps_its_writes_through_a_failover() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mounted = Mounted::new(&cluster, "mount");
+    cluster.put("/f", b"....");
+    let file = File::options().read(true).write(true).open(mounted.path("f")).unwrap();
+    fs::remove_file(mounted.path("f")).unwrap();
+    for (offset, expected) in [(0, b"X..."), (2, b"X.X.")] {
+        file.write_all_at(b"X", offset).unwrap();
+        assert_eq!(read_all(&file), expected);
+    }
+    cluster.kill(cluster.json("status")["coordinator"].as_str().unwrap()).unwrap();
+    file.write_all_at(b"Y", 3).unwrap();
+    assert_eq!(read_all(&file), b"X.XY");
+}
+
+#[test]
+fn one_who_truncated_a_file_in_opening_it_reads_on_after_another_renames_it() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mounted = Mounted::new(&cluster, "mount");
+    cluster.put("/f", b"old");
+    let file = File::options().read(true).write(true).truncate(true).open(mounted.path("f")).unwrap();
+    cluster.sh("pactfs mv /f /g");
+    assert_eq!(file.read_at(&mut [0; 9], 0).unwrap(), 0);
+}
+
+#[test]
+fn a_refusal_comes_from_the_call_and_with_the_number_that_posix_names() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    cluster.add_user("ann", "lab");
+    cluster.sh("echo x | pactfs put - /closed/f; pactfs chmod 711 /closed");
+    let _mounted = Mounted::with_flags(&cluster, "mount", &["--cluster", "ann.toml"]);
+    let program = r#"
+        os.chdir(os.environ.get("PACTFS_MOUNT", "mount"))
+        for call in lambda: os.utime("closed/f"), lambda: os.utime("closed/f", (1, 1)), lambda: os.open("closed", 0):
+            try:
+                call()
+            except OSError as error:
+                print(errno.errorcode[error.errno])
+        print(open("closed/f").read(), end="")"#;
+    for prefix in ["", "pactfs run --cluster ann.toml --mount --"] {
+        assert_eq!(cluster.sh(&format!("{prefix} {}", python(&cluster, program))), "EACCES\nEPERM\nEACCES\nx\n");
+    }
 }

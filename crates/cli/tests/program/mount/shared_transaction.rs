@@ -87,3 +87,23 @@ fn the_commit_waits_for_a_mapping_that_outlives_the_command() {
     cluster.sh(&python(&cluster, outsider));
     assert_eq!(cluster.cat("/f"), b"end");
 }
+
+#[test]
+fn commands_see_what_was_stored_through_a_mapping() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    // As above, the command starts first.
+    let program = r#"
+        copier = subprocess.Popen("read go; pactfs cp /f /g", shell=True, stdin=subprocess.PIPE)
+        pages = mmap.mmap(os.open("f", os.O_RDWR), 3)
+        pages[:] = b"new"
+        copier.communicate(b"go")
+        pages[:] = b"end"
+        sys.exit(copier.returncode)"#;
+    let run = mounted(&python(&cluster, program));
+    std::fs::write(cluster.scratch().join("script"), &run).unwrap();
+    for command in [&*run, "pactfs run -- bash script"] {
+        cluster.put("/f", b"old");
+        cluster.sh(command);
+        assert_eq!(cluster.sh("pactfs cat /g /f"), "newend");
+    }
+}

@@ -1,0 +1,17 @@
+# Commands under `run --mount` did not see what was stored through a mapping
+
+**Showed.** `pactfs cp` of a file that the command had changed through a mapping, with no `msync`, copied the old bytes, and that committed.
+
+**Cause.** The pages were still in the kernel. The mount did not ask for them, since a mount that is killed during that request cannot die without a
+helper, and a task's helpers are killed with it.
+
+**Fix.** Before another participant is served, the mount opens and closes each file that is open for both reading and writing, which has the kernel write
+its pages back. The thread that does so holds none of the process's descriptors, so a kill closes the connection and frees it. That takes Linux 5.9, and a
+file that its user may still read; otherwise `msync` is needed as before.
+
+**Test.** `mount::shared_transaction::commands_see_what_was_stored_through_a_mapping` failed without the fix, and passes now. We also killed 30 such runs
+at random moments, and each died.
+
+**Cost.** While such a file is open, each request of another participant costs a lookup and an open of it, and drops its cached pages.
+
+**Attempt to break it.** None yet.
