@@ -154,8 +154,8 @@ impl Namenode {
         let is_ahead = self.serving().is_some() && disk.past.position > self.member.stored().length();
         match disk.fitness {
             _ if disk.damage == Some(Damage::Removed) => Some(format!(
-                "{name}'s files have been removed or moved while it ran. It stops once the others can do without it: \
-                 then start it again. Until then its process may hold the only copy, so do not stop it."
+                "{name}'s files have been removed, moved or cut short while it ran. It stops once the others can do \
+                 without it: then start it again. Until then its process may hold the only copy, so do not stop it."
             )),
             _ if disk.damage.is_some() => Some(format!(
                 "{name} has found damage on its disk. It mends that from the others, if they can do without it \

@@ -7,7 +7,7 @@ use crate::context::Context;
 use crate::detector::{Detector, Heard};
 use crate::log::Log;
 use crate::message::{DiskReport, Fitness, Report};
-use crate::{MEMBERS_MIN, Process, View};
+use crate::{Damage, MEMBERS_MIN, Process, View};
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -76,7 +76,9 @@ impl Planner<'_> {
 
     pub fn is_welcome(&self, process: Process, disk: &DiskReport) -> bool {
         let since = self.detector.reach(process.name).map_or(Duration::MAX, |heard| heard.since);
-        disk.fitness == Fitness::Fit && self.admission.admits(process.name, since, self.cx)
+        // A member leaves of itself, when the others can do without it.
+        let is_sound = disk.damage < Some(Damage::Store) || self.is_member(process);
+        disk.fitness == Fitness::Fit && is_sound && self.admission.admits(process.name, since, self.cx)
     }
 
     /// The current arbiter if it answers, or else the other.

@@ -42,6 +42,11 @@ pub trait File: Send + Sync + 'static {
         Ok(false)
     }
 
+    /// What tells it from every other file that is open, where that can be known.
+    fn identity(&self) -> Option<(u64, u64)> {
+        None
+    }
+
     /// Asks that the next read of a range come from the disk itself. It promises nothing.
     fn forget_cached(&self, _offset: u64, _bytes: u64) {}
 
@@ -84,4 +89,12 @@ pub fn replace_file(disk: &dyn Disk, name: &str, content: &[u8]) -> io::Result<(
     file.sync()?;
     disk.rename(&draft, name)?;
     disk.sync_folder(name.rsplit_once('/').map_or("", |(folder, _)| folder))
+}
+
+/// Whether the next process would find `file` under `name`. An error from the disk says nothing against that.
+pub fn is_named(disk: &dyn Disk, name: &str, file: &dyn File) -> bool {
+    match disk.open(name) {
+        Ok(found) => found.identity().zip(file.identity()).is_none_or(|(found, ours)| found == ours),
+        Err(error) => error.kind() != io::ErrorKind::NotFound,
+    }
 }

@@ -17,7 +17,7 @@ mod runtime;
 mod tokio_runtime;
 
 pub use connection::{Connection, FRAME_BYTES_MAX, Frame, FrameReceiver, FrameSender, Listener, Network};
-pub use disk::{Disk, File, Space, replace_file};
+pub use disk::{Disk, File, Space, is_named, replace_file};
 pub use futures::future::BoxFuture;
 pub use local_disk::LocalDisk;
 pub use memory::memory_bytes;

@@ -138,6 +138,10 @@ impl File for fs::File {
         Ok(self.metadata()?.nlink() == 0)
     }
 
+    fn identity(&self) -> Option<(u64, u64)> {
+        self.metadata().ok().map(|found| (found.dev(), found.ino()))
+    }
+
     fn forget_cached(&self, offset: u64, bytes: u64) {
         if let Some(bytes) = NonZeroU64::new(bytes) {
             _ = rustix::fs::fadvise(self, offset, Some(bytes), Advice::DontNeed);

@@ -5,9 +5,9 @@
 use std::io;
 use std::sync::Arc;
 
-use pactfs_commit::Stored;
+use pactfs_commit::{Epoch, Mark, Past, Stored};
 use pactfs_store::Store;
-use pactfs_types::{Position, wire};
+use pactfs_types::{Incarnation, Position, wire};
 
 use crate::Config;
 use crate::log::DiskLog;
@@ -23,6 +23,17 @@ fn apply(store: &Store, position: Position, batch: &[u8]) {
     store.apply(position, &wire::decode(batch).expect("a decided batch was encoded by a coordinator"));
 }
 
+/// The filesystem that the store holds, and how much of it.
+pub fn past_of(store: &Store) -> Past {
+    let [counter, proposer] = store.origin();
+    Past { origin: Epoch { counter, proposer: Incarnation(proposer) }, position: store.applied() }
+}
+
+/// Call this before the store is taken to `mark`.
+pub fn set_origin(store: &Store, mark: Mark) {
+    store.set_origin([mark.origin.counter, mark.origin.proposer.0]);
+}
+
 /// At start: applies the decided batches that the store had not flushed, and returns the rest of the log.
 pub fn replay(log: &DiskLog, store: &Store, config: &Config) -> io::Result<Stored> {
     let mut stored = log.stored()?;
@@ -32,6 +43,7 @@ pub fn replay(log: &DiskLog, store: &Store, config: &Config) -> io::Result<Store
     }
     while store.applied() < stored.undecided.after.position {
         let tail = log.read(store.applied(), stored.undecided.after.position, config.fetch_bytes)?;
+        set_origin(store, tail.last());
         for (mark, entry) in tail.marks().skip(1).zip(&tail.entries) {
             apply(store, mark.position, &entry.batch);
         }
@@ -59,6 +71,7 @@ pub async fn apply_decided(shared: Arc<Shared>) {
         let bytes: usize = decided.iter().map(|(_, batch)| batch.len()).sum();
         let apply_all = move |shared: &Shared| {
             shared.log.set_decided(last);
+            set_origin(&shared.store, shared.log.mark_at(last).expect("a batch is logged before it is applied"));
             for (position, batch) in decided {
                 apply(&shared.store, position, &batch);
                 // From this thread, which saves those who wait for the decision one more wake-up.

@@ -14,9 +14,9 @@ use pactfs_types::Position;
 use tokio::sync::mpsc;
 
 use crate::call::{Caller, Request, Response};
-use crate::scrub;
 use crate::shared::Shared;
 use crate::writer::is_full;
+use crate::{applier, scrub};
 
 /// Enough to keep the source busy through one of the import's writes. Its store grows for as long as the fetch lasts.
 const PAGES_AHEAD: usize = 16;
@@ -122,7 +122,12 @@ async fn replace_store(
 ) -> io::Result<()> {
     shared.until(|core| (core.applied() == core.node.decided()).then_some(())).await;
     let _turn = shared.store_turn.lock().await;
-    let replaced = shared.blocking(move |shared| shared.log.import(mark, || replace(&shared.store))).await;
+    let replacing = shared.blocking(move |Shared { log, store, .. }| {
+        let before = store.origin();
+        applier::set_origin(store, mark);
+        log.import(mark, || replace(store)).inspect_err(|_| store.set_origin(before))
+    });
+    let replaced = replacing.await;
     if let Some(error) = replaced.as_ref().err().filter(|error| !is_full(error)) {
         shared.host.halt(&format!("cannot replace the store: {error}"));
     }

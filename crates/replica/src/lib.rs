@@ -62,7 +62,7 @@ impl Replica {
         config: Config,
     ) -> io::Result<Self> {
         let peers = Peers::new(&host, network, Role::Namenode, &config)?;
-        let log = DiskLog::open(disk, store.applied(), &config)?;
+        let log = DiskLog::open(disk, applier::past_of(&store), &config)?;
         let stored = applier::replay(&log, &store, &config)?;
         let node = Namenode::new(peers.me, Names::of(&config.roster), config.settings.clone(), stored);
         let (links, dialers) = peers.links();

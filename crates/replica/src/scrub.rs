@@ -29,17 +29,27 @@ pub enum Condition {
 }
 
 /// What is known of the store.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct Findings {
     has_been_read: bool,
     /// How often it has been replaced. What a scrub found before that is void.
-    pub imports: u64,
+    imports: u64,
+    /// How often it has been found damaged. A scrub that was under way may have passed that page while it was sound.
+    alarms: u64,
     is_damaged: bool,
 }
 
 impl Findings {
     pub fn note_import(&mut self) {
         (self.imports, self.is_damaged) = (self.imports + 1, false);
+    }
+
+    /// A whole scrub has ended, which began when `before` was known.
+    fn note_scrub(&mut self, before: Self, found_damage: bool) {
+        self.has_been_read = true;
+        if self.imports == before.imports && (found_damage || self.alarms == before.alarms) {
+            (self.alarms, self.is_damaged) = (self.alarms + u64::from(found_damage), found_damage);
+        }
     }
 }
 
@@ -68,7 +78,7 @@ pub async fn scrub_forever(shared: Arc<Shared>) {
 
 /// Reads the whole store and log from the disk.
 pub async fn scrub(shared: &Arc<Shared>, rest_factor: u32) -> Condition {
-    let imports = shared.with(|core| core.findings.imports);
+    let before = shared.with(|core| core.findings);
     let rest = async |began| shared.host.sleep((shared.host.now() - began) * rest_factor).await;
     let mut next = Ok(Some(Scrub::default()));
     while let Ok(Some(scrub)) = next {
@@ -85,10 +95,7 @@ pub async fn scrub(shared: &Arc<Shared>, rest_factor: u32) -> Condition {
         segment = shared.blocking(move |shared| shared.log.scrub(after)).await;
         rest(began).await;
     }
-    shared.with(|core| {
-        core.findings.has_been_read = true;
-        core.findings.is_damaged = next.is_err() && core.findings.imports == imports;
-    });
+    shared.with(|core| core.findings.note_scrub(before, next.is_err()));
     look(shared).await
 }
 
@@ -114,7 +121,7 @@ pub async fn look_forever(shared: Arc<Shared>) {
         let (has_rejoined, is_outlived, damage) =
             shared.with(|core| (core.node.has_rejoined(), core.node.is_outlived(), core.node.damage()));
         if is_outlived && damage == Some(Damage::Removed) {
-            shared.host.halt("this namenode's files were removed or moved while it ran; start it again");
+            shared.host.halt("this namenode's files were removed, moved or cut short while it ran; start it again");
         }
         if may_hold_damaged && ((has_rejoined && is_sound) || (is_outlived && shared.log.is_full())) {
             may_hold_damaged = !discard_damaged(&shared).await;
@@ -128,4 +135,20 @@ pub async fn discard_damaged(shared: &Arc<Shared>) -> bool {
     let discarding =
         shared.blocking(|shared| shared.store.discard_damaged().and_then(|()| shared.log.discard_damaged()));
     discarding.await.inspect_err(|error| tracing::warn!("cannot remove what was set aside: {error}")).is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_scrub_that_began_after_damage_was_found_clears_it() {
+        let mut findings = Findings::default();
+        let before = findings;
+        findings.note_scrub(before, true);
+        findings.note_scrub(before, false);
+        assert!(findings.is_damaged);
+        findings.note_scrub(findings, false);
+        assert!(!findings.is_damaged);
+    }
 }

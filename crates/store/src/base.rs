@@ -17,7 +17,7 @@ use crate::engine::{self, Edit, Snapshot};
 use crate::layer::Layer;
 use crate::span::Span;
 use crate::version::{Key, Version};
-use crate::{layout, parallel};
+use crate::{Origin, layout, parallel};
 
 const CACHE_BYTES: u64 = 128 << 20;
 const CACHE_SHARDS: usize = 64;
@@ -52,11 +52,11 @@ impl Base {
         }
     }
 
-    /// Learns the position from the snapshot itself.
-    pub fn open(snapshot: Arc<dyn Snapshot>) -> io::Result<Self> {
-        let position =
-            snapshot.get(layout::HEADER_KEY)?.map_or(Ok(Position(0)), |header| layout::decode_header(&header))?;
-        Ok(Self::new(snapshot, position))
+    /// Learns the position, and the origin, from the snapshot itself.
+    pub fn open(snapshot: Arc<dyn Snapshot>) -> io::Result<(Self, Origin)> {
+        let header = snapshot.get(layout::HEADER_KEY)?.map(|header| layout::decode_header(&header));
+        let (position, origin) = header.transpose()?.unwrap_or_default();
+        Ok((Self::new(snapshot, position), origin))
     }
 
     pub fn snapshot(&self) -> &Arc<dyn Snapshot> {
@@ -129,13 +129,13 @@ impl Base {
     }
 
     /// The edits that bring the engine from this base to the end of the frozen layer just above it.
-    pub fn edits_for(&self, layer: &Layer) -> Vec<Edit> {
+    pub fn edits_for(&self, layer: &Layer, origin: Origin) -> Vec<Edit> {
         let mut parts = layer.with_all(|rows| {
             let jobs = rows.chunks(ROWS_PER_JOB).enumerate();
             parallel::map(parallel::threads_for(rows.len()), jobs, |(nth, rows)| (nth, self.edits_for_rows(rows)))
         });
         parts.sort_unstable_by_key(|(nth, _)| *nth);
-        layout::join(layout::header_edit(layer.position()), parts.into_iter().map(|(_, edits)| edits).collect())
+        layout::join(layout::header_edit(layer.position(), origin), parts.into_iter().map(|(_, edits)| edits).collect())
     }
 
     /// Both the rows and their edits are in order.

@@ -187,7 +187,7 @@ impl Import {
                 format!("the checkpoint at {} lacks its last page", self.position),
             ));
         }
-        self.pending.push(layout::header_edit(self.position));
+        self.pending.push(layout::header_edit(self.position, self.store.origin()));
         self.write_pending()?;
         self.store.replace_engine(self.engine)
     }

@@ -2,7 +2,7 @@
 //!
 //! | table   | key                   | value                          |
 //! |---------|-----------------------|--------------------------------|
-//! | header  |                       | format, position               |
+//! | header  |                       | format, position, origin       |
 //! | current | key                   | the version                    |
 //! | history | escaped key, `from`   | the version                    |
 //! | index   | `until`, key          | the version                    |
@@ -14,6 +14,7 @@ use std::io;
 
 use pactfs_types::Position;
 
+use crate::Origin;
 use crate::engine::{Edit, damage};
 use crate::span::{Span, successor};
 use crate::version::{End, Key, Value, Version};
@@ -28,13 +29,13 @@ const POSITION_BYTES: usize = 8;
 /// Ends an escaped key. A zero byte within the key is followed by `0xff` instead.
 const TERMINATOR: [u8; 2] = [0, 0];
 
-pub(crate) fn header_edit(position: Position) -> Edit {
-    Edit { key: Key::from_slice(HEADER_KEY), value: Some(Value::encoding(&(FORMAT, position))) }
+pub(crate) fn header_edit(position: Position, origin: Origin) -> Edit {
+    Edit { key: Key::from_slice(HEADER_KEY), value: Some(Value::encoding(&(FORMAT, position, origin))) }
 }
 
-pub(crate) fn decode_header(value: &[u8]) -> io::Result<Position> {
+pub(crate) fn decode_header(value: &[u8]) -> io::Result<(Position, Origin)> {
     match postcard::take_from_bytes(value).map_err(damage)? {
-        (FORMAT, position) => postcard::from_bytes(position).map_err(damage),
+        (FORMAT, rest) => postcard::from_bytes(rest).map_err(damage),
         (format, _) => Err(io::Error::new(
             io::ErrorKind::Unsupported,
             format!(

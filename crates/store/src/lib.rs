@@ -6,7 +6,7 @@
 //! snapshot of the engine.
 //!
 //! ```
-//! # use pactfs_store::Store;
+//! # use pactfs_store::{Origin, Store};
 //! # use pactfs_types::{Position, batch::{Batch, Mutation}};
 //! let put = |value: &'static str| Batch { mutations: vec![Mutation::Put { key: "k".into(), value: Some(value.into()) }] };
 //! let store = Store::in_memory();
@@ -36,5 +36,5 @@ mod version;
 mod view;
 
 pub use checkpoint::{Checkpoint, Digest, Import, Page, PageCursor};
-pub use store::Store;
+pub use store::{Origin, Store};
 pub use version::{KEY_BYTES_MAX, Row, Superseded};

@@ -27,6 +27,9 @@ use crate::view::View;
 #[derive(Clone)]
 pub struct Store(Arc<Shared>);
 
+/// Tells one filesystem from another. The store only keeps it. It is zeros until it has been set.
+pub type Origin = [u64; 2];
+
 struct Shared {
     /// Its last layer takes the batches, and the others are frozen.
     view: ArcSwap<View>,
@@ -35,6 +38,7 @@ struct Shared {
     /// Held across a flush. Taken before `writer`.
     engine: Mutex<Box<dyn Engine>>,
     was_damaged: bool,
+    origin: Mutex<Origin>,
 }
 
 impl Store {
@@ -53,8 +57,18 @@ impl Store {
     }
 
     pub fn over(Opened { engine, was_damaged }: Opened) -> io::Result<Self> {
-        let view = ArcSwap::from_pointee(unchanged(Base::open(engine.snapshot())?));
-        Ok(Self(Arc::new(Shared { view, writer: Mutex::new(()), engine: Mutex::new(engine), was_damaged })))
+        let (base, origin) = Base::open(engine.snapshot())?;
+        let (view, origin) = (ArcSwap::from_pointee(unchanged(base)), Mutex::new(origin));
+        Ok(Self(Arc::new(Shared { view, writer: Mutex::new(()), engine: Mutex::new(engine), was_damaged, origin })))
+    }
+
+    pub fn origin(&self) -> Origin {
+        *self.0.origin.lock()
+    }
+
+    /// Says whose the batches, or the checkpoint, that follow are. It is written with them.
+    pub fn set_origin(&self, origin: Origin) {
+        *self.0.origin.lock() = origin;
     }
 
     /// Whether, when it was opened, a damaged database had been set aside. This one then began afresh at position 0.
@@ -82,7 +96,8 @@ impl Store {
     /// Whether a restart would find the database that we are writing to. Blocks.
     pub fn is_in_place(&self) -> bool {
         let snapshot = self.0.view.load().base.snapshot().clone();
-        snapshot.is_in_place()
+        // A successor takes the file's name a moment before it takes the view.
+        snapshot.is_in_place() || self.0.engine.lock().snapshot().is_in_place()
     }
 
     /// The row as the snapshot `at` sees it.
@@ -163,7 +178,7 @@ impl Store {
                 (view.base.clone(), view.layers[0].clone())
             };
             // A crash here leaves the engine at the layer's start or its end, with a header that says which.
-            engine.write(&base.edits_for(&layer))?;
+            engine.write(&base.edits_for(&layer, self.origin()))?;
             let base = Arc::new(Base::new(engine.snapshot(), layer.position()));
             self.retire_view(|view| View { base, layers: view.layers[1..].to_vec() });
         }
@@ -211,7 +226,7 @@ impl Store {
 
     pub(crate) fn replace_engine(&self, mut successor: Box<dyn Engine>) -> io::Result<()> {
         let mut engine = self.0.engine.lock();
-        let base = Base::open(successor.snapshot())?;
+        let (base, _) = Base::open(successor.snapshot())?;
         successor.succeed()?;
         *engine = successor;
         self.retire_view(|_| unchanged(base));

@@ -189,3 +189,46 @@ fn a_withdrawal_that_misses_a_namenode_does_not_pass_for_done() {
     cluster.pause("nn2").unwrap();
     cluster.try_sh("pactfs admin declare-lost --withdraw --timeout 3s").failed(3, "may still hold the declaration");
 }
+
+#[test]
+fn wait_safe_waits_for_a_namenode_whose_files_were_swapped_or_cut_short_while_it_ran() {
+    let cluster = with_genome();
+    for (name, harm) in [
+        ("nn1", "cp -r log copy; mv log old; mv copy log"),
+        ("nn2", "cp store/rows copy; ln store/rows old; mv copy store/rows"),
+        ("nn3", "truncate -s 0 log/*.segment"),
+        ("nn1", "truncate -s -8192 store/rows"),
+    ] {
+        let pid = || cluster.ps().into_iter().find(|node| *node.name == *name).unwrap().pid;
+        let before = pid();
+        cluster.sh(&format!("cd cluster/{name}; {harm}"));
+        let mut waiting = cluster.command(["admin", "wait-safe"]).spawn().unwrap();
+        eventually("it is safe", || {
+            start_all_but(&cluster, &[]);
+            waiting.try_wait().unwrap().is_some()
+        });
+        assert!(waiting.wait().unwrap().success());
+        assert_ne!(pid(), before, "{harm}");
+    }
+    assert_eq!(genome(&cluster), "precious\n");
+}
+
+#[test]
+fn a_namenode_refuses_the_store_of_one_filesystem_beside_the_log_of_another() {
+    let cluster = with_genome();
+    await_flush(&cluster);
+    cluster.down().unwrap();
+    cluster.sh("mkdir other; mv cluster/nn? cluster/dn? other");
+    cluster.up().unwrap();
+    cluster.sh("for n in $(seq 100); do pactfs mkdir /$n; done; pactfs admin wait-safe");
+    cluster.kill("nn1").unwrap();
+    cluster.sh("rm -r cluster/nn1/store; mv other/nn1/store cluster/nn1");
+    assert!(cluster.start("nn1").is_err());
+    cluster.sh("grep 'different filesystems' cluster/logs/nn1.log");
+
+    // Nor does it give that store up when it has no log at all.
+    cluster.sh("rm -r cluster/nn1/log");
+    cluster.start("nn1").unwrap();
+    await_advice(&cluster, "hold different filesystems");
+    cluster.sh("grep -q genome-of-a-patient cluster/nn1/store/rows");
+}

@@ -1,6 +1,6 @@
 //! Disks that are lost or hung while another namenode is away. `a` coordinates `abc` with arbiter `X`.
 
-use pactfs_commit::Settings;
+use pactfs_commit::{Damage, Settings};
 
 use crate::node::Disk;
 use crate::world::World;
@@ -63,4 +63,22 @@ fn a_namenode_does_not_catch_up_from_a_hung_disk() {
     world.run(1.0);
     let (source, _) = world.node('c').namenode().catch_up_source().unwrap();
     assert_eq!(&*source, "a");
+}
+
+#[test]
+fn a_namenode_that_knows_its_store_to_be_damaged_is_admitted_only_if_it_is_needed() {
+    let mut world = cluster();
+    world.kill('c');
+    world.work(1.0);
+    // Having yet to hear `b`, it cannot tell that the others can do without it.
+    world.catch(|packet| packet.to == 'c' && packet.from() == 'b');
+    world.start('c');
+    world.node('c').namenode().set_damage(Some(Damage::Store));
+    // Batches alone, since a checkpoint would mend it.
+    world.node('c').learns = Some((100, 1));
+    world.work(3.0);
+    assert_eq!(world.view(), "a:ab+X");
+    world.kill('b');
+    world.run(3.0);
+    assert_eq!(world.view(), "a:ac+X");
 }

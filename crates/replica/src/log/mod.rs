@@ -17,7 +17,7 @@ use std::io;
 use std::sync::{Arc, Weak};
 
 use pactfs_commit::{Epoch, Mark, Past, Splice, Stored, Tail, Write};
-use pactfs_host::{Disk, File, replace_file};
+use pactfs_host::{Disk, File, is_named, replace_file};
 use pactfs_types::{Position, wire};
 use parking_lot::Mutex;
 
@@ -88,8 +88,9 @@ impl DiskLog {
         record::segment_numbers(disk, SUFFIX)?.into_iter().try_for_each(check)
     }
 
-    /// Recovers the log of a store that has applied `applied`.
-    pub fn open(disk: Arc<dyn Disk>, applied: Position, config: &Config) -> io::Result<Self> {
+    /// Recovers the log of a store that has got as far as `store`.
+    pub fn open(disk: Arc<dyn Disk>, store: Past, config: &Config) -> io::Result<Self> {
+        let applied = store.position;
         Self::check_format(&*disk)?;
         disk.create_folder(FOLDER)?;
         let promise = PromiseFile::open(&*disk)?;
@@ -111,6 +112,13 @@ impl DiskLog {
             index.start_afresh(mark);
         }
         let fits = index.mark_at(applied).is_some();
+        let logged = index.mark_at(applied).or(index.mark_at(index.decided)).unwrap_or_default();
+        if Past::from(logged).is_foreign_to(store) {
+            return Err(io::Error::other(
+                "the store and the log in this folder belong to different filesystems; put the right one back, or move \
+                 the folder away and start on an empty one",
+            ));
+        }
         if !fits {
             tracing::warn!(%applied, "the log does not fit the store, so one is damaged; setting the log aside");
             let set_aside = |number| disk.rename(&segment_name(number), &file_name(number, ASIDE_SUFFIX));
@@ -120,7 +128,7 @@ impl DiskLog {
         if !fits {
             *index = Index::default();
             // No other log holds this mark, so unless the store is empty too, catch-up will replace it.
-            let origin = if applied == Position(0) { Epoch::default() } else { set_aside.origin };
+            let origin = if applied == Position(0) { Epoch::default() } else { store.and(set_aside).origin };
             index.start_afresh(Mark { position: applied, born: Epoch::default(), origin });
         }
         index.decided = index.decided.clamp(applied, index.length());
@@ -297,16 +305,17 @@ impl DiskLog {
         self.contents.lock().is_damaged()
     }
 
-    /// Whether a restart would find the files that we are writing to.
+    /// Whether a restart would find all of the files that we are writing to.
     pub fn is_in_place(&self) -> bool {
-        let is_there =
-            |name: &str, file: &dyn File| !is_gone(self.disk.open(name)) && file.is_removed().ok() != Some(true);
+        let is_whole = |number, (file, bytes): &(Arc<dyn File>, u64)| {
+            is_named(&*self.disk, &segment_name(number), &**file) && !file.size().is_ok_and(|size| size < *bytes)
+        };
         let segments = self.contents.lock().segments.clone();
         // One may have been trimmed meanwhile.
         let is_kept = |number| self.contents.lock().segments.contains_key(number);
         self.disk.is_in_place()
-            && is_there(&self.promise_file.0, &*self.promise_file.1)
-            && segments.iter().all(|(number, (file, _))| is_there(&segment_name(*number), &**file) || !is_kept(number))
+            && is_named(&*self.disk, &self.promise_file.0, &*self.promise_file.1)
+            && segments.iter().all(|(number, segment)| is_whole(*number, segment) || !is_kept(number))
     }
 
     pub fn hold(&self, after: Position) -> Hold {
@@ -345,10 +354,6 @@ impl DiskLog {
         drop(contents);
         doomed.into_iter().rev().try_for_each(|(number, _)| self.disk.remove(&segment_name(number)))
     }
-}
-
-fn is_gone<T>(opened: io::Result<T>) -> bool {
-    opened.is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
 }
 
 fn read_import(disk: &dyn Disk) -> io::Result<Option<Mark>> {

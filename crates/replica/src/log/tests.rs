@@ -33,7 +33,8 @@ impl Folder {
         let (retained_bytes, absence_bytes_max) = (0, 1000);
         let config =
             Config { segment_bytes, reserve_bytes: 16, retained_bytes, absence_bytes_max, ..Config::default() };
-        DiskLog::open(Arc::new(LocalDisk::claim(self.0.path(), "nn1").unwrap()), Position(applied), &config).unwrap()
+        let store = Past { position: Position(applied), ..Past::default() };
+        DiskLog::open(Arc::new(LocalDisk::claim(self.0.path(), "nn1").unwrap()), store, &config).unwrap()
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -57,7 +58,7 @@ fn a_log_of_another_format_is_refused_and_left_alone() {
     fs::write(folder.path(&segment_name(1)), &older).unwrap();
 
     let disk = Arc::new(LocalDisk::claim(folder.0.path(), "nn1").unwrap());
-    let refusal = DiskLog::open(disk, Position(0), &Config::default()).err().unwrap().to_string();
+    let refusal = DiskLog::open(disk, Past::default(), &Config::default()).err().unwrap().to_string();
     assert!(refusal.contains("run the pactfs that wrote it"), "{refusal}");
     assert_eq!(fs::read(folder.path(&segment_name(1))).unwrap(), older);
 }

@@ -162,8 +162,7 @@ impl Snapshot for BtreeSnapshot {
     }
 
     fn is_in_place(&self) -> bool {
-        let is_gone = self.disk.open(FILE).is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
-        self.disk.is_in_place() && !is_gone && self.file.checked().is_removed().ok() != Some(true)
+        self.disk.is_in_place() && self.file.checked().is_in_place(&*self.disk, FILE)
     }
 }
 

@@ -17,11 +17,11 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
-use pactfs_host::File;
+use pactfs_host::{Disk, File, is_named};
 use parking_lot::Mutex;
 use redb::{BackendError, StorageBackend};
 
-use super::expected::{Expectations, Expected};
+use super::expected::{Expectations, Expected, pages_claimed};
 use super::{Scrub, damage, is_damage};
 
 const PAGE: u64 = 4096;
@@ -43,8 +43,9 @@ pub(super) struct CheckedFile {
     file: Arc<dyn File>,
     /// Never held across I/O.
     expected: Mutex<Expectations>,
-    /// Held across each change of the file, so that a scrub can look at it between two.
-    changing: Mutex<()>,
+    /// Held across each change of the file, so that a scrub can look at it between two. It holds how many pages the
+    /// header says that there are, or `u64::MAX` once the file has been seen to have fewer.
+    changing: Mutex<u64>,
     /// How many reads have begun, and the numbers of those that have not ended.
     reads: Mutex<(u64, BTreeSet<u64>)>,
     /// The numbers of the pages written since the last sync.
@@ -59,15 +60,17 @@ impl CheckedFile {
 
     pub fn open(file: Arc<dyn File>) -> io::Result<Self> {
         let file = Self::over_empty(file);
-        let mut mark = [0; SUM_BYTES];
-        file.read_at(CONDEMNED_OFFSET, &mut mark)?;
-        if mark != [0; SUM_BYTES] {
-            return Err(damage("an earlier process found it damaged"));
-        }
+        let source: Source = &|offset, out| file.read_at(offset, out);
+        check_uncondemned(source)?;
         // redb would take a file without a header for a new database.
-        let (header, sum) = header_from(&|offset, out| file.read_at(offset, out))?;
+        let (header, sum) = header_from(source)?;
         file.expected.lock().start_from(&header).ok_or_else(|| damage("its header makes no sense"))?;
         file.expected.lock().note_written(0, sum);
+        *file.changing.lock() = pages_claimed(&header);
+        // redb would panic, at every start.
+        if file.is_cut_short(&mut file.changing.lock()) {
+            return Err(damage("it is shorter than its header says"));
+        }
         Ok(file)
     }
 
@@ -87,8 +90,23 @@ impl CheckedFile {
         result
     }
 
-    pub fn is_removed(&self) -> io::Result<bool> {
-        self.file.is_removed()
+    /// Whether the next process would find all of this file under `name`.
+    pub fn is_in_place(&self, disk: &dyn Disk, name: &str) -> bool {
+        is_named(disk, name, &*self.file) && !self.is_cut_short(&mut self.changing.lock())
+    }
+
+    /// It stays so, since growing again would only leave a hole.
+    fn is_cut_short(&self, claimed: &mut u64) -> bool {
+        if self.bytes().is_ok_and(|bytes| bytes / PAGE < *claimed) {
+            *claimed = u64::MAX;
+        }
+        *claimed == u64::MAX
+    }
+
+    /// Its size, less the pages of checksums.
+    fn bytes(&self) -> io::Result<u64> {
+        let size = self.file.size()?;
+        Ok(size.saturating_sub(size.div_ceil(RUN_BYTES) * PAGE))
     }
 
     /// If a crash loses the mark, the next process finds the damage again when it reads that page.
@@ -122,7 +140,7 @@ impl CheckedFile {
             let expected = self.expected.lock().get(number);
             match expected {
                 _ if !is_due(&expected) => Ok(()),
-                _ if number == 0 => self.read_header(&mut [], source),
+                _ if number == 0 => check_uncondemned(source).and_then(|()| self.read_header(&mut [], source)),
                 Expected::Named(node) => self.read_pages(number, &mut vec![0; (node.pages() * PAGE) as usize], source),
                 _ => self.read_pages(number, &mut [0; PAGE as usize], source),
             }
@@ -171,6 +189,12 @@ impl CheckedFile {
     }
 }
 
+fn check_uncondemned(source: Source) -> io::Result<()> {
+    let mut mark = Sum::default();
+    source(CONDEMNED_OFFSET, &mut mark)?;
+    if mark == Sum::default() { Ok(()) } else { Err(damage("it is marked as damaged")) }
+}
+
 fn header_from(source: Source) -> io::Result<([u8; HEADER_BYTES_MAX], Sum)> {
     let mut sector = [0; SECTOR_BYTES];
     source(page_offset(0), &mut sector)?;
@@ -181,12 +205,12 @@ fn header_from(source: Source) -> io::Result<([u8; HEADER_BYTES_MAX], Sum)> {
 
 impl StorageBackend for CheckedFile {
     fn len(&self) -> Result<u64, BackendError> {
-        let size = self.file.size()?;
-        Ok(size.saturating_sub(size.div_ceil(RUN_BYTES) * PAGE))
+        Ok(self.bytes()?)
     }
 
     fn set_len(&self, len: u64) -> Result<(), BackendError> {
-        let (_changing, before) = (self.changing.lock(), self.len()?);
+        let (mut changing, before) = (self.changing.lock(), self.len()?);
+        self.is_cut_short(&mut changing);
         (len / PAGE..before / PAGE).for_each(|number| self.expected.lock().forget(number));
         Ok(self.file.set_size(len + len.div_ceil(PAGES_PER_RUN * PAGE) * PAGE)?)
     }
@@ -205,8 +229,14 @@ impl StorageBackend for CheckedFile {
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
-        let _changing = self.changing.lock();
-        let Some(first) = first_page(offset, data.len()) else { return Ok(self.write_header(data)?) };
+        let mut changing = self.changing.lock();
+        let Some(first) = first_page(offset, data.len()) else {
+            self.write_header(data)?;
+            if !self.is_cut_short(&mut changing) {
+                *changing = pages_claimed(data);
+            }
+            return Ok(());
+        };
         for (number, page) in (first..).zip(data.chunks(PAGE as usize)) {
             let sum = sum(number, page);
             self.expected.lock().forget(number);

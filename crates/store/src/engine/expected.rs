@@ -166,6 +166,14 @@ impl Expectations {
     }
 }
 
+/// How many pages the file has, by its header. redb grows the file before it says so there, and shrinks it after.
+pub(super) fn pages_claimed(header: &[u8]) -> u64 {
+    let [region_header, region_data, full_regions, trailing] =
+        [16, 20, 24, 28].map(|at| word(header, at).unwrap_or(0) as u64);
+    let in_full_regions = full_regions.saturating_mul(region_header + region_data);
+    in_full_regions.saturating_add(1 + if trailing > 0 { region_header + trailing } else { 0 })
+}
+
 fn word(bytes: &[u8], at: usize) -> Option<usize> {
     Some(u32::from_le_bytes(*bytes.get(at..)?.first_chunk()?) as usize)
 }

@@ -133,3 +133,43 @@ fn a_scrub_beside_flushes_accuses_no_sound_page() {
     });
     scrub(&store).unwrap();
 }
+
+#[test]
+fn a_database_that_was_cut_short_is_set_aside() {
+    let disk = FaultyDisk::default();
+    let store = BTREE(disk.shared()).unwrap();
+    (0..3).for_each(|round| _ = fill(&store, &format!("round {round}")));
+    for pages in 1..40 {
+        let short = disk.wreck();
+        short.edit("rows", |content| content.truncate(content.len() - pages * PAGE));
+        assert!(BTREE(short.shared()).unwrap().was_damaged(), "{pages} pages short");
+    }
+}
+
+#[test]
+fn a_scrub_finds_rot_that_the_next_open_would_take_for_a_condemnation() {
+    let disk = FaultyDisk::default();
+    let store = BTREE(disk.shared()).unwrap();
+    fill(&store, "old");
+    disk.edit("rows", |content| content[2] ^= 1);
+    assert!(scrub(&store).is_err());
+}
+
+#[test]
+fn a_database_stays_in_place_while_it_grows_shrinks_and_is_replaced() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path()).unwrap();
+    std::thread::scope(|scope| {
+        let changing = scope.spawn(|| {
+            for _ in 0..5 {
+                for bytes in [2000, 1, 1, 1] {
+                    fill(&store, &"x".repeat(bytes));
+                }
+                store.wipe().unwrap();
+            }
+        });
+        while !changing.is_finished() {
+            assert!(store.is_in_place());
+        }
+    });
+}
