@@ -19,4 +19,7 @@ The reproduction exits 0.
 **Cost.** A namenode with a sector that never reads stops again and again, until an operator empties its folder. While it is rebuilt, its disk holds
 the old store too. If every copy is damaged writes wait, and no tool joins the sound parts of several.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review damaged a killed namenode in twelve ways: its store cut, padded, zeroed or removed, and its log or
+promise emptied, shredded or removed. It rejoined by itself after each, but for [short-store-stops-every-start](short-store-stops-every-start.md).
+With all three stores missing at one start, the logs were set aside and did not return with the stores. Renaming them brought back every commit, and
+the runbook now says so. Folders of `e9bd3a6`, also without their store or their log, were refused and unchanged.

@@ -12,4 +12,4 @@ reproduction exits 0.
 
 **Cost.** A receiver that pauses for 3 s starts its checkpoint again.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, which exits 0, and read the fix. It tried no variants.

@@ -12,4 +12,6 @@ The reproduction exits 0.
 
 **Cost.** `wait-safe` makes one more call to each member.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review swapped and truncated a running namenode's files, and found
+[swapped-namenode-files-pass-wait-safe](swapped-namenode-files-pass-wait-safe.md). The fix had also brought
+[checkpoint-passes-for-removed-store](checkpoint-passes-for-removed-store.md).

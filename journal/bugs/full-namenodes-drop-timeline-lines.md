@@ -12,4 +12,4 @@ the fix. There was no script.
 
 **Cost.** Up to 1 MiB of the scheduler's memory for each job.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read the fix, and found nothing.

@@ -11,4 +11,4 @@ The reproduction exits 0, with a wait of 80 ms.
 
 **Cost.** None known.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, which exits 0, and read the fix. It tried no variants.

@@ -14,4 +14,5 @@ failed without the fix. The reproduction exits 0.
 **Cost.** Twelve bytes of memory for each page of 4 KiB, and a second hash of a page when it is first read. We did not measure the time. The store now
 knows the layout of redb's pages, so a release of redb that changes it will fail every test that reopens a store.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review checked that the reproduction still finds a page to lose, without which it exits 2, and read the check
+for races with writes and with a file that shrinks. It found nothing.

@@ -11,4 +11,4 @@ exits 0.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, which exits 0, and read the fix. It tried no variants.

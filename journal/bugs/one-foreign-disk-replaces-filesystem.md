@@ -12,4 +12,5 @@ exits 0.
 
 **Cost.** A cold start waits until the stranger is emptied or declared lost.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review gave a namenode only the store of another filesystem, and found
+[foreign-store-joins-beside-own-log](foreign-store-joins-beside-own-log.md).

@@ -20,4 +20,6 @@ that never came. The reproduction exits 0.
 they went on without the lost commits. One case is not caught: a view of old backups that has run past the newer folder, and trimmed its log beyond
 it, still replaces that folder.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review followed the runbooks for two emptied disks, and for two damaged ones beside an old backup. Both
+worked, as did six first starts that were each killed five times. The case that is not caught is
+[older-backups-overtake-newer-namenode](older-backups-overtake-newer-namenode.md).

@@ -12,4 +12,4 @@ with a wait of 4 s.
 
 **Cost.** A checkpoint that is given up starts again from its beginning.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, which exits 0, and read the fix. It tried no variants.

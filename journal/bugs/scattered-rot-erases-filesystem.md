@@ -18,4 +18,6 @@ second with a digest in place of the scrub. The reproduction exits 0.
 **Cost.** Each pass reads the whole store, and turns over the kernel's cache of it. `fsck` takes that much longer. The answer to `CompareReplicas`
 changed, and `fsck --json` has two more fields.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review checked that the reproduction still finds its bit to flip, and damaged other parts of a running
+namenode's files. It found [scrub-misses-or-forgets-damage](scrub-misses-or-forgets-damage.md). No scrub reads the promise, whose loss leaves only an
+older promise.

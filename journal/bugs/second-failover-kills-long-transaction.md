@@ -11,4 +11,5 @@ reproduction exits 0.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read the fix. In its run of the reproduction the commit was answered before the second failover,
+so that run shows nothing, and the simulator's test is the evidence.

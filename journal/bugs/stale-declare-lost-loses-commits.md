@@ -19,4 +19,6 @@ than the lost one.
 **Cost.** A declaration is refused while a second namenode is missing, and must be made again if writes wait after another namenode has restarted. Its
 answer on the wire changed.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran the model: both mutants of declarations fail, and 600,000 random schedules and the exhaustive
+search of 14,627,358 states pass. On real processes it followed the runbook for a cold start with one namenode missing, and restarted another
+meanwhile. It found nothing.

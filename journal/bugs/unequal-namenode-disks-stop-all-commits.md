@@ -15,4 +15,5 @@ demanded the unsafe rule. It still allows no write to fail, but has the absent o
 **Cost.** With one namenode in its reserve and another down, writes that add anything now wait, and then fail. Namenodes must be able to reach each
 other's port for clients. `Room` changed on the wire.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, which exits 0, and read the fix and the replaced test, which it [judged as
+strict](../reviews/namenodes-fixes.md). It tried no variants.

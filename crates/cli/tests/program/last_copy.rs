@@ -197,7 +197,7 @@ fn wait_safe_waits_for_a_namenode_whose_files_were_swapped_or_cut_short_while_it
         ("nn1", "cp -r log copy; mv log old; mv copy log"),
         ("nn2", "cp store/rows copy; ln store/rows old; mv copy store/rows"),
         ("nn3", "truncate -s 0 log/*.segment"),
-        ("nn1", "truncate -s -8192 store/rows"),
+        ("nn1", "truncate -s 8192 store/rows"),
     ] {
         let pid = || cluster.ps().into_iter().find(|node| *node.name == *name).unwrap().pid;
         let before = pid();
