@@ -57,6 +57,7 @@ impl Datanode {
         let Config { name, tunables, .. } = config;
         let store = BlockStore::open(host.clone(), disk.clone(), config.capacity_bytes, tunables.clone())?;
         let filesystem = allegiance::recover(&*disk, store.last_block().is_some())?;
+        vitals::remove_trial(&*disk);
         let incarnation = Incarnation(host.random());
         let gate = Arc::new(Gate::new(name, config.ticket_key));
         tracing::info!(%name, %incarnation, used_bytes = store.usage().used_bytes, "datanode started");

@@ -125,8 +125,13 @@ impl Meter {
     }
 }
 
-/// A full disk fails quickly, and is left to the store to report. A crash leaves a file that the next trial replaces.
+/// A full disk fails quickly, and is left to the store to report. A crash leaves a file for the next start to remove.
 fn try_disk(disk: &dyn Disk) {
     _ = disk.create(TRIAL_FILE).and_then(|file| file.write_at(0, &vec![1; UNIT_BYTES]).and_then(|()| file.sync()));
+    remove_trial(disk);
+}
+
+/// A power cut may undo this, long afterwards.
+pub fn remove_trial(disk: &dyn Disk) {
     _ = disk.remove(TRIAL_FILE);
 }
