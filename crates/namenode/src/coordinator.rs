@@ -66,11 +66,11 @@ impl Coordinator {
     /// Returns the coordinator, and the tasks that must run for as long as it reigns.
     pub async fn take_over(
         host: &Host,
-        store: &Store,
         leadership: Leadership,
         reserve: Arc<Reserve>,
         config: Arc<Config>,
     ) -> Result<(Arc<Self>, Vec<Task>), Deposed> {
+        let store = &leadership.store()?;
         let (pins, inheritance) = Pins::inherit(store);
         let (pipeline, batcher) = Pipeline::start(host, store, leadership.clone(), pins.clone(), config.clone());
         let filesystem = match View::newest(store).filesystem() {

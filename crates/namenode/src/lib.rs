@@ -147,13 +147,8 @@ impl Node {
     async fn reign_whenever_elected(self: Arc<Self>) {
         loop {
             let leadership = self.replica.next_leadership().await;
-            let taking_over = Coordinator::take_over(
-                &self.host,
-                &self.store,
-                leadership.clone(),
-                self.reserve.clone(),
-                self.config.clone(),
-            );
+            let taking_over =
+                Coordinator::take_over(&self.host, leadership.clone(), self.reserve.clone(), self.config.clone());
             let Ok((coordinator, _upkeep)) = taking_over.await else { continue };
             tracing::info!(reign = %leadership.reign(), position = %self.store.applied(), "serving as coordinator");
             *self.coordinator.write() = Some(coordinator);

@@ -206,7 +206,7 @@ impl Batcher {
             }
             self.count_lap(|figures| &mut figures.alone_us);
         }
-        // From then on the store may take a successor's batches, which the sequencer must not read.
+        // No batch of ours can be appended any more.
         if self.leadership.is_deposed() {
             return Err(Deposed);
         }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use pactfs_store::Store;
 use pactfs_types::batch::Batch;
 use pactfs_types::coordinator::{Comparison, Refusal};
 use pactfs_types::{NodeName, Position, Reign, wire};
@@ -83,6 +84,15 @@ impl Leadership {
 
     pub fn reign(&self) -> Reign {
         self.tenure.reign
+    }
+
+    /// The store, which for these readers stays as it is when the reign ends. However long one is held up, it never
+    /// meets a successor's batch. Drop it with the reign; see [`Store::stop_following`].
+    pub fn store(&self) -> Result<Store, Deposed> {
+        self.shared.with(|core| {
+            core.is_in(&self.tenure).then_some(()).ok_or(Deposed)?;
+            Ok(core.reigns_store.get_or_insert_with(|| self.shared.store.follower()).clone())
+        })
     }
 
     /// Gives `batch` the next position and starts to commit it. It must encode to at most [`crate::BATCH_BYTES_MAX`].

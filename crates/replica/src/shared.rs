@@ -68,6 +68,8 @@ pub struct Core {
     applied: Position,
     tenure: Option<Arc<Tenure>>,
     is_tenure_claimed: bool,
+    /// The store as this reign reads it, once that has been asked for.
+    pub reigns_store: Option<Store>,
     /// At most two: the round in flight and the next.
     rounds: VecDeque<(u64, Arc<Verdict>)>,
     /// Batches that are kept from the log while replicas are being compared.
@@ -95,6 +97,7 @@ impl Shared {
             applied: store.applied(),
             tenure: None,
             is_tenure_claimed: false,
+            reigns_store: None,
             rounds: VecDeque::new(),
             held_back: None,
         });
@@ -222,6 +225,10 @@ impl Core {
     pub fn end_tenure(&mut self) {
         if let Some(tenure) = self.tenure.take() {
             tenure.end();
+        }
+        // Under the lock, so before a successor's batch is queued. At worst it waits for one batch to be applied, in memory.
+        if let Some(store) = self.reigns_store.take() {
+            store.stop_following();
         }
         self.rounds.drain(..).for_each(|(_, verdict)| _ = verdict.set(Err(Deposed)));
         self.held_back = None;

@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::RangeBounds;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -25,7 +25,10 @@ use crate::view::View;
 ///
 /// A read that the disk fails panics, and if the cause is damage the next open sets the database aside and starts empty.
 #[derive(Clone)]
-pub struct Store(Arc<Shared>);
+pub struct Store(Arc<Shared>, Arc<Stop>);
+
+/// What a handle reads once it has been stopped.
+type Stop = OnceLock<Arc<View>>;
 
 /// Tells one filesystem from another. The store only keeps it. It is zeros until it has been set.
 pub type Origin = [u64; 2];
@@ -59,7 +62,8 @@ impl Store {
     pub fn over(Opened { engine, was_damaged }: Opened) -> io::Result<Self> {
         let (base, origin) = Base::open(engine.snapshot())?;
         let (view, origin) = (ArcSwap::from_pointee(unchanged(base)), Mutex::new(origin));
-        Ok(Self(Arc::new(Shared { view, writer: Mutex::new(()), engine: Mutex::new(engine), was_damaged, origin })))
+        let shared = Shared { view, writer: Mutex::new(()), engine: Mutex::new(engine), was_damaged, origin };
+        Ok(Self(Arc::new(shared), Arc::default()))
     }
 
     pub fn origin(&self) -> Origin {
@@ -69,6 +73,27 @@ impl Store {
     /// Says whose the batches, or the checkpoint, that follow are. It is written with them.
     pub fn set_origin(&self, origin: Origin) {
         *self.0.origin.lock() = origin;
+    }
+
+    /// A handle for readers, that can be stopped while this one goes on.
+    pub fn follower(&self) -> Self {
+        Self(self.0.clone(), Arc::default())
+    }
+
+    /// Keeps every batch that is applied from now on, and any import, from this follower and its clones, even in the
+    /// middle of a read. It does no I/O. They then hold on to memory and disk as a checkpoint does, so drop them soon.
+    pub fn stop_following(&self) {
+        {
+            let _writer = self.0.writer.lock();
+            _ = self.1.set(self.0.view.load_full());
+        }
+        self.freeze();
+    }
+
+    fn read<T>(&self, read: impl FnOnce(&View) -> T) -> T {
+        // In this order, so that a view which is taken after the stop is never read.
+        let view = self.0.view.load();
+        read(self.1.get().unwrap_or(&view))
     }
 
     /// Whether, when it was opened, a damaged database had been set aside. This one then began afresh at position 0.
@@ -102,13 +127,13 @@ impl Store {
 
     /// The row as the snapshot `at` sees it.
     pub fn get(&self, key: &[u8], at: Position) -> Option<Row> {
-        self.0.view.load().get(key, at).map(|version| version.into_row())
+        self.read(|view| view.get(key, at)).map(|version| version.into_row())
     }
 
     /// The first `limit` rows in `range` that the snapshot `at` sees. Fewer means that there are no more.
     pub fn scan<K: AsRef<[u8]>>(&self, range: impl RangeBounds<K>, at: Position, limit: usize) -> Vec<(Key, Row)> {
         let span = Span::new(range);
-        self.0.view.load().scan(span, at, limit).take(limit).map(|(key, version)| (key, version.into_row())).collect()
+        self.read(|view| view.scan(span, at, limit).take(limit).map(|(key, it)| (key, it.into_row())).collect())
     }
 
     /// Superseded versions in the order of `(until, key)`, beginning after the given pair.
@@ -121,7 +146,7 @@ impl Store {
         until_at_most: Position,
         limit: usize,
     ) -> Vec<Superseded> {
-        self.0.view.load().superseded(after, until_at_most).take(limit).collect()
+        self.read(|view| view.superseded(after, until_at_most).take(limit).collect())
     }
 
     /// Applies the next decided batch, in memory.
@@ -139,7 +164,7 @@ impl Store {
     }
 
     pub fn applied(&self) -> Position {
-        self.0.view.load().position()
+        self.read(View::position)
     }
 
     /// The position that a restart would find. The log must keep every batch after it.
