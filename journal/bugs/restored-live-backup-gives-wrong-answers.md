@@ -9,9 +9,10 @@ whole disk once after it starts, and `wait-safe` waits for that. `fsck` names a 
 Up to 128 MiB are read before it speaks to its peers, so a small store that is damaged is replaced before it joins. Without that step the
 reproduction still saw `fsck` report such a member, though none answered wrongly. A larger store may be a member until the reading finds the page.
 
-**Test.** The same test in `store/tests/store/last_copy.rs`, which also requires that a scrub finds each stale page. The reproduction no longer
-sees a wrong answer, but still exits 1: for 1 of 11 backups `fsck` did not say that the replicas agree. Before the reading at the start it was 6 of 12.
-We have not found out why that one remains.
+**Test.** The same test in `store/tests/store/last_copy.rs`, which also requires that a scrub finds each stale page. With the pages checked the
+reproduction saw no wrong answer, but `fsck` named a damaged member for 6 of 12 backups, and with the reading at the start for 1 of 11. In the run that we
+looked into, that was the first and newest backup, and the namenode took its checkpoint only after `fsck` had named it. With
+[damaged-namenode-is-admitted](damaged-namenode-is-admitted.md) mended, the reproduction exited 0 in two runs of 10 backups each.
 
 **Cost.** After a namenode starts, `wait-safe` takes as long as that reading, which uses a quarter of the disk's time.
 

@@ -46,7 +46,7 @@ Wrong counts of links are put down to `link-count-counts-removed-tree` by their 
    `2b0503e` keeps small records in notes, and `reclaim` has held since.
 2. **New, though the code is old.** A coordinator whose reads hung stood down. When they returned, its sequencer went on with the change that it was in, and aborted
    with "the queue has no gaps". It probably read its successor's batches, since it asks whether it is deposed only before each change. No answer was wrong.
-   On `41b4680` it aborted in a commit, with "no count goes below zero".
+   On `41b4680` it aborted in a commit, with "no count goes below zero". It has been [mended](../bugs/deposed-sequencer-reads-successors-batches.md) since.
 3. **New, from the fix of `hard-link-reopens-file-in-snapshot`.** A file that is renamed, linked, and loses that link is refused to colleagues in an
    earlier snapshot, though nothing was closed. This is `snapshot-refuses-file-that-lost-a-link`, which `e9bd3a6` did not have.
 4. **New, where two fixes meet.** With the namenodes' disks full, a mount's `truncate` failed with `ENOSPC` after 17 ms, and did not wait. Nothing changed.
