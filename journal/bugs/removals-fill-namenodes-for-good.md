@@ -14,3 +14,4 @@ reproduction exits 0.
 **Cost.** Such a removal may now be refused. A truncation is weighed as one row, however many extents it drops.
 
 **Attempt to break it.** An independent review reran the reproduction, which exits 0, and read the fix. It tried no variants.
+A fault run found [held-back-removal-does-not-wait](held-back-removal-does-not-wait.md).

@@ -17,6 +17,9 @@ pub struct Error {
 
 const NAMENODES_FULL: &str = "the namenodes' disks are too full for this change, and nothing was changed; removing files \
                               and snapshots still works, so do that or give the namenodes more space";
+const NAMENODES_FULL_FOR_REMOVAL: &str = "the namenodes' disks are too full for this removal, and nothing was changed; a \
+                                          snapshot, job or open transaction still sees these files, so removing them \
+                                          would take room: delete or end that first";
 
 const DATANODES_FULL: &str = "fewer than 2 datanodes have room; remove files or add datanodes (see `pactfs df`)";
 
@@ -35,15 +38,13 @@ impl Error {
     }
 
     pub fn namenodes_full_for_removal() -> Self {
-        Self::no_space(
-            "the namenodes' disks are too full for this removal, and nothing was changed; a snapshot, job or open \
-             transaction still sees these files, so removing them would take room: delete or end that first",
-        )
+        Self::no_space(NAMENODES_FULL_FOR_REMOVAL)
     }
 
     /// Unlike the limits that are also `NoSpace`, this says nothing against the request, and may pass.
     pub fn is_namenodes_full(&self) -> bool {
-        self.kind == ErrorKind::NoSpace && self.message.contains(NAMENODES_FULL)
+        self.kind == ErrorKind::NoSpace
+            && [NAMENODES_FULL, NAMENODES_FULL_FOR_REMOVAL].iter().any(|words| self.message.contains(words))
     }
 
     pub fn lost(txn: TxnId, conflict: Conflict) -> Self {

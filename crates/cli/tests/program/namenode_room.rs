@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pactfs_cluster::Settings;
-use pactfs_types::op::{AttributeChange, Op, USER_NOTE_BYTES_MAX};
+use pactfs_types::op::{AttributeChange, Op, Removal, USER_NOTE_BYTES_MAX};
 use pactfs_types::{ErrorKind, FsPath};
 
 use crate::last_copy::{await_flush, follower, rot};
@@ -116,4 +116,17 @@ fn an_order_that_may_yet_commit_exits_3() {
         // On a busy machine it may run out of time before it has sent anything.
         eventually(&order, || cluster.try_sh(&format!("pactfs {order} --timeout 1s")).code == Some(3));
     }
+}
+
+#[tokio::test]
+async fn a_removal_that_is_held_back_is_a_shortage_that_mounts_and_jobs_wait_out() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
+    add_junk(cluster, 8).await;
+    let eve = connect(cluster, "eve");
+    cluster.sh("pactfs snapshot create nightly");
+    leave_free(cluster, "nn?", 15);
+    await_refusal(cluster);
+    let remove = |nth| Op::Remove { path: format!("/junk/0/{nth}").parse().unwrap(), what: Removal::FileOrEmptyFolder };
+    let refusal = eve.run((0..100).map(remove).collect()).await.unwrap_err();
+    assert!(refusal.message.contains("still sees these files") && refusal.is_namenodes_full(), "{refusal}");
 }
