@@ -12,7 +12,9 @@ answer: a deposed sequencer's batch is never appended and its results are never 
 are, even for a read that is under way, while the store goes on. So the hung read holds up nothing else.
 
 **Test.** `namenode/tests/deposed.rs` hangs the first of two chores until the successor has done both. With the handle left running it failed
-with the same panic. It also requires that the old rows are let go afterwards.
+with the same panic. It also requires that the old rows are let go afterwards. The scene that first showed it, "hang a cold coordinator", then ran
+for three minutes twice, with no panic. In the first run stopped clients died of `SIGHUP`, probably because the shell that started it had ended. The second
+had the same seed, kept its shell, and passed.
 
 **Cost.** Until its last reader has gone, an ended reign keeps the batches that were unflushed, and keeps the database from using its pages again.
 Being deposed may wait for one batch to be applied in memory, and the next flush makes one more write to the database.

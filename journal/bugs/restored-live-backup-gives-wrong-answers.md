@@ -12,7 +12,7 @@ reproduction still saw `fsck` report such a member, though none answered wrongly
 **Test.** The same test in `store/tests/store/last_copy.rs`, which also requires that a scrub finds each stale page. With the pages checked the
 reproduction saw no wrong answer, but `fsck` named a damaged member for 6 of 12 backups, and with the reading at the start for 1 of 11. In the run that we
 looked into, that was the first and newest backup, and the namenode took its checkpoint only after `fsck` had named it. With
-[damaged-namenode-is-admitted](damaged-namenode-is-admitted.md) mended, the reproduction exited 0 in two runs of 10 backups each.
+[damaged-namenode-is-admitted](damaged-namenode-is-admitted.md) mended, the reproduction exited 0 in three runs of 10 backups each.
 
 **Cost.** After a namenode starts, `wait-safe` takes as long as that reading, which uses a quarter of the disk's time.
 
