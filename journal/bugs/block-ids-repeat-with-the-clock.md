@@ -16,4 +16,4 @@ without the fix.
 **Cost.** Session ids have 19 digits, and take one more byte in rows and messages. Commands give them only inside strings, so no
 reader of JSON rounds them. With a clock that is far behind, the leap is smaller than it was.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read it, and found nothing. The sum cannot overflow, whatever the clock says.

@@ -14,4 +14,4 @@ without the fix. It was not tried on a real disk.
 
 **Cost.** Reports have a new field.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read the change, and found nothing. It did not hang a disk.

@@ -17,4 +17,6 @@ several matches and the two refusals of a spill were written afterwards, in plac
 **Cost.** A folder in a list now arrives as a folder, unlike on fsspec's other filesystems. A copy by a pattern that matches one folder cannot be
 repeated over its own result.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review tried 13 more calls on a real cluster: lists with equal names, swaps, chains, patterns, brackets,
+`Path`s and a move into itself. None lost a file that it had not named. `copy` with two lists that name one target twice is not refused, and one copy
+wins.

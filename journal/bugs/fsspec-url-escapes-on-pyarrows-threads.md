@@ -11,4 +11,5 @@ once.
 
 **Cost.** Within a transaction, each URL whose options differ from `spec`'s makes a client.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review wrote 40 partitions by URL, with and without options on `spec` and on the URL. Each abort left
+nothing, and each commit left all 40.

@@ -11,4 +11,5 @@ opened, and failed only when it was listed.
 
 **Cost.** One more request for each folder that is opened.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read the refusals, and found nothing. On a real mount, as the superuser, it opened, synced and listed
+a folder, before and after another mount had moved it, and that worked.

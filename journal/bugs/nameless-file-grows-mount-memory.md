@@ -11,4 +11,6 @@
 
 **Cost.** None. A replay still takes a round trip for each past request.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review kept six files open on a real mount after they had lost their names, there or on another mount.
+Each took about 2,300 random calls, which on four of them included writes and truncations, while the coordinator was killed three times and
+paused once. Every read matched a model, and no call failed. Memory was not measured again.

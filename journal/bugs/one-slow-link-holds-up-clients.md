@@ -16,4 +16,6 @@ happened to look stalled.
 **Cost.** A client whose own link is slow may send or fetch a block once more than it needs, when only one datanode is at work for
 it.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the code, and found no way to lose data. A writer takes no new ticket while a
+slow put runs. So it still waits for the slow link if its ticket has no spare, or if its put to a fast datanode is given up after
+5 s of silence. The writer's test would fail in those cases too.

@@ -13,4 +13,7 @@ afterwards.
 **Cost.** Participants have two new requests, and make both for each file that they open for writing. If a Python process dies with such a file open,
 the task or `run` fails even though a shell went on regardless.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran 21 scripts under `pactfs run`. Nothing committed when a file was lost by `exec`, by `sys.exit(0)`
+in its block, on a daemon thread, to the collector or in a forked child. Nor did it when the file was one of a hundred, one of two with the same
+name, or opened to append, to update or through fsspec. Sound scripts committed, with threads, pandas, caught errors and refused opens. An exception
+that ends only its own thread counts as raised, so the rest commits without that file. Tasks were not tried.

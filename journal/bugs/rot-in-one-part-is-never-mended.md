@@ -13,4 +13,7 @@ failed without the fix.
 **Cost.** Each try at a block that cannot be mended takes up to 32 more short reads. The good copy still needs a third datanode
 with room, and until it is made a read that spans both damaged chunks fails.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review damaged real copies of a compressed block, of one that compresses in part, and of
+one with a short last chunk. It also damaged three copies in one place each, with no spare datanode. Each was mended, and read
+back right. Two copies with the same bad chunk gave an error, and both were kept. But three copies with two bad chunks each lost a
+good chunk: see [three-rotten-copies-lose-a-good-chunk](three-rotten-copies-lose-a-good-chunk.md).

@@ -12,4 +12,5 @@ calls no longer meet it.
 
 **Cost.** One more request for such an open.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review opened a file so, renamed it on another mount and read it. It then removed the new name, and went on
+writing and reading through four failovers. Every read was right. It did not race the rename with the open.

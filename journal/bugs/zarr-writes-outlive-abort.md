@@ -12,4 +12,5 @@ zarr with a copied context. With zarr itself, the interrupted run then left noth
 
 **Cost.** An asyncio task that was started within a transaction that failed can use the filesystem again only in a transaction of its own.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review interrupted zarr itself at three moments in a write of 3,000 chunks. Nothing was left 2 s later, and
+zarr could then write outside a transaction.
