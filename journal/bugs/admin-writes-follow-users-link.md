@@ -14,4 +14,8 @@ commands are now refused.
 **Cost.** The coordinator does not know the groups of a link's owner, so an administrator must give the real path of what only a group may
 change. Plain reads still follow such links, and on a mount the kernel does.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran some fifty commands through users' links on real clusters, with this version and with
+`e9bd3a6`. Writes, truncations, appends, links, moves, removals, `set-copies` and a job's output were refused in a closed folder. But `cp
+-r` [gave away a closed file inside an open tree](admin-copies-closed-file-in-open-tree.md). It also found a further cost: through a user's
+link an administrator can make a file or folder, but cannot then replace or `chown` that file, or add to that folder, since it is not the
+user's. The refusal says to give the real path. Ordinary users' writes and jobs through each other's links still work.

@@ -12,4 +12,6 @@ time](refused-truncates-stall-all-commits.md).
 
 **Cost.** Tasks that have read over 2,048 extents of a changed file are told one after the other.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran twelve tasks that each read a file of 5,000 extents and wrote to it. The job published
+after 21 conflicts, in the same time as on `e9bd3a6`, and twelve tasks that raised one counter left it at 12. The attack itself was not run
+again.

@@ -10,4 +10,6 @@
 
 **Cost.** A process that shares a transaction gets an empty handler for `SIGURG`, unless it has one, when it first hangs up on unread bytes.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Under a real `pactfs run`, an independent review passed 120 lingering sockets, three in each of 40 messages. Two
+seconds later no discarding thread was left, and the transaction took a `mkdir` and committed. A program that blocks or handles `SIGURG` was
+not tried.

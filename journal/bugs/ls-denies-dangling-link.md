@@ -10,4 +10,5 @@
 
 **Cost.** One more request when the path does not exist.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review tried `-l`, `-R`, `--json`, `--at` and `pactfs run`, a loop, a final slash, a link through a
+file and one into a closed folder. Missing names and snapshots are still errors, and nothing was wrong.

@@ -11,4 +11,5 @@ machine waits for it.
 
 **Cost.** A namesake with no entry of her own still takes over one that is not in use. The documents say to give clusters different ranges.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran two real clusters on one range, each with the same two users, and restarted them in the
+other order. All four kept their own accounts. A crash before the sync was not tried.

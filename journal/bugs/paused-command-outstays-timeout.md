@@ -13,4 +13,5 @@ then ended after 22 s and 11 s.
 
 **Cost.** A starved process gives up a short wait sooner, such as that for one datanode. The starved crowd was not run again.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** With every namenode down, an independent review stopped `ls --timeout 2s` for 1.6 s in every 4. It gave up after 23
+s, within the new bound, where `e9bd3a6` took 3 s. Left alone it took 2 s. 200 commands at once on a healthy cluster all passed.

@@ -12,4 +12,5 @@ was not run.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review sent 20,000 refused removals with short paths through `batch`, and every refusal kept its
+text. The case past 24 MiB was only read.

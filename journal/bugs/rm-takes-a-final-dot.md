@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review tried `/d/./`, `/d/.//.`, `/.`, `..`, several paths at once and `pactfs run`. All were
+refused, and names such as `x.` and `...` can still be removed. But [`batch` and `mv` still take a final dot](batch-takes-a-final-dot.md).

@@ -3,13 +3,16 @@
 **Showed.** `faults/outside` with seed 8205 saw a user refused a file in a snapshot, "closed since the snapshot was made", though nothing had been closed.
 It takes a rename after the snapshot, a new link, and the removal of that link. `get -r --at` of the whole tree then fails too. `e9bd3a6` did not do this.
 
-**Cause.** The fix of [hard-link-reopens-file-in-snapshot](hard-link-reopens-file-in-snapshot.md) keeps one name for each file. Once that name is gone,
-the file is `Untraced`, and only its owner may read it under a removed name.
+**Cause.** The fix of [hard-link-reopens-file-in-snapshot](hard-link-reopens-file-in-snapshot.md) judges a file by the names that it was
+given while there were snapshots. Once those are gone, only its owner may read it under a removed name.
 
-**Fix.** None has been tried. The earlier fix stays, since its bug gave a closed file away, and this one only refuses.
+**Fix.** [Keeping eight names](removed-link-closes-file-in-snapshot.md) mended the steps above, but the bug is still open for a file that is
+left with only a name older than the snapshot, or one that eight later names have pushed out. Nothing leads from a file to such a name. The
+earlier fix stays, since its bug gave a closed file away, and this one only refuses.
 
-**Test.** `bugs/open/snapshot-refuses-file-that-lost-a-link` exits 1 on `649e51e`, and 0 on `e9bd3a6`.
+**Test.** `bugs/open/snapshot-refuses-file-that-lost-a-link` now renames and removes one of two old names, since its first steps pass and
+are in `namespace/snapshots.rs`. It exits 1, and 0 on `e9bd3a6`.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review found both remaining cases on a real cluster.

@@ -11,4 +11,5 @@ attempt on real processes did not show the bug: after a flood the user's `rm` pa
 
 **Cost.** Each user may have half as many rows again in the reserve.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read it. A command asks for a row for its session and then for its transaction, so each
+waits for two turns at least, and a loop of the same user's that is still running competes for them. Full disks were not tried.

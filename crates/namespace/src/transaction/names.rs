@@ -215,9 +215,9 @@ impl Transaction {
     /// The copies belong to the user, keep the originals' modes, times and notes, and share no inode. Each wants as many
     /// copies as its original or as the folder that is copied into, whichever is more.
     pub(super) fn clone_to(&mut self, from: &FsPath, to: &FsPath, recursive: bool) -> Result<()> {
-        let source = self.resolve(from, Walk::to_read(from))?;
-        let original = source.found()?;
-        self.check_not_misled(&source, original.inode, Some(READ))?;
+        let place = self.resolve(from, Walk::to_read(from))?;
+        let original = place.found()?;
+        self.check_not_misled(&place, original.inode, Some(access_to_copy(original.kind)))?;
         if original.kind == Kind::Dir && !recursive {
             return Err(is_a_folder(from));
         }
@@ -251,6 +251,7 @@ impl Transaction {
                 folders.push((source, copy, inode.clone(), Some(last.clone())));
             }
             for (name, child) in page {
+                self.check_not_misled(&place, child.inode, Some(access_to_copy(child.kind)))?;
                 let (child_copy, child_inode) =
                     self.clone_inode(child, (copy, &inode), copies_min, from, &mut times)?;
                 self.set_name(copy, &name, Some(child_copy));
@@ -288,7 +289,7 @@ impl Transaction {
         times: &mut Vec<(Entry, i64)>,
     ) -> Result<(Entry, Inode)> {
         let inode = self.read_inode(original.inode)?;
-        self.require(&inode, if inode.kind == Kind::Dir { READ | SEARCH } else { READ }, from)?;
+        self.require(&inode, access_to_copy(inode.kind), from)?;
         let mtime_ns = self.describe(original.inode, inode.clone()).mtime_ns;
         // Another user's program must not come to run with our rights.
         let is_foreign_file = inode.kind == Kind::File && inode.owner != self.user.name;
@@ -390,4 +391,8 @@ impl Transaction {
         self.writes.meet(entry.inode, Fate::Removed(way));
         Ok(())
     }
+}
+
+fn access_to_copy(kind: Kind) -> u16 {
+    if kind == Kind::Dir { READ | SEARCH } else { READ }
 }

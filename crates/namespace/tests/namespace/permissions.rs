@@ -201,6 +201,23 @@ fn a_users_link_cannot_lead_an_administrator_to_destroy_or_copy_what_is_closed_t
 }
 
 #[test]
+fn a_users_link_cannot_lead_an_administrator_to_copy_what_is_closed_inside_an_open_tree() {
+    check(
+        "
+        now/ann mkdir /tree; mkdir /tree/sub; put /tree/sub/file x; chmod /tree/sub/file 640
+        now/bob mkdir /home; chmod /home 2755; ln-s / /home/top
+        now cp-r /home/top/tree /home/copy => denied
+        now/ann chmod /tree/sub/file 644; chmod /tree/sub 754
+        now cp-r /home/top/tree /home/copy => denied
+        now cp-r /home/top/tree/sub /home/copy => denied
+        now cp-r /tree /direct
+        now/ann chmod /tree/sub 755
+        now cp-r /home/top/tree /home/copy
+    ",
+    );
+}
+
+#[test]
 fn a_copy_takes_its_originals_mode_and_is_never_left_more_open() {
     check(
         "
