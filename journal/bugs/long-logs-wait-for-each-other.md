@@ -11,4 +11,4 @@ fitted a pool of 1 GiB.
 
 **Cost.** None. In a larger pool several may still wait together, for 30 s at most.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read it. A log that waits holds over 512 MiB of the pool, so two cannot wait in one of 1 GiB.

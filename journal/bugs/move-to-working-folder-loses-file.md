@@ -12,4 +12,7 @@ the nanosecond, the attempt fails.
 **Cost.** One more request for each 256 names that a task with `outputs` removes, of which the first 2,000 or so are looked at. A task that compresses
 or converts a file and removes the original has asked for that removal, which still stands if the job fails.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran some fifteen variants on real processes. Python's `shutil.move` was caught. A plain copy, a copy before
+a rename or `sed -i`, and a task's own temporary file were let through. A file that was [renamed first](renamed-then-moved-file-is-lost.md) was lost, which is
+now fixed. So is one that is [moved on into `$PACTFS_OUT`, touched, or empty](file-moved-in-two-steps-is-lost.md), which is open. And the fix
+[fails some sound jobs](copied-output-taken-for-move.md), which is open too. It stays, since those lose nothing.

@@ -13,4 +13,6 @@ the fix.
 
 **Cost.** Such a task now fails.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review tried four variants on real processes. `mv` on the mount was refused, and so was replacing the original
+afterwards by a rename. A task that fell back on a copy could still rename the original, and its job was up to date. But once the move of a folder has
+been refused, the task cannot remove even a file that it then makes there itself. That was left as part of the cost. No failover was tried.

@@ -17,4 +17,7 @@ meddling, and against none. It failed without the fix, and the script that had s
 scheduler counts a path once for each task that wrote it, so a job in which some 300,000 tasks each write outside `$PACTFS_OUT` can only be run
 afresh.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review tried, on real processes, three tasks that append to one file, write logs or use temporary folders, and
+tasks that `chmod` and `touch`, swap two files, link one, or remove a folder and make it anew. Each job was up to date, and stale after another's later change.
+One that rewrote a file [by another name than it had read it by](own-write-through-link-makes-job-stale.md) was wrongly called stale, which is open.
+No further change was made while a job ran.

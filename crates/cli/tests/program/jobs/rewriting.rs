@@ -95,6 +95,12 @@ fn a_task_cannot_move_an_older_file_into_its_outputs_by_way_of_its_working_folde
         assert_eq!(rig.cat("/reads/a"), b"precious\n");
         check_says(&said, &["moved /reads/a", "copy it instead"]);
     }
+    for renames in ["mv reads/a taken", "mv reads taken", "mv reads claimed; mv claimed/a taken"] {
+        let command = format!("(cd $PACTFS_MOUNT; {renames}); mv $PACTFS_MOUNT/taken kept");
+        let said = rig.refused(&run(&command, "reduce.command = 'false'"));
+        assert_eq!(rig.cat("/reads/a"), b"precious\n");
+        check_says(&said, &["moved /reads/a", "copy it instead"]);
+    }
     rig.put("/reads/b", "unwanted\n");
     rig.sh(&run("cp -p $PACTFS_MOUNT/reads/a kept; cd $PACTFS_MOUNT/reads; mv a done; rm b", ""));
 }
