@@ -98,6 +98,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [jobs-fixes](reviews/jobs-fixes.md) | Do the fixes to jobs hold for a careless analyst, and are the tests that they changed as strict? |
 | [second-fixes-jobs](reviews/second-fixes-jobs.md) | Do the fixes that came of that review hold, and are the checks that reviewers changed as strict? |
 | [bugs/](bugs) | For each bug that was found in `e9bd3a6` or in its fixes: how did it show, what was done, and what did that cost? |
+| [cost-of-fixes](cost-of-fixes.md) | What did those fixes cost in all, in speed, formats and availability? |
 | [unreleased-work](unreleased-work.md) | What followed `e9bd3a6` and was set aside, and which of its fixes were carried over? |
 | [first-use](first-use.md) | Do our own instructions work, for root and for an ordinary user? |
 | [fair-peers](fair-peers.md) | What is a fair comparison with Spark, MapReduce and HDFS? |

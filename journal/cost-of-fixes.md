@@ -1,0 +1,63 @@
+# What the fixes to `e9bd3a6` cost
+
+The troubled night takes as long as before. Creates are about 12% slower and renames 17%, and large writes perhaps 5%. We did not
+look for which fixes are the cause. Data folders of `e9bd3a6` are refused, and nothing converts them.
+
+## Speed
+
+`e9bd3a6` (before) and `5f6bbe9` (after) were timed alternately, in this order, on a 32-core machine that ran nothing else. It was
+virtual, and its host had other tenants. These are all the runs: there was no warm-up, and every command exited 0.
+
+    cargo build --release --locked --bin pactfs
+    pactfs bench night --troubled --json; pactfs bench stream --json; pactfs bench meta --json
+
+| | before | after | before | after | before | after | median before | median after |
+|---|---|---|---|---|---|---|---|---|
+| **troubled night, s** | 14.6 | 13.6 | 12.4 | 11.4 | 11.7 | 12.2 | **12.4** | **12.2** |
+| its longest write stall, s | 0.63 | 0.64 | 0.63 | 0.61 | 0.62 | 0.62 | 0.63 | 0.62 |
+| its commit p99, ms | 499 | 500 | 503 | 495 | 507 | 492 | 503 | 495 |
+| its analysts' p99, ms | 30 | 26 | 23 | 20 | 24 | 24 | 24 | 24 |
+| its small jobs' p99, s | 0.58 | 0.32 | 0.34 | 0.26 | 0.29 | 0.29 | 0.34 | 0.29 |
+| writing, MB/s | 984 | 904 | 953 | 989 | 916 | 881 | 953 | 904 |
+| reading, MB/s | 6,175 | 5,813 | 4,834 | 6,367 | 6,343 | 5,504 | 6,175 | 5,813 |
+| random writes, thousands a second | 15.5 | 14.1 | 16.2 | 18.5 | 19.1 | 15.7 | 16.2 | 15.7 |
+| creates, thousands a second | 73.0 | 65.4 | 80.1 | 74.4 | 76.9 | 67.5 | 76.9 | 67.5 |
+| renames, thousands a second | 71.8 | 61.9 | 79.7 | 70.9 | 79.3 | 66.2 | 79.3 | 66.2 |
+| stats, thousands a second | 234 | 233 | 320 | 294 | 285 | 291 | 285 | 291 |
+| processors' wait for the host, s in all | 68 | 83 | 60 | 9 | 22 | 19 | 60 | 19 |
+
+The nights' seeds were 4045486327, 1020484908, 2384676388, 1949607623, 3809770601 and 645957323. Three runs each show only large
+differences. Only for renames is every run after slower than every run before. `e9bd3a6` once took 10.4 s on another machine, so
+compare within this table alone. The quiet and bare nights, the mount, Python and fixes later than `5f6bbe9` were not timed.
+
+## Formats, protocols and availability
+
+These come from the Cost paragraphs in [bugs/](bugs), which also give the smaller costs and the requests that are now refused as unsound.
+
+| what | the change | for |
+|---|---|---|
+| wire | `pactfs/4` to `pactfs/5`: block sums, datanodes' orders and reports, messages between namenodes, `Room`, `Check`, held files, a path's final slash | [copies-of-a-block-can-differ](bugs/copies-of-a-block-can-differ.md), [wait-safe-passes-with-dead-disk](bugs/wait-safe-passes-with-dead-disk.md), [run-mount-removes-wrong-link](bugs/run-mount-removes-wrong-link.md), [trailing-slash-replaces-file](bugs/trailing-slash-replaces-file.md) and others |
+| namenodes' store | format 4 to 5: its header, old times, and the rows of blocks, datanodes, sessions and fates | [foreign-store-joins-beside-own-log](bugs/foreign-store-joins-beside-own-log.md), [snapshot-shows-later-times](bugs/snapshot-shows-later-times.md), [hard-link-reopens-file-in-snapshot](bugs/hard-link-reopens-file-in-snapshot.md) and others |
+| namenodes' log | format 2 to 3 | [restored-namenodes-take-empty-filesystem](bugs/restored-namenodes-take-empty-filesystem.md) |
+| datanodes' slots | version 2 to 3 | [copies-of-a-block-can-differ](bugs/copies-of-a-block-can-differ.md) |
+| jobs' records | `jobs 2` to `jobs 3`, and `win 3` to `win 4` | [up-to-date-ignores-listings-and-transaction](bugs/up-to-date-ignores-listings-and-transaction.md), [chain-up-to-date-while-predecessor-reruns](bugs/chain-up-to-date-while-predecessor-reruns.md) |
+| participants' protocol | new requests; its version is still 1 | [python-lost-file-hidden-from-run](bugs/python-lost-file-hidden-from-run.md), [run-mount-hides-writes-from-commands](bugs/run-mount-hides-writes-from-commands.md) |
+| session ids | 19 digits | [block-ids-repeat-with-the-clock](bugs/block-ids-repeat-with-the-clock.md) |
+| local files | two optional fields for revoking keys; a third line in pid files; accounts are listed in `/var/lib/pactfs-accounts` | [stolen-key-cannot-be-shut-out](bugs/stolen-key-cannot-be-shut-out.md), [copied-cluster-folder-drives-original](bugs/copied-cluster-folder-drives-original.md), [two-workers-share-an-account](bugs/two-workers-share-an-account.md) |
+| JSON | two more fields from `fsck`; attempts have the cause `no_room` | [scattered-rot-erases-filesystem](bugs/scattered-rot-erases-filesystem.md), [brief-full-datanodes-fail-job](bugs/brief-full-datanodes-fail-job.md) |
+| all writes | wait for an operator after more losses than are promised, and wait if every store is damaged | [restored-namenodes-take-empty-filesystem](bugs/restored-namenodes-take-empty-filesystem.md), [brief-disk-error-erases-filesystem](bugs/brief-disk-error-erases-filesystem.md) |
+| writes that add | wait and then fail, with one namenode in its reserve and another down | [unequal-namenode-disks-stop-all-commits](bugs/unequal-namenode-disks-stop-all-commits.md) |
+| a cold start | waits until a foreign namenode is emptied or declared lost | [one-foreign-disk-replaces-filesystem](bugs/one-foreign-disk-replaces-filesystem.md) |
+| a damaged namenode | stops again and again if a sector never reads; if all three are damaged, a view of two stays at two | [brief-disk-error-erases-filesystem](bugs/brief-disk-error-erases-filesystem.md), [damaged-namenode-is-admitted](bugs/damaged-namenode-is-admitted.md) |
+| catching up | starts again if its receiver pauses for 3 s or its source hangs; meanwhile there may be one stale copy fewer | [checkpoint-fills-its-source](bugs/checkpoint-fills-its-source.md), [returning-namenode-waits-on-hung-disk](bugs/returning-namenode-waits-on-hung-disk.md), [half-full-namenode-never-rejoins](bugs/half-full-namenode-never-rejoins.md) |
+| declaring a namenode lost | is refused while a second is missing | [stale-declare-lost-loses-commits](bugs/stale-declare-lost-loses-commits.md) |
+| full namenodes | a user who ran about 6,000 commands in an hour waits for room; a removal may be refused; a mount's change takes `--timeout` to fail | [renewals-fill-namenode-disks](bugs/renewals-fill-namenode-disks.md), [removals-fill-namenodes-for-good](bugs/removals-fill-namenodes-for-good.md), [brief-full-namenodes-fail-mount-writes](bugs/brief-full-namenodes-fail-mount-writes.md) |
+| `wait-safe`, drains and `forget` | `wait-safe` waits for a started namenode to read its store, and for a dead one of two machines; a drain waits for room that is as widely spread; `forget` needs `--force` while any block is lost | [restored-live-backup-gives-wrong-answers](bugs/restored-live-backup-gives-wrong-answers.md), [rack-returns-and-its-copies-are-deleted](bugs/rack-returns-and-its-copies-are-deleted.md), [forget-gives-up-last-copies](bugs/forget-gives-up-last-copies.md) |
+| a restarted datanode | holds up a commit until it has read that transaction's blocks | [fsck-skips-open-transactions-copies](bugs/fsck-skips-open-transactions-copies.md) |
+| a stalled datanode | is given up after up to 10 s, not 5 | [put-fails-on-slow-link](bugs/put-fails-on-slow-link.md) |
+| a starved command | may outstay `--timeout` by 10 s, and at worst by five minutes, for each wait | [starved-client-gives-up](bugs/starved-client-gives-up.md) |
+| a busy user or machine | sees connections break beyond 1 GiB under way at one node, or at a full port | [one-user-fills-a-nodes-memory](bugs/one-user-fills-a-nodes-memory.md), [silent-sockets-delay-commands](bugs/silent-sockets-delay-commands.md) |
+| keys | revoking needs each node restarted, and `rekey` the cluster stopped | [stolen-key-cannot-be-shut-out](bugs/stolen-key-cannot-be-shut-out.md) |
+| jobs | one whose task looks at over about 2,000 paths can only be run afresh; at most 20,000 entries are shipped; a dependent that meets its user's limit must be resumed by hand | [up-to-date-ignores-listings-and-transaction](bugs/up-to-date-ignores-listings-and-transaction.md), [shipped-folders-spin-worker-after-cancel](bugs/shipped-folders-spin-worker-after-cancel.md), [burst-of-submissions-blocks-all-jobs](bugs/burst-of-submissions-blocks-all-jobs.md) |
+| mounts | a transaction fails if an outsider keeps its file open to read and write for 30 s after the command; after lost writes an idle writer keeps the file from being read; a `stat` may wait 1 s | [run-mount-commits-without-mapped-writes](bugs/run-mount-commits-without-mapped-writes.md), [reader-discards-unclosed-writes](bugs/reader-discards-unclosed-writes.md), [write-at-end-overwrites-append](bugs/write-at-end-overwrites-append.md) |
+| snapshots | a colleague may be refused a removed name of a file that is open to him under another | [hard-link-reopens-file-in-snapshot](bugs/hard-link-reopens-file-in-snapshot.md) |
