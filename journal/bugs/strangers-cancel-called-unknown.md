@@ -12,4 +12,5 @@ passed on whatever the filesystem then said.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review killed the scheduler of a real cluster. A stranger's cancel exited 1, for a job that ran and for one that
+did not exist. But [an administrator's was refused too](administrator-cannot-cancel-without-scheduler.md), because of another fix.

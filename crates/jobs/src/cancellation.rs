@@ -5,19 +5,22 @@
 
 use pactfs_client::Client;
 use pactfs_types::op::{Detail, Op};
-use pactfs_types::{Error, ErrorKind, Result};
+use pactfs_types::{Error, ErrorKind, FsPath, Result};
 
 use crate::JobState;
 use crate::job::{CANCELLED, JobName, PUBLISHED, WINS_PREFIX};
 
 /// Returns `Cancelled`, or `Published` if that came first. `client` is the job's `user`, or an administrator.
 pub async fn cancel_without_scheduler(client: &Client, user: &str, name: &str) -> Result<JobState> {
-    let work = &JobName { user: user.to_owned(), name: name.to_owned() }.work();
+    let link = &JobName { user: user.to_owned(), name: name.to_owned() }.work();
+    let explain = |error: Error| match error.kind {
+        ErrorKind::NotFound => Error::not_found(format!("{user} has no job called {name:?} that has not ended")),
+        _ => error,
+    };
     let cancel = |txn: pactfs_client::Transaction| async move {
-        let entries = txn.list(work, Detail::Names).await.map_err(|error| match error.kind {
-            ErrorKind::NotFound => Error::not_found(format!("{user} has no job called {name:?} that has not ended")),
-            _ => error,
-        })?;
+        // An administrator may not change a user's folder through the schedulers' link.
+        let work: FsPath = txn.lstat(link).await.map_err(explain)?.target.unwrap_or_default().parse()?;
+        let entries = txn.list(&work, Detail::Names).await.map_err(explain)?;
         for (mark, state) in [(PUBLISHED, JobState::Published), (CANCELLED, JobState::Cancelled)] {
             if entries.iter().any(|entry| entry.name == mark) {
                 return Ok(state);

@@ -162,3 +162,20 @@ fn a_job_can_be_cancelled_while_no_scheduler_runs() {
     assert_eq!(rig.status("--user ann job").state, JobState::Cancelled);
     assert_eq!(rig.sh("pactfs ls /out"), "done\n");
 }
+
+#[test]
+fn an_administrator_can_cancel_a_users_job_while_no_scheduler_runs() {
+    let rig = rig_with_users();
+    let stages = format!("duplicates = false\nmap.command = '''{WAYPOINT}; waypoint running'''");
+    rig.arm("running");
+    rig.sh(&format!("{ANN} job submit {}", rig.spec("job", "/in", &stages)));
+    rig.reach("running");
+    let schedulers = rig.nodes(Role::Scheduler);
+    schedulers.iter().for_each(|scheduler| rig.kill(scheduler).unwrap());
+
+    rig.sh("pactfs --timeout 5s job cancel --user ann job");
+    rig.release("running");
+    rig.restart(&schedulers[0]);
+    rig.await_tidiness();
+    assert_eq!(rig.status("--user ann job").state, JobState::Cancelled);
+}
