@@ -13,6 +13,7 @@ No breach below was one that starvation explains.
 | `2f144d9` | Let a removed file outgrow its transaction, and void no read that lowers a size |
 | `649e51e` | Have the test of a swapped link wait for put itself, and not for any connection |
 | `41b4680` | Keep Python's late writes, copies and lost files from doing harm |
+| `5f6bbe9` | Wait for room when a removal is held back, as for any other shortage |
 
 Every `faults/run` in this table but CI's had the Python client. *Full disks* is `--only "full disk: namenode" --only "full disk: coordinator" --only "cut one link: coordinator" --only "kill: namenode"`.
 
@@ -38,6 +39,14 @@ Every `faults/run` in this table but CI's had the Python client. *Full disks* is
 | `41b4680` | the simulator | 600 from 8320000; with jobs, 400 from 8330000 | | 187–216 | held |
 | `41b4680` | the 7 acceptance checks and 23 older reproductions | | | over 100 | all passed |
 | `41b4680` | `restored-live-backup-gives-wrong-answers` | | | 155 | **Still showed** a damaged member, for 1 of 11 backups, and no wrong answer |
+| `5f6bbe9` | `faults/run --racks` | 8401 | 7 min, 41 faults | 47–187 | held |
+| `5f6bbe9` | `faults/run --harsh` | 8402 | 6 min, 24 faults, 6 harsh interludes | 65–187 | held |
+| `5f6bbe9` | `faults/run --racks --harsh`, only a cold coordinator and stale pages | 8304 | 4 min, 3 of each | 65–187 | held |
+| `5f6bbe9` | `outside` | 8403 | 307 s, 120 faults | 79–187 | **Broke F3, F5** (`link-count-counts-removed-tree`) |
+| `5f6bbe9` | `outside` | 8303 | 548 s, 193 faults | 30–187 | **Broke F7** (5), **and B5, F3, F5** (`link-count-counts-removed-tree`) |
+| `5f6bbe9` | the 7 acceptance checks and 23 older reproductions | | | 69–187 | all passed |
+| `5f6bbe9` | `restored-live-backup-gives-wrong-answers` | | | 154 | passed, for all 10 backups |
+| `5f6bbe9` | the tests of the 22 known issues: 19 scripts in `bugs/open`, and 3 of Python | | | 65–122 | **Each showed its bug.** The first script for `snapshot-refuses-file-that-lost-a-link` passed, and the one that replaced it did not |
 
 The acceptance checks and the reproductions are kept outside this repository. Several reproductions are races, so one pass proves little.
 Wrong counts of links are put down to `link-count-counts-removed-tree` by their look, and were not traced one by one.
@@ -51,9 +60,17 @@ Wrong counts of links are put down to `link-count-counts-removed-tree` by their 
    earlier snapshot, though nothing was closed. This is `snapshot-refuses-file-that-lost-a-link`, which `e9bd3a6` did not have.
 4. **New, where two fixes meet.** With the namenodes' disks full, a mount's `truncate` failed with `ENOSPC` after 17 ms, and did not wait. Nothing changed.
    Its log has the refusal of a removal that something still sees. A mount waits only for what `Error::is_namenodes_full` matches, and that is another message.
+   It has been [mended](../bugs/held-back-removal-does-not-wait.md), and the same seed did not show it on `5f6bbe9`.
+5. **What is left of (3).** A colleague was refused 4 files in snapshots, 8 times in all. One had two names, of which one was renamed and then replaced, as the known issue says.
+   Two were refused just after a `cp` or a `mv` had replaced their names. Those and the fourth were not traced, so the bug may be wider than its description.
+
+Seeds 8303 and 8304 were run again on `5f6bbe9` because they had shown (4) and (2). Each had shown only once, so a pass proves little.
+`5f6bbe9`'s `faults/run` removes the next job's output before it joins a published job, and also fails if it is then told of a change. By an independent reading
+that is as strict: the tasks list the folder in which that output appears, so with it there the job really is stale.
 
 `faults/outside/doctor` spoilt the record of seed 8202 in its 22 ways, and the judge found each.
-Not yet done: 30 minutes of each recorder on one program, seed 7101 on a quiet machine, and any run on a commit after `41b4680`.
+Not yet done: 30 minutes of each recorder on one program, seed 7101 on a quiet machine, and any run on a commit after `5f6bbe9`.
+Later commits change jobs' moved files, `job cancel`, and an administrator's copies through links. The simulator was last run here on `41b4680`.
 
 ## What `--harsh` finds in `e9bd3a6`
 
