@@ -12,4 +12,6 @@ the fix.
 
 **Cost.** If all three stores are damaged, a view that has lost one of them stays at two members.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the plan, and damaged one follower's store on a real cluster while the other was down. The damaged
+one stayed a member, as it must, and a write committed. Once the other was back, `wait-safe` and `fsck` passed. That a damaged namenode is kept out
+when it is not needed was only read.

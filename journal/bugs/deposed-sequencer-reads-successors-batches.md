@@ -19,4 +19,7 @@ had the same seed, kept its shell, and passed.
 **Cost.** Until its last reader has gone, an ended reign keeps the batches that were unflushed, and keeps the database from using its pages again.
 Being deposed may wait for one batch to be applied in memory, and the next flush makes one more write to the database.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the order of the locks and what holds the handle. It found no deadlock, since nothing takes the
+replica's lock or does I/O under the store's lock for writers, and nothing that keeps an ended reign for good. On a real cluster it paused the
+coordinator six times while three clients wrote, copied, removed and listed. All 836 confirmed files were right, nothing panicked, and `fsck` passed.
+It hung no disk, and did not measure what an ended reign keeps.

@@ -14,4 +14,5 @@ fix.
 
 **Cost.** The store's header changed, within format 5, which no release has written.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the change, and on a real cluster replaced only the file `store/rows` with another filesystem's.
+The namenode refused to start, and said why. A store with no log was not tried.

@@ -13,4 +13,5 @@ fix. It checks the refusal, and uses no mount. The fault run has not been repeat
 
 **Cost.** Such a removal on a mount now fails only after the mount's timeout.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read it, with every caller of `is_namenodes_full`, and found no fault. They all now treat this
+refusal as a shortage, so a job whose publication is held back waits until there is room or it is cancelled.

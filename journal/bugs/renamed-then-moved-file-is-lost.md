@@ -10,4 +10,7 @@
 
 **Cost.** Up to 128 KiB more of a worker's memory for each task. A task whose renames fill that is checked only by the names that it removes.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** On a real cluster an independent review tried one rename, a circle of three, a hard link, a renamed folder and a whole
+folder. Each was refused, and the file kept. But the file is still lost if the rename and the removal spell its folder differently, by way of a
+symbolic link. With `/l` a link to `/r`, a task ran `pactfs mv /l/a /l/b` and then moved `/r/b` from the mount into its `outputs`. The reduce failed,
+and `/r` was empty. So it was after a rename on the mount, `cp -p` and `pactfs rm /l/b`.

@@ -16,4 +16,6 @@ looked into, that was the first and newest backup, and the namenode took its che
 
 **Cost.** After a namenode starts, `wait-safe` takes as long as that reading, which uses a quarter of the disk's time.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the scrub at the start, and found nothing. It began the reproduction twice, and its own time limit
+ended both runs. The first had no result, and in the second the replicas agreed for each of the six backups that were reached. It tried no new kind of
+backup, and no store above 128 MiB.

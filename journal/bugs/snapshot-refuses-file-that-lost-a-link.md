@@ -16,3 +16,7 @@ are in `namespace/snapshots.rs`. It exits 1, and 0 on `e9bd3a6`.
 **Cost.** None.
 
 **Attempt to break it.** An independent review found both remaining cases on a real cluster.
+
+Another checked the rewritten script, and found it sound. The old script exits 0, and its steps are two cases of
+`what_is_open_or_was_until_its_removal_can_be_read`, in one transaction and in several. The new one exits 1 only on the refusal itself, does so now,
+and exits 0 on `e9bd3a6`. It does not show the case of eight later names.

@@ -13,4 +13,7 @@ without the fix.
 
 **Cost.** A few more calls of `fstat` each second, and for each flush. Bytes that are overwritten in place are still found only by a scrub or `fsck`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** On real clusters an independent review swapped a running follower's whole folder, and then only `log/promise`, for a copy. It
+also cut a segment to 100 bytes, and one page from the store. Each time the namenode stopped, and `wait-safe` passed only after it had been started
+again. But the size of `log/promise` is not checked: with that file cut to nothing, `wait-safe` and `fsck` passed. The next start takes it for an
+older disk's promise, and the namenode rejoined.
