@@ -13,5 +13,5 @@ command is now refused on a real cluster.
 **Cost.** An administrator must give the real path of a tree that holds anything which is neither the link's owner's nor open to all.
 
 **Attempt to break it.** On a real cluster an independent review tried a closed file three levels down, through a link to `/`, a link to the tree, a
-chain of two links, and a final `/` or `/.`. All were refused. One way is left: a file of mode 604, which is closed to its group alone, passes for
+chain of two links, and a final `/` or `/.`. All were refused. One way was left, and is [now closed](admin-copies-file-closed-to-a-group.md): a file of mode 604, which is closed to its group alone, passes for
 open to all. A member of that group led an administrator's `cp -r` to it, and read the copy, which had the administrator's group.

@@ -185,14 +185,15 @@ impl Transaction {
     }
 
     /// A superuser may do anything, so a user's link leads one to change or copy only what that user could: what is his
-    /// own, or what `access`, if any, allows everybody. We do not know his groups.
+    /// own, or what `access`, if any, allows both its group and others. We do not know his groups.
     pub(super) fn check_not_misled(&mut self, place: &Place<'_>, id: InodeId, access: Option<u16>) -> Result<()> {
         if !self.user.superuser || self.made(id) {
             return Ok(());
         }
         let user = self.user.clone();
         for stranger in place.link_owners.iter().filter(|&owner| *owner != user.name) {
-            let allows = |inode: &Inode, access| inode.owner == *stranger || inode.mode & access == access;
+            let allows =
+                |inode: &Inode, access| inode.owner == *stranger || (inode.mode & (inode.mode >> 3)) & access == access;
             let inode = self.read_inode(id)?;
             let mut is_open = inode.owner == *stranger || access.is_some_and(|access| allows(&inode, access));
             for &folder in place.ancestors.iter().take_while(|_| inode.owner != *stranger) {

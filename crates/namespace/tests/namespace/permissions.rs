@@ -252,3 +252,18 @@ fn a_set_group_id_folder_passes_on_its_group() {
         assert_eq!((&stat.group[..], stat.mode), (group, mode), "{path}");
     }
 }
+
+#[test]
+fn a_users_link_cannot_lead_an_administrator_to_copy_what_is_closed_to_one_group() {
+    check(
+        "
+        now/ann mkdir /tree; put /tree/file x; chmod /tree/file 604
+        now/bob mkdir /home; ln-s / /home/top
+        now cp-r /home/top/tree /home/copy => denied
+        now/ann chmod /tree/file 644; chmod /tree 705
+        now cp-r /home/top/tree/file /home/copy => denied
+        now/ann chmod /tree 755
+        now cp-r /home/top/tree /home/copy
+    ",
+    );
+}
