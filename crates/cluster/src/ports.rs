@@ -49,6 +49,8 @@ impl Ports {
     }
 
     fn claim(&self, first_port: u16) -> bool {
+        // Or two who found the same claim lapsed would both take it, the second by removing the first one's.
+        let _lock = fs::File::open(&self.claims_dir).inspect(|folder| _ = folder.lock());
         let claim = self.claims_dir.join(first_port.to_string());
         if claim.is_symlink() && !claim.exists() {
             _ = fs::remove_file(&claim);
@@ -70,6 +72,26 @@ mod tests {
     use std::collections::HashSet;
 
     use super::*;
+
+    #[test]
+    fn a_lapsed_claim_goes_to_only_one_of_those_who_want_it_at_once() {
+        let dir = tempfile::tempdir().unwrap();
+        let ports = Ports { claims_dir: dir.path().to_owned(), ..Ports::for_cluster(dir.path()) };
+        let blocks = FIRST_PORT..FIRST_PORT + 300;
+        for block in blocks.clone() {
+            std::os::unix::fs::symlink("gone", dir.path().join(block.to_string())).unwrap();
+        }
+        let together = std::sync::Barrier::new(4);
+        let claim_each = || {
+            let is_won = |&block: &u16| {
+                together.wait();
+                ports.claim(block)
+            };
+            blocks.clone().filter(is_won).count()
+        };
+        let won = std::thread::scope(|scope| [(); 4].map(|()| scope.spawn(claim_each)).map(|it| it.join().unwrap()));
+        assert_eq!(won.iter().sum::<usize>(), blocks.len());
+    }
 
     #[test]
     fn clusters_that_are_not_running_still_keep_their_ports() {
