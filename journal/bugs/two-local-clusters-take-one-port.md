@@ -9,6 +9,7 @@ That race is shown by the test below. That it was the one in that run is inferre
 
 **Test.** `a_lapsed_claim_goes_to_only_one_of_those_who_want_it_at_once` gave out 319 claims for 300 blocks without the fix, and passes with it.
 
-**Cost.** None.
+**Cost.** Another account that holds the lock delays each claim by 5 s.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review made `cluster up` hang for good, by holding the lock and by planting a FIFO in the folder's place. The wait is now bounded, and only a folder is opened.
+`a_stranger_who_holds_the_lock_or_has_planted_a_fifo_stops_nobody` does both. It was not run against the first form, and nobody has tried to break the second.

@@ -6,6 +6,7 @@
 
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use anyhow::{Context, Result};
@@ -13,6 +14,7 @@ use rand::seq::SliceRandom;
 
 const BLOCK_PORTS: u16 = 16;
 const FIRST_PORT: u16 = 10_000;
+const LOCK_WAIT_MAX: Duration = Duration::from_secs(5);
 
 pub struct Ports {
     cluster_dir: PathBuf,
@@ -48,9 +50,19 @@ impl Ports {
         Ok(format!("{}:{}", Ipv4Addr::LOCALHOST, self.claimed.start - count))
     }
 
+    /// Anybody can hold this lock or plant something in the folder's place, so we may have to do without.
+    fn lock_claims(&self) -> Option<fs::File> {
+        // With the dot, only a folder is opened.
+        let (folder, began) = (fs::File::open(self.claims_dir.join(".")).ok()?, Instant::now());
+        while matches!(folder.try_lock(), Err(fs::TryLockError::WouldBlock)) && began.elapsed() < LOCK_WAIT_MAX {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        Some(folder)
+    }
+
     fn claim(&self, first_port: u16) -> bool {
         // Or two who found the same claim lapsed would both take it, the second by removing the first one's.
-        let _lock = fs::File::open(&self.claims_dir).inspect(|folder| _ = folder.lock());
+        let _lock = self.lock_claims();
         let claim = self.claims_dir.join(first_port.to_string());
         if claim.is_symlink() && !claim.exists() {
             _ = fs::remove_file(&claim);
@@ -91,6 +103,17 @@ mod tests {
         };
         let won = std::thread::scope(|scope| [(); 4].map(|()| scope.spawn(claim_each)).map(|it| it.join().unwrap()));
         assert_eq!(won.iter().sum::<usize>(), blocks.len());
+    }
+
+    #[test]
+    fn a_stranger_who_holds_the_lock_or_has_planted_a_fifo_stops_nobody() {
+        let dir = tempfile::tempdir().unwrap();
+        let (held, fifo) = (fs::File::open(dir.path()).unwrap(), dir.path().join("fifo"));
+        held.lock_shared().unwrap();
+        assert!(std::process::Command::new("mkfifo").arg(&fifo).status().unwrap().success());
+        for claims_dir in [dir.path().to_owned(), fifo] {
+            assert!(Ports { claims_dir, ..Ports::for_cluster(dir.path()) }.claim(FIRST_PORT));
+        }
     }
 
     #[test]
