@@ -1,16 +1,22 @@
-# A failed job loses a file that a task has moved by way of its working folder (open)
+# A failed job lost a file that a task had moved by way of its working folder
 
 **Showed.** A task moved a file from the mount to its working folder, and from there into `$PACTFS_OUT`. A reduce failed, and the file was nowhere. So was one that
 was moved into `outputs` and then touched, and one that was empty. `e9bd3a6` loses the first too.
 
 **Cause.** Between two filesystems `mv` copies and removes. The removal commits with the task, and the copy goes with the job.
-[The check](move-to-working-folder-loses-file.md) knows a moved file only by its size and time, and looks only in `outputs`.
+[The check](move-to-working-folder-loses-file.md) knew a moved file only by its size and time, and looked only in `outputs`.
 
-**Fix.** None has been tried. The same check could be made of what a task has written in `$PACTFS_OUT`. Only keeping what a job's tasks remove until it has
-published would close every route.
+**Fix.** Nothing tries to recognise a move any more. A transaction notes each inode from which it takes a name, and a task's commit gives each older one
+a name in `/.pactfs/removed/USER/NAME.ID`. Only the retirement of a published job removes that folder, so no way of ending otherwise has anything to
+do but say where it is. The files are not put back, since a finished task's changes are promised to stay. Bytes that a task overwrites or truncates in
+place are not kept: no program moves a file so, and keeping them would take a copy of each file's extents, which a commit has no room for.
 
-**Test.** `bugs/open/file-moved-in-two-steps-is-lost`.
+**Test.** `a_job_that_fails_keeps_what_its_task_moved_by_any_route` tries fourteen routes, and two more tests in `jobs/removals.rs` cover a file that is newer than the
+job, cancelling, `--again` and resuming. All failed without the fix. `namespace/keeping.rs` covers clashes of names, concurrent tasks and snapshots. The
+reproduction asked for the file in its old folder, and so still exited 1. Made to search for the bytes in `/` and `/.pactfs/removed`, it exits 0, and 1 on `4b73d99`.
 
-**Cost.** None.
+**Cost.** One more operation in the protocol. Space that tasks free comes back only when their job publishes, or when its user removes what was kept. Until then a
+file's count of links includes the kept name. Each name that a task removes adds a row to its commit, so one task can remove fewer files one by one; a tree
+still takes one. Moving a kept folder back lists all folders in it.
 
 **Attempt to break it.** None yet.

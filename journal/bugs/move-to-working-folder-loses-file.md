@@ -14,5 +14,7 @@ or converts a file and removes the original has asked for that removal, which st
 
 **Attempt to break it.** An independent review ran some fifteen variants on real processes. Python's `shutil.move` was caught. A plain copy, a copy before
 a rename or `sed -i`, and a task's own temporary file were let through. A file that was [renamed first](renamed-then-moved-file-is-lost.md) was lost, which is
-now fixed. So is one that is [moved on into `$PACTFS_OUT`, touched, or empty](file-moved-in-two-steps-is-lost.md), which is open. And the fix
-[fails some sound jobs](copied-output-taken-for-move.md), which is open too. It stays, since those lose nothing.
+now fixed. So is one that is [moved on into `$PACTFS_OUT`, touched, or empty](file-moved-in-two-steps-is-lost.md), which was left open. And the fix
+[fails some sound jobs](copied-output-taken-for-move.md), which was left open too.
+
+**Since then.** This fix has been taken out, and its test replaced: [whatever a task removes is kept](file-moved-in-two-steps-is-lost.md) until its job has published.

@@ -16,3 +16,5 @@ the fix.
 **Attempt to break it.** An independent review tried four variants on real processes. `mv` on the mount was refused, and so was replacing the original
 afterwards by a rename. A task that fell back on a copy could still rename the original, and its job was up to date. But once the move of a folder has
 been refused, the task cannot remove even a file that it then makes there itself. That was left as part of the cost. No failover was tried.
+
+**Since then.** This fix has been taken out, and its test replaced: [whatever a task removes is kept](file-moved-in-two-steps-is-lost.md) until its job has published.

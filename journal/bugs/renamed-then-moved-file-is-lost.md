@@ -14,3 +14,5 @@
 folder. Each was refused, and the file kept. But the file is still lost if the rename and the removal spell its folder differently, by way of a
 symbolic link. With `/l` a link to `/r`, a task ran `pactfs mv /l/a /l/b` and then moved `/r/b` from the mount into its `outputs`. The reduce failed,
 and `/r` was empty. So it was after a rename on the mount, `cp -p` and `pactfs rm /l/b`.
+
+**Since then.** This fix has been taken out, and its test replaced: [whatever a task removes is kept](file-moved-in-two-steps-is-lost.md) until its job has published.

@@ -24,8 +24,8 @@ again, and most once more after a change.
 |---|---|
 | [A file that was renamed and then moved into `outputs` was lost](../bugs/renamed-then-moved-file-is-lost.md) | fixed |
 | [An administrator could not cancel a job while no scheduler ran](../bugs/administrator-cannot-cancel-without-scheduler.md) | fixed |
-| [So is one that is moved in two steps](../bugs/file-moved-in-two-steps-is-lost.md) | open |
-| [The check for moves fails some sound jobs](../bugs/copied-output-taken-for-move.md) | open, and new with that check |
+| [So is one that is moved in two steps](../bugs/file-moved-in-two-steps-is-lost.md) | fixed later |
+| [The check for moves fails some sound jobs](../bugs/copied-output-taken-for-move.md) | new with that check, and fixed later |
 | [A job's own write through a link makes it stale](../bugs/own-write-through-link-makes-job-stale.md) | open, and new since `e9bd3a6` |
 
 No job was wrongly called up to date.

@@ -84,7 +84,8 @@ class JobFailed(Exception):
         self.status = status
 
     def __str__(self) -> str:
-        return f"job {self.status.name} published nothing: {self.status.error or self.status.state}"
+        kept = f"\n{self.status.warning}" if self.status.warning else ""
+        return f"job {self.status.name} published nothing: {self.status.error or self.status.state}{kept}"
 
 
 _BY_KIND: dict[str, type[Error]] = {

@@ -51,10 +51,6 @@ pub struct Footprint {
     /// The paths that have been changed, each with all below it. One that ends in a slash is only a folder that has been
     /// made, and one that ends in [`Self::REMOVED`] was last removed. Those that are too many are left out, and so seem to be somebody else's doing.
     pub writes: BTreeSet<String>,
-    /// The first of the names that have been removed outright, and not moved, with what they were before any renames.
-    pub unlinked: BTreeSet<FsPath>,
-    /// The first renames, in order: from where, and to where.
-    renames: Vec<(FsPath, FsPath)>,
     /// Those in the system folder, for as long as there is room.
     inner_looks: BTreeSet<(FsPath, Aspect)>,
     /// Every target that a link has been given, and whence a name has been moved or copied, since that may have brought
@@ -62,8 +58,6 @@ pub struct Footprint {
     origins: BTreeMap<FsPath, BTreeSet<String>>,
     inner_bytes: usize,
     origin_bytes: usize,
-    /// Of `renames`, and of the names that they have added to `unlinked`.
-    rename_bytes: usize,
     look_bytes: usize,
     write_bytes: usize,
 }
@@ -131,43 +125,18 @@ impl Footprint {
         Ok(())
     }
 
-    fn note_unlinked(&mut self, path: &FsPath) {
-        self.unlinked.insert(path.clone());
-        let undo = |path: FsPath, (from, to): &(FsPath, FsPath)| match path.below(to) {
-            Some(rest) => through(to, from.as_str(), rest),
-            // Whatever is where something has been moved from is new.
-            None => path.below(from).is_none().then_some(path),
-        };
-        if self.rename_bytes < BYTES_MAX
-            && let Some(former) = self.renames.iter().rev().try_fold(path.clone(), undo)
-            && !self.unlinked.contains(&former)
-        {
-            self.rename_bytes += former.as_str().len() + ENTRY_BYTES;
-            self.unlinked.insert(former);
-        }
-    }
-
     pub(crate) fn note_snapshot(&mut self, name: Option<&str>) {
         self.note(Look::Snapshot(name.map(str::to_owned)), name.unwrap_or_default());
     }
 
     /// A write that fails tells its writer what is, or is not, at its path.
     pub(crate) fn note_step(&mut self, trace: &Trace, has_succeeded: bool) {
-        let Trace { looks, writes, origins, unlinked, renames, lists_snapshots } = trace;
+        let Trace { looks, writes, origins, lists_snapshots } = trace;
         looks.iter().for_each(|(path, aspect)| self.note_look(path, *aspect));
         for (path, origin) in origins.iter().filter(|_| has_succeeded) {
             if self.origin_bytes < BYTES_MAX && self.origins.entry(path.clone()).or_default().insert(origin.clone()) {
                 self.origin_bytes += path.as_str().len() + origin.len() + ENTRY_BYTES;
             }
-        }
-        for (from, to) in renames.iter().filter(|(from, _)| has_succeeded && !is_system(from)) {
-            if self.rename_bytes < BYTES_MAX {
-                self.rename_bytes += from.as_str().len() + to.as_str().len() + ENTRY_BYTES;
-                self.renames.push((from.clone(), to.clone()));
-            }
-        }
-        if has_succeeded && self.write_bytes < BYTES_MAX {
-            unlinked.iter().filter(|path| !is_system(path)).for_each(|path| self.note_unlinked(path));
         }
         if *lists_snapshots {
             self.note_snapshot(None);
@@ -201,8 +170,6 @@ pub(crate) struct Trace {
     /// Each with its ending in [`Footprint::writes`].
     writes: Vec<(FsPath, &'static str)>,
     origins: Vec<(FsPath, String)>,
-    unlinked: Vec<FsPath>,
-    renames: Vec<(FsPath, FsPath)>,
     lists_snapshots: bool,
 }
 
@@ -236,10 +203,7 @@ impl Trace {
             | Op::Write { path, .. }
             | Op::Truncate { path, .. }
             | Op::WriteNote { path, .. } => write(path, ""),
-            Op::Remove { path, .. } => {
-                write(path, Footprint::REMOVED);
-                self.unlinked.push(path.clone());
-            }
+            Op::Remove { path, .. } => write(path, Footprint::REMOVED),
             Op::Symlink { path, target } => {
                 write(path, "");
                 self.origins.push((path.clone(), target.clone()));
@@ -249,7 +213,6 @@ impl Trace {
                 write(from, Footprint::REMOVED);
                 write(to, "");
                 self.origins.push((to.clone(), from.as_str().to_owned()));
-                self.renames.push((from.clone(), to.clone()));
             }
             Op::Clone { from, to, recursive } => {
                 look(from, if *recursive { &[Name, Tree] } else { &[Name] });
@@ -260,7 +223,11 @@ impl Trace {
                 look(target, &[Target]);
                 write(path, "");
             }
-            Op::CreateSnapshot { .. } | Op::DeleteSnapshot { .. } | Op::PinInput { .. } | Op::Label(_) => {}
+            Op::CreateSnapshot { .. }
+            | Op::DeleteSnapshot { .. }
+            | Op::PinInput { .. }
+            | Op::Label(_)
+            | Op::KeepRemoved { .. } => {}
         }
     }
 }

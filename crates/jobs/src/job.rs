@@ -21,6 +21,8 @@
 //!             by-TXID           if the job has `outputs`: a link whose text is the task that committed that transaction
 //!             published/        made by the transaction that renames `out`
 //!             cancelled/        made by a user who cancels the job with no scheduler
+//! /.pactfs/removed/USER/        the submitter's, and closed to other users
+//!     NAME.ID/map-00017/        what that task removed or replaced. Only the job's publication, or the user, removes it
 //! ```
 //!
 //! A job runs for as long as `active/ID` exists. Every attempt writes below it, and so has read it: once the job has
@@ -30,7 +32,7 @@
 use std::fmt;
 
 use bytes::Bytes;
-use pactfs_types::op::SYSTEM_FOLDER;
+use pactfs_types::op::{JOBS_FOLDER, REMOVED_FOLDER, SYSTEM_FOLDER};
 use pactfs_types::{Error, FsPath, Position, Result, TxnId, User, check_name, wire};
 use serde::{Deserialize, Serialize};
 
@@ -299,6 +301,22 @@ impl Job {
         JobName { user: self.user.name.clone(), name: self.spec.name.clone() }
     }
 
+    /// Holds [`Self::removed`] of all the user's jobs.
+    pub fn users_removed(&self) -> Result<FsPath> {
+        check_name(&self.user.name)?;
+        format!("/{SYSTEM_FOLDER}/{REMOVED_FOLDER}/{}", self.user.name).parse()
+    }
+
+    /// It is the same after the job has been resumed, and is there only if some task has removed something.
+    pub fn removed(&self) -> Result<FsPath> {
+        let name = String::from_iter(self.spec.name.chars().filter(|it| it.is_alphanumeric() || "-_".contains(*it)));
+        self.users_removed()?.join(&format!("{name:.40}.{}", self.origin))
+    }
+
+    pub fn removed_by(&self, TaskId { stage, index }: TaskId) -> Result<FsPath> {
+        self.removed()?.join(&format!("{stage}-{index:05}"))
+    }
+
     pub fn wins(&self) -> FsPath {
         path(format_args!("active/{}/work/{WINS_PREFIX}-{}", self.id, self.generation.0))
     }
@@ -338,7 +356,7 @@ impl fmt::Display for AttemptId {
 }
 
 fn path(below_root: fmt::Arguments) -> FsPath {
-    format!("/{SYSTEM_FOLDER}/jobs/{below_root}").parse().expect("made of plain words and numbers")
+    format!("/{SYSTEM_FOLDER}/{JOBS_FOLDER}/{below_root}").parse().expect("made of plain words and numbers")
 }
 
 #[cfg(test)]

@@ -159,7 +159,7 @@ impl Draft {
     /// Whether a file still has a name once `transaction` has been applied, which it has not been yet.
     fn keeps_a_name(&self, transaction: &Transaction, inode: InodeId) -> bool {
         let touch = transaction.writes.touches.get(&inode).filter(|touch| touch.kind != Kind::Dir);
-        touch.is_some_and(|touch| add(self.view().activity(inode).links, touch.links) > 0)
+        touch.is_some_and(|touch| add(self.view().activity(inode).links, touch.links) > touch.is_kept.into())
     }
 
     fn check_last_links(&self, transaction: &Transaction) -> Result<()> {

@@ -20,6 +20,10 @@ pub const USER_NOTE_BYTES_MAX: usize = 4 << 10;
 pub const PAGE_MAX: u32 = 4096;
 /// A name in the root folder that listings leave out, and that only a superuser may make, rename or remove.
 pub const SYSTEM_FOLDER: &str = ".pactfs";
+/// In the system folder: the schedulers' records, and each job's own folder.
+pub const JOBS_FOLDER: &str = "jobs";
+/// In the system folder: a folder for each user, with what the tasks of their unpublished jobs have removed.
+pub const REMOVED_FOLDER: &str = "removed";
 
 /// Begins the name of each job's snapshot. No user may take such a name, and so a worker that outlives a job never finds
 /// other files under it.
@@ -151,6 +155,11 @@ pub enum Op {
     /// and for `Expect` and `Hold`. A file that is left with no name is gone at the commit.
     Hold {
         path: FsPath,
+    },
+    /// Gives a name below `folder`, which it makes if need be, to each older file and tree that the transaction has so far
+    /// removed or replaced outside [`JOBS_FOLDER`]. `folder` must lie in [`REMOVED_FOLDER`].
+    KeepRemoved {
+        folder: FsPath,
     },
 }
 

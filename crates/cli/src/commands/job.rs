@@ -141,7 +141,7 @@ impl Job {
                         let state = cancel_directly(context, &it, error).await?;
                         (state, json!({"name": it.name, "state": state}))
                     }
-                    job => job.map(|job| (job.state, json!(job)))?,
+                    job => job.inspect(pass_on_warning).map(|job| (job.state, json!(job)))?,
                 };
                 ensure!(state == JobState::Cancelled, "too late to cancel {}: its state is already {state}", it.name);
                 context.announce(&report, || format!("{} is cancelled, and published nothing", it.name))
@@ -187,9 +187,7 @@ fn live_progress() -> impl FnMut(&JobStatus) + Send {
 fn report_end(context: &Context, job: &JobStatus) -> Result<()> {
     let (name, published) = (&job.name, job.state == JobState::Published);
     context.announce(job, || if published { describe_publication(job) } else { String::new() })?;
-    if let Some(warning) = &job.warning {
-        output::note(format!("pactfs: {warning}"));
-    }
+    pass_on_warning(job);
     match job.state {
         JobState::Published => Ok(()),
         JobState::Failed => bail!(
@@ -198,6 +196,12 @@ fn report_end(context: &Context, job: &JobStatus) -> Result<()> {
             next_steps(job)
         ),
         state => bail!("job {name} was {state}, and published nothing"),
+    }
+}
+
+fn pass_on_warning(job: &JobStatus) {
+    if let Some(warning) = &job.warning {
+        output::note(format!("pactfs: {warning}"));
     }
 }
 

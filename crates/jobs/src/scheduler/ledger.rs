@@ -69,7 +69,8 @@ impl Ledger {
     }
 
     /// Ends a job as `status` says, unless it has been published, cancelled or retired, and returns how it did end.
-    /// Its pin goes in the same commit, and so does its folder, which is set aside if the job may be resumed.
+    /// Its pin goes in the same commit, and so does its folder, which is set aside if the job may be resumed. What its tasks
+    /// removed goes only if it has been published.
     pub async fn retire(&self, job: &Job, status: &JobStatus, unsaved: &Timeline) -> Result<Option<JobStatus>> {
         let unsaved = self.save_excess(job, unsaved).await;
         let (id, name) = (job.id, &job.name());
@@ -81,8 +82,9 @@ impl Ledger {
                 stat(id.work()),
                 stat(id.cancelled()),
                 stat(name.manifest()),
+                stat(job.removed()?),
             ];
-            let [named, job, published, work, cancelled, manifest] = self.look(&txn, looks).await?;
+            let [named, job, published, work, cancelled, manifest, removed] = self.look(&txn, looks).await?;
             let named = named.map(note_in::<Named>).transpose()?;
             let Some(mut named) = named.filter(|named| named.id == id) else { return Ok(None) };
             let Some(job) = job.map(note_in::<Job>).transpose()? else { return Ok(Some(named.status)) };
@@ -99,9 +101,19 @@ impl Ledger {
                 (_, state) => (state, Remains::Nothing),
             };
             named.end(JobStatus { state, ..status.clone() }, remains, self.resumable_for);
+            let mut step = pages(&name.timeline(), unsaved)?;
+            match removed.map(|_| job.removed()).transpose()? {
+                Some(path) if state == JobState::Published => step.push(Op::Remove { path, what: Removal::Tree }),
+                Some(path) => {
+                    named.status.warning = Some(format!(
+                        "what the job's finished tasks removed or replaced is kept in {path} until you remove that; \
+                         `pactfs ls -R` lists it, and `pactfs mv` brings it back"
+                    ));
+                }
+                None => {}
+            }
             // It may have had no pin yet, or an administrator may have deleted that.
             _ = txn.run_steps(vec![vec![Op::DeleteSnapshot { name: job.pin }]]).await?;
-            let mut step = pages(&name.timeline(), unsaved)?;
             step.push(Op::WriteNote { path: name.record(), note: encode(&named) });
             step.push(match named.keeps_folder() {
                 true => Op::Rename { from: id.folder(), to: name.kept(), replace: false },

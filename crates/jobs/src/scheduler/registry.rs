@@ -136,7 +136,7 @@ impl Ledger {
                 folder(name.timeline(), 0o700),
                 Op::Symlink { target: job.id.work().to_string(), path: name.work() },
             ]);
-            change.extend(make_folder(&job, &with.inherited));
+            change.extend(make_folder(&job, &with.inherited)?);
             if job.ships_files {
                 change.push(Op::Create { path: job.id.bundle(), if_exists: IfExists::Refuse, mode: Some(0o444) });
                 change.write(&job.id.bundle(), WriteAt::Offset(0), with.bundle.clone()).await?;
@@ -169,7 +169,8 @@ impl Ledger {
                 return Ok(None);
             }
             (named.id, named.nonce, named.remains) = (job.id, nonce, Remains::Nothing);
-            named.status = JobStatus { state: JobState::Queued, ended_ms: None, error: None, ..named.status };
+            named.status =
+                JobStatus { state: JobState::Queued, ended_ms: None, error: None, warning: None, ..named.status };
             let (job, pinning) = pin_unless_waiting(&txn, job.clone())?;
             let mut step = vec![
                 Op::Rename { from: name.kept(), to: job.id.folder(), replace: false },
@@ -327,7 +328,7 @@ fn pin_unless_waiting(txn: &Transaction, mut job: Job) -> Result<(Job, Option<Op
     Ok((job, Some(pinning)))
 }
 
-fn make_folder(job: &Job, inherited: &Inherited) -> Vec<Op> {
+fn make_folder(job: &Job, inherited: &Inherited) -> Result<Vec<Op>> {
     let (owner, group) = (Some(job.user.name.clone()), Some(job.user.primary_group().to_owned()));
     let submitters = AttributeChange { owner, group, ..Default::default() };
     let out = match &inherited.group {
@@ -337,6 +338,8 @@ fn make_folder(job: &Job, inherited: &Inherited) -> Vec<Op> {
         None => submitters.clone(),
     };
     let mut step = vec![
+        Op::Mkdir { path: job.users_removed()?, parents: true, mode: Some(0o700) },
+        Op::SetAttributes { path: job.users_removed()?, change: AttributeChange { group: None, ..submitters.clone() } },
         folder(job.id.folder(), 0o711),
         Op::WriteNote { path: job.id.folder(), note: encode(job) },
         folder(job.id.work(), 0o700),
@@ -347,7 +350,7 @@ fn make_folder(job: &Job, inherited: &Inherited) -> Vec<Op> {
         Op::SetAttributes { path: job.wins(), change: AttributeChange { copies: Some(COPIES_MIN), ..submitters } },
     ];
     step.extend(job.spec.reduce.as_ref().map(|_| open_for_maps(job)));
-    step
+    Ok(step)
 }
 
 fn id_in(record: Option<&Answer>) -> Result<Option<JobId>> {

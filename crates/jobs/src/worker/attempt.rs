@@ -92,8 +92,6 @@ struct Ran {
     folder: Option<AttemptFolder>,
     /// What `$PACTFS_DATA` was.
     data_folder: Option<PathBuf>,
-    /// As in its footprint.
-    unlinked: Vec<FsPath>,
 }
 
 /// What an attempt's last command printed.
@@ -244,7 +242,6 @@ impl Attempt {
         }
         // Outside the transaction, where it adds nothing that could conflict.
         footprint.follow_links(&self.job.client, &self.job.job.id.out()).await?;
-        let unlinked = Vec::from_iter(std::mem::take(&mut footprint.unlinked));
         reads.observe(&self.job.client, footprint).await?;
         Ok(Ran {
             txn,
@@ -256,7 +253,6 @@ impl Attempt {
             last_ops: Vec::new(),
             folder: Some(folder),
             data_folder,
-            unlinked,
         })
     }
 

@@ -7,7 +7,6 @@
 //! A file's id names the transaction that made it, and each attempt [signs](crate::job::JobId::signature) its
 //! transaction with its task's name. So a clash can name the other task at the cost of one look.
 
-use std::collections::BTreeMap;
 use std::fs::{File, Metadata};
 use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
@@ -30,7 +29,6 @@ use crate::waypoint::waypoint;
 const FILES_AT_ONCE: usize = 8;
 const CHUNK_BYTES: u64 = 4 << 20;
 const ENTRIES_PER_REQUEST: usize = 512;
-const STATS_AT_ONCE: usize = 256;
 /// As on Linux.
 const LINKS_FOLLOWED_MAX: u32 = 40;
 
@@ -151,46 +149,6 @@ pub(super) fn refuse_local_links(places: &LocalPlaces, folder: &WorkingFolder, e
         "left {name:.200} as a link into its working folder or $PACTFS_DATA, which would lead nowhere once published; \
          copy the file, link to it by its path in pactfs, or name it in `outputs` too and link to it by a relative path"
     )))
-}
-
-/// The older files that a task has removed, by size and then by time.
-pub(super) struct Unlinked(BTreeMap<u64, BTreeMap<i64, FsPath>>);
-
-impl Unlinked {
-    /// `files` must be outside the task's transaction.
-    pub async fn find(files: &Files, paths: &[FsPath]) -> Fallible<Self> {
-        let mut found = BTreeMap::<_, BTreeMap<_, _>>::new();
-        for paths in paths.chunks(STATS_AT_ONCE) {
-            let steps = paths.iter().map(|path| vec![Op::Stat { path: path.clone(), follow: false }]);
-            for (path, answers) in paths.iter().zip(files.run_steps(steps.collect()).await?) {
-                if let Ok([Answer::Stat(stat)]) = answers.as_deref()
-                    && stat.kind == Kind::File
-                    && stat.size > 0
-                {
-                    found.entry(stat.size).or_default().insert(stat.mtime_ns, path.clone());
-                }
-            }
-        }
-        Ok(Self(found))
-    }
-
-    /// A move from `$PACTFS_MOUNT` to the working folder reaches us as a removal, and the only copy would be in an output
-    /// that goes if the job fails. That copy has its original's size and time. It blocks.
-    pub fn refuse_moved(&self, folder: &WorkingFolder, entries: &Entries) -> Fallible<()> {
-        for (name, entry) in entries {
-            if let Entry::File { bytes } = entry
-                && let Some(of_that_size) = self.0.get(bytes)
-                && let Some(path) = of_that_size.get(&mtime_ns(&folder.open_file(name)?.1))
-            {
-                return Err(Setback::Failed(format!(
-                    "moved {:.200} into its `outputs`, where it would be lost if the job failed; copy it instead, and \
-                     remove it once the job has published",
-                    path.as_str()
-                )));
-            }
-        }
-        Ok(())
-    }
 }
 
 fn mtime_ns(metadata: &Metadata) -> i64 {

@@ -11,6 +11,7 @@ mod files;
 mod held;
 mod hindsight;
 mod inspect;
+mod keeping;
 mod merge;
 mod names;
 mod reads;
@@ -19,7 +20,7 @@ mod resolve;
 mod trail;
 mod writes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pactfs_types::batch::RowValue;
@@ -68,8 +69,6 @@ pub struct Transaction {
     work_left: Option<usize>,
     hindsight: bool,
     label: Option<TaskLabel>,
-    /// What it has been refused to move into a job's folder. Programs answer that by copying and removing.
-    spared: BTreeSet<InodeId>,
     held: Held,
     parents: Parents,
     reads: Reads,
@@ -101,7 +100,6 @@ impl Transaction {
             work_left: Some(usize::MAX),
             hindsight: false,
             label: None,
-            spared: BTreeSet::new(),
             held: Held::default(),
             parents: Parents::default(),
             reads: Reads::default(),
@@ -129,7 +127,7 @@ impl Transaction {
 
     /// About how much memory it holds.
     pub fn bytes(&self) -> usize {
-        self.writes.bytes() + self.reads.bytes() + self.held.bytes
+        self.writes.bytes() + self.writes.removed_bytes + self.reads.bytes() + self.held.bytes
     }
 
     /// Runs one step. If it fails it leaves no writes, but what it read still counts as read.
@@ -254,6 +252,7 @@ impl Transaction {
             Op::PinInput { name, user } => self.create_snapshot(name, Some(user))?,
             Op::DeleteSnapshot { name } => self.delete_snapshot(name)?,
             Op::ExpectLastLink { path } => self.expect_last_link(path)?,
+            Op::KeepRemoved { folder } => self.keep_removed(folder)?,
             Op::Label(label) => self.set_label(label)?,
         }
         self.check_size().map(|()| Answer::Done)

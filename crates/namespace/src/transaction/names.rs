@@ -1,6 +1,6 @@
 //! The operations that make, move and remove names. All but a clone write a few rows, whatever lies below the name.
 
-use pactfs_types::op::{IfExists, Kind, Removal};
+use pactfs_types::op::{IfExists, Kind, REMOVED_FOLDER, Removal};
 use pactfs_types::{Error, ErrorKind, FsPath, InodeId, NAME_BYTES_MAX, PATH_BYTES_MAX, Result};
 
 use super::attributes::check_mode;
@@ -133,12 +133,18 @@ impl Transaction {
                 (true, true) => self.check_empty(replaced.inode, to)?,
                 (true, false) => return Err(not_a_folder(to)),
                 (false, true) => return Err(is_a_folder(to)),
-                (false, false) => {}
+                (false, false) => self.note_removed(replaced, &target),
             }
             self.release(replaced, &target)?;
         }
-        if self.is_below_system_folder(&target) && !self.is_below_system_folder(&source) {
+        let was_kept = self.is_in_system(REMOVED_FOLDER, &source);
+        if self.is_below_system_folder(&target)
+            && (was_kept || !self.is_below_system_folder(&source) || self.is_in_system(REMOVED_FOLDER, &target))
+        {
             self.require_disposable(moved, from)?;
+        }
+        if was_kept && moved.kind == Kind::Dir {
+            self.revive(moved.inode)?;
         }
         if moved.kind != Kind::Dir || source.folder_id() != target.folder_id() {
             self.settle_in(moved, &target, from)?;
@@ -151,19 +157,11 @@ impl Transaction {
     /// A job's folder is removed if the job fails, and with an administrator's rights. So nothing may be moved there that is
     /// older than this transaction, or that its user could not remove.
     fn require_disposable(&mut self, moved: Entry, from: &FsPath) -> Result<()> {
-        let mut unseen = vec![moved];
-        while let Some(entry) = unseen.pop() {
-            self.spend(1)?;
-            if !self.made(entry.inode) {
-                self.spared.insert(moved.inode);
-                return Err(Error::denied(format!(
-                    "{from} would be lost if the job failed: only what a task has made itself may be moved into a job's \
-                     folder; copy it instead, which shares its blocks"
-                )));
-            }
-            if entry.kind == Kind::Dir {
-                unseen.extend(self.entries(entry.inode, None, usize::MAX).into_iter().map(|(_, child)| child));
-            }
+        if !self.is_all_new(moved)? {
+            return Err(Error::denied(format!(
+                "{from} would be lost if the job failed: only what a task has made itself may be moved into a job's \
+                 folder; copy it instead, which shares its blocks"
+            )));
         }
         if moved.kind == Kind::Dir { self.require_emptying(moved.inode, from) } else { Ok(()) }
     }
@@ -193,6 +191,9 @@ impl Transaction {
             (Kind::Dir, _) => self.check_empty(entry.inode, path)?,
             (_, Removal::EmptyFolder) => return Err(not_a_folder(path)),
             _ => {}
+        }
+        if entry.kind != Kind::Dir || what == Removal::Tree {
+            self.note_removed(entry, &place);
         }
         self.release(entry, &place)?;
         self.set_name(place.folder_id(), name, None);
@@ -263,7 +264,10 @@ impl Transaction {
         }
         times.into_iter().for_each(|(copy, mtime_ns)| self.writes.touch(copy).mtime_ns = Some(mtime_ns));
         // Last, since what is replaced may be among what was copied.
-        target.entry.into_iter().try_for_each(|replaced| self.release(replaced, &target))?;
+        if let Some(replaced) = target.entry {
+            self.note_removed(replaced, &target);
+            self.release(replaced, &target)?;
+        }
         self.set_name(target.folder_id(), name, Some(top));
         Ok(())
     }
@@ -358,7 +362,7 @@ impl Transaction {
         Ok((entry, inode))
     }
 
-    fn set_name(&mut self, folder: InodeId, name: &str, entry: Option<Entry>) {
+    pub(super) fn set_name(&mut self, folder: InodeId, name: &str, entry: Option<Entry>) {
         match entry {
             Some(entry) => self.put(Entry::key(folder, name), &entry),
             None => self.delete(Entry::key(folder, name)),
@@ -368,13 +372,6 @@ impl Transaction {
 
     /// Gives up one link. Only the commit can tell whether it was the last, unless this transaction made the inode.
     fn release(&mut self, entry: Entry, place: &Place<'_>) -> Result<()> {
-        if place.ancestors.iter().chain([&entry.inode]).any(|inode| self.spared.contains(inode)) {
-            return Err(Error::denied(format!(
-                "{} could not be moved into a job's folder, and would be lost if the job failed; remove it once the job \
-                 has published",
-                place.path
-            )));
-        }
         self.writes.touch(entry).links -= 1;
         if self.discarded(entry.inode) {
             // A held file still needs its row, which the commit leaves out.
@@ -382,6 +379,9 @@ impl Transaction {
                 self.writes.withdraw(Inode::key(entry.inode));
             }
             self.writes.withdraw(note_key(entry.inode));
+            return Ok(());
+        }
+        if self.is_in_system(REMOVED_FOLDER, place) {
             return Ok(());
         }
         let mut way = Way::default();

@@ -215,6 +215,13 @@ impl Transaction {
         system.is_some_and(|system| place.ancestors.get(1) == Some(&system.inode))
     }
 
+    /// Whether `place` lies in the system folder's folder of this name. It notes no read either.
+    pub(super) fn is_in_system(&self, name: &str, place: &Place<'_>) -> bool {
+        let [_, system, folder, ..] = place.ancestors[..] else { return false };
+        self.is_below_system_folder(place)
+            && self.view().get::<Entry>(&Entry::key(system, name)).is_some_and(|entry| entry.inode == folder)
+    }
+
     /// Goes back up until `depth` ancestors are left.
     fn climb(&mut self, place: &mut Place<'_>, depth: usize) -> Result<()> {
         place.ancestors.truncate(depth);

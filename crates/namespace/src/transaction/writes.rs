@@ -5,7 +5,7 @@ use std::slice;
 
 use pactfs_types::batch::RowValue;
 use pactfs_types::op::Kind;
-use pactfs_types::{InodeId, Position, wire};
+use pactfs_types::{FsPath, InodeId, Position, wire};
 
 use super::content::{Content, Edit, TooLarge};
 use super::trail::Trail;
@@ -37,6 +37,8 @@ pub(crate) struct Touch {
     pub recopy: bool,
     /// Whether it is a new file that has been given a note.
     pub noted: bool,
+    /// Whether one of `links` only [keeps what was removed](super::keeping).
+    pub is_kept: bool,
 }
 
 pub(crate) struct Writes {
@@ -49,6 +51,10 @@ pub(crate) struct Writes {
     pub regraded: BTreeMap<InodeId, Option<Removers>>,
     /// In the order that they were met.
     pub fates: Vec<(InodeId, Fate)>,
+    /// What might have to be [kept](super::keeping), each with the path by which it was removed.
+    pub(super) removed: Vec<(Entry, FsPath)>,
+    /// What that takes in memory. It adds nothing to a batch.
+    pub(super) removed_bytes: usize,
     /// It is kept here because any change to `rows` may cut it.
     pub(super) trail: Trail,
     bytes: usize,
@@ -63,6 +69,7 @@ struct StepUndo {
     edit_counts: BTreeMap<InodeId, usize>,
     regraded: Vec<(InodeId, Option<Option<Removers>>)>,
     fates: usize,
+    removed: usize,
     bytes: usize,
 }
 
@@ -74,6 +81,8 @@ impl Writes {
             touches: BTreeMap::new(),
             regraded: BTreeMap::new(),
             fates: Vec::new(),
+            removed: Vec::new(),
+            removed_bytes: 0,
             trail: Trail::default(),
             bytes: 0,
             step: StepUndo::default(),
@@ -132,6 +141,7 @@ impl Writes {
             mtime_ns: None,
             recopy: false,
             noted: false,
+            is_kept: false,
         })
     }
 
@@ -156,6 +166,11 @@ impl Writes {
         self.fates.push((inode, fate));
     }
 
+    pub(super) fn note_removed(&mut self, entry: Entry, path: &FsPath) {
+        self.removed_bytes += path.as_str().len();
+        self.removed.push((entry, path.clone()));
+    }
+
     pub(super) fn edit(
         &mut self,
         file: InodeId,
@@ -170,7 +185,8 @@ impl Writes {
     }
 
     pub(super) fn keep_step(&mut self) {
-        self.step = StepUndo { bytes: self.bytes, fates: self.fates.len(), ..StepUndo::default() };
+        self.step =
+            StepUndo { bytes: self.bytes, fates: self.fates.len(), removed: self.removed.len(), ..StepUndo::default() };
     }
 
     /// Returns how many earlier edits it had to apply again.
@@ -192,6 +208,7 @@ impl Writes {
             set(&mut self.regraded, folder, before);
         }
         self.fates.truncate(step.fates);
+        self.removed_bytes -= self.removed.drain(step.removed..).map(|(_, path)| path.as_str().len()).sum::<usize>();
         self.bytes = step.bytes;
         self.keep_step();
         replayed

@@ -7,6 +7,7 @@ mod costs;
 mod harness;
 mod held;
 mod isolation;
+mod keeping;
 mod merging;
 mod model;
 mod operations;

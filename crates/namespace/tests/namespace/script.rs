@@ -127,6 +127,7 @@ pub fn parse(text: &str) -> Vec<Action> {
         "rm-r" => remove(Removal::Tree),
         "ln" => Op::Link { target: path(1), path: path(2) },
         "last-link" => Op::ExpectLastLink { path: path(1) },
+        "keep" => Op::KeepRemoved { folder: path(1) },
         "hold" => Op::Hold { path: path(1) },
         "ln-s" => Op::Symlink { target: words[1].into(), path: path(2) },
         "chmod" => set(AttributeChange { mode: mode(), ..unset }),

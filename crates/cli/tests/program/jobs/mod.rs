@@ -18,6 +18,7 @@ mod lost_runs;
 mod names;
 mod outputs;
 mod processes;
+mod removals;
 mod resuming;
 mod rewriting;
 mod rig;

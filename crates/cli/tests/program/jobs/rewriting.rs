@@ -1,28 +1,7 @@
-//! Tasks that change older files: what they only meant to move is not lost, and their writes do not hide those of others.
+//! Tasks that change older files: their writes do not hide those of others.
 
 use super::data::can_mount;
 use super::rig::{Rig, WAYPOINT, check_says};
-
-/// Python copies and removes whatever it could not rename, and for whatever reason.
-#[test]
-fn a_task_cannot_remove_what_it_was_not_allowed_to_move_into_its_output() {
-    let rig = Rig::without_accounts(1, 1);
-    rig.put("/in", "x\n");
-    rig.put("/reads/deep/a", "precious\n");
-    std::fs::write(rig.local.join("move.py"), "import shutil, sys\nshutil.move(*sys.argv[1:])").unwrap();
-    for path in ["/reads/deep/a", "/reads"] {
-        let by_hand =
-            format!("pactfs mv {path} $PACTFS_OUT/a || pactfs cp -r {path} $PACTFS_OUT/a; pactfs rm -r {path}");
-        let python = format!("python3 $LOCAL/move.py $PACTFS_MOUNT{path} $PACTFS_MOUNT$PACTFS_OUT/a");
-        for (mount, command) in [(false, by_hand), (true, python)].into_iter().filter(|it| !it.0 || can_mount()) {
-            let stages = format!("map = {{ mount = {mount}, command = '{command}' }}\nreduce.command = 'false'");
-            let spec = rig.spec("job", "/in", &format!("max_attempts = 1\n{stages}"));
-            let said = rig.refused(&format!("pactfs job run {spec}"));
-            assert_eq!(rig.cat("/reads/deep/a"), b"precious\n");
-            check_says(&said, &[if mount { "PermissionError" } else { "once the job has published" }]);
-        }
-    }
-}
 
 /// How `setup` changes `/DIR/a`, having looked at it.
 const REWRITES: [(&str, bool, &str); 7] = [
@@ -75,34 +54,6 @@ fn tasks_that_moved_their_samples_away_do_not_keep_their_job_from_being_resumed(
     rig.refused(&run);
     check_says(&rig.sh(&format!("echo good | pactfs put - /new/s2; pactfs job resume job; {run}")), &["up to date"]);
     assert_eq!(rig.cat("/done/count"), b"2\n");
-}
-
-/// Between two filesystems, `mv` copies and removes without asking either.
-#[test]
-fn a_task_cannot_move_an_older_file_into_its_outputs_by_way_of_its_working_folder() {
-    if !can_mount() {
-        return;
-    }
-    let rig = Rig::without_accounts(1, 1);
-    rig.put("/in", "x\n");
-    rig.put("/reads/a", "precious\n");
-    let run = |command: &str, reduce: &str| {
-        let map = format!("map = {{ mount = true, outputs = ['kept'], command = 'set -e; {command}; echo' }}");
-        format!("pactfs job run {}", rig.spec("job", "/in", &format!("max_attempts = 1\n{map}\n{reduce}")))
-    };
-    for path in ["/reads/a", "/reads"] {
-        let said = rig.refused(&run(&format!("mv $PACTFS_MOUNT{path} kept"), "reduce.command = 'false'"));
-        assert_eq!(rig.cat("/reads/a"), b"precious\n");
-        check_says(&said, &["moved /reads/a", "copy it instead"]);
-    }
-    for renames in ["mv reads/a taken", "mv reads taken", "mv reads claimed; mv claimed/a taken"] {
-        let command = format!("(cd $PACTFS_MOUNT; {renames}); mv $PACTFS_MOUNT/taken kept");
-        let said = rig.refused(&run(&command, "reduce.command = 'false'"));
-        assert_eq!(rig.cat("/reads/a"), b"precious\n");
-        check_says(&said, &["moved /reads/a", "copy it instead"]);
-    }
-    rig.put("/reads/b", "unwanted\n");
-    rig.sh(&run("cp -p $PACTFS_MOUNT/reads/a kept; cd $PACTFS_MOUNT/reads; mv a done; rm b", ""));
 }
 
 #[test]

@@ -14,7 +14,7 @@ use crate::job::Win;
 use crate::protocol::{Input, Verdict};
 use crate::shuffle::{self, Recipe, Run, RunSummary, StoredRun, UNSAVED_WORK_MAX};
 use crate::waypoint::waypoint;
-use crate::worker::outputs::{LocalPlaces, Outputs, Unlinked, refuse_local_links};
+use crate::worker::outputs::{LocalPlaces, Outputs, refuse_local_links};
 use crate::worker::premises::AttemptFolder;
 use crate::worker::setback::{Fallible, Setback};
 use crate::worker::streams::on_thread;
@@ -96,6 +96,7 @@ impl Attempt {
         let mut step = vec![create(record.clone())];
         step.extend(ops);
         step.push(Op::WriteNote { path: record, note: win.to_note() });
+        step.push(Op::KeepRemoved { folder: self.job.job.removed_by(attempt.task)? });
         let (job_id, job) = (attempt.job.to_string(), self.job.job.spec.name.clone());
         step.push(Op::Label(TaskLabel { job_id, job, task: format!("{} {}", attempt.task.stage, attempt.task.index) }));
         waypoint("task-committing").await;
@@ -164,11 +165,10 @@ impl Attempt {
                     working: folder.folder.path.clone(),
                     mounts: mounts.chain(ran.data_folder.clone()).collect(),
                 };
-                let (account, unlinked) = (folder.account, Unlinked::find(&self.job.client, &ran.unlinked).await?);
+                let account = folder.account;
                 let find = move || {
                     let folder = WorkingFolder::open(&places.working, account)?;
                     let entries = folder.find(&wanted)?;
-                    unlinked.refuse_moved(&folder, &entries)?;
                     refuse_local_links(&places, &folder, &entries).map(|()| (entries, folder))
                 };
                 let ((entries, folder), bytes_max) =

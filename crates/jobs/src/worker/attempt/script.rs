@@ -73,7 +73,6 @@ impl Attempt {
             last_ops,
             folder: None,
             data_folder: None,
-            unlinked: Vec::new(),
         })
     }
 

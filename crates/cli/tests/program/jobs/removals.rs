@@ -1,0 +1,121 @@
+//! What tasks remove may live on only in their job's output, so it is kept until that has been published.
+
+use super::data::can_mount;
+use super::rig::{Rig, WAYPOINT, check_says};
+use crate::support::eventually;
+
+const ANN: &str = "pactfs --cluster ann.toml";
+const BOB: &str = "pactfs --cluster bob.toml";
+
+fn rig() -> Rig {
+    let rig = Rig::without_accounts(1, 2);
+    rig.sh("for user in ann bob; do pactfs user add $user --group lab --out $user.toml; done");
+    rig.sh(&format!("echo x | {ANN} put - /in; {ANN} mkdir /out"));
+    rig
+}
+
+/// The folder that a message about a job's end names.
+#[track_caller]
+fn folder_in(said: &str) -> String {
+    let folder = said.split([' ', ';', '`']).find(|word| word.starts_with("/.pactfs/removed/"));
+    folder.unwrap_or_else(|| panic!("nothing is said to be kept: {said}")).to_owned()
+}
+
+#[test]
+fn a_job_that_fails_keeps_what_its_task_moved_by_any_route() {
+    let rig = rig();
+    std::fs::write(rig.local.join("move.py"), "import shutil, sys\nshutil.move(*sys.argv[1:])").unwrap();
+    rig.sh(&format!("{ANN} ln -s /reads /alias"));
+    let routes = [
+        ("mv $M/reads/a a; mv a $M$O/a", "reads/a"),
+        ("pactfs mv /alias/a /alias/b; mv $M/reads/b kept", "reads/b"),
+        ("mv $M/reads/a kept; touch kept", "reads/a"),
+        ("mv $M/reads kept", "reads/a"),
+        ("mv $M/reads $M/claimed; mv $M/claimed/a $M/taken; rmdir $M/claimed; mv $M/taken kept", "taken"),
+        ("python3 $LOCAL/move.py $M/reads/a $M$O/a", "reads/a"),
+        ("python3 $LOCAL/move.py $M/reads $M$O/a", "reads/a"),
+        ("exec 3< $M/reads/a; rm $M/reads/a; cat <&3 > kept", "reads/a"),
+        ("pactfs mv /reads $O/a || pactfs cp -r /reads $O/a; pactfs rm -r /reads", "reads/a"),
+        ("pactfs cat /reads/a; pactfs rm /reads/a", "reads/a"),
+        ("pactfs ln /reads/a $O/a; pactfs rm /reads/a", "reads/a"),
+        ("pactfs cp /reads/a $O/a; pactfs cp /in /new; pactfs mv /new /reads/a", "reads/a"),
+        ("pactfs cp /reads/a $O/a; pactfs cp /in /reads/a", "reads/a"),
+        ("pactfs mkdir /new; pactfs mv /reads/a /new/a; pactfs cp -r /new $O/a; pactfs rm -r /new", "new/a"),
+    ];
+    for (command, kept_as) in routes {
+        let mount = command.contains("$M");
+        if mount && !can_mount() {
+            continue;
+        }
+        rig.sh(&format!("echo precious | {ANN} put - /reads/a"));
+        let command = format!("set -e; M=$PACTFS_MOUNT; O=$PACTFS_OUT; {command}; [ -e kept ] || touch kept; echo");
+        let map = format!("map = {{ mount = {mount}, outputs = ['kept'], command = '{command}' }}");
+        let spec = rig.spec("job", "/in", &format!("max_attempts = 1\n{map}\nreduce.command = 'false'"));
+        let said = rig.refused(&format!("{ANN} job run {spec}"));
+        check_says(&said, &["reduce task 0"]);
+        let kept = format!("{}/map-00000/{kept_as}", folder_in(&said));
+        assert_eq!(rig.sh(&format!("{ANN} cat {kept}")), "precious\n", "{command}");
+        rig.refused(&format!("{BOB} cat {kept}"));
+    }
+}
+
+#[test]
+fn a_task_may_remove_a_file_of_which_it_leaves_a_copy_and_its_own_after_a_refused_move() {
+    let rig = rig();
+    let commands = [
+        "pactfs get /reads/a kept; pactfs cp /reads/a /saved; pactfs rm /reads/a",
+        "pactfs mv /reads $PACTFS_OUT/reads && exit 9; pactfs cp /in /reads/own; pactfs rm /reads/own; touch kept",
+    ];
+    for (number, command) in commands.into_iter().enumerate() {
+        let map = format!("max_attempts = 1\nmap = {{ outputs = ['kept'], command = 'set -e; {command}' }}");
+        let spec = rig.spec(&format!("job-{number}"), "/in", &map);
+        rig.sh(&format!("echo precious | {ANN} put - /reads/a; {ANN} job run {spec}"));
+    }
+    rig.await_tidiness();
+    assert_eq!(rig.sh(&format!("{ANN} ls /.pactfs/removed/ann")), "");
+}
+
+#[test]
+fn a_file_that_is_newer_than_the_job_outlasts_its_cancellation_and_the_next_job_of_that_name() {
+    let rig = rig();
+    let setup = format!("setup.command = '''{WAYPOINT}; waypoint early'''");
+    let map = "map.command = 'pactfs cat /late && pactfs rm /late; echo'";
+    let reduce = format!("reduce.command = '''{WAYPOINT}; waypoint reducing'''");
+    let spec = rig.spec("job", "/in", &format!("duplicates = false\n{setup}\n{map}\n{reduce}"));
+    rig.arm("early");
+    rig.arm("reducing");
+    rig.sh(&format!("{ANN} job submit {spec}"));
+    rig.reach("early");
+    rig.sh(&format!("echo precious | {ANN} put - /late"));
+    rig.release("early");
+    rig.reach("reducing");
+    assert!(!rig.exists("/late"));
+    let folder = folder_in(&rig.sh(&format!("{ANN} job cancel job 2>&1")));
+    rig.release("reducing");
+    assert_eq!(folder_in(&rig.sh(&format!("{ANN} job status job"))), folder);
+    rig.sh(&format!("{ANN} job run {spec}"));
+    rig.await_tidiness();
+    rig.sh(&format!("{ANN} mv {folder}/map-00000/late /late; {ANN} rm -r {folder}"));
+    assert_eq!(rig.cat("/late"), b"precious\n");
+}
+
+#[test]
+fn what_is_kept_outlasts_a_jobs_work_and_goes_only_if_resuming_publishes_it() {
+    let rig = rig();
+    rig.sh(&format!("printf 'a\\nb\\n' | {ANN} put - /samples"));
+    let map = "map.command = 'set -e; pactfs cat /new/$PACTFS_LINE; pactfs rm /new/$PACTFS_LINE'";
+    let spec =
+        rig.spec("job", "/samples", &format!("format = 'each-line'\nkeep_going = true\nmax_attempts = 1\n{map}"));
+    let fail = || folder_in(&rig.refused(&format!("echo precious | {ANN} put - /new/a; {ANN} job run --again {spec}")));
+    let [overtaken, cancelled] = [fail(), fail()];
+    rig.sh(&format!("{ANN} job cancel job"));
+    let resumed = fail();
+    assert_eq!(folder_in(&rig.refused(&format!("{ANN} job resume job"))), resumed);
+    let said = rig.sh(&format!("echo late | {ANN} put - /new/b; {ANN} job resume job 2>&1"));
+    assert_eq!(rig.output("job"), "precious\nlate\n");
+    eventually("what the published job had kept was gone", || !rig.exists(&resumed));
+    assert!(!(said + &rig.sh(&format!("{ANN} job status job"))).contains("/.pactfs/removed"));
+    for folder in [overtaken, cancelled] {
+        assert_eq!(rig.cat(&format!("{folder}/map-00000/new/a")), b"precious\n");
+    }
+}

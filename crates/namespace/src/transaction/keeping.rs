@@ -1,0 +1,116 @@
+//! Keeping what a task removes. Its only other copy may be in its job's output, which goes if the job fails.
+//!
+//! Nothing can tell a move from a removal, since programs move by copying and removing. So every file and tree that the task
+//! has taken a name from gets another, below [`REMOVED_FOLDER`], in the same commit. Whether it had a further name does not
+//! matter: that may be in the output, or be removed by another task at the same moment.
+//!
+//! To named snapshots it has been removed all the same. So names are given and taken there without leaving a [`Fate`].
+
+use pactfs_types::op::{JOBS_FOLDER, Kind, REMOVED_FOLDER};
+use pactfs_types::{Error, FsPath, InodeId, PATH_BYTES_MAX, Result};
+
+use super::Transaction;
+use super::resolve::{Place, Walk};
+use crate::fates::Fate;
+use crate::rows::{Entry, Inode};
+
+const CLOSED: Option<u16> = Some(0o700);
+
+impl Transaction {
+    /// Call this for a name that is removed or replaced, unless it is an empty folder's.
+    pub(super) fn note_removed(&mut self, entry: Entry, place: &Place<'_>) {
+        if (entry.kind == Kind::Dir || !self.made(entry.inode)) && !self.is_in_system(JOBS_FOLDER, place) {
+            self.writes.note_removed(entry, place.path);
+        }
+    }
+
+    pub(super) fn keep_removed(&mut self, folder: &FsPath) -> Result<()> {
+        for index in 0..self.writes.removed.len() {
+            let (entry, path) = self.writes.removed[index].clone();
+            self.spend(1)?;
+            if !self.writes.touch(entry).is_kept && !self.is_all_new(entry)? {
+                let kept_as = self.make_room(folder, &path, index)?;
+                self.keep(entry, &kept_as)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether this transaction made `top`, and all that it holds.
+    pub(super) fn is_all_new(&mut self, top: Entry) -> Result<bool> {
+        let mut unseen = vec![top];
+        while let Some(entry) = unseen.pop() {
+            self.spend(1)?;
+            if !self.made(entry.inode) {
+                return Ok(false);
+            }
+            if entry.kind == Kind::Dir {
+                unseen.extend(self.entries(entry.inode, None, usize::MAX).into_iter().map(|(_, child)| child));
+            }
+        }
+        Ok(true)
+    }
+
+    /// A free path below `folder` that is as like `path` as can be. It makes the folders on the way.
+    fn make_room(&mut self, folder: &FsPath, path: &FsPath, number: usize) -> Result<FsPath> {
+        self.mkdir(folder, true, CLOSED)?;
+        let (mut at, mut names) = (folder.clone(), path.names());
+        let last = names.next_back().unwrap_or_default();
+        for name in names {
+            if at.as_str().len() > PATH_BYTES_MAX / 2 {
+                break;
+            }
+            at = self.free_path(&at, name, 1, |txn, entry| entry.kind == Kind::Dir && txn.made(entry.inode))?;
+            self.mkdir(&at, true, CLOSED)?;
+        }
+        self.free_path(&at, last, number, |_, _| false)
+    }
+
+    /// `name` in `folder`, or if that is taken by what will not do, `name~N` for some N from `number` on.
+    fn free_path(
+        &mut self,
+        folder: &FsPath,
+        name: &str,
+        mut number: usize,
+        will_do: impl Fn(&Self, Entry) -> bool,
+    ) -> Result<FsPath> {
+        let mut path = folder.join(name)?;
+        while self.resolve(&path, Walk::ToName)?.entry.is_some_and(|entry| !will_do(self, entry)) {
+            path = folder.join(&format!("{name:.50}~{number}"))?;
+            number += 1;
+        }
+        Ok(path)
+    }
+
+    /// The user was allowed to remove it, and so could have moved it to any folder of their own.
+    fn keep(&mut self, entry: Entry, path: &FsPath) -> Result<()> {
+        let place = self.resolve(path, Walk::ToName)?;
+        if !self.is_in_system(REMOVED_FOLDER, &place) {
+            return Err(Error::invalid(format!("{path} is no place for what a task has removed")));
+        }
+        let name = self.require_rename(&place)?;
+        if entry.kind == Kind::Dir {
+            let inode = self.read_inode(entry.inode)?;
+            self.put(Inode::key(entry.inode), &Inode { parent: Some(place.folder_id()), ..inode });
+            self.regrade(entry.inode, None, &place.ancestors);
+        }
+        let touch = self.writes.touch(entry);
+        (touch.links, touch.is_kept) = (touch.links + 1, true);
+        self.set_name(place.folder_id(), name, Some(entry));
+        self.check_size()
+    }
+
+    /// For a folder that is moved out again. What is put in it from now on must not pass for having been removed with it.
+    pub(super) fn revive(&mut self, top: InodeId) -> Result<()> {
+        let mut folders = vec![top];
+        while let Some(folder) = folders.pop() {
+            if self.view().fate(folder).is_some() {
+                self.writes.put(Fate::key(folder), None);
+            }
+            let entries = self.entries(folder, None, usize::MAX);
+            self.spend(entries.len() + 1)?;
+            folders.extend(entries.into_iter().filter(|(_, it)| it.kind == Kind::Dir).map(|(_, it)| it.inode));
+        }
+        Ok(())
+    }
+}
