@@ -13,4 +13,4 @@ failed without the fix. The reproduction then exited 0.
 **Cost.** A commit that finds binary files still open scans Python's heap for their holders, which took 10 ms with pandas and zarr loaded.
 
 **Attempt to break it.** An independent review ran 24 sound ways of writing with pandas, pyarrow and zarr in a transaction, and none was refused. The
-scan misses a writer that only C++ holds: see [pyarrow-writer-open-at-commit](pyarrow-writer-open-at-commit.md).
+scan missed a writer that only C++ holds: see [pyarrow-writer-open-at-commit](pyarrow-writer-open-at-commit.md).

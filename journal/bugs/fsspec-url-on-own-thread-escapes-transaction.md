@@ -1,16 +1,19 @@
-# A URL that is handed to a thread stands outside `with spec.transaction` (open)
+# A URL that was handed to a thread stood outside `with spec.transaction`
 
 **Showed.** `pool.submit(frame.to_csv, url)` within the block committed at once, and outlived the abort.
 
-**Cause.** Python passes no context to a thread, and does not record who started it or gave it work.
+**Cause.** Python passes no context to a thread, and does not record who started it or gave it work. That thread makes exactly the calls of one that has
+nothing to do with the transaction, such as a logger, and was taken for one.
 
-**Fix.** None. That thread makes exactly the calls of one that has nothing to do with the transaction, such as a logger. Joining would lose the
-logger's saved files at an abort, and refusing would fail sound programs at random. Telling them apart would take replacing `threading` and every pool
-in the process. Give the thread `spec`, or run the program under `pactfs run`.
+**Fix.** The request is ambiguous, so it is refused and changes nothing. While an fsspec transaction is open in the process, a change through fsspec
+with the same cluster file that belongs to no transaction raises `Invalid`, which says how to take part and how to stay outside. Joining would have lost
+a logger's saved files at an abort. Reads are left alone, and work that starts after the block has ended is no part of it.
 
-**Test.** `test_a_url_that_is_handed_to_a_thread_is_in_the_transaction`, in `python/tests/test_threads.py`, is expected to fail. The test before it is
-the logger's case.
+**Test.** `test_a_url_that_is_handed_to_a_thread_never_escapes_the_transaction`, in `python/tests/test_threads.py`, tries ten kinds of change. All failed
+without the fix. `test_a_thread_that_minds_its_own_business_is_left_alone` demanded the very behaviour of the bug. Its logger now passes `join=False`, and
+it also checks the other ways of staying outside, after a commit as well as an abort.
 
-**Cost.** None.
+**Cost.** An unrelated thread that writes through fsspec fails while another thread's transaction is open, unless it has a transaction of its own or
+passes `join=False`. `pactfs.connect()` is unaffected.
 
 **Attempt to break it.** None yet.

@@ -6,16 +6,23 @@
 show neither.
 
 **Fix.** It also looks for Arrow's `CloseFromDestructor` in the machine's stack, for an exception that an `__exit__` was given, and at exit for the
-one that ended the script. **A part remains open.** Code that fails, and then calls `close` where no exception is in sight, as on another thread,
-makes exactly the calls of code that has succeeded: `open`, `write`, `close`. Nothing beneath it can tell the two apart, and refusing both would stop
-every library from saving. A transaction around the work is safe, since the exception aborts it.
+one that ended the script. A `close` on another thread also looks at the thread or the waiting coroutine that opened the file, and is refused if one
+of the calls that led to `open` is handling a new exception.
+
+**A part remains open, and has no fix.** Code may catch its failure, leave the `except` block, and then call `close`. `write_until_an_error`, in the
+tests, does that for two callers: for one the error is the end of the input, and for the other a bad row. A trace of both showed the same lines, calls
+and exception, in the same order, until `close` had returned. So even watching every exception could not tell them apart, and to refuse both would stop
+every program that deals with an error while it has a file open. It is the same if another thread's `close` runs only after the block has ended.
+A `with` block or a transaction that the exception leaves is safe.
 
 **Test.** In `python/tests/test_whole_files.py`: `test_a_destructor_of_pyarrows_publishes_nothing`, `test_an_exit_stack_that_fails_publishes_nothing`
-and `test_a_close_at_exit_publishes_nothing_after_a_crash`. What remains is `test_a_library_that_hides_its_failure_while_it_closes_publishes_nothing`,
-which is expected to fail. The tests failed without the fix. The reproduction then exited 0.
+and `test_a_close_at_exit_publishes_nothing_after_a_crash`, and the two `test_a_close_on_another_thread_heeds_…`. They failed without the fix. The
+reproduction then exited 0. What remains is `test_a_close_after_a_failure_that_was_swallowed_publishes_nothing`, which is expected to fail. The test
+before it is the sound caller's.
 
 **Cost.** A compressed or buffered stream of pyarrow's that is never closed is now discarded, as a plain one was. With pyarrow loaded, opening and
-closing a file for writing each read the stack. That needs glibc's `backtrace`.
+closing a file for writing each read the stack. That needs glibc's `backtrace`. A whole file that is handed to another thread to close is refused too, if its
+opener has meanwhile begun to handle some other exception, just as it would be on the opener's own thread.
 
 **Attempt to break it.** An independent review wrote Parquet, ORC, Feather, IPC and CSV with pyarrow, and no sound `close` was taken for a
-destructor's. While nodes failed, every dataset was whole or absent. It agrees that the rest cannot be fixed.
+destructor's. While nodes failed, every dataset was whole or absent. The part for other threads came later, and has had no review.

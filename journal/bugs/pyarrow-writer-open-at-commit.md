@@ -1,16 +1,19 @@
-# A commit publishes a file whose pyarrow writer was never closed (open)
+# A commit published a file whose pyarrow writer was never closed
 
-**Showed.** `pyarrow.ipc.new_file(spec.open(path, "wb"), schema)`, left open at the end of `with spec.transaction`, gave a file with no footer.
-`ParquetWriter`, and files that pyarrow opens itself, are refused as they should be.
+**Showed.** `pyarrow.ipc.new_file(spec.open(path, "wb"), schema)`, left open at the end of `with spec.transaction`, gave a file with no footer. So did
+one that had been dropped, as at the end of a function given to `transact`. pyarrow's compressed and buffered streams lost what they held.
 
-**Cause.** Only C++ holds the file, so the scan for open writers finds none, and the commit closes it as it does any file left open.
+**Cause.** Only C++ holds the file, or nothing does any more, so the scan for open writers found none, and the commit closed it as it does any file.
 
-**Fix.** None. `pyarrow.csv.write_csv(table, spec.open(path, "wb"))` makes the same calls on the file and is complete, so refusing all that pyarrow
-has written would refuse that too. Only the file's reference count differs, and the references of running frames cannot be counted reliably. Close
-every writer, best with `with`.
+**Fix.** Arrow's C++ asks whether a file is closed as it takes it, and the machine's stack shows who asks. From then on the file counts as unfinished,
+unless Arrow's latest write came straight from a function that completes a file, or was the end mark of an IPC file or stream. A commit refuses to
+close an unfinished file. So `write_csv(table, spec.open(path, "wb"))` and its like still work in a transaction. If a later pyarrow renames one of those
+functions, the commit refuses.
 
-**Test.** `test_a_commit_refuses_a_file_whose_end_pyarrows_cpp_holds`, in `python/tests/test_whole_files.py`, is expected to fail.
+**Test.** `python/tests/test_lent_files.py`. Sixteen of its cases failed without the fix, the one that had been expected to fail among them. Others check
+seven sound ways of writing.
 
-**Cost.** None.
+**Cost.** A file that is left for the commit to close is refused if a `CSVWriter` wrote it, whose `close` makes no call on the file. In a transaction,
+each write by Arrow reads the stack. That needs glibc's `backtrace`.
 
 **Attempt to break it.** None yet.

@@ -197,15 +197,24 @@ class Files:
         stat = json.loads(self._native.stat(path, False))
         if stat["target"] is None:
             return path, json.dumps(stat["inode"])
+        self.stat(path)
+        return self._resolve(self._real_path(path))
+
+    def _real_path(self, path: str) -> str:
+        """As `os.path.realpath`: names that are missing stay as they are."""
         real, names, links = "/", path.split("/"), 0
         while names:
             real = posixpath.normpath(posixpath.join(real, names.pop(0)))
-            if (target := self.stat(real, follow_symlinks=False).target) is not None:
+            try:
+                target = self.stat(real, follow_symlinks=False).target
+            except (errors.NotFound, errors.NotADirectory):
+                continue
+            if target is not None:
                 if (links := links + 1) > _LINKS_MAX:
                     raise errors._of("invalid", f"{path} leads through too many links")
                 real = "/" if target.startswith("/") else posixpath.dirname(real)
                 names[:0] = target.split("/")
-        return self._resolve(real)
+        return real
 
     def _consistent(self) -> Files:
         """The same, for reads that must all see one moment."""

@@ -14,6 +14,7 @@ import io
 import json
 import operator
 import os
+import sys
 import threading
 import warnings
 from collections.abc import Callable, Iterator
@@ -88,12 +89,15 @@ class Raw(io.RawIOBase):
                 return self._end(None)
             if self._collected and not self.closed:
                 return self._end(None)
-            allowed = self._failures_allowed
-            failure = next((each for each in _signs.failures() if not any(each is other for other in allowed)), None)
+            failure = self._first_new(_signs.failures())
+            elsewhere = self._first_new(self._opener.failures())
             finish, self._finish, self.failed_to_close = self._finish, None, True
             try:
                 if failure:
                     raise failure
+                if elsewhere:
+                    message = f"{self.name} is discarded: the code that opened it is handling {elsewhere!r}"
+                    raise errors._of("invalid", message)
                 if not finish:
                     raise errors._of("invalid", f"{self.name} was discarded, or failed to close; write it again")
                 if self.writes_begun:
@@ -101,7 +105,7 @@ class Raw(io.RawIOBase):
                 finish()
                 self._unsaved = self.spoils = self.failed_to_close = False
             finally:
-                self._end(failure)
+                self._end(failure or elsewhere)
 
     def discard(self, failure: BaseException | None = None) -> None:
         """Closes the file without letting it take effect. Buffers above it then have nowhere to flush to."""
@@ -113,6 +117,7 @@ class Raw(io.RawIOBase):
         if self._unsaved:
             self._failures_allowed = _signs.failures()
             self._finalizer_allowed = _signs.in_finalizer()
+            self._opener = _signs.Opener()
 
     def prepare_for_text(self, encoding: str | None) -> None:
         """Called before a text layer asks where it is, which decides whether it writes a byte order mark."""
@@ -121,6 +126,9 @@ class Raw(io.RawIOBase):
         """That transaction will not commit if this file is lost with nobody told, however the process ends."""
         joined.owe(self.name)
         self._owed_to = joined
+
+    def _first_new(self, failures: list[BaseException]) -> BaseException | None:
+        return next((each for each in failures if not any(each is old for old in self._failures_allowed)), None)
 
     def _end(self, failure: BaseException | None) -> None:
         self._finish = None
@@ -289,20 +297,44 @@ class Transactional(Raw):
         self.__dict__.pop("_files", None)
 
 
+class _Unbuffered(Raw):
+    """Handed out as it is, in a transaction. Beneath a buffer, a `closed` in Python would hide an interrupt."""
+
+    loan: _signs.Loan
+
+    @property
+    def closed(self) -> bool:
+        self.loan.note_asked(self, sys._getframe().f_back)
+        return super().closed
+
+
+class _UnbufferedBlind(_Unbuffered, Blind):
+    pass
+
+
+class _UnbufferedTransactional(_Unbuffered, Transactional):
+    pass
+
+
 class Writers:
     """The files that a transaction has opened for writing, each as the layer that was handed out."""
 
     def __init__(self) -> None:
-        self._files: list[tuple[IO[Any], Raw, bool]] = []
+        self._files: list[tuple[Any, Raw, bool]] = []
 
-    def add(self, file: IO[Any]) -> None:
+    def add(self, file: Any) -> None:
+        if not isinstance(file, _Text):
+            file.loan = _signs.Loan()
+        if isinstance(file, Raw):
+            file.__class__ = _UnbufferedBlind if isinstance(file, Blind) else _UnbufferedTransactional
         self._files.append((file, raw_of(file), _signs.called_by_pyarrow()))
 
     def publish(self) -> None:
         """Closes those still open, and raises unless all that would commit is whole."""
         left = [(file, raw, lent) for file, raw, lent in self._files if not raw.closed]
-        binary: list[object] = [file for file, _, _ in left if not isinstance(file, _Text)]
-        if any(lent for _, _, lent in left) or _signs.wrapped(binary):
+        binary = [file for file, _, _ in left if file.loan]
+        is_lent = any(lent for _, _, lent in left) or any(file.loan.is_unfinished for file in binary)
+        if is_lent or _signs.wrapped(binary):
             names = ", ".join(raw.name for _, raw, _ in left)
             raise errors._of("invalid", f"a library has not finished with one of {names}; close it before the commit")
         for file, _, _ in left:
@@ -328,9 +360,14 @@ def raw_of(file: Any) -> Raw:
 
 
 class _AllOrNothing:
+    # A transaction gives one to each binary file that its commit may have to close.
+    loan: _signs.Loan | None = None
+
     @property
     def closed(self) -> bool:
         """Not after a `close` that failed, or a library's layer above us would return at once from the next."""
+        if self.loan:
+            self.loan.note_asked(self, sys._getframe().f_back)
         raw = raw_of(self)
         return raw.closed and not raw.failed_to_close
 

@@ -6,22 +6,96 @@ circumstances. A library that hides its failure from all of these cannot be told
 
 from __future__ import annotations
 
+import asyncio
 import contextlib
 import ctypes
 import functools
 import gc
 import inspect
 import io
+import re
 import sys
 import tarfile
 import threading
+import weakref
 import zipfile
 from collections.abc import Iterator
-from types import FrameType
+from types import FrameType, TracebackType
+from typing import Any
 
 # Between a destructor and us lie a few layers of streams, and a few calls in Python.
 _NATIVE_FRAMES_MAX = 128
 _LIBC = ctypes.PyDLL(None)
+# Of Arrow's C++, as the linker names them: the functions that complete a file, and the streams that hold bytes back.
+_COMPLETES = re.compile(rb"3csv8WriteCSV|7feather10WriteTable|(Parquet|ORC)FileWriter5Close")
+_HOLDS_BACK = re.compile(rb"(Compressed|Buffered)OutputStream")
+# The function that completes an IPC file or stream has no name there. These are its last writes.
+_IPC_ENDS = (b"ARROW1", bytes(4))
+
+
+class Opener:
+    """The code that opens a file, which may have another thread close it."""
+
+    def __init__(self) -> None:
+        self._thread = threading.get_ident()
+        # The frames themselves would keep the file alive. A pool's own catch the failures of unrelated work.
+        ours = (frame for frame in _frames() if frame.f_globals.get("__name__") != "concurrent.futures.thread")
+        self._frames = {(id(frame), frame.f_code) for frame in ours}
+        self._task: weakref.ref[asyncio.Task[Any]] | None = None
+        with contextlib.suppress(RuntimeError):
+            if task := asyncio.current_task():
+                self._task = weakref.ref(task)
+
+    def failures(self) -> list[BaseException]:
+        """The exceptions that it is cleaning up after, if it runs on another thread than this."""
+        if self._thread == threading.get_ident():
+            return []
+        found: list[object] = [sys._current_exceptions().get(self._thread)]
+        task = self._task and self._task()
+        waiting: Any = task and task.get_coro()
+        while inspect.iscoroutine(waiting):
+            # A coroutine keeps its exception while it waits, as the last thing that it refers to.
+            held = gc.get_referents(waiting)
+            found.append(held[-2] if isinstance(held[-1], TracebackType) else held[-1])
+            waiting = waiting.cr_await
+        # Before Python 3.12, a thread's is given as by `sys.exc_info`.
+        found = [each[1] if isinstance(each, tuple) and len(each) == 3 else each for each in found]
+        return [each for each in found if isinstance(each, BaseException) and self._is_handling(each)]
+
+    def _is_handling(self, failure: BaseException) -> bool:
+        caught = failure.__traceback__
+        return caught is not None and (id(caught.tb_frame), caught.tb_frame.f_code) in self._frames
+
+
+class Loan:
+    """Whether Arrow's C++ has been given a file, and has yet to complete it.
+
+    Python cannot see its writers. Each asks whether the file is closed as it takes it, and none closes it, so the
+    file counts as unfinished from then until a write that is known to be a writer's last.
+    """
+
+    def __init__(self) -> None:
+        self.is_unfinished = False
+        self._askers: set[object] = set()
+
+    def note_asked(self, file: Any, asker: FrameType | None) -> None:
+        # A text layer asks at every write, and reading the stack is slow. A new holder adds to the count.
+        key = (asker and (asker.f_code, asker.f_lasti), sys.getrefcount(file))
+        if key in self._askers:
+            return
+        if any(b"PyOutputStream6closed" in name for name in _arrow_calls()):
+            self.is_unfinished = True
+            # Not for every file: a text layer loses what it holds if a `write` in Python is interrupted.
+            file.write = functools.partial(self._write, file)
+        else:
+            self._askers.add(key)
+
+    def _write(self, file: Any, data: object) -> Any:
+        if calls := _arrow_calls():
+            ends_ipc = len(calls) == 1 and isinstance(data, bytes) and data in _IPC_ENDS
+            ends = ends_ipc or (any(map(_COMPLETES.search, calls)) and not any(map(_HOLDS_BACK.search, calls)))
+            self.is_unfinished = not ends or in_finalizer()
+        return type(file).write(file, data)
 
 
 def failures() -> list[BaseException]:
@@ -42,11 +116,12 @@ def failures() -> list[BaseException]:
 
 def in_finalizer() -> bool:
     """pyarrow's writers, for one, complete their file when they are collected, whatever they were left holding."""
-    return any(frame.f_code.co_name == "__del__" for frame in _frames()) or _in_arrow_destructor()
+    in_python = any(frame.f_code.co_name == "__del__" for frame in _frames())
+    return in_python or any(b"CloseFromDestructor" in name for name in _arrow_calls())
 
 
 def called_by_pyarrow() -> bool:
-    """Its C++ holds files where `wrapped` cannot see, and closes those that it has completed."""
+    """It closes the files that it opens itself, once it has completed them."""
     return any(str(frame.f_globals.get("__name__")).startswith("pyarrow.") for frame in _frames())
 
 
@@ -75,13 +150,13 @@ def _frames() -> Iterator[FrameType]:
         frame = frame.f_back
 
 
-def _in_arrow_destructor() -> bool:
-    """A C++ destructor leaves no frame in Python's stack, so this reads the machine's."""
+def _arrow_calls() -> list[bytes]:
+    """Arrow's C++ functions that are running. They leave no frame in Python's stack, so this reads the machine's."""
     if "pyarrow" not in sys.modules or not hasattr(_LIBC, "backtrace"):
-        return False
+        return []
     addresses = (ctypes.c_void_p * _NATIVE_FRAMES_MAX)()
     count = _LIBC.backtrace(addresses, _NATIVE_FRAMES_MAX)
-    return any(b"CloseFromDestructor" in _function_at(address) for address in addresses[:count])
+    return [name for name in map(_function_at, addresses[:count]) if b"5arrow" in name or b"7parquet" in name]
 
 
 @functools.cache

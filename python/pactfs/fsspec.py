@@ -35,6 +35,8 @@ _MISSING = (errors.NotFound, errors.NotADirectory, errors.IsADirectory)
 
 # Libraries that are given a URL make instances of their own, as zarr does on its own threads. Those must take part too.
 _begun_here: contextvars.ContextVar[tuple[_RealTransaction, ...]] = contextvars.ContextVar("begun_here", default=())
+_open_anywhere: set[_RealTransaction] = set()
+os.register_at_fork(after_in_child=_open_anywhere.clear)
 
 
 def _compress(compressor: Callable[..., Any], file: Any, *args: Any, **options: Any) -> Any:
@@ -64,6 +66,7 @@ class _RealTransaction(fsspec.transaction.Transaction):
         self.identity: str = self.fs._identity
         self.txn: Transaction = self.fs.client.transaction()
         self.is_open = True
+        _open_anywhere.add(self)
         _begun_here.set((self, *_begun_here.get()))
         super().start()
 
@@ -71,6 +74,7 @@ class _RealTransaction(fsspec.transaction.Transaction):
         if not self.is_open:
             raise errors._of("invalid", "no transaction is open")
         self.failed, self.is_open = True, False
+        _open_anywhere.discard(self)
         _begun_here.set(tuple(each for each in _begun_here.get() if each is not self))
         self.fs._transaction = None
         super().complete(commit)
@@ -161,10 +165,27 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
         self.client = connect(cluster, timeout=timeout, join=join)
         self._snapshot = None if at is None else self.client.at(at)
         self._made_within: _RealTransaction | None = None
+        self._stands_apart = not join
 
     @property
     def _files(self) -> Files:
         return self._snapshot or self._current_transaction() or self.client
+
+    @property
+    def _files_to_change(self) -> Files:
+        """Python does not record who gave a thread its work, so that may belong to another thread's transaction.
+
+        To commit it would break that transaction, and to join would lose a bystander's saved files at an abort.
+        """
+        is_open = any(each.identity == self._identity for each in _open_anywhere.copy())
+        files = self._files
+        if files is self.client and is_open and not self._stands_apart:
+            message = (
+                "another thread has an fsspec transaction open, and this change may or may not be meant for it; "
+                "use that thread's filesystem to take part, or the option join=False to stay outside"
+            )
+            raise errors._of("invalid", message)
+        return files
 
     def _current_transaction(self) -> Transaction | None:
         # Either may end at any moment, on another thread.
@@ -325,12 +346,12 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
 
     def mkdir(self, path: str, create_parents: bool = True, **_: Any) -> None:
         if create_parents:
-            self._files.mkdir(self._parent(path), parents=True)
-        self._files.mkdir(self._strip_protocol(path))
+            self._files_to_change.mkdir(self._parent(path), parents=True)
+        self._files_to_change.mkdir(self._strip_protocol(path))
 
     def makedirs(self, path: str, exist_ok: bool = False) -> None:
         if exist_ok:
-            self._files.mkdir(self._strip_protocol(path), parents=True)
+            self._files_to_change.mkdir(self._strip_protocol(path), parents=True)
         else:
             self.mkdir(path)
 
@@ -340,11 +361,11 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
         self.rm_file(path)
 
     def rm_file(self, path: str) -> None:
-        self._files.remove(self._strip_protocol(path))
+        self._files_to_change.remove(self._strip_protocol(path))
 
     def rm(self, path: str | list[str], recursive: bool = False, maxdepth: int | None = None) -> None:
         if recursive and maxdepth is None and self._is_one(path):
-            self._files.remove(_named(self, path), recursive=True)
+            self._files_to_change.remove(_named(self, path), recursive=True)
         else:
             paths = self.expand_path(path, recursive, maxdepth, follow_links=False)
             for each in reversed(_stopping_at(self._is_link, paths)):
@@ -370,7 +391,7 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
         _check_may_name_file(path2)
         source = self._files._resolve(info["name"])[0] if info["islink"] and info["type"] == "file" else info["name"]
         self.makedirs(self._parent(path2), exist_ok=True)
-        self._files.copy(source, self._strip_protocol(path2))
+        self._files_to_change.copy(source, self._strip_protocol(path2))
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
         """One name moves to another atomically, whatever it holds. Globs, lists and merged folders move name by name.
@@ -382,7 +403,9 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
             return self._rename(self._strip_protocol(path1), self._strip_protocol(path2))
         recursive = recursive or (self._is_one(path1) and maxdepth is None)
         places = _places(self, path1, self, path2, recursive, maxdepth, follow_links=False)
-        moves = zip(*map(self._strip_protocol, places))
+        moves = set(zip(*map(self._strip_protocol, places)))
+        if len(dict(moves)) < len(moves):
+            raise errors._of("invalid", "one name cannot be moved to two")
         self._move_all({source: target for source, target in moves if source != target})
 
     def _move_all(self, targets: dict[str, str]) -> None:
@@ -401,7 +424,7 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
 
     def _rename(self, source: str, target: str) -> None:
         self.makedirs(self._parent(target), exist_ok=True)
-        self._files.rename(source, target)
+        self._files_to_change.rename(source, target)
 
     def cat(self, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any) -> Any:
         """Only a missing file can be omitted, or returned as an error: callers take either for an absence."""
@@ -523,11 +546,20 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
             return _io.text(file, options.get("encoding"), options.get("errors"), options.get("newline"))
 
         _check_may_name_file(path)
-        return self._files._open(self._strip_protocol(path), mode, True, layers)
+        files = self._files if "r" in mode and "+" not in mode else self._files_to_change
+        return files._open(self._strip_protocol(path), mode, True, layers)
 
     def _is_one(self, path: Any) -> bool:
         """Whether it is a name rather than a list or a pattern."""
         return not isinstance(path, list) and (not glob.has_magic(os.fspath(path)) or self.exists(path))
+
+    def _place(self, path: str, follow_links: bool) -> str:
+        """The same for all names of one place, which need not exist."""
+        folder, name = posixpath.split(self._strip_protocol(path))
+        if follow_links:
+            real = self._files._real_path(posixpath.join(folder, name))
+            return self._files._resolve(real)[1] if self.isfile(real) else real
+        return posixpath.join(self._files._real_path(folder), name)
 
     def _is_link(self, path: str) -> bool:
         return bool(self.info(path)["islink"])
@@ -544,6 +576,9 @@ class _Local(LocalFileSystem):
 
     def _is_one(self, path: str) -> bool:
         return not glob.has_magic(path) or os.path.lexists(self._strip_protocol(path))
+
+    def _place(self, path: str, _: bool) -> str:
+        return str(os.path.realpath(self._strip_protocol(path)))
 
     def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> Any:
         if not isinstance(path, str) or not self._is_one(path):
@@ -569,10 +604,11 @@ def _places(
 
     if not isinstance(path2, (str, os.PathLike)):
         sources = list(path1) if is_list else expand(stringify_path(path1))
-        for source, target in zip(sources, path2, strict=True):
+        targets = list(path2)
+        for source, target in zip(sources, targets, strict=True):
             if stringify_path(target).endswith("/") and not origin.isdir(source):
                 _check_may_name_file(target)
-        return sources, list(path2)
+        return _checked(origin, sources, destination, targets, **options)
     folder = destination._strip_protocol(path2)
     into = is_list or stringify_path(path2).endswith("/") or destination.isdir(folder)
     places: dict[str, str] = {}
@@ -592,7 +628,23 @@ def _places(
             if spills and destination.isfile(target):
                 message = f"{path} matches only {base}, whose content would replace {target}; name the folder instead"
                 raise errors._of("invalid", message)
-    return list(places.values()), list(places)
+    return _checked(origin, list(places.values()), destination, list(places), **options)
+
+
+def _checked(
+    origin: Any, sources: list[str], destination: Any, targets: list[str], follow_links: bool = True
+) -> tuple[list[str], list[str]]:
+    """Refuses if one file would replace another of them, however their names are spelled."""
+    written: dict[str, tuple[str, str]] = {}
+    for source, target in zip(sources, targets) if len(sources) > 1 else ():
+        if follow_links and origin.isdir(source):
+            continue
+        taken, place = origin._place(source, follow_links), destination._place(target, follow_links)
+        if origin is destination and written.get(taken, (taken,))[0] != taken:
+            raise errors._of("invalid", f"{written[taken][1]} would replace {source} before that is read")
+        if written.setdefault(place, (taken, source))[0] != taken:
+            raise errors._of("invalid", f"{source} would replace {written[place][1]} at {target}")
+    return sources, targets
 
 
 def _named(fs: Any, path: Any) -> str:

@@ -76,3 +76,38 @@ def test_moves_into_a_folder_that_is_missing_replace_nothing(spec, home):
 def test_a_pattern_with_a_final_slash_matches_only_folders(spec, home, tree):
     spec.rm(f"{home}/*/", recursive=True)
     assert spec.ls(home, detail=False) == [f"{home}/f"]
+
+
+@pytest.mark.parametrize("call", ["copy", "mv", "get", "put"])
+@pytest.mark.parametrize("second", ["done/new", "done/.//new", "link/new"])
+def test_two_lists_never_send_two_files_to_one_place(client, spec, home, tmp_path, tree, call, second):
+    client.symlink("done", f"{home}/link")
+    (tmp_path / "link").symlink_to("done")
+    origin, destination = tmp_path if call == "put" else home, tmp_path if call == "get" else home
+    with pytest.raises(errors.Invalid, match="would replace"):
+        getattr(spec, call)([f"{origin}/f", f"{origin}/run/f"], [f"{destination}/done/new", f"{destination}/{second}"])
+    assert found(spec, home) == {name: name for name in NAMES}
+    assert not (tmp_path / "done/new").exists()
+
+
+@pytest.mark.parametrize("link", ["link", "symlink"])
+def test_a_put_never_sends_two_files_to_two_names_of_one(client, spec, home, tmp_path, tree, link):
+    getattr(client, link)(f"{home}/f", f"{home}/other")
+    with pytest.raises(errors.Invalid, match="would replace"):
+        spec.put([f"{tmp_path}/run/f", f"{tmp_path}/done/f"], [f"{home}/f", f"{home}/other"])
+    assert client.read(f"{home}/f") == b"f"
+
+
+@pytest.mark.parametrize(
+    "call, sources, targets",
+    [("copy", ["f", "run/f"], ["run/f", "f"]), ("copy", ["f", "run/f"], ["run/f", "new"]), ("mv", "ff", "ab")],
+)
+def test_two_lists_never_lose_a_source_before_its_turn(spec, home, tree, call, sources, targets):
+    with pytest.raises(errors.Invalid):
+        getattr(spec, call)([f"{home}/{name}" for name in sources], [f"{home}/{name}" for name in targets])
+    assert found(spec, home) == {name: name for name in NAMES}
+
+
+def test_two_lists_may_copy_a_file_twice_and_then_replace_it(spec, home, tree):
+    spec.copy([f"{home}/f", f"{home}/f", f"{home}/run/f"], [f"{home}/a", f"{home}/b", f"{home}/f"])
+    assert found(spec, home) == {name: name for name in NAMES} | {"a": "f", "b": "f", "f": "run/f"}

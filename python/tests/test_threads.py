@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 import fsspec
 import pandas
 import pytest
-from conftest import StillThere
 
 from pactfs import errors
 
@@ -47,17 +46,42 @@ def test_work_that_outlives_a_failed_transaction_commits_nothing(client, spec, h
     assert client.listdir(home) == ["afterwards", "rival"]
 
 
-def test_a_thread_that_minds_its_own_business_is_left_alone(client, spec, home):
+@pytest.mark.parametrize("fails", [True, False])
+def test_a_thread_that_minds_its_own_business_is_left_alone(client, spec, home, fails):
+    def in_its_own_transaction():
+        with fsspec.filesystem("pactfs").transaction:
+            FRAME.to_csv(f"pactfs://{home}/own")
+
     with contextlib.suppress(ZeroDivisionError), spec.transaction, ThreadPoolExecutor(1) as pool:
-        pool.submit(lambda: fsspec.filesystem("pactfs").pipe(f"{home}/log", b"")).result()
-        1 / 0
-    assert client.listdir(home) == ["log"]
+        pool.submit(lambda: fsspec.filesystem("pactfs", join=False).pipe(f"{home}/log", b"")).result()
+        pool.submit(client.put, f"{home}/plain", b"").result()
+        pool.submit(in_its_own_transaction).result()
+        pool.submit(pandas.read_csv, f"pactfs://{home}/own").result()
+        1 / (not fails)
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(FRAME.to_csv, f"pactfs://{home}/afterwards").result()
+    assert client.listdir(home) == ["afterwards", "log", "own", "plain"]
 
 
-@pytest.mark.xfail(strict=True, raises=StillThere, reason="it makes the same calls as the thread of the test above")
-def test_a_url_that_is_handed_to_a_thread_is_in_the_transaction(client, spec, home):
-    with contextlib.suppress(ZeroDivisionError, errors.Invalid), spec.transaction, ThreadPoolExecutor(1) as pool:
-        pool.submit(FRAME.to_csv, f"pactfs://{home}/part").result()
-        1 / 0
-    if client.listdir(home):
-        raise StillThere
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda _, url: FRAME.to_csv(f"{url}/new"),
+        lambda _, url: FRAME.to_parquet(f"{url}/new", partition_cols=["chromosome"]),
+        lambda fs, url: fs.pipe(f"{url}/f", b"new"),
+        lambda fs, url: fs.open(f"{url}/f", "r+b"),
+        lambda fs, url: fs.mkdir(f"{url}/new", create_parents=False),
+        lambda fs, url: fs.makedirs(f"{url}/new", exist_ok=True),
+        lambda fs, url: fs.rm(f"{url}/f"),
+        lambda fs, url: fs.rm(f"{url}/f", recursive=True),
+        lambda fs, url: fs.mv(f"{url}/f", f"{url}/new"),
+        lambda fs, url: fs.copy(f"{url}/f", f"{url}/new"),
+    ],
+)
+def test_a_url_that_is_handed_to_a_thread_never_escapes_the_transaction(client, spec, home, change):
+    client.put(f"{home}/f", b"old")
+    with ThreadPoolExecutor(1) as pool:
+        theirs = pool.submit(fsspec.filesystem, "pactfs").result()
+        with pytest.raises(errors.Invalid, match="another thread"), spec.transaction:
+            pool.submit(change, theirs, f"pactfs://{home}").result()
+    assert (client.listdir(home), client.read(f"{home}/f")) == (["f"], b"old")

@@ -1,5 +1,6 @@
 """A file is whole or absent, and its writer is told which."""
 
+import asyncio
 import contextlib
 import gc
 import gzip
@@ -14,7 +15,6 @@ import fsspec
 import pandas
 import pyarrow.csv
 import pyarrow.fs
-import pyarrow.ipc
 import pytest
 from conftest import PATIENCE_S, StillThere
 
@@ -276,26 +276,76 @@ def test_run_never_commits_without_a_file_that_was_lost_in_silence(cluster, clie
     assert client.listdir(home) == names
 
 
-@pytest.mark.xfail(strict=True, raises=StillThere, reason="a close that shows no sign of the failure looks deliberate")
-def test_a_library_that_hides_its_failure_while_it_closes_publishes_nothing(client, spec, home):
+@pytest.mark.parametrize("fails", [True, False])
+def test_a_close_on_another_thread_heeds_the_openers_failure(client, spec, home, fails):
     client.put(f"{home}/f", b"old")
-    with pytest.raises(ZeroDivisionError), ThreadPoolExecutor(1) as pool:
+    with contextlib.suppress(ZeroDivisionError), ThreadPoolExecutor(1) as pool:
         stream = arrow(spec).open_output_stream(f"{home}/f")
         try:
-            stream.write(b"half")
-            1 / 0
+            stream.write(b"new")
+            1 / (not fails)
         finally:
-            pool.submit(stream.close).exception()
-    if client.read(f"{home}/f") == b"half":
-        raise StillThere
-    assert client.read(f"{home}/f") == b"old"
+            told = pool.submit(stream.close).exception()
+    assert (client.read(f"{home}/f"), bool(told)) == (b"old" if fails else b"new", fails)
 
 
-@pytest.mark.xfail(strict=True, raises=StillThere, reason="only C++ holds the file, where Python cannot see")
-def test_a_commit_refuses_a_file_whose_end_pyarrows_cpp_holds(client, spec, home):
-    table = pyarrow.table({"depth": [30]})
-    with contextlib.suppress(errors.Invalid), spec.transaction:
-        writer = pyarrow.ipc.new_file(spec.open(f"{home}/f", "wb"), table.schema)
-        writer.write_table(table)
-    if client.listdir(home):
+@pytest.mark.parametrize("fails", [True, False])
+def test_a_close_on_another_thread_heeds_a_waiting_coroutines_failure(client, home, fails):
+    async def write():
+        file, waits = client.open(f"{home}/f", "wb"), threading.Event()
+        try:
+            file.write(b"new")
+            1 / (not fails)
+        finally:
+            asyncio.get_running_loop().call_soon(waits.set)
+            await asyncio.to_thread(lambda: waits.wait(PATIENCE_S) and file.close())
+
+    async def outer():
+        await write()
+
+    with pytest.raises(errors.Invalid) if fails else contextlib.nullcontext():
+        asyncio.run(outer())
+    assert client.exists(f"{home}/f") != fails
+
+
+def test_a_close_on_another_thread_ignores_failures_of_other_work(client, home):
+    def close_elsewhere(file):
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(file.close).result()
+
+    def other_work(file):
+        try:
+            1 / 0
+        except ZeroDivisionError:
+            close_elsewhere(file)
+
+    other_work(client.open(f"{home}/a", "wb"))
+    try:
+        1 / 0
+    except ZeroDivisionError:
+        close_elsewhere(client.open(f"{home}/report", "wb"))
+    assert client.listdir(home) == ["a", "report"]
+
+
+def write_until_an_error(client, path, depths):
+    """Its error is the end of the input for one caller, and a failure for another. Nothing here says which."""
+    file, depths = client.open(path, "w"), iter(depths)
+    try:
+        while True:
+            file.write(f"{int(next(depths))}\n")
+    except ValueError:
+        pass
+    file.close()
+
+
+def test_a_close_after_an_error_that_was_dealt_with_saves_the_file(client, home):
+    write_until_an_error(client, f"{home}/f", ["30", ""])
+    assert client.read(f"{home}/f") == b"30\n"
+
+
+@pytest.mark.xfail(strict=True, raises=StillThere, reason="up to the close it runs exactly as the test above does")
+def test_a_close_after_a_failure_that_was_swallowed_publishes_nothing(client, home):
+    with contextlib.suppress(errors.Invalid):
+        write_until_an_error(client, f"{home}/f", ["30", "", "31", ""])
+    if client.exists(f"{home}/f"):
         raise StillThere
