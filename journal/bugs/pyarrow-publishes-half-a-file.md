@@ -12,7 +12,8 @@ of the calls that led to `open` is handling a new exception.
 **A part remains open, and has no fix.** Code may catch its failure, leave the `except` block, and then call `close`. `write_until_an_error`, in the
 tests, does that for two callers: for one the error is the end of the input, and for the other a bad row. A trace of both showed the same lines, calls
 and exception, in the same order, until `close` had returned. So even watching every exception could not tell them apart, and to refuse both would stop
-every program that deals with an error while it has a file open. It is the same if another thread's `close` runs only after the block has ended.
+every program that deals with an error while it has a file open. It is the same if another thread's `close` runs only after the block has ended, or if
+the program drops a library's writer without closing it and then closes the file or commits.
 A `with` block or a transaction that the exception leaves is safe.
 
 **Test.** In `python/tests/test_whole_files.py`: `test_a_destructor_of_pyarrows_publishes_nothing`, `test_an_exit_stack_that_fails_publishes_nothing`

@@ -334,7 +334,8 @@ class Writers:
         left = [(file, raw, lent) for file, raw, lent in self._files if not raw.closed]
         binary = [file for file, _, _ in left if file.loan]
         is_lent = any(lent for _, _, lent in left) or any(file.loan.is_unfinished for file in binary)
-        if is_lent or _signs.wrapped(binary):
+        # Arrow's writers keep their file after they have completed it.
+        if is_lent or _signs.wrapped(binary) or _signs.held_by_c([file for file in binary if not file.loan.is_lent]):
             names = ", ".join(raw.name for _, raw, _ in left)
             raise errors._of("invalid", f"a library has not finished with one of {names}; close it before the commit")
         for file, _, _ in left:

@@ -18,7 +18,6 @@ import sys
 import tarfile
 import threading
 import weakref
-import zipfile
 from collections.abc import Iterator
 from types import FrameType, TracebackType
 from typing import Any
@@ -75,7 +74,7 @@ class Loan:
     """
 
     def __init__(self) -> None:
-        self.is_unfinished = False
+        self.is_unfinished = self.is_lent = False
         self._askers: set[object] = set()
 
     def note_asked(self, file: Any, asker: FrameType | None) -> None:
@@ -84,7 +83,7 @@ class Loan:
         if key in self._askers:
             return
         if any(b"PyOutputStream6closed" in name for name in _arrow_calls()):
-            self.is_unfinished = True
+            self.is_unfinished = self.is_lent = True
             # Not for every file: a text layer loses what it holds if a `write` in Python is interrupted.
             file.write = functools.partial(self._write, file)
         else:
@@ -132,19 +131,46 @@ def wrapped(files: list[object]) -> bool:
     return any(map(_is_open_writer, holders + (gc.get_referrers(*attributes) if attributes else [])))
 
 
+def held_by_c(files: list[object]) -> bool:
+    """Whether one of `files` has a reference that no object or running function accounts for, as h5py's is."""
+
+    def unexplained(index: int) -> int:
+        held = gc.get_referents(*gc.get_referrers(files[index]))
+        # Each that is seen is in `held` as well, and the argument is one more.
+        return sys.getrefcount(files[index]) - 2 * sum(each is files[index] for each in held) - 1
+
+    counts = {id(files[index]): unexplained(index) for index in range(len(files))}
+    for frame in (frame for top in sys._current_frames().values() for frame in _frames(top)):
+        # Reading a function's variables can keep them alive for longer, so no more are read than need be.
+        if not any(count > 0 for count in counts.values()):
+            break
+        code = frame.f_code
+        if code.co_flags & inspect.CO_OPTIMIZED:
+            values = frame.f_locals
+            names = [name for name in code.co_varnames if name not in code.co_cellvars]
+            if sys.version_info < (3, 11):
+                # The caller still holds the arguments too.
+                names += code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
+            for name in names:
+                if (key := id(values.get(name))) in counts:
+                    counts[key] -= 1
+    return any(count > 0 for count in counts.values())
+
+
 def encodings_over(file: object) -> list[str]:
     """Those of the text layers that lie on `file`. It scans the whole heap."""
     return [holder.encoding for holder in gc.get_referrers(file) if isinstance(holder, io.TextIOWrapper)]
 
 
 def _is_open_writer(holder: object) -> bool:
-    if isinstance(holder, (io.IOBase, tarfile.TarFile, zipfile.ZipFile)):
-        return not getattr(holder, "closed", False)
-    return str(type(holder).__module__).startswith("pyarrow.") and getattr(holder, "is_open", False)
+    kind = type(holder)
+    if isinstance(holder, (io.IOBase, tarfile.TarFile)) or (hasattr(kind, "write") and hasattr(kind, "close")):
+        return not getattr(holder, "closed", False) and getattr(holder, "is_open", True)
+    return False
 
 
-def _frames() -> Iterator[FrameType]:
-    frame = sys._getframe().f_back
+def _frames(top: FrameType | None = None) -> Iterator[FrameType]:
+    frame = top or sys._getframe().f_back
     while frame:
         yield frame
         frame = frame.f_back

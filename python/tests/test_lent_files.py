@@ -1,6 +1,11 @@
-"""A commit closes a file that was given to pyarrow only if pyarrow has completed it."""
+"""A commit closes a file that was given to a library only if that has completed it."""
 
+import contextlib
+import ctypes
 import os
+import threading
+import types
+from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
 import pyarrow.csv
@@ -9,6 +14,7 @@ import pyarrow.ipc
 import pyarrow.orc
 import pyarrow.parquet
 import pytest
+from conftest import PATIENCE_S
 
 from pactfs import errors
 
@@ -96,3 +102,58 @@ def test_a_commit_closes_a_file_that_pyarrow_has_completed(home, way, compressio
         _kept = write(spec.open(f"{home}/f", "wb", compression=compression))
     with spec.open(f"{home}/f", compression=compression) as file:
         assert read(pyarrow.BufferReader(file.read())) == TABLE
+
+
+class Blocks:
+    """As Biopython's writer of BGZF, which is no subclass of `io`'s."""
+
+    def __init__(self, file):
+        self.file, self.held = file, b""
+
+    def write(self, data):
+        self.held += data
+
+    def close(self):
+        self.file.write(self.held)
+        self.file.close()
+
+
+def test_a_commit_refuses_a_file_beneath_anything_that_acts_as_one(client, home):
+    with pytest.raises(errors.Invalid, match="close it"), client.transaction() as txn:
+        _kept = filled(Blocks(txn.open(f"{home}/f", "wb")), b"held back")
+    assert client.listdir(home) == []
+
+
+@pytest.mark.parametrize("is_held", [True, False])
+def test_a_commit_refuses_a_file_that_only_c_holds(client, home, is_held):
+    """As h5py holds one until its `File` is closed."""
+    with pytest.raises(errors.Invalid) if is_held else contextlib.nullcontext(), client.transaction() as txn:
+        file = txn.open(f"{home}/f", "w+b")
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object(file))
+        if not is_held:
+            ctypes.pythonapi.Py_DecRef(ctypes.py_object(file))
+    assert client.exists(f"{home}/f") != is_held
+
+
+def test_a_commit_closes_files_that_the_program_itself_holds(client, home):
+    def waits(file):
+        yield
+
+    def on_a_thread(file):
+        together.wait(PATIENCE_S)
+        together.wait(PATIENCE_S)
+
+    together = threading.Barrier(2)
+    with ThreadPoolExecutor(1) as pool, client.transaction() as txn:
+        files = [txn.open(f"{home}/{number}", "wb") for number in range(5)]
+        one = same = files[0]
+        enclosed = files[1]
+        _kept = (one, same, lambda: enclosed, files[2].write, types.SimpleNamespace(file=files[2]), waits(files[3]))
+        pool.submit(lambda: on_a_thread(files[4]))
+        together.wait(PATIENCE_S)
+        try:
+            with one:
+                txn.commit()
+        finally:
+            together.wait(PATIENCE_S)
+    assert len(client.listdir(home)) == 5
