@@ -12,7 +12,7 @@ that way, is still reached.
 commands are now refused.
 
 **Cost.** The coordinator does not know the groups of a link's owner, so an administrator must give the real path of what only a group may
-change. Plain reads still follow such links, and on a mount the kernel does.
+change. Plain reads [followed such links](admin-reads-follow-users-link.md) for longer, and on a mount the kernel does.
 
 **Attempt to break it.** An independent review ran some fifty commands through users' links on real clusters, with this version and with
 `e9bd3a6`. Writes, truncations, appends, links, moves, removals, `set-copies` and a job's output were refused in a closed folder. But `cp

@@ -1,13 +1,19 @@
-# `mv` can nest a tree so deep that no walk reaches its bottom (open)
+# `mv` could nest a tree so deep that no walk reached its bottom
 
-**Showed.** A user moved one tree, some 2,400 bytes of path deep, to the bottom of another. `du /` then failed.
+**Showed.** A user moved one tree, some 2,400 bytes of path deep, to the bottom of another. `du /` then failed, as did `ls -R` and `get -r`,
+and with that an administrator's backup.
 
-**Cause.** As far as the symptom shows: a path's length is limited, a rename does not look at what lies below the folder that it moves, and walks go by whole paths.
+**Cause.** A path's length is limited, a rename does not look at what lies below the folder that it moves, and walks went by whole paths.
 
-**Fix.** None has been tried.
+**Fix.** A walk that runs out of path has its transaction hold the folder, as a descriptor would, and goes on from there. Such a path serves
+only to read, and follows no link. At a named snapshot the way to the folder is judged anew at each use. `get -r` makes its copy from one
+local descriptor, so no local path limits it either. To refuse the rename instead would have needed a height for every folder, kept up by
+each commit. `fsck`, upkeep, `cp -r` and `rm -r` go by inodes, and needed no change.
 
-**Test.** `bugs/open/deep-tree-stops-walks`.
+**Test.** `a_tree_that_is_deeper_than_any_path_can_be_walked_fetched_and_removed` was seen to fail without the fix. It also runs those four.
+The reproduction now exits 0.
 
-**Cost.** None.
+**Cost.** A new operation, `HoldFolder`. Whatever names a file by its whole path still fails with an error on what lies deeper than 4,096
+bytes: a job's input, Python's walks, and a mount. The README's limits say so.
 
 **Attempt to break it.** None yet.

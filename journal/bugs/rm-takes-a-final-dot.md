@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Attempt to break it.** An independent review tried `/d/./`, `/d/.//.`, `/.`, `..`, several paths at once and `pactfs run`. All were
-refused, and names such as `x.` and `...` can still be removed. But [`batch` and `mv` still take a final dot](batch-takes-a-final-dot.md).
+refused, and names such as `x.` and `...` can still be removed. But [`batch` and `mv` still took a final dot](batch-takes-a-final-dot.md).

@@ -364,6 +364,7 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
         self._files_to_change.remove(self._strip_protocol(path))
 
     def rm(self, path: str | list[str], recursive: bool = False, maxdepth: int | None = None) -> None:
+        _check_removable(path)
         if recursive and maxdepth is None and self._is_one(path):
             self._files_to_change.remove(_named(self, path), recursive=True)
         else:
@@ -398,6 +399,7 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
 
         fsspec's own copies and then removes all that `path1` matches by then, whether or not that was copied.
         """
+        _check_removable(path1)
         plain = not any(isinstance(path, list) or os.fspath(path).endswith("/") for path in (path1, path2))
         if plain and self._is_one(path1) and maxdepth is None and not self.isdir(path2):
             return self._rename(self._strip_protocol(path1), self._strip_protocol(path2))
@@ -653,6 +655,13 @@ def _named(fs: Any, path: Any) -> str:
     if stringify_path(path).endswith("/") and fs.isfile(name):
         _check_may_name_file(path)
     return name
+
+
+def _check_removable(paths: Any) -> None:
+    """The coordinator refuses `/results/.` too, but fsspec would first take what is in it, name by name."""
+    for path in map(stringify_path, paths if isinstance(paths, list) else [paths]):
+        if posixpath.basename(path.rstrip("/")) == ".":
+            raise errors._of("invalid", f"{path} ends in a dot; to remove or move a folder, call it by its own name")
 
 
 def _check_may_name_file(path: Any) -> None:

@@ -1,5 +1,6 @@
 """What would do something other than what was asked is refused."""
 
+import fsspec
 import pytest
 
 import pactfs
@@ -29,3 +30,22 @@ def test_a_joined_client_starts_no_job(cluster, home, monkeypatch):
     spec = {"name": home[1:], "input": [home], "output": f"{home}/out", "map": {"command": "cat"}}
     with pytest.raises(errors.Error, match="joined a transaction"):
         pactfs.connect().jobs.submit(spec)
+
+
+def test_nothing_is_removed_or_moved_by_a_path_that_ends_in_a_dot(cluster, client, home):
+    spec = fsspec.filesystem("pactfs", cluster=cluster.file)
+    client.put(f"{home}/d/f", b"precious")
+    client.mkdir(f"{home}/e")
+    for dotted in f"{home}/d/.", f"{home}/d/./":
+        for call, arguments, options in [
+            (client.remove, [dotted], {"recursive": True}),
+            (client.rename, [dotted, f"{home}/moved"], {}),
+            (spec.rm, [dotted], {"recursive": True}),
+            (spec.rm, [[dotted]], {"recursive": True}),
+            (spec.rm, [dotted], {"recursive": True, "maxdepth": 2}),
+            (spec.mv, [dotted, f"{home}/new/moved"], {}),
+            (spec.mv, [dotted, f"{home}/e"], {"recursive": True}),
+        ]:
+            with pytest.raises(errors.Error, match="by its own name"):
+                call(*arguments, **options)
+    assert [client.listdir(home), client.listdir(f"{home}/d")] == [["d", "e"], ["f"]]

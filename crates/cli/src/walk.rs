@@ -4,18 +4,29 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use pactfs_client::Files;
 use pactfs_types::op::{Detail, Entry, Kind};
-use pactfs_types::{FsPath, Result};
+use pactfs_types::{FsPath, NAME_BYTES_MAX, PATH_BYTES_MAX, Result};
 
 const PAGES_AT_ONCE: usize = 32;
 
-/// Tells `visit` of everything below `root`, by its path from there, each folder before what it holds.
+/// Renames can nest folders without limit, so a walk knows them by number, and not by their whole paths.
+pub struct Folder {
+    /// The root is 0. The others count on from there, in the order in which they are visited.
+    pub number: usize,
+    /// It reaches the folder within this transaction, and has room for one more name.
+    pub path: FsPath,
+}
+
+/// Tells `visit` of everything below `root`, and of the folder that holds it, each folder before what it holds.
 /// Symbolic links below `root` are not followed. `files` must be [consistent](Files::consistent).
-pub async fn walk(files: &Files, root: &FsPath, detail: Detail, mut visit: impl FnMut(String, Entry)) -> Result<()> {
-    let fetch = async |(folder, after): (String, Option<String>)| {
-        files.list_page(&root.join(&folder)?, after, detail).await.map(|page| (folder, page))
+pub async fn walk(files: &Files, root: &FsPath, detail: Detail, mut visit: impl FnMut(&Folder, Entry)) -> Result<()> {
+    let fetch = async |(mut folder, after): (Folder, Option<String>)| {
+        if folder.path.as_str().len() + 1 + NAME_BYTES_MAX > PATH_BYTES_MAX {
+            folder.path = files.hold_folder(&folder.path).await?;
+        }
+        files.list_page(&folder.path, after, detail).await.map(|page| (folder, page))
     };
-    let mut unlisted = vec![(String::new(), None)];
-    let mut fetching = FuturesUnordered::new();
+    let mut unlisted = vec![(Folder { number: 0, path: root.clone() }, None)];
+    let (mut fetching, mut number) = (FuturesUnordered::new(), 0);
     loop {
         while fetching.len() < PAGES_AT_ONCE
             && let Some(next) = unlisted.pop()
@@ -24,14 +35,15 @@ pub async fn walk(files: &Files, root: &FsPath, detail: Detail, mut visit: impl 
         }
         let Some((folder, page)) = fetching.next().await.transpose()? else { return Ok(()) };
         if page.more {
-            unlisted.push((folder.clone(), page.entries.last().map(|last| last.name.clone())));
+            let after = page.entries.last().map(|last| last.name.clone());
+            unlisted.push((Folder { path: folder.path.clone(), ..folder }, after));
         }
         for entry in page.entries {
-            let relative = format!("{folder}{}", entry.name);
             if entry.kind == Kind::Dir {
-                unlisted.push((format!("{relative}/"), None));
+                number += 1;
+                unlisted.push((Folder { number, path: folder.path.join(&entry.name)? }, None));
             }
-            visit(relative, entry);
+            visit(&folder, entry);
         }
     }
 }

@@ -106,6 +106,9 @@ pub struct Options {
     pub compress: bool,
     /// Whether a commit waits up to `timeout` while the namenodes' disks are too full, rather than fail at once.
     pub waits_for_room: bool,
+    /// Lets a transaction that does other things make a named snapshot too, which then lacks its changes. The simulator
+    /// needs that, since each of its commits also records its place in their order.
+    pub snapshots_in_transactions: bool,
 }
 
 impl Options {
@@ -134,6 +137,7 @@ impl Default for Options {
             upload_bytes_max: 48 << 20,
             compress: true,
             waits_for_room: false,
+            snapshots_in_transactions: false,
         }
     }
 }

@@ -59,6 +59,8 @@ struct State {
     queue: VecDeque<Waiting>,
     proven: Proven,
     untouched: Untouched,
+    /// Whether it has been asked for anything but its commit.
+    has_begun: bool,
     /// The commit's step, until nobody waits in the queue before it.
     last_step: Option<Step>,
     /// Here while no task is sending, and with that task otherwise.
@@ -95,6 +97,7 @@ impl Driver {
             queue: VecDeque::new(),
             proven: Proven::default(),
             untouched: Untouched::default(),
+            has_begun: false,
             before_failing: None,
             last_step: None,
             idle_log,
@@ -130,14 +133,31 @@ impl Driver {
         self.submit(vec![edit]).await?.pop().ok_or_else(unexpected)?.map(drop)
     }
 
+    /// A named snapshot is the one that its transaction reads. So it is right only if that does nothing else, and
+    /// commits with its first request.
+    fn check_snapshots(&self, edits: &[Edit], is_only_request: bool) -> Result<()> {
+        let ops = || edits.iter().flat_map(|edit| &edit.ops);
+        let is_alone =
+            || is_only_request && ops().all(|op| matches!(op, Op::CreateSnapshot { .. } | Op::DeleteSnapshot { .. }));
+        let makes_one = ops().any(|op| matches!(op, Op::CreateSnapshot { .. }));
+        if makes_one && !is_alone() && !self.account.cluster.options.snapshots_in_transactions {
+            return Err(Error::invalid(
+                "a snapshot cannot be made inside a transaction, whose changes it would lack; make it after the commit",
+            ));
+        }
+        Ok(())
+    }
+
     async fn submit(self: &Arc<Self>, edits: Vec<Edit>) -> Result<Vec<StepResult>> {
         check_size(&edits, REQUEST_VALUES_MAX)?;
+        self.check_snapshots(&edits, false)?;
         let room = self.blocks.room_for(&edits).await;
         let (answer, answered) = oneshot::channel();
         let prospect = {
             let mut state = self.state.lock();
             self.check_open(&state)?;
             let steps = self.blocks.complete(edits, room)?;
+            state.has_begun = true;
             state.untouched.note(&steps);
             let prospect = state.proven.judge(&steps);
             if matches!(prospect, Prospect::Certain) && state.queue.len() < UNSENT_STEPS_MAX {
@@ -206,8 +226,9 @@ impl Driver {
         let room = self.blocks.room_for(&edits).await;
         let accepted = {
             let mut state = self.state.lock();
+            let is_sound = size.and_then(|()| self.check_snapshots(&edits, !state.has_begun));
             match self.check_open(&state) {
-                Ok(()) => size.and_then(|()| self.blocks.complete(edits, room)).map(|mut steps| {
+                Ok(()) => is_sound.and_then(|()| self.blocks.complete(edits, room)).map(|mut steps| {
                     (state.phase, state.last_step) = (Phase::Committing, steps.pop());
                     self.wake(&mut state);
                 }),

@@ -175,6 +175,15 @@ impl Files {
         }
     }
 
+    /// Gives a short path at and below which this transaction can list and read what is in a folder, however deep
+    /// that lies. See [`Op::HoldFolder`].
+    pub async fn hold_folder(&self, path: &FsPath) -> Result<FsPath> {
+        match self.ask(Op::HoldFolder { path: path.clone() }).await? {
+            Answer::Stat(stat) => Ok(pactfs_types::op::held_path(stat.inode)),
+            _ => Err(unexpected()),
+        }
+    }
+
     pub async fn exists(&self, path: &FsPath) -> Result<bool> {
         match self.lstat(path).await {
             Err(error) if error.kind == ErrorKind::NotFound => Ok(false),
@@ -340,11 +349,6 @@ impl Files {
     /// Keeps the whole filesystem as it is now, under a name. It is refused in a transaction, where it would hold
     /// neither that transaction's changes nor what others have committed since that began.
     pub async fn create_snapshot(&self, name: &str) -> Result<()> {
-        if !matches!(self.0, Backend::Cluster(_)) {
-            return Err(Error::invalid(
-                "a snapshot cannot be made inside a transaction, whose changes it would lack; make it after the commit",
-            ));
-        }
         self.perform(Op::CreateSnapshot { name: name.to_owned() }).await
     }
 

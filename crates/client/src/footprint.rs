@@ -193,6 +193,8 @@ impl Trace {
             Op::Stat { path, follow: true } | Op::Locate { path, .. } | Op::HasRead { path, .. } => {
                 look(path, &[Target])
             }
+            // What is read below it has no path of its own.
+            Op::HoldFolder { path } => look(path, &[Target, Tree]),
             Op::ReadNote { path } => look(path, &[Note]),
             Op::List { path, detail: Detail::Names, .. } => look(path, &[Target, Names]),
             Op::List { path, detail: Detail::Stats, .. } => look(path, &[Target, Entries]),

@@ -32,7 +32,7 @@ pub struct Entry {
 
 impl Entry {
     fn has_effect(&self) -> bool {
-        let has_effect = |op: &Op| !op.only_reads() || matches!(op, Op::Hold { .. });
+        let has_effect = |op: &Op| !op.only_reads() || matches!(op, Op::Hold { .. } | Op::HoldFolder { .. });
         !self.receipts.is_empty() || self.steps.iter().flatten().any(has_effect)
     }
 }

@@ -32,6 +32,8 @@ const LOSSES_BEFORE_ALONE: u32 = 3;
 const LOSSES_MAX: u32 = 8;
 /// 256 TiB in blocks of 64 MiB.
 const BLOCKS_MAX: usize = 1 << 22;
+/// Going through a transaction of this size takes the sequencer well under a millisecond.
+const REPEATED_BRIEFLY_BYTES_MAX: usize = 256 << 10;
 /// About what the receipts of one block take.
 const BLOCK_RECEIPTS_BYTES: usize = 512;
 
@@ -51,6 +53,8 @@ pub(crate) struct Progress {
     _turn: Option<Turn>,
     /// The commit that was last told `NoRoom`. Its steps have run, so a repeat of its request goes on from here.
     awaiting_room: Option<Committing>,
+    /// Whether it has asked to commit before.
+    has_asked: bool,
 }
 
 /// A commit whose steps have run.
@@ -249,7 +253,9 @@ impl Coordinator {
             self.reserve.measure(&self.leadership).await;
         }
         let (asked, mut losses, mut waited) = (self.host.now(), 0, None);
-        let mut is_long = false;
+        // A repeat takes a few bytes to ask for, and costs the sequencer as much as all the transaction's requests did.
+        let is_large = progress.transaction.as_ref().is_some_and(|it| it.bytes() > REPEATED_BRIEFLY_BYTES_MAX);
+        let mut is_long = std::mem::replace(&mut progress.has_asked, true) && is_large;
         let verdict = loop {
             let long_commit = if is_long { Some(self.admit_long_commit(&open.session.user).await) } else { None };
             let (this, txn) = (self.clone(), open.clone());

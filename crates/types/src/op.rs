@@ -117,7 +117,7 @@ pub enum Op {
     },
     /// Pins, under a name, the snapshot that this transaction reads, which lacks its own changes. It gives its readers
     /// only what they could read then and can now, or could just before it was removed. Unless a superuser made it,
-    /// it expires.
+    /// it expires. The client refuses it in a transaction that does anything else.
     CreateSnapshot {
         name: String,
     },
@@ -161,6 +161,11 @@ pub enum Op {
     KeepRemoved {
         folder: FsPath,
     },
+    /// Stats a folder, and lets the transaction's later steps list, locate and hold at and below its [`held_path`], by
+    /// no link. That is how a walk reaches what renames have nested deeper than a path can go.
+    HoldFolder {
+        path: FsPath,
+    },
 }
 
 /// Nothing is stored below this.
@@ -187,6 +192,7 @@ impl Op {
                 | Self::Expect { .. }
                 | Self::HasRead { .. }
                 | Self::Hold { .. }
+                | Self::HoldFolder { .. }
         )
     }
 

@@ -12,7 +12,8 @@ pub const PATH_BYTES_MAX: usize = 4096;
 
 /// An absolute UTF-8 path with no empty, `.` or `..` part. Decoding checks this too, so a peer cannot send another.
 ///
-/// It remembers a final slash, which says that it [must be a folder](Self::must_be_folder). Paths that are made from it do not.
+/// It remembers a final `/` or `/.`, which says that it [must be a folder](Self::must_be_folder). Paths that are made from it
+/// do not.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String")]
 pub struct FsPath(String);
@@ -35,12 +36,21 @@ impl FsPath {
 
     /// With no final slash, but for the root.
     pub fn as_str(&self) -> &str {
-        &self.0[..self.0.len() - usize::from(self.must_be_folder())]
+        self.0.strip_suffix("/.").or_else(|| self.0.strip_suffix('/').filter(|_| !self.is_root())).unwrap_or(&self.0)
     }
 
     /// Whether it was written with a final `/` or `/.`. As in POSIX, it then cannot name a file, nor be given to one.
     pub fn must_be_folder(&self) -> bool {
-        !self.is_root() && self.0.ends_with('/')
+        self.as_str().len() < self.0.len()
+    }
+
+    /// Refuses `/results/.`, as rm(1) and rename(2) do. That is what a script makes of the first line from `find .`.
+    pub fn check_removable(&self) -> Result<()> {
+        if self.0.ends_with("/.") {
+            let why = "to remove, move or replace a folder, call it by its own name";
+            return Err(Error::invalid(format!("{self} ends in a dot; {why}")));
+        }
+        Ok(())
     }
 
     #[must_use]
@@ -54,7 +64,7 @@ impl FsPath {
     }
 
     pub fn names(&self) -> impl DoubleEndedIterator<Item = &str> + Clone {
-        self.0.split('/').filter(|name| !name.is_empty())
+        self.as_str().split('/').filter(|name| !name.is_empty())
     }
 
     /// The last part; the root has none.
@@ -94,7 +104,9 @@ impl FromStr for FsPath {
         if !text.starts_with('/') {
             return Err(Error::invalid(format!("{text:?} is not an absolute path; start it with /")));
         }
-        if path.is_empty() || text.ends_with('/') || text.ends_with("/.") {
+        if !path.is_empty() && text.trim_end_matches('/').ends_with("/.") {
+            path.push_str("/.");
+        } else if path.is_empty() || text.ends_with('/') {
             path.push('/');
         }
         Ok(Self(path))

@@ -1,6 +1,6 @@
 //! The commands that change names and attributes. Each is one step, so it happens wholly or not at all.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::Subcommand;
 use pactfs_client::Files;
 use pactfs_types::FsPath;
@@ -77,10 +77,9 @@ pub enum Edit {
     SetCopies { copies: u8, path: FsPath },
 }
 
-/// As rm(1) does, it refuses `/results/.`, which is what a script makes of the first line from `find .`.
-fn parse_removable(text: &str) -> Result<FsPath> {
-    ensure!(!text.trim_end_matches('/').ends_with("/."), "to remove a folder, call it by its own name");
-    Ok(text.parse()?)
+fn parse_removable(text: &str) -> pactfs_types::Result<FsPath> {
+    let path: FsPath = text.parse()?;
+    path.check_removable().map(|()| path)
 }
 
 impl Edit {

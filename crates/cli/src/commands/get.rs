@@ -13,6 +13,7 @@ use indicatif::ProgressBar;
 use pactfs_client::{Files, Reader, TO_THE_END};
 use pactfs_types::FsPath;
 use pactfs_types::op::{Detail, Kind, Stat};
+use rustix::fs::{Mode, OFlags};
 
 use super::inspect::At;
 use crate::walk::walk;
@@ -130,36 +131,116 @@ impl Get {
         let is_empty = || self.local.read_dir().is_ok_and(|mut names| names.next().is_none());
         let is_free = self.local.symlink_metadata().map_or(true, |existing| existing.is_dir() && is_empty());
         ensure!(is_free, "that exists; give a new name, or remove it first");
-        let mut entries = Vec::new();
-        walk(files, &self.path, Detail::Stats, |name, entry| entries.extend(entry.stat.map(|stat| (name, stat))))
-            .await?;
-
+        let tree = Tree::list(files, &self.path).await?;
         let draft = draft_builder().permissions(Permissions::from_mode(0o700)).tempdir_in(folder_of(&self.local))?;
-        for (name, stat) in &entries {
-            match &stat.target {
-                Some(target) => std::os::unix::fs::symlink(target, draft.path().join(name))?,
-                None if stat.kind == Kind::Dir => fs::create_dir(draft.path().join(name))?,
-                None => {}
-            }
-        }
-        let folders = Vec::from_iter(entries.extract_if(.., |(_, stat)| stat.kind == Kind::Dir));
-        entries.retain(|(_, stat)| stat.kind == Kind::File);
-        let progress =
-            output::byte_progress(Some(entries.iter().fold(0, |sum, (_, stat)| stat.size.saturating_add(sum))));
-        let get_one = async |(name, stat): &(String, Stat)| {
-            let file = File::create_new(draft.path().join(name))?;
-            download(files, &self.path.join(name)?, &file, &progress).await?;
+        let progress = output::byte_progress(Some(tree.bytes()));
+        let mut here = File::open(draft.path())?;
+        let made = tree.tour().filter_map(|stop| stop.make(&mut here).transpose());
+        let get_one = async |made: Result<(File, FsPath, &Stat)>| {
+            let (file, path, stat) = made?;
+            download(files, &path, &file, &progress).await?;
             anyhow::Ok(keep_attributes(&file, stat)?)
         };
-        futures::stream::iter(&entries).map(get_one).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
-        for (name, stat) in folders.iter().rev() {
-            keep_attributes(&File::open(draft.path().join(name))?, stat)?;
+        futures::stream::iter(made).map(get_one).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
+        // Only now, since their modes may keep us from removing a draft that has failed.
+        for stop in tree.tour() {
+            match stop {
+                Stop::Enter(name) => here = open_folder(&here, name)?,
+                Stop::Leave(stat) => {
+                    let above = open_folder(&here, "..")?;
+                    keep_attributes(&std::mem::replace(&mut here, above), stat)?;
+                }
+                Stop::Other { .. } => {}
+            }
         }
         keep_attributes(&File::open(draft.path())?, top)?;
         fs::rename(draft.path(), &self.local)?;
         _ = draft.keep();
         Ok(())
     }
+}
+
+/// What each folder holds, by the number that the walk has given it.
+struct Tree(Vec<Listed>);
+
+struct Listed {
+    path: FsPath,
+    /// With the number of each that is a folder.
+    entries: Vec<(String, Stat, Option<usize>)>,
+}
+
+/// A tree may be deeper than a local path can reach too, so its copy is made from one descriptor that moves through it.
+enum Stop<'a> {
+    Enter(&'a str),
+    Other { folder: &'a FsPath, name: &'a str, stat: &'a Stat },
+    Leave(&'a Stat),
+}
+
+impl Tree {
+    async fn list(files: &Files, root: &FsPath) -> Result<Self> {
+        let empty = || Listed { path: FsPath::root(), entries: Vec::new() };
+        let mut folders = vec![empty()];
+        walk(files, root, Detail::Stats, |folder, entry| {
+            let number = (entry.kind == Kind::Dir).then_some(folders.len());
+            folders.extend(number.map(|_| empty()));
+            let listed = &mut folders[folder.number];
+            if listed.entries.is_empty() {
+                listed.path = folder.path.clone();
+            }
+            listed.entries.extend(entry.stat.map(|stat| (entry.name, stat, number)));
+        })
+        .await?;
+        Ok(Self(folders))
+    }
+
+    fn bytes(&self) -> u64 {
+        let stats = self.0.iter().flat_map(|folder| &folder.entries).map(|(_, stat, _)| stat);
+        stats.filter(|stat| stat.kind == Kind::File).fold(0, |sum, stat| stat.size.saturating_add(sum))
+    }
+
+    /// Depth first, from inside the top folder and back to there.
+    fn tour(&self) -> impl Iterator<Item = Stop<'_>> {
+        let begin = |number: usize, stat| (&self.0[number].path, self.0[number].entries.iter(), stat);
+        let mut open = vec![begin(0, None)];
+        std::iter::from_fn(move || {
+            let (folder, entries, _) = open.last_mut()?;
+            match entries.next() {
+                Some((name, stat, None)) => Some(Stop::Other { folder, name, stat }),
+                Some((name, stat, Some(number))) => {
+                    open.push(begin(*number, Some(stat)));
+                    Some(Stop::Enter(name))
+                }
+                None => open.pop()?.2.map(Stop::Leave),
+            }
+        })
+    }
+}
+
+impl<'a> Stop<'a> {
+    /// Makes it in the folder `here`. A file is left empty, and returned with where its bytes are.
+    fn make(self, here: &mut File) -> Result<Option<(File, FsPath, &'a Stat)>> {
+        match self {
+            Self::Enter(name) => {
+                rustix::fs::mkdirat(&*here, name, Mode::RWXU)?;
+                *here = open_folder(here, name)?;
+            }
+            Self::Leave(_) => *here = open_folder(here, "..")?,
+            Self::Other { name, stat: Stat { target: Some(target), .. }, .. } => {
+                rustix::fs::symlinkat(target, &*here, name)?;
+            }
+            Self::Other { folder, name, stat } => {
+                let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+                let file = rustix::fs::openat(&*here, name, flags, Mode::RUSR | Mode::WUSR)?;
+                return Ok(Some((file.into(), folder.join(name)?, stat)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn open_folder(here: &File, name: &str) -> io::Result<File> {
+    let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    Ok(rustix::fs::openat(here, name, flags, Mode::empty())?.into())
 }
 
 fn folder_of(local: &Path) -> &Path {

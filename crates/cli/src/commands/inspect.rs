@@ -146,8 +146,13 @@ impl Ls {
                 .map(|entry| (entry.name, entry.stat))
                 .collect());
         }
-        let mut entries = Vec::new();
-        walk(&files.consistent().await?, &self.path, detail, |name, entry| entries.push((name, entry.stat))).await?;
+        let (mut entries, mut prefixes) = (Vec::new(), vec![String::new()]);
+        walk(&files.consistent().await?, &self.path, detail, |folder, entry| {
+            let name = format!("{}{}", prefixes[folder.number], entry.name);
+            prefixes.extend((entry.kind == Kind::Dir).then(|| format!("{name}/")));
+            entries.push((name, entry.stat));
+        })
+        .await?;
         entries.sort_unstable_by(|(a, _), (b, _)| a.cmp(b));
         Ok(entries)
     }

@@ -5,6 +5,7 @@ mod batch;
 mod block_life;
 mod careless;
 mod datanode_disks;
+mod extremes;
 mod files;
 mod hostile;
 mod jobs;

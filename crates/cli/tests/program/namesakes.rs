@@ -58,3 +58,18 @@ fn a_revocation_that_cannot_be_reported_is_not_called_a_failure() {
     let cluster = Cluster::stopped(crate::support::small());
     cluster.sh("pactfs user revoke --dir cluster bob > /dev/full");
 }
+
+#[test]
+fn nothing_is_removed_moved_or_replaced_by_a_path_that_ends_in_a_dot() {
+    let cluster = Cluster::new();
+    cluster.sh("echo precious | pactfs put - /d/f; pactfs mkdir /empty");
+    let mut batch = cluster.batch();
+    for path in ["/d/.", "/d/./", "/d//.//", "/empty/."] {
+        batch.refused("invalid", serde_json::json!({"op": "remove", "path": path, "recursive": true}));
+        batch.refused("invalid", serde_json::json!({"op": "rename", "from": path, "to": "/moved"}));
+        cluster.try_sh(&format!("pactfs run -- pactfs mv {path} /moved")).failed(1, "by its own name");
+    }
+    cluster.try_sh("pactfs mv /d /empty/.").failed(1, "by its own name");
+    let listed = cluster.sh("pactfs cp -r /d/. /copy; pactfs mv /./d/ /e.; pactfs ls -R /.; pactfs ls /e./.");
+    assert_eq!(listed, "copy\ncopy/f\ne.\ne./f\nempty\nf\n");
+}

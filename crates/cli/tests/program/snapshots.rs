@@ -45,3 +45,25 @@ async fn what_is_lent_from_a_transaction_can_neither_commit_nor_end_it() {
     txn.change().await.unwrap().commit().await.unwrap();
     assert_eq!(cluster.sh("pactfs ls /"), "half\n");
 }
+
+#[tokio::test]
+async fn nor_can_one_be_made_there_by_its_bare_operation() {
+    use pactfs_types::op::Op;
+    let cluster = Cluster::new();
+    let client = Client::connect(&cluster.client_config().unwrap(), Options::default()).unwrap();
+    let snapshot = || Op::CreateSnapshot { name: "v1".into() };
+    let mkdir = || Op::Mkdir { path: "/release".parse().unwrap(), parents: false, mode: None };
+    let txn = client.begin().await.unwrap();
+    txn.run(vec![mkdir()]).await.unwrap();
+    let sharing = txn.share(cluster.scratch().join("txn")).unwrap();
+    for files in [txn.files(), pactfs_client::Files::join(sharing.socket())] {
+        assert_eq!(files.run(vec![snapshot()]).await.unwrap_err().kind, ErrorKind::Invalid);
+        let mut change = files.change().await.unwrap();
+        change.push(snapshot());
+        assert_eq!(change.apply().await.unwrap_err().kind, ErrorKind::Invalid);
+    }
+    assert_eq!(txn.commit_with(vec![snapshot()]).await.unwrap_err().kind, ErrorKind::Invalid);
+    assert_eq!(client.run(vec![mkdir(), snapshot()]).await.unwrap_err().kind, ErrorKind::Invalid);
+    assert_eq!(cluster.sh("pactfs ls /; pactfs snapshot list"), "");
+    client.run(vec![snapshot()]).await.unwrap();
+}

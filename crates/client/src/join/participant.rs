@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use pactfs_types::op::{Piece, Step, StepResult};
@@ -11,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::net::UnixStream;
 use tokio::sync::{OnceCell, Semaphore};
 
-use super::protocol::{Action, Connection, Description, Request, Response, ShortPath, take};
+use super::protocol::{Action, Connection, Description, Reply, Request, Response, ShortPath, take};
 use super::sharing::Shared;
 use crate::FileRange;
 use crate::backend::Edit;
@@ -19,6 +20,7 @@ use crate::cluster::unexpected;
 use crate::read::{Portion, ROUND_BYTES_MAX, concatenate};
 
 const CONNECTIONS_MAX: usize = 16;
+const CONNECT_PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Clone)]
 pub struct Participant {
@@ -138,18 +140,29 @@ impl Line {
         let idle = self.idle.lock().pop();
         let mut connection = match idle {
             Some(connection) => connection,
-            None => Connection::new(UnixStream::connect(&ShortPath::of(&self.socket)?.path).await?)?,
+            None => self.connect().await?,
         };
         connection.send(request, body).await?;
         let size = connection.receive_prefix(ROUND_BYTES_MAX as usize).await?;
-        let answer = connection.receive_rest(size, usize::MAX).await?;
+        let (Reply { response, may_stay }, body) = connection.receive_rest(size, usize::MAX).await?;
         let mut idle = self.idle.lock();
         // The owner serves only so many connections, and we may make no further call until it has served another process.
         if self.turns.available_permits() == CONNECTIONS_MAX - 1 {
             idle.clear();
         }
-        idle.push(connection);
+        idle.extend(may_stay.then_some(connection));
         drop(turn);
-        Ok(answer)
+        Ok((response, body))
+    }
+
+    async fn connect(&self) -> io::Result<Connection> {
+        let short = ShortPath::of(&self.socket)?;
+        loop {
+            match UnixStream::connect(&short.path).await {
+                // The owner's backlog is full.
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => tokio::time::sleep(CONNECT_PAUSE).await,
+                stream => return Connection::new(stream?),
+            }
+        }
     }
 }

@@ -62,6 +62,13 @@ pub enum Action {
 }
 
 #[derive(Serialize, Deserialize)]
+pub struct Reply {
+    pub response: Result<Response>,
+    /// Whether the connection will take another request.
+    pub may_stay: bool,
+}
+
+#[derive(Serialize, Deserialize)]
 pub enum Response {
     Done,
     Description(Description),

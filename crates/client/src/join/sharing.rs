@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 
 use super::budget::Budget;
 use super::descriptors::Door;
-use super::protocol::{Action, Connection, Description, Request, Response, ShortPath, take};
+use super::protocol::{Action, Connection, Description, Reply, Request, Response, ShortPath, take};
 use super::settlers::Settlers;
 use super::unfinished::Unfinished;
 use super::{Commands, Courier, Participant};
@@ -29,6 +29,8 @@ use crate::{Aspect, Files, Footprint, Transaction};
 
 /// Further participants wait in the socket's backlog.
 const CONNECTIONS_MAX: usize = 1024;
+/// Only so many may stay open between requests, so that participants which wait for each other keep nobody out.
+const CONNECTIONS_KEPT_MAX: usize = CONNECTIONS_MAX / 2;
 const BUSY_AFTERWARDS: Duration = Duration::from_millis(50);
 const SNAPSHOTS_MAX: usize = 64;
 /// Accepting fails when descriptors run out, and then fails again at once.
@@ -57,6 +59,7 @@ impl Sharing {
             settlers: Settlers::default(),
             unfinished: Unfinished::default(),
             budget: Budget::new(pool),
+            places_to_stay: Semaphore::new(CONNECTIONS_KEPT_MAX),
             snapshots: Mutex::default(),
             activity: Mutex::default(),
             footprint: Mutex::default(),
@@ -131,6 +134,7 @@ pub(super) struct Shared {
     txn: Transaction,
     commands: Option<Commands>,
     budget: Budget,
+    places_to_stay: Semaphore,
     settlers: Settlers,
     unfinished: Unfinished,
     /// A transaction for each named snapshot being read, so that a name cannot change its meaning in mid-file.
@@ -184,6 +188,7 @@ impl Shared {
             return Ok(());
         }
         let body_bytes_max = HELD_BYTES_MAX.max(self.describe().block_bytes as usize);
+        let place_to_stay = self.places_to_stay.try_acquire();
         loop {
             let size = connection.receive_prefix(body_bytes_max).await?;
             self.settlers.settle_for(process).await;
@@ -194,10 +199,14 @@ impl Shared {
                 return self.settlers.serve(process, connection).await;
             }
             let _answer_room = self.budget.room_for_answer(&request.action).await;
-            match self.act(request, body).await {
-                Some(Ok((response, body))) => connection.send(&Ok::<_, Error>(response), &body).await?,
-                Some(Err(error)) => connection.send(&Err::<Response, _>(error), &[]).await?,
+            let (response, body) = match self.act(request, body).await {
+                Some(Ok((response, body))) => (Ok(response), body),
+                Some(Err(error)) => (Err(error), Vec::new()),
                 None => return Ok(()),
+            };
+            connection.send(&Reply { response, may_stay: place_to_stay.is_ok() }, &body).await?;
+            if place_to_stay.is_err() {
+                return Ok(());
             }
         }
     }

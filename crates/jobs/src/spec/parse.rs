@@ -114,6 +114,9 @@ impl Source {
             return self.mistake(&written.input, "`input` is empty; name a file, a folder or a glob");
         }
         let output = self.path(&written.output)?;
+        if let Err(error) = written.output.get_ref().parse().and_then(|path: FsPath| path.check_removable()) {
+            return self.mistake(&written.output, error);
+        }
         if output.is_root() {
             return self.mistake(&written.output, "the output cannot be /; name a folder below it");
         }
@@ -363,6 +366,7 @@ mod tests {
             check_mistake(&with_map("", &format!("outputs = ['{outside}']")), 7, "below the task's working folder");
         }
         check_mistake(&with_map("", "outputs = ['a[']"), 7, "glob");
+        check_mistake(&with_map("", "").replace("'/out'", "'/out/.'"), 3, "by its own name");
         check_mistake(&with_map("", "tasks = 3"), 7, "only [reduce]");
         check_mistake(&with_map("", "[reduce]\ncommand = 'cat'\ntasks = 0"), 9, "between 1 and");
         check_mistake(&with_map("", "[reduce]\ncommand = ' '"), 8, "bash");

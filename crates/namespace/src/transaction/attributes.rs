@@ -86,7 +86,7 @@ impl Transaction {
     }
 
     pub(super) fn read_note(&mut self, path: &FsPath) -> Result<Bytes> {
-        let (id, inode) = self.open(path, Walk::ThroughLinks)?;
+        let (id, inode) = self.open(path)?;
         self.require(&inode, READ, path)?;
         self.require_still(id, READ, path)?;
         Ok(self.note_of(id))

@@ -47,6 +47,14 @@ impl Transaction {
         if !self.hindsight || self.snapshot.newest().get(name) == Some(entry) {
             return Ok(());
         }
+        self.require_reachable_now(entry, path)
+    }
+
+    /// Checks all the folders that lead to `entry` now.
+    pub(super) fn require_reachable_now(&mut self, entry: Entry, path: &FsPath) -> Result<()> {
+        if !self.hindsight {
+            return Ok(());
+        }
         let in_reach = look_steadily(self.snapshot.clone().store(), || self.is_in_reach(entry.inode))?;
         self.judge(entry.inode, in_reach, path)
     }

@@ -35,7 +35,7 @@ impl Transaction {
         if limit == 0 || after.is_some_and(|name| name.len() > NAME_BYTES_MAX) {
             return Err(Error::invalid(format!("a listing of {path} asks for no names, or for those after no name")));
         }
-        let (folder, inode) = self.open(path, Walk::ThroughLinks)?;
+        let (folder, inode) = self.open(path)?;
         if inode.kind != Kind::Dir {
             return Err(not_a_folder(path));
         }

@@ -233,6 +233,7 @@ impl Transaction {
             Op::ListSnapshots => return Ok(Answer::Snapshots(self.list_snapshots())),
             Op::Expect { path, inode } => return self.expect(path, *inode).map(|()| Answer::Done),
             Op::Hold { path } => return self.hold(path).map(|()| Answer::Done),
+            Op::HoldFolder { path } => return self.hold_folder(path).map(Answer::Stat),
             Op::HasRead { path, offset, length } => {
                 return self.has_read(path, *offset, *length).map(|()| Answer::Done);
             }

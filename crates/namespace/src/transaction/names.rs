@@ -115,6 +115,7 @@ impl Transaction {
     }
 
     pub(super) fn rename(&mut self, from: &FsPath, to: &FsPath, replace: bool) -> Result<()> {
+        from.check_removable().and(to.check_removable())?;
         let source = self.resolve(from, Walk::ToName)?;
         let moved = source.found()?;
         let old_name = self.require_rename(&source)?;
@@ -182,6 +183,7 @@ impl Transaction {
     }
 
     pub(super) fn remove(&mut self, path: &FsPath, what: Removal) -> Result<()> {
+        path.check_removable()?;
         let place = self.resolve(path, Walk::ToName)?;
         let entry = place.found()?;
         let name = self.require_rename(&place)?;

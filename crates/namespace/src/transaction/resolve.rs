@@ -229,23 +229,23 @@ impl Transaction {
         Ok(())
     }
 
-    /// What exists at a path.
-    pub(super) fn open(&mut self, path: &FsPath, walk: Walk) -> Result<(InodeId, Inode)> {
-        let entry = self.resolve(path, walk)?.found()?;
-        Ok((entry.inode, self.read_inode(entry.inode)?))
+    /// What exists at a path, for reading its names or its note.
+    pub(super) fn open(&mut self, path: &FsPath) -> Result<(InodeId, Inode)> {
+        let place = self.reach_to_read(path)?;
+        let id = place.found()?.inode;
+        self.check_not_misled(&place, id, Some(READ))?;
+        Ok((id, self.read_inode(id)?))
     }
 
     pub(super) fn open_file(&mut self, path: &FsPath, access: u16) -> Result<InodeId> {
-        let place = self.reach(path, Walk::ThroughLinks)?;
+        let place = if access == READ { self.reach_to_read(path)? } else { self.reach(path, Walk::ThroughLinks)? };
         let file = place.found()?.inode;
         let inode = self.read_inode(file)?;
         if inode.kind == Kind::Dir {
             return Err(is_a_folder(path));
         }
         self.require_still(file, access, path)?;
-        if access == WRITE {
-            self.check_not_misled(&place, file, Some(WRITE))?;
-        }
+        self.check_not_misled(&place, file, Some(access))?;
         if self.expected == Some(file) && self.owns(&inode) {
             return Ok(file);
         }

@@ -166,7 +166,8 @@ fn a_users_link_cannot_lead_an_administrator_to_give_away_what_is_anothers() {
         now ln-s /home/bob /official
         now chown /official bob => denied
         now/bob cat /private/file => denied
-        now cat /home/bob/file => x
+        now cat /home/bob/file => denied
+        now cat /private/file => x
         now chmod /home/alias 600; stat /home/own => file 1 600 bob
         now/bob ln-s . /home/here
         now mkdir /home/here/new; chmod /home/here/new 500
@@ -193,7 +194,8 @@ fn a_users_link_cannot_lead_an_administrator_to_destroy_or_copy_what_is_closed_t
         now cp /home/old/file /home/file => denied
         now ln /home/old/file /home/file => denied
         now ln /home/report /home/file => denied
-        now cat /home/old/file => x
+        now cat /home/old/file => denied
+        now cat /private/file => x
         now cat /public => x
         now cp /home/top/public /home/copy; put /home/here/new x; put /home/top/new x; rm /home/here/copy; rm /home/old
     ",
@@ -265,5 +267,28 @@ fn a_users_link_cannot_lead_an_administrator_to_copy_what_is_closed_to_one_group
         now/ann chmod /tree 755
         now cp-r /home/top/tree /home/copy
     ",
+    );
+}
+
+/// What an administrator reads there may well go back to that user, as in a report or a restored copy.
+#[test]
+fn a_users_link_cannot_lead_an_administrator_to_read_what_is_closed_to_him() {
+    check(
+        "
+        now/ann mkdir /ann 700; put /ann/secret x; note /ann/secret n; mkdir /open; put /open/f y; put /open/shut z
+        now/ann chmod /open/shut 600
+        now/eve mkdir /eve 700; put /eve/own w; chmod /eve/own 600
+        now/eve ln-s /ann /eve/in; ln-s /ann/secret /eve/report; ln-s /open /eve/out; ln-s own /eve/mine
+        now cat /eve/report     => denied
+        now cat /eve/in/secret  => denied
+        now note /eve/report    => denied
+        now ls /eve/in          => denied
+        now cat /eve/out/shut   => denied
+        now cat /eve/out/f      => y
+        now ls /eve/out         => f shut
+        now cat /eve/mine       => w
+        now ln-s /ann /way
+        now cat /way/secret     => x
+        ",
     );
 }

@@ -79,6 +79,56 @@ async fn others_commits_pass_a_users_queue_of_long_ones() {
     }
 }
 
+/// Each of eve's requests is of a few bytes, and has the sequencer go through all her edits for the receipts that they lack.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn repeats_of_commits_that_lack_receipts_do_not_fill_the_sequencers_queue() {
+    const OPEN: usize = 100;
+    let target = Target::new();
+    let (ada, eve) = (target.peer(Role::User, "ada"), target.peer(Role::User, "eve"));
+    let session = eve.open_session().await;
+    let mut grants = Vec::new();
+    for seq in 0..OPEN as u64 {
+        let pieces = Vec::from_iter((0..30_000).map(|block_index| Piece { block_index, offset: 0, bytes: 1 }));
+        let create = Op::Create { path: path("/f"), if_exists: IfExists::Keep, mode: None };
+        let step = vec![create, Op::Write { path: path("/f"), at: WriteAt::End, pieces }];
+        let answer = eve.commit(TxnId { session, seq }, step, vec![]).await;
+        let Ok(Executed::NeedCopies { grant, .. }) = answer else { panic!("{answer:?}") };
+        grants.push(grant);
+        // This keeps her session.
+        eve.ask(Request::CheckReads { session, watched: vec![] }).await.unwrap();
+    }
+    let mut repeats = FuturesUnordered::from_iter(grants.into_iter().map(|grant| {
+        let (txn, start, steps, receipts) = (grant.claim.txn, Start::Granted(grant), vec![], vec![]);
+        eve.ask(Request::Execute(Execute {
+            txn,
+            start,
+            number: 1,
+            steps,
+            receipts,
+            commit: true,
+            waits_for_room: false,
+        }))
+    }));
+    let mut longest = 0;
+    let watching = async {
+        loop {
+            let Ok(Response::Status(status)) = ada.ask(Request::Status).await else { panic!("no status") };
+            longest = longest.max(status.batching.queued_changes);
+        }
+    };
+    let repeating = async {
+        while let Some(answer) = repeats.next().await {
+            assert!(matches!(answer, Ok(Response::Executed(Executed::NeedCopies { .. }))), "{answer:?}");
+            eve.ask(Request::CheckReads { session, watched: vec![] }).await.unwrap();
+        }
+    };
+    tokio::select! {
+        () = watching => {}
+        () = repeating => {}
+    }
+    assert!(longest < OPEN as u64 / 4, "{longest} changes were queued");
+}
+
 /// Passes a socket whose last close waits for as long as `deaf` is open, and keeps no descriptor of it.
 pub fn pass_lingering(socket: &Path, deaf: &TcpListener) -> UnixStream {
     let mut full = TcpStream::connect(deaf.local_addr().unwrap()).unwrap();
