@@ -14,5 +14,5 @@ reproduction exits 0.
 **Cost.** A path that starts in a folder which another mount has moved or removed gives `ESTALE`, where it gave `ENOENT`. So does a change whose
 folder moves twice during the call.
 
-**Attempt to break it.** An independent review reran the reproduction and read the code. It gave [the cost](moved-working-folder-is-stale.md) a script, as
-an open bug.
+**Attempt to break it.** An independent review reran the reproduction and read the code. It gave [the cost](moved-working-folder-is-stale.md) a script, and
+that has since been fixed.

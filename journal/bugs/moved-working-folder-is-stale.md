@@ -1,14 +1,18 @@
-# A path that starts in a folder which another mount has moved gives `ESTALE` (open)
+# A path that started in a folder which another mount had moved gave `ESTALE`
 
-**Showed.** `stat` relative to a descriptor of such a folder fails, and so does any relative path in such a working folder. It gave `ENOENT` before
+**Showed.** `stat` relative to a descriptor of such a folder failed, and so did any relative path in such a working folder. It gave `ENOENT` before
 [folder-swap-gives-enoent](folder-swap-gives-enoent.md) was fixed, which was a wrong answer.
 
-**Cause.** The cluster finds folders only by path, and the mount knows only the path by which it last saw this one.
+**Cause.** The cluster found folders only by path, and the mount knew only the path by which it last saw this one.
 
-**Fix.** None. A cure needs an operation that finds a folder by its number. The folder works again once the mount has looked up its new name.
+**Fix.** A new operation, `FindFolder`, climbs from a folder's number to the root and gives its path. It needs the right to search each folder on the way,
+and to list each in which the name is not one of the old path's. Every failure reads the same, so a guessed number tells nothing. The mount asks when a
+lookup is stale on the kernel's second try, and when a listing, `stat` or `chmod` of the folder itself is.
 
-**Test.** `bugs/open/moved-working-folder-is-stale`.
+**Test.** `mount::moved_folders::every_kind_of_call_follows_a_working_folder` failed on the program before the fix, and passes now. The namespace's
+`finding` tests and `a_folder_is_not_followed_to_where_its_user_may_not_go` check the rights. The reproduction exits 0.
 
-**Cost.** None.
+**Cost.** One more operation and answer in the protocol. Finding a new name takes the coordinator as long as listing its folder, and in a transaction counts
+as that listing. The kernel resolves `..` and `getcwd` itself, by the old place, until the folder is reached by its new path.
 
 **Attempt to break it.** None yet.

@@ -290,7 +290,8 @@ impl Tree {
         self.count_edits(state, 1);
         let step = |path: &FsPath| {
             let truncate = size.map(|size| Op::Truncate { path: path.clone(), size });
-            truncate.into_iter().chain([Op::SetAttributes { path: path.clone(), change }, stat_op(path)]).collect()
+            let attributes = Op::SetAttributes { path: path.clone(), change: change.clone() };
+            truncate.into_iter().chain([attributes, stat_op(path)]).collect()
         };
         let stat = self.run_on(node, state, step).await?;
         if size.is_none() {
@@ -302,8 +303,18 @@ impl Tree {
         Ok(())
     }
 
-    /// Runs operations, among them a stat, on this very file.
-    async fn run_on(&self, node: &Node, state: &State, ops: impl FnOnce(&FsPath) -> Vec<Op>) -> Result<Stat> {
+    /// Runs operations, among them a stat, on this very file. A folder is followed if it has moved.
+    async fn run_on(&self, node: &Node, state: &State, ops: impl Fn(&FsPath) -> Vec<Op>) -> Result<Stat> {
+        match self.run_where_seen(node, state, &ops).await {
+            Err(Fault::STALE) if state.stat.kind == Kind::Dir => {
+                self.follow(node.number).await?;
+                self.run_where_seen(node, state, &ops).await
+            }
+            result => result,
+        }
+    }
+
+    async fn run_where_seen(&self, node: &Node, state: &State, ops: impl FnOnce(&FsPath) -> Vec<Op>) -> Result<Stat> {
         let site = self.site(node, state).await?;
         let mut step = vec![Op::Expect { path: site.path.clone(), inode: state.stat.inode }];
         step.extend(ops(&site.path));

@@ -176,6 +176,11 @@ impl Nodes {
         nodes.find(|known| known.home == home).map(|known| &known.node)
     }
 
+    /// It takes as long as there are nodes.
+    pub fn has_seen(&self, name: &Name) -> bool {
+        self.known.values().any(|known| known.lookups > 0 && known.names.contains(name))
+    }
+
     pub fn all(&self) -> Vec<Arc<Node>> {
         self.known.values().map(|known| known.node.clone()).collect()
     }

@@ -4,11 +4,13 @@
 //! that it is stale, the kernel starts again, but only once. So that second try must not fail: each of its lookups takes a
 //! snapshot, in which the next can go on if the folder has moved, and the last opens the file on the thread's behalf, which
 //! keeps it whatever becomes of its name. Doing so for every lookup would cost a transaction for each.
+//!
+//! A path that starts in a folder which has moved is stale on its second try too, and then the folder is found by its number.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use fuser::INodeNo;
+use fuser::{Errno, INodeNo};
 use pactfs_types::op::{Kind, Stat};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -54,7 +56,8 @@ impl Reservations {
 
     /// As [`Tree::look_up`], but reserves what it finds if the thread is on its second try.
     pub async fn look_up(self: &Arc<Self>, tree: &Arc<Tree>, thread: u32, name: &Name) -> Result<(Arc<Node>, Stat)> {
-        if !self.0.lock().contains_key(&thread) {
+        let is_second_try = self.0.lock().contains_key(&thread);
+        if !is_second_try {
             match self.note(tree, thread, tree.look_up(name).await) {
                 // If only the file has gone, the kernel can keep its second try for later.
                 Err(Fault::STALE) => {}
@@ -64,6 +67,7 @@ impl Reservations {
         let passed = self.0.lock().get(&thread).and_then(|retry| retry.folders.get(&name.folder).cloned());
         let (node, mut stat, pinned) = match (tree.pin(name, None).await, passed) {
             (Err(Fault::STALE), Some(folder)) => tree.pin(name, Some(&folder)).await?,
+            (Err(Fault::STALE), None) if is_second_try => pin_in_moved_folder(tree, name).await?,
             (found, _) => found?,
         };
         if stat.kind == Kind::Dir {
@@ -85,6 +89,15 @@ impl Reservations {
     /// Ends a thread's second try, if it is on one.
     pub fn claim(&self, thread: u32, node: &Node) -> Option<Reservation> {
         self.0.lock().remove(&thread)?.reservation.filter(|reserved| reserved.file.node.inode == node.inode)
+    }
+}
+
+async fn pin_in_moved_folder(tree: &Tree, name: &Name) -> Result<(Arc<Node>, Stat, Pinned)> {
+    match tree.pin(name, Some(&tree.follow(name.folder).await?)).await {
+        // For a name that it remembers the kernel asks twice in each try, so this is still its first. The path may lead
+        // through another folder by now, which has the name.
+        Err(Fault(Errno::ENOENT)) if tree.nodes.lock().has_seen(name) => Err(Fault::STALE),
+        found => found,
     }
 }
 

@@ -129,6 +129,30 @@ impl Tree {
         Ok((self.nodes.lock().remember(name.clone(), stat.clone()), stat, Pinned { files, path }))
     }
 
+    /// Learns where another has moved a folder, or one above it. Fails as stale if it has gone, or the user may not know.
+    pub async fn follow(&self, folder: INodeNo) -> Result<Pinned> {
+        let _names = self.names.read().await;
+        let (inode, seen_at) = {
+            let nodes = self.nodes.lock();
+            (nodes.inode(folder)?, nodes.path(folder).unwrap_or_else(|_| FsPath::root()))
+        };
+        let files = self.files.consistent().await?;
+        let found = files.run(vec![Op::FindFolder { inode, seen_at }]).await.map_err(Fault::of_known_file)?.pop();
+        let Some(Answer::Path(path)) = found else { return Err(Fault::IO) };
+        let way = std::iter::successors(Some(path.clone()), FsPath::parent).filter(|path| !path.is_root());
+        let stats = files.run(way.map(|path| stat_op(&path)).collect()).await?;
+        let (nodes, mut above) = (&mut *self.nodes.lock(), INodeNo::ROOT);
+        for (name, answer) in path.names().zip(stats.into_iter().rev()) {
+            let Answer::Stat(stat) = answer else { break };
+            let node = nodes.remember(Name { folder: above, name: name.to_owned() }, stat);
+            // The kernel hears of none of these. Each is kept by the name in it.
+            nodes.forget(above, u64::from(above != INodeNo::ROOT));
+            above = node.number;
+        }
+        nodes.forget(above, u64::from(above != INodeNo::ROOT));
+        Ok(Pinned { files, path })
+    }
+
     /// Runs the operations that `ops` makes of a name's path, and tells of what they put there, as `look_up` does.
     pub async fn make(&self, name: &Name, ops: impl FnOnce(&FsPath) -> Result<Step>) -> Result<(Arc<Node>, Stat)> {
         let (node, stat) = self.run_at(name, ops).await?;
@@ -202,6 +226,16 @@ impl Tree {
 
     /// A whole folder, at one snapshot.
     pub async fn list(&self, folder: INodeNo) -> Result<Vec<Entry>> {
+        match self.list_where_seen(folder).await {
+            Err(Fault::STALE) => {
+                let Pinned { files, path } = self.follow(folder).await?;
+                Ok(files.list(&path, Detail::Names).await?)
+            }
+            listed => listed,
+        }
+    }
+
+    async fn list_where_seen(&self, folder: INodeNo) -> Result<Vec<Entry>> {
         let _names = self.names.read().await;
         let mut checks = Step::new();
         let path = self.expect(folder, &mut checks)?;

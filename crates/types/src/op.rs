@@ -166,6 +166,12 @@ pub enum Op {
     HoldFolder {
         path: FsPath,
     },
+    /// Gives the path that a folder has now. It tells only what the user could find out by listing folders, or by trying
+    /// the names of `seen_at`, and otherwise fails as not found.
+    FindFolder {
+        inode: InodeId,
+        seen_at: FsPath,
+    },
 }
 
 /// Nothing is stored below this.
@@ -191,6 +197,7 @@ impl Op {
                 | Self::ListSnapshots
                 | Self::Expect { .. }
                 | Self::HasRead { .. }
+                | Self::FindFolder { .. }
                 | Self::Hold { .. }
                 | Self::HoldFolder { .. }
         )
@@ -288,6 +295,7 @@ pub enum Answer {
     /// Empty if there is none.
     Note(Bytes),
     Snapshots(Vec<NamedSnapshot>),
+    Path(FsPath),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

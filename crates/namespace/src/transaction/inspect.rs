@@ -93,6 +93,7 @@ pub fn answer_bytes(answer: &Answer) -> usize {
         Answer::Listing(listing) => listing.entries.iter().map(entry_bytes).sum(),
         Answer::Located(located) => located.extents.len() * 36 + located.blocks.len() * 160,
         Answer::Note(note) => note.len(),
+        Answer::Path(path) => path.as_str().len(),
         Answer::Snapshots(pins) => pins.iter().map(|pin| 24 + pin.name.len() + pin.owner.len()).sum(),
     }
 }

@@ -137,7 +137,7 @@ impl Filesystem {
             (Answer::Located(located), Op::Locate { offset, .. }) => {
                 Seen::Bytes { data: self.fetch(txn, *offset, &located), end_of_file: located.end_of_file }
             }
-            (Answer::Located(_), _) => unreachable!(),
+            (Answer::Located(_) | Answer::Path(_), _) => unreachable!(),
             (Answer::Note(note), _) => Seen::Note(note.to_vec()),
             (Answer::Snapshots(pins), _) => Seen::Snapshots(pins.into_iter().map(|pin| pin.name).collect()),
         }

@@ -4,6 +4,7 @@ mod bad_input;
 mod block_life;
 mod conflicts;
 mod costs;
+mod finding;
 mod harness;
 mod held;
 mod isolation;

@@ -6,6 +6,7 @@ mod everyday;
 mod faults;
 mod growth;
 mod lost_answers;
+mod moved_folders;
 mod open_files;
 mod posix;
 mod shared_transaction;

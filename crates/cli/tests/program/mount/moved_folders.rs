@@ -1,0 +1,46 @@
+//! A program goes on working in a folder that somebody else has moved.
+
+use super::{Mounted, cluster, python};
+
+#[test]
+fn every_kind_of_call_follows_a_working_folder() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = Mounted::new(&cluster, "mount");
+    let program = r#"
+        top = "/" + sys.argv[1]
+        os.chdir(os.environ.get("PACTFS_MOUNT", "mount") + top + "/0/work")
+        os.environ["PACTFS_CLUSTER"] = sys.argv[2]
+        folder = os.open(".", os.O_RDONLY)
+        calls = [
+            lambda: os.stat("f").st_size,
+            lambda: open("f").read(),
+            lambda: os.access("missing", os.F_OK),
+            lambda: os.listdir(folder),
+            lambda: open("g", "x").close(),
+            lambda: os.rename("g", "h"),
+            lambda: os.fchmod(folder, 0o750),
+            lambda: os.unlink("f"),
+            lambda: os.listdir("."),
+        ]
+        for count, call in enumerate(calls):
+            old, new = f"{top}/{count}", f"{top}/{count + 1}"
+            move = f"mv {old} {new}" if count % 2 else f"mkdir {new}; pactfs mv {old}/work {new}/work"
+            subprocess.run(["sh", "-ec", f"pactfs {move}; pactfs mkdir -p {old}/work"], check=True, cwd="/")
+            print(call(), end=" ")"#;
+    for (top, prefix) in [("everyday", ""), ("txn", "pactfs run --mount --")] {
+        cluster.put(&format!("/{top}/0/work/f"), b"ok");
+        let said = cluster.sh(&format!("{prefix} {} {top} $(realpath $PACTFS_CLUSTER)", python(&cluster, program)));
+        assert_eq!(said, "2 ok False ['f'] None None None None ['h'] ");
+        assert_eq!(cluster.sh(&format!("stat -c %a mount/{top}/9/work; ls mount/{top}/9/work")), "750\nh\n");
+    }
+}
+
+#[test]
+fn a_folder_is_not_followed_to_where_its_user_may_not_go() {
+    let Some(cluster) = cluster(&[]) else { return };
+    cluster.add_user("ann", "lab");
+    cluster.sh("echo x | pactfs put - /work/f; pactfs mkdir /closed; pactfs chmod 700 /closed");
+    let _mounted = Mounted::with_flags(&cluster, "mount", &["--cluster", "ann.toml"]);
+    let script = "exec 3< mount/work; pactfs mv /work /closed/work; cat /dev/fd/3/f";
+    cluster.try_sh(script).failed(1, "Stale file handle");
+}

@@ -1,0 +1,63 @@
+//! Finding a folder by its number, for whoever works in one that has been moved.
+//!
+//! Numbers can be guessed, so having one gives no right. The user must be allowed to search every folder on the way, and to
+//! list each in which he does not know the name. Every failure reads the same.
+
+use pactfs_types::op::PAGE_MAX;
+use pactfs_types::{Error, FsPath, InodeId, Result};
+
+use super::Transaction;
+use super::resolve::{NAMES_FOLLOWED_MAX, READ, SEARCH};
+use crate::rows::{Entry, Inode};
+
+impl Transaction {
+    pub(super) fn find_folder(&mut self, id: InodeId, seen_at: &FsPath) -> Result<FsPath> {
+        let lost = || Error::not_found(format!("the folder that was at {seen_at} has gone, or is out of sight"));
+        // At a named snapshot nothing moves, and more than its own rows say what may be seen.
+        if self.hindsight {
+            return Err(lost());
+        }
+        let (mut way, mut child) = (Vec::new(), id);
+        while child != InodeId::ROOT {
+            self.spend(2)?;
+            let parent = self.read::<Inode>(Inode::key(child)).and_then(|inode| inode.parent).ok_or_else(lost)?;
+            let folder = self.read::<Inode>(Inode::key(parent)).ok_or_else(lost)?;
+            if !self.may(&folder, SEARCH) || way.len() >= NAMES_FOLLOWED_MAX {
+                return Err(lost());
+            }
+            way.push((parent, self.may(&folder, READ), child));
+            child = parent;
+        }
+        let (old_names, mut path) = (Vec::from_iter(seen_at.names()), FsPath::root());
+        for (depth, &(parent, may_list, child)) in way.iter().rev().enumerate() {
+            // One move leaves the names above it as far from the root as they were, and those below as far from the end.
+            let places = [Some(depth), (old_names.len() + depth).checked_sub(way.len())];
+            let mut likely = places.into_iter().filter_map(|place| old_names.get(place?));
+            let name = match likely.find(|name| self.leads_to(parent, name, child)) {
+                Some(name) => name.to_string(),
+                None if may_list => self.name_in(parent, child)?.ok_or_else(lost)?,
+                None => return Err(lost()),
+            };
+            path = path.join(&name).map_err(|_| lost())?;
+        }
+        Ok(path)
+    }
+
+    fn leads_to(&mut self, folder: InodeId, name: &str, child: InodeId) -> bool {
+        self.read::<Entry>(Entry::key(folder, name)).is_some_and(|entry| entry.inode == child)
+    }
+
+    /// It takes as long as a listing.
+    fn name_in(&mut self, folder: InodeId, child: InodeId) -> Result<Option<String>> {
+        let mut after = None;
+        loop {
+            let mut page = self.entries(folder, after.as_deref(), PAGE_MAX as usize);
+            self.spend(page.len())?;
+            if let Some((name, _)) = page.iter().find(|(_, entry)| entry.inode == child) {
+                return Ok(Some(name.clone()));
+            }
+            let Some((last, _)) = page.pop() else { return Ok(None) };
+            after = Some(last);
+        }
+    }
+}
