@@ -4,6 +4,9 @@
 //! as a sequential one. Only the commit names the file, which may be renamed until then; and as that is the first
 //! request of its transaction, the coordinator runs it again itself after a conflict. Dropping a draft, or a crash,
 //! leaves the file as it was.
+//!
+//! The file may go before its readers have a snapshot with that commit, if any ever has it. So a [`Transcript`] is kept, by
+//! which the same writes can be made in the version that they had.
 
 use bytes::Bytes;
 use pactfs_client::{Change, Files, Stager};
@@ -15,6 +18,10 @@ use crate::attributes::now_ns;
 /// These keep a commit well within the metadata that one transaction may change, even with the smallest blocks.
 const EDITS_MAX: usize = 4096;
 const BYTES_MAX: u64 = 1 << 30;
+/// Of memory. A larger draft is committed if its file has readers, and otherwise does without.
+const TRANSCRIPT_BYTES_MAX: usize = 64 << 20;
+/// About what a write takes there, besides its bytes.
+const WRITE_BYTES: usize = 64;
 
 pub struct Draft {
     change: Change,
@@ -22,8 +29,32 @@ pub struct Draft {
     edits: Vec<Edit>,
     bytes: u64,
     pub mtime_ns: i64,
+    /// The stream, with the memory that it takes.
+    kept: Option<(Vec<Bytes>, usize)>,
 }
 
+pub struct Transcript {
+    edits: Vec<Edit>,
+    stream: Vec<Bytes>,
+    mtime_ns: i64,
+}
+
+impl Transcript {
+    pub fn of_truncation(size: u64, mtime_ns: i64) -> Self {
+        Self { edits: vec![Edit::Truncate(size)], stream: Vec::new(), mtime_ns }
+    }
+
+    /// As [`Draft::apply`].
+    pub async fn apply(self, files: &Files, path: &FsPath, inode: InodeId) -> Result<()> {
+        let mut draft = Draft { edits: self.edits, mtime_ns: self.mtime_ns, ..Draft::begin(files).await? };
+        for data in self.stream {
+            draft.stager.write(data).await?;
+        }
+        draft.apply(files, path, inode).await
+    }
+}
+
+#[derive(Clone, Copy)]
 enum Edit {
     /// Of the next bytes of the stream.
     Write {
@@ -36,15 +67,31 @@ enum Edit {
 impl Draft {
     pub async fn begin(files: &Files) -> Result<Self> {
         let change = files.change().await?;
-        Ok(Self { stager: change.stager(None), change, edits: Vec::new(), bytes: 0, mtime_ns: now_ns() })
+        let kept = Some(Default::default());
+        Ok(Self { stager: change.stager(None), change, edits: Vec::new(), bytes: 0, mtime_ns: now_ns(), kept })
     }
 
     pub fn edits(&self) -> usize {
         self.edits.len()
     }
 
-    pub fn is_full(&self) -> bool {
-        self.edits.len() >= EDITS_MAX || self.bytes >= BYTES_MAX
+    /// Call this after each write.
+    pub fn is_full(&mut self, needs_transcript: bool) -> bool {
+        let keeps_too_much = self.kept.as_ref().is_some_and(|(_, bytes)| *bytes >= TRANSCRIPT_BYTES_MAX);
+        self.kept.take_if(|_| keeps_too_much && !needs_transcript);
+        self.edits.len() >= EDITS_MAX || self.bytes >= BYTES_MAX || (keeps_too_much && needs_transcript)
+    }
+
+    pub fn has_transcript(&self) -> bool {
+        self.kept.is_some()
+    }
+
+    pub fn take_transcript(&mut self) -> Option<Transcript> {
+        self.kept.take().map(|(stream, _)| Transcript { edits: self.edits.clone(), stream, mtime_ns: self.mtime_ns })
+    }
+
+    pub fn appends(&self) -> bool {
+        self.edits.iter().any(|edit| matches!(edit, Edit::Write { at: WriteAt::End, .. }))
     }
 
     /// The size that it would give a file of this size. Others may change that for as long as the draft lasts.
@@ -68,6 +115,10 @@ impl Draft {
             _ => self.edits.push(Edit::Write { at, bytes: added }),
         }
         (self.bytes, self.mtime_ns) = (self.bytes + added, now_ns());
+        if let Some((stream, bytes)) = &mut self.kept {
+            stream.push(data.clone());
+            *bytes += data.len() + WRITE_BYTES;
+        }
         self.stager.write(data).await
     }
 

@@ -2,7 +2,7 @@
 //!
 //! A file is read at a [`Version`], which on an everyday mount is a transaction that never commits. It is replaced
 //! whenever we learn that the file has changed, and kept if the file has gone: so whoever removes or replaces a file,
-//! its readers read on. A file removed through this mount is written in that transaction too, where nobody can see
+//! its readers read on. If it goes just after our own commit, that is made again there. A file removed through this mount is written in that transaction too, where nobody can see
 //! it and from where a crash leaves nothing. A mounted transaction has no second one, and instead [holds](Op::Hold) the
 //! files that are open.
 //!
@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use tokio::sync::RwLockReadGuard;
 
 use crate::attributes::{Accounts, now_ns};
-use crate::draft::Draft;
+use crate::draft::{Draft, Transcript};
 use crate::fault::{Fault, Result};
 use crate::nodes::Node;
 use crate::read_ahead::{ReadAhead, Source};
@@ -38,6 +38,8 @@ pub const STAT_TIME: Duration = Duration::from_millis(20);
 const DRAFT_AGE_MAX: Duration = Duration::from_secs(5);
 /// A transaction remembers each of its requests, so a version is replaced after this many even if it is still current.
 const VERSION_READS_MAX: u64 = 1024;
+/// An outage must not cost a write this as well as its own timeout.
+const LAST_LOOK_TIME_MAX: Duration = Duration::from_secs(1);
 /// About a third of what a transaction can take. After that a private file's writes go to a [`Spill`].
 const PRIVATE_EDITS_MAX: usize = 32 << 10;
 
@@ -207,6 +209,12 @@ impl OpenFile {
     }
 }
 
+/// What this mount has just done to a file's bytes.
+enum Done {
+    Writes(Option<Transcript>),
+    Stores(Stores),
+}
+
 /// Where to change a file. The path stays right for as long as this is held.
 struct Site<'a> {
     files: Files,
@@ -297,8 +305,9 @@ impl Tree {
         if size.is_none() {
             return unless_gone(self.learn(node, state, stat).await);
         }
+        let truncation = Transcript::of_truncation(stat.size, stat.mtime_ns);
         state.set_stat(node, stat);
-        self.outdate(node, state).await;
+        self.outdate(node, state, Done::Writes(Some(truncation))).await;
         node.pages.note_truncate(state.stat.size);
         Ok(())
     }
@@ -365,6 +374,11 @@ impl Tree {
     pub async fn open(self: &Arc<Self>, node: &Arc<Node>, state: &mut State, opening: Opening) -> Result<OpenFile> {
         let Opening { access, is_new, truncates, is_reserved, .. } = opening;
         let needed = if is_new { Access::default() } else { access };
+        let is_shared = !state.is_private && !self.is_transaction();
+        if access.read && is_shared && state.draft.as_ref().is_some_and(|draft| !draft.has_transcript()) {
+            // The check below says whether we must hear of a failure.
+            _ = self.settle(node, state).await;
+        }
         if !state.is_private {
             match (self.find_version(node, state, needed).await, &state.version) {
                 (Ok((version, stat)), _) => state.adopt(node, version, stat),
@@ -376,7 +390,7 @@ impl Tree {
             }
         }
         state.check_no_hidden_loss()?;
-        let truncated = if truncates { self.truncate_on_open(node, state).await } else { Ok(()) };
+        let truncated = if truncates { self.truncate_on_open(node, state, access).await } else { Ok(()) };
         match truncated {
             // This is a write to a file that has gone, of whose loss the handle will hear as of any other's.
             Err(Fault::STALE) if is_reserved => {
@@ -389,17 +403,20 @@ impl Tree {
             }
             truncated => truncated?,
         }
-        if access.read && state.version.is_none() {
-            // The truncation has outdated it, and did not count this handle among the readers.
-            _ = self.renew_version(node, state).await;
-        }
         Ok(self.add_handle(node, state, access))
     }
 
     /// It commits at once, or it would undo what others append meanwhile.
-    async fn truncate_on_open(&self, node: &Node, state: &mut State) -> Result<()> {
-        self.settle(node, state).await?;
-        self.change(node, state, Some(0), AttributeChange { mtime_ns: Some(now_ns()), ..Default::default() }).await
+    async fn truncate_on_open(&self, node: &Node, state: &mut State, access: Access) -> Result<()> {
+        let time = AttributeChange { mtime_ns: Some(now_ns()), ..Default::default() };
+        // Its handle will need a version.
+        state.readers += usize::from(access.read);
+        let truncated = match self.settle(node, state).await {
+            Ok(()) => self.change(node, state, Some(0), time).await,
+            failed => failed,
+        };
+        state.readers -= usize::from(access.read);
+        truncated
     }
 
     /// Keeps open a file that was found at a snapshot, even if it has gone since. Also gives its stat.
@@ -512,15 +529,33 @@ impl Tree {
     }
 
     /// After this mount has changed the file's bytes.
-    async fn outdate(&self, node: &Node, state: &mut State) {
-        // Either of those has the change in its own transaction.
-        if let Some(old) = state.version.take().filter(|_| state.is_private || self.is_transaction()) {
-            let same = Pinned { files: old.files.clone(), path: old.path.clone() };
-            state.version = Some(Arc::new(self.version_at(same, &state.stat)));
-        } else if state.readers > 0 {
-            // By their next read the file may have gone. If this fails, that read tries again.
-            _ = self.renew_version(node, state).await;
+    async fn outdate(&self, node: &Node, state: &mut State, done: Done) {
+        let old = state.version.take().map(|old| Pinned { files: old.files.clone(), path: old.path.clone() });
+        match old {
+            // Either of those has the change in its own transaction.
+            Some(same) if state.is_private || self.is_transaction() => {
+                state.version = Some(Arc::new(self.version_at(same, &state.stat)));
+            }
+            // By their next read the file may have gone. If all this fails, that read tries again.
+            _ if state.readers > 0 => {
+                if let (Err(Fault::STALE), Some(old)) = (self.renew_version(node, state).await, old) {
+                    _ = self.redo(node, state, old, done).await;
+                }
+            }
+            _ => {}
         }
+    }
+
+    /// Gives the readers of a file that has gone what they had, with the change that they could not otherwise see.
+    async fn redo(&self, node: &Node, state: &mut State, old: Pinned, done: Done) -> Result<()> {
+        match done {
+            Done::Writes(writes) => writes.ok_or(Fault::STALE)?.apply(&old.files, &old.path, node.inode).await?,
+            Done::Stores(stores) => stores.apply(&old.files, &old.path, node.inode).await?,
+        }
+        let Stat { size, mtime_ns, .. } = old.files.lstat(&old.path).await?;
+        let stat = Stat { size, mtime_ns, ..state.stat.clone() };
+        state.adopt(node, self.version_at(old, &stat), stat);
+        Ok(())
     }
 }
 
@@ -541,8 +576,9 @@ impl Tree {
             file.node.pages.note_state(spill.size, false);
             return Ok(());
         }
+        let needs_transcript = self.may_need_redoing(state);
         let draft = self.draft(&file.node, state).await?;
-        let (written, is_full) = (draft.write(at, data).await, draft.is_full());
+        let (written, is_full) = (draft.write(at, data).await, draft.is_full(needs_transcript));
         state.add_author(file);
         written.map_err(|error| self.lose_writes(&file.node, state, error.into()))?;
         if is_full {
@@ -550,6 +586,10 @@ impl Tree {
         }
         file.node.pages.note_state(state.shown().size, false);
         Ok(())
+    }
+
+    fn may_need_redoing(&self, state: &State) -> bool {
+        state.readers > 0 && !state.is_private && !self.is_transaction()
     }
 
     fn count_edits(&self, state: &mut State, edits: usize) {
@@ -610,10 +650,15 @@ impl Tree {
     pub async fn settle(&self, node: &Node, state: &mut State) -> Result<()> {
         if !state.stores.is_empty() {
             let stores = std::mem::take(&mut state.stores);
-            let applied = self.apply_stores(node, state, stores).await;
-            return self.note_settled(node, state, applied).await;
+            let applied = self.apply_stores(node, state, &stores).await;
+            return self.note_settled(node, state, applied.map(|()| Done::Stores(stores))).await;
         }
-        let Some(draft) = state.draft.take() else { return Ok(()) };
+        if self.may_need_redoing(state) && state.draft.as_ref().is_some_and(Draft::appends) {
+            // Made again in an old version, they would not be where the commit puts them.
+            _ = tokio::time::timeout(LAST_LOOK_TIME_MAX, self.refresh(node, state)).await;
+        }
+        let Some(mut draft) = state.draft.take() else { return Ok(()) };
+        let done = Done::Writes(draft.take_transcript());
         self.count_edits(state, draft.edits());
         let (size, mtime_ns) = (draft.size_over(state.stat.size), draft.mtime_ns);
         let applied = match self.site(node, state).await {
@@ -623,10 +668,10 @@ impl Tree {
         if applied.is_ok() {
             (state.stat.size, state.stat.mtime_ns) = (size, mtime_ns);
         }
-        self.note_settled(node, state, applied).await
+        self.note_settled(node, state, applied.map(|()| done)).await
     }
 
-    async fn apply_stores(&self, node: &Node, state: &mut State, stores: Stores) -> Result<()> {
+    async fn apply_stores(&self, node: &Node, state: &mut State, stores: &Stores) -> Result<()> {
         self.spill_if_due(state).await?;
         let Some((spill, beneath)) = state.spill.as_mut().zip(state.version.as_deref()) else {
             self.count_edits(state, stores.runs().len());
@@ -640,10 +685,10 @@ impl Tree {
         Ok(())
     }
 
-    async fn note_settled(&self, node: &Node, state: &mut State, applied: Result<()>) -> Result<()> {
-        applied.map_err(|fault| self.lose_writes(node, state, fault))?;
+    async fn note_settled(&self, node: &Node, state: &mut State, applied: Result<Done>) -> Result<()> {
+        let done = applied.map_err(|fault| self.lose_writes(node, state, fault))?;
         state.authors.clear();
-        self.outdate(node, state).await;
+        self.outdate(node, state, done).await;
         Ok(())
     }
 

@@ -5,6 +5,7 @@ mod durability;
 mod everyday;
 mod faults;
 mod growth;
+mod late_answers;
 mod lost_answers;
 mod moved_folders;
 mod open_files;

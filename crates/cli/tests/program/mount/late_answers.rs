@@ -1,0 +1,108 @@
+//! A mount that hears of its own commit only after somebody else has taken the file's name away.
+
+use std::io;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use pactfs_client::{Client, Options};
+use pactfs_host::{Connection, Frame, FrameReceiver, Host, Listener, Network};
+use pactfs_mount::{Mount, Scope};
+use pactfs_net::TlsNetwork;
+use pactfs_types::op::{Op, Removal};
+use pactfs_types::{FsPath, Identity, Position};
+use tokio::sync::Mutex;
+use tokio::task::block_in_place;
+
+use super::{cluster, python};
+
+/// Runs its operation as soon as `/f` has changed since the position.
+struct Rival {
+    client: Client,
+    plan: Mutex<Option<(Position, Op)>>,
+}
+
+impl Rival {
+    async fn strike_if_due(&self) {
+        let mut plan = self.plan.lock().await;
+        if let Some((since, op)) = plan.clone()
+            && self.client.stat(&path("/f")).await.unwrap().changed > since
+        {
+            self.client.run(vec![op]).await.unwrap();
+            *plan = None;
+        }
+    }
+}
+
+fn path(text: &str) -> FsPath {
+    text.parse().unwrap()
+}
+
+/// Gives the rival its chance before every answer.
+struct Late<T> {
+    sound: T,
+    rival: Arc<Rival>,
+}
+
+impl Network for Late<TlsNetwork> {
+    fn identity(&self) -> &Identity {
+        self.sound.identity()
+    }
+
+    fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Connection>> {
+        let (connecting, rival) = (self.sound.connect(addr), self.rival.clone());
+        Box::pin(async {
+            let Connection { peer, sender, receiver, detects_cuts } = connecting.await?;
+            Ok(Connection { peer, sender, receiver: Box::new(Late { sound: receiver, rival }), detects_cuts })
+        })
+    }
+
+    fn listen(&self, addr: &str) -> io::Result<Box<dyn Listener>> {
+        self.sound.listen(addr)
+    }
+}
+
+impl FrameReceiver for Late<Box<dyn FrameReceiver>> {
+    fn receive(&mut self) -> BoxFuture<'_, Option<Frame>> {
+        Box::pin(async {
+            let frame = self.sound.receive().await;
+            self.rival.strike_if_due().await;
+            frame
+        })
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn readers_keep_what_their_mount_has_committed_just_before_the_file_goes() {
+    let Some(cluster) = block_in_place(|| cluster(&["python3"])) else { return };
+    let config = cluster.client_config().unwrap();
+    let rival = Arc::new(Rival { client: Client::connect(&config, Options::default()).unwrap(), plan: None.into() });
+    let network = Late { sound: TlsNetwork::new(&config.credentials).unwrap(), rival: rival.clone() };
+    let client = Client::new(Host::current(), Arc::new(network), &config.roster, Options::default());
+    cluster.sh("mkdir mount");
+    let _mount = Mount::start(Scope::Everyday(client), &cluster.scratch().join("mount")).await.unwrap();
+
+    let changes = [
+        ("os.pwrite(file, b'NEW', 2)", "olNEW"),
+        ("os.pwritev(file, [b'er'], 0, os.RWF_APPEND)", "older"),
+        ("os.ftruncate(file, 2)", "ol"),
+        ("pages = mmap.mmap(file, 3); pages[1:2] = b'd'; pages.flush()", "odd"),
+        ("os.close(file); os.close(reader); file = reader = os.open('mount/f', os.O_RDWR | os.O_TRUNC)", ""),
+    ];
+    let rename = Op::Rename { from: path("/f"), to: path("/g"), replace: true };
+    for op in [rename, Op::Remove { path: path("/f"), what: Removal::File }] {
+        for (change, expected) in changes {
+            block_in_place(|| cluster.put("/f", b"old"));
+            *rival.plan.lock().await = Some((rival.client.stat(&path("/f")).await.unwrap().changed, op.clone()));
+            let program = format!(
+                "
+        file, reader = os.open('mount/f', os.O_RDWR), os.open('mount/f', os.O_RDONLY)
+        {change}
+        os.fsync(file)
+        assert not os.path.exists('mount/f')
+        print(os.pread(reader, 9, 0).decode(), os.fstat(reader).st_size)"
+            );
+            let said = block_in_place(|| cluster.sh(&python(&cluster, &program)));
+            assert_eq!(said, format!("{expected} {}\n", expected.len()), "{change}");
+        }
+    }
+}
