@@ -15,5 +15,5 @@ exits 0.
 
 **Cost.** One more request after each commit to a file that is open for reading.
 
-**Attempt to break it.** An independent review found [one more way](truncating-reader-gets-estale.md), which is fixed, and showed that [the gap that is
-left](rename-just-after-commit-fails-reader.md) is easy to hit.
+**Attempt to break it.** An independent review found [one more way](truncating-reader-gets-estale.md), which is fixed, and showed that [the gap that was
+left](rename-just-after-commit-fails-reader.md) was easy to hit. That is fixed too.

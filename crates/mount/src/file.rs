@@ -70,6 +70,8 @@ pub struct State {
     loss: Option<(u64, Fault)>,
     /// The authors of lost writes.
     losers: Vec<Arc<AtomicBool>>,
+    /// When stores were last found to be in doubt.
+    doubted_at: u64,
 }
 
 impl State {
@@ -89,6 +91,7 @@ impl State {
             authors: Vec::new(),
             loss: None,
             losers: Vec::new(),
+            doubted_at: 0,
         }
     }
 
@@ -187,6 +190,8 @@ pub struct OpenFile {
     pub access: Access,
     opened_at: u64,
     knows_of_loss: Arc<AtomicBool>,
+    /// It need hear of no doubt up to this.
+    reassured_at: AtomicU64,
     /// With the serial of its version.
     read_ahead: Mutex<(u64, ReadAhead)>,
 }
@@ -195,6 +200,17 @@ impl OpenFile {
     /// For a call whose error its caller will see. A flush is none, since any child that inherits the handle causes one.
     pub fn tell_of_loss(&self, state: &State) -> Result<()> {
         self.check_no_loss(state).inspect_err(|_| self.knows_of_loss.store(true, Ordering::SeqCst))
+    }
+
+    /// Fails if a mapping's store may have been missed, and this handle has yet to be told. All that was found has committed.
+    pub fn check_no_doubt(&self, state: &State) -> Result<()> {
+        let is_news = self.access.may_store() && state.doubted_at > self.reassured_at.load(Ordering::SeqCst);
+        if is_news { Err(Fault::STALE) } else { Ok(()) }
+    }
+
+    /// As [`Self::tell_of_loss`]. Once is enough, since the program can store again.
+    pub fn tell_of_doubt(&self, state: &State) -> Result<()> {
+        self.check_no_doubt(state).inspect_err(|_| self.reassured_at.store(state.doubted_at, Ordering::SeqCst))
     }
 
     pub fn note_closed(&self) {
@@ -436,7 +452,8 @@ impl Tree {
     fn add_handle(&self, node: &Arc<Node>, state: &mut State, access: Access) -> OpenFile {
         (state.handles, state.readers) = (state.handles + 1, state.readers + usize::from(access.read));
         let (opened_at, knows_of_loss) = (self.tick(), Arc::default());
-        OpenFile { node: node.clone(), access, opened_at, knows_of_loss, read_ahead: Mutex::default() }
+        let reassured_at = opened_at.into();
+        OpenFile { node: node.clone(), access, opened_at, knows_of_loss, reassured_at, read_ahead: Mutex::default() }
     }
 
     pub async fn read(&self, file: &OpenFile, range: Range<u64>) -> Result<Vec<Bytes>> {
@@ -605,9 +622,6 @@ impl Tree {
 
     /// Takes what was stored through a mapping.
     pub async fn store(self: &Arc<Self>, file: &OpenFile, state: &mut State, stores: Stores) -> Result<()> {
-        if stores.is_empty() {
-            return file.check_no_loss(state);
-        }
         if state.draft.is_some() {
             self.settle(&file.node, state).await?;
         }
@@ -644,7 +658,7 @@ impl Tree {
     pub async fn sync(&self, file: &OpenFile) -> Result<()> {
         let state = &mut *self.lock(&file.node).await?;
         self.settle(&file.node, state).await?;
-        file.check_no_loss(state)
+        file.check_no_loss(state).and(file.check_no_doubt(state))
     }
 
     pub async fn settle(&self, node: &Node, state: &mut State) -> Result<()> {
@@ -676,6 +690,13 @@ impl Tree {
         let Some((spill, beneath)) = state.spill.as_mut().zip(state.version.as_deref()) else {
             self.count_edits(state, stores.runs().len());
             let site = self.site(node, state).await?;
+            if !state.is_private && stores.are_in_doubt(&site.files, &site.path).await.map_err(Fault::of_known_file)? {
+                tracing::warn!(
+                    "a mapping of {} was stored to while another wrote there; a store may be lost",
+                    site.path
+                );
+                state.doubted_at = self.tick();
+            }
             return stores.apply(&site.files, &site.path, node.inode).await.map_err(Fault::of_known_file);
         };
         for run in stores.runs() {

@@ -361,7 +361,7 @@ impl AsyncFilesystem for Kernel {
         let file = self.transfers.file(handle)?;
         let synced = self.tree.sync(&file).await;
         let state = self.tree.lock(&file.node).await?;
-        Ok(file.tell_of_loss(&state).and(synced).and(state.check_no_hidden_loss())?)
+        Ok(file.tell_of_loss(&state).and(file.tell_of_doubt(&state)).and(synced).and(state.check_no_hidden_loss())?)
     }
 
     async fn release(&self, _: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool) -> Result<()> {

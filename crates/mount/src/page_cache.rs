@@ -68,6 +68,8 @@ struct Facts {
     /// The handles that can both read and write, and so map for writing. Opening one drops the pages.
     updaters: usize,
     twins: Twins,
+    /// The writes that went past the cache, and whose pages have yet to be dropped.
+    writes: usize,
 }
 
 impl Facts {
@@ -129,6 +131,14 @@ impl Drop for Filling {
     }
 }
 
+pub struct Writing<'a>(&'a Pages);
+
+impl Drop for Writing<'_> {
+    fn drop(&mut self) {
+        self.0.facts.lock().writes -= 1;
+    }
+}
+
 impl Pages {
     pub fn new(size: u64) -> Self {
         let facts = Facts { size, sound_bytes: size, told_bytes: size, ..Facts::default() };
@@ -159,7 +169,14 @@ impl Pages {
     }
 
     pub fn find_stores(&self, offset: u64, written_back: &[u8]) -> Stores {
-        self.facts.lock().twins.compare(offset, written_back)
+        let facts = &mut *self.facts.lock();
+        facts.twins.compare(offset, written_back, facts.writes > 0)
+    }
+
+    /// For a write that goes past the cache. Keep the result until its pages have been dropped.
+    pub fn begin_writing(&self) -> Writing<'_> {
+        self.facts.lock().writes += 1;
+        Writing(self)
     }
 
     pub fn is_polled(&self) -> bool {

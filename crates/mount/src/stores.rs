@@ -6,6 +6,10 @@
 //!
 //! Written one by one, those would leave a file in millions of pieces. Their commit instead reads the bytes between them
 //! and writes long runs, in one transaction, which is run again if another's commit to those bytes comes first.
+//!
+//! A store of the value that a byte already has leaves no difference. That matters if another has changed the byte since we
+//! served it: the page is then the same whether or not the program meant to put the old value back. Where there is a sign
+//! that it did, the stores are [in doubt](Page::is_in_doubt), and the program is told.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -46,19 +50,22 @@ impl Twins {
         }
     }
 
-    /// What has been stored in pages that are written back. A page with no twin counts whole.
-    pub fn compare(&mut self, offset: u64, data: &[u8]) -> Stores {
+    /// What has been stored in pages that are written back. A page with no twin counts whole. While this mount is itself
+    /// writing to the file, a twin may lack that write, and so says nothing of others'.
+    pub fn compare(&mut self, offset: u64, data: &[u8], is_being_written: bool) -> Stores {
         let pages = (offset..).step_by(page_size()).zip(data.chunks(page_size())).map(|(offset, page)| {
-            let stored = match self.pages.get_mut(&offset).or(self.leaving.get_mut(&offset)) {
+            let twin = self.pages.get_mut(&offset).or(self.leaving.get_mut(&offset));
+            let seen = twin.as_deref().filter(|_| !is_being_written).cloned().unwrap_or_default();
+            let stored = match twin {
                 Some(twin) => {
                     let stored = |(old, &new): (&mut u8, &u8)| (std::mem::replace(old, new) != new).then_some(new);
                     twin.iter_mut().zip(page).map(stored).collect()
                 }
                 None => Vec::from_iter(page.iter().copied().map(Some)),
             };
-            (offset, stored)
+            (offset, Page { stored, seen })
         });
-        Stores(pages.filter(|(_, stored)| stored.iter().any(Option::is_some)).collect())
+        Stores(pages.collect())
     }
 
     /// Call this before all pages are dropped, and [`Self::end_dropping`] afterwards.
@@ -71,9 +78,39 @@ impl Twins {
     }
 }
 
-/// By the offset of their page, which has at least one.
+/// One that the kernel has written back.
+#[derive(Clone)]
+struct Page {
+    /// The bytes that differed from its twin.
+    stored: Vec<Option<u8>>,
+    /// What the program had before it, at each byte. It is empty if we cannot tell.
+    seen: Vec<u8>,
+}
+
+impl Page {
+    fn add(&mut self, later: Self) {
+        self.stored.resize(self.stored.len().max(later.stored.len()), None);
+        self.seen.truncate(later.seen.len());
+        for (place, (earlier, &stored)) in self.stored.iter_mut().zip(&later.stored).enumerate() {
+            if let (None, Some(_), Some(seen)) = (*earlier, stored, self.seen.get_mut(place)) {
+                *seen = later.seen[place];
+            }
+            *earlier = stored.or(*earlier);
+        }
+    }
+
+    /// Whether another has changed a byte that shows no store, and the program seems to have aimed at the other's bytes:
+    /// it has changed some of them, or has stored to the page and changed nothing.
+    fn is_in_doubt(&self, committed: &[u8]) -> bool {
+        let overtaken = || (0..self.seen.len().min(committed.len())).filter(|&at| self.seen[at] != committed[at]);
+        let is_stored = |at: usize| self.stored.get(at).is_some_and(Option::is_some);
+        overtaken().any(|at| !is_stored(at)) && (overtaken().any(is_stored) || self.stored.iter().all(Option::is_none))
+    }
+}
+
+/// By the offset of their page.
 #[derive(Default)]
-pub struct Stores(BTreeMap<u64, Vec<Option<u8>>>);
+pub struct Stores(BTreeMap<u64, Page>);
 
 impl Stores {
     pub fn is_empty(&self) -> bool {
@@ -86,9 +123,10 @@ impl Stores {
 
     pub fn add(&mut self, later: Self) {
         for (offset, later) in later.0 {
-            let page = self.0.entry(offset).or_default();
-            page.resize(page.len().max(later.len()), None);
-            page.iter_mut().zip(later).for_each(|(earlier, later)| *earlier = later.or(*earlier));
+            match self.0.get_mut(&offset) {
+                Some(page) => page.add(later),
+                None => _ = self.0.insert(offset, later),
+            }
         }
     }
 
@@ -97,14 +135,14 @@ impl Stores {
         Self(self.pages_of(bytes.clone()).map(|(&offset, page)| (offset, page.clone())).collect())
     }
 
-    fn pages_of(&self, bytes: Range<u64>) -> impl Iterator<Item = (&u64, &Vec<Option<u8>>)> {
+    fn pages_of(&self, bytes: Range<u64>) -> impl Iterator<Item = (&u64, &Page)> {
         self.0.range(bytes.start - bytes.start % page_size() as u64..bytes.end)
     }
 
     /// Makes them in `data`, which was read at `start`. As on a disk, a store never makes a file longer.
     pub fn lay_over(&self, start: u64, mut data: Vec<u8>) -> Bytes {
         for (&offset, page) in self.pages_of(start..start + data.len() as u64) {
-            let stored = page.iter().skip(start.saturating_sub(offset) as usize);
+            let stored = page.stored.iter().skip(start.saturating_sub(offset) as usize);
             let bytes = data.iter_mut().skip(offset.saturating_sub(start) as usize);
             bytes.zip(stored).for_each(|(byte, stored)| *byte = stored.unwrap_or(*byte));
         }
@@ -114,9 +152,9 @@ impl Stores {
     /// From the first store to the last, in each row of adjacent pages.
     pub fn runs(&self) -> Vec<Range<u64>> {
         let mut runs: Vec<Range<u64>> = Vec::new();
-        for (&offset, page) in &self.0 {
-            let first = page.iter().position(Option::is_some).unwrap_or(0) as u64;
-            let end = offset + page.iter().rposition(Option::is_some).unwrap_or(0) as u64 + 1;
+        for (&offset, Page { stored, .. }) in &self.0 {
+            let Some(first) = stored.iter().position(Option::is_some).map(|first| first as u64) else { continue };
+            let end = offset + stored.iter().rposition(Option::is_some).unwrap_or(0) as u64 + 1;
             match runs.last_mut() {
                 Some(run) if run.end.next_multiple_of(page_size() as u64) == offset => run.end = end,
                 _ => runs.push(offset + first..end),
@@ -125,10 +163,31 @@ impl Stores {
         runs
     }
 
+    /// Call this before they are applied. It is no part of their transaction, which would then conflict with appends.
+    pub async fn are_in_doubt(&self, files: &Files, path: &FsPath) -> Result<bool> {
+        let mut rows: Vec<FileRange> = Vec::new();
+        for &offset in self.0.keys() {
+            match rows.last_mut() {
+                Some(row) if row.offset + row.length == offset => row.length += page_size() as u64,
+                _ => rows.push(FileRange { path: path.clone(), offset, length: page_size() as u64 }),
+            }
+        }
+        for (row, committed) in rows.iter().zip(files.read_many(&rows).await?) {
+            let (pages, committed) = (self.0.range(row.offset..), committed?);
+            if pages.zip(committed.chunks(page_size())).any(|((_, page), committed)| page.is_in_doubt(committed)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Commits, or adds to the transaction that `files` is.
     pub async fn apply(&self, files: &Files, path: &FsPath, inode: InodeId) -> Result<()> {
         let range = |run: Range<u64>| FileRange { path: path.clone(), offset: run.start, length: run.end - run.start };
         let ranges = &Vec::from_iter(self.runs().into_iter().map(range));
+        if ranges.is_empty() {
+            return Ok(());
+        }
         let merge = |txn: Files| async move {
             let mut change = txn.change().await?;
             change.push(Op::Expect { path: path.clone(), inode });
@@ -152,9 +211,9 @@ mod tests {
         let (page, mut twins) = (page_size() as u64, Twins::default());
         twins.note_served(page..2 * page, b"old");
         twins.begin_dropping();
-        let mut stores = twins.compare(page, b"oXd\0Y");
-        assert!(twins.compare(page, b"oXd\0Y").is_empty());
-        stores.add(twins.compare(page, b"ZXd"));
+        let mut stores = twins.compare(page, b"oXd\0Y", false);
+        assert!(twins.compare(page, b"oXd\0Y", false).runs().is_empty());
+        stores.add(twins.compare(page, b"ZXd", false));
         assert_eq!(stores.runs().pop(), Some(page..page + 5));
         assert_eq!(stores.lay_over(page - 1, b"theirs!".to_vec()), "tZXirY!");
         assert_eq!(stores.lay_over(page + 1, b"ab".to_vec()), "Xb");

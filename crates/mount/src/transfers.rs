@@ -118,6 +118,7 @@ impl Transfers {
         if is_from_cache && is_shared {
             return self.tree.store(&file, &mut state, file.node.pages.find_stores(offset, &data)).await;
         }
+        let _writing = file.node.pages.begin_writing();
         // The kernel's offset for an append is where it last saw the end, which another mount may have moved.
         let at = if flags.0 & O_APPEND != 0 && !is_from_cache { WriteAt::End } else { WriteAt::Offset(offset) };
         let mut written = self.tree.write(&file, &mut state, at, data).await;

@@ -9,6 +9,7 @@ mod late_answers;
 mod lost_answers;
 mod moved_folders;
 mod open_files;
+mod outdated_pages;
 mod posix;
 mod shared_transaction;
 mod tools;
