@@ -1,13 +1,18 @@
-# A file of very many scattered pieces cannot be copied (open)
+# A file of very many scattered pieces could not be copied
 
 **Showed.** A file got 100,000 small writes, 64 KiB apart, in ten transactions. `cp` of it was refused as too large a transaction.
 
-**Cause.** A copy writes the metadata of every piece in one transaction, whose size is limited. A file can outgrow that over several.
+**Cause.** A copy wrote the row of every piece in its own commit, whose size is limited. A file can outgrow that over several.
 
-**Fix.** None has been tried.
+**Fix.** The coordinator writes the extents of a copy that has more than 4,096 ahead of the commit, 4,096 in a batch, into [an
+era](scattered-file-cannot-be-truncated.md) of the file that does not exist yet. The commit adopts them with one row. If it fails, or the
+coordinator does, a chore drops them. The transaction still holds each piece in memory, so it may copy 1,048,576 of them this way, and
+beyond that is refused with a message that says so. To have no limit, files would have to share their maps of extents, which was not tried.
 
-**Test.** `bugs/open/scattered-file-cannot-be-copied`.
+**Test.** `a_file_of_more_pieces_than_a_commit_holds_can_be_copied_cut_and_replaced` was seen to fail without the fix. Two tests in
+`scattered.rs` cover a copy that is edited before its commit, and what is abandoned or left by a failover. The reproduction now exits 0.
 
-**Cost.** None.
+**Cost.** A new table in the store. Such a commit takes a round of commit for each 4,096 extents, and counts as one of its user's long ones.
+A step that copies may hold up to 256 MiB before it is charged to its user.
 
 **Attempt to break it.** None yet.

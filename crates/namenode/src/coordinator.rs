@@ -81,6 +81,10 @@ impl Coordinator {
             }
         };
 
+        if View::newest(store).staged().next().is_some() {
+            drop(pipeline.submit(Draft::unstage_all));
+        }
+
         let (sessions, inheritance) = (Sessions::default(), Arc::new(inheritance));
         for (id, row) in ledger::open_sessions(View::newest(store)) {
             sessions.add(id, row, Some(inheritance.clone()));

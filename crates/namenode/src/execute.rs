@@ -95,6 +95,8 @@ enum Verdict {
     HeldBack(HeldBack),
     /// It would keep the sequencer for long, and must wait for its user's others of that kind.
     Long,
+    /// Some of its large copies' extents have been written ahead, and more may be left.
+    Staging,
     /// The members have no room for it, but a namenode that is away may have.
     AwaitsNamenode,
     /// These blocks lack receipts. It is still open.
@@ -280,10 +282,17 @@ impl Coordinator {
                 if may_wait && progress.transaction.as_ref().is_some_and(awaits) {
                     return (Verdict::AwaitsNamenode, progress, results);
                 }
+                if is_long && results.iter().all(Result::is_ok) && this.stage(draft, &txn, &mut progress) {
+                    return (Verdict::Staging, progress, results);
+                }
                 let transaction = progress.transaction.as_ref().filter(|_| waited_before.is_none());
                 let verdict = match transaction.and_then(|transaction| this.turns.hold_back(transaction)) {
                     Some(held_back) => Verdict::HeldBack(held_back),
-                    None => this.decide(draft, &txn, &progress, &results, may_lose, waits_for_room),
+                    None => {
+                        let verdict = this.decide(draft, &txn, &progress, &results, may_lose, waits_for_room);
+                        progress.transaction.iter_mut().for_each(|transaction| draft.unstage(transaction));
+                        verdict
+                    }
                 };
                 (verdict, progress, results)
             };
@@ -296,7 +305,7 @@ impl Coordinator {
             };
             drop((permit.take(), long_commit));
             match (verdict, &again) {
-                (Verdict::Long, _) => is_long = true,
+                (Verdict::Long | Verdict::Staging, _) => is_long = true,
                 (Verdict::HeldBack(held_back), _) => waited.insert(held_back).turn_is_over().await,
                 (Verdict::AwaitsNamenode, _) => self.host.sleep(ROOM_LOOK_GAP).await,
                 (Verdict::Lost, Some(steps)) => {
@@ -336,7 +345,7 @@ impl Coordinator {
                 Ok(Executed::NoRoom)
             }
             Verdict::EndedBefore(outcome) => self.answer_for(open.id, outcome, expired(open.id)),
-            Verdict::Lost | Verdict::HeldBack(_) | Verdict::Long | Verdict::AwaitsNamenode => {
+            Verdict::Lost | Verdict::HeldBack(_) | Verdict::Long | Verdict::Staging | Verdict::AwaitsNamenode => {
                 unreachable!("these are tried again")
             }
         }
@@ -346,6 +355,16 @@ impl Coordinator {
     fn start_over(&self, open: &OpenTxn) -> Transaction {
         *open.snapshot.lock() = self.grant(open.id, Reading { pin: self.pins.newest(), hindsight: false }, false);
         self.new_transaction(open)
+    }
+
+    /// Writes some more of its large copies ahead, unless there are none left or its commit would be refused anyway.
+    fn stage(&self, draft: &mut Draft, open: &OpenTxn, progress: &mut Progress) -> bool {
+        let Some(transaction) = &mut progress.transaction else { return false };
+        let is_open = open.session.allows(open.id.seq) && ledger::recorded(draft.view(), open.id).is_none();
+        let bytes_before = draft.bytes();
+        let has_staged = is_open && !self.reserve.is_short_for(transaction, &self.pins) && draft.stage(transaction);
+        self.reserve.charge_bytes(draft.bytes().saturating_sub(bytes_before));
+        has_staged
     }
 
     fn decide(

@@ -14,8 +14,8 @@ use crate::key::{Key, Table};
 use crate::rows::{Counters, Entry, Inode, NAMED_PINS, is_size_key};
 use crate::view::{View, decode};
 
-/// A file, and the end of one of its extents.
-pub type ExtentCursor = (InodeId, u64);
+/// A file, and the era and end of one of its extents.
+pub type ExtentCursor = (InodeId, (u64, u64));
 
 /// One page of a walk over every file's extents.
 #[derive(Clone, Debug, Default)]
@@ -91,7 +91,7 @@ fn recount_inodes(view: View<'_>, totals: &mut Counters) -> Result<(), String> {
         let inodes = rows_in(view, Table::Inode).filter(|key| !is_size_key(key)).map(|key| key.parts().take());
         agree("inodes", links.keys().copied().collect::<Vec<InodeId>>(), inodes.collect())?;
     }
-    for table in [Table::Entry, Table::Inode, Table::Extent, Table::Note, Table::Activity, Table::Removers] {
+    for table in [Table::Entry, Table::Inode, Table::Note, Table::Activity, Table::Removers] {
         for inode in rows_in(view, table).map(|key| key.parts().take()).filter(|&inode| inode != NAMED_PINS) {
             agree(&format!("{table:?} row's inode {inode} exists"), true, view.row(&Inode::key(inode)).is_some())?;
         }
@@ -115,12 +115,24 @@ fn recount_blocks(store: &Store, totals: &mut Counters) -> Result<(), String> {
     // Live references, their bytes, the most copies that they want, and superseded references.
     let mut counts: BTreeMap<BlockId, (u64, u64, u8, u64)> = BTreeMap::new();
     let mut previous = (InodeId::ROOT, 0);
+    // For each file and era, beyond where its extents are somebody's to commit or drop.
+    let mut loose = BTreeMap::from_iter(view.staged().map(|staged| (staged, 0)));
+    for (_, chore) in view.scan(Key::new(Table::Chore).all()) {
+        if let Chore::DropExtents { file, era, after } = chore {
+            loose.entry((file, era)).and_modify(|least| *least = after.min(*least)).or_insert(after);
+        }
+    }
     for (key, ExtentRow { extent, copies, .. }) in view.scan(Key::new(Table::Extent).all()) {
-        let (file, end) = key.parts().take();
-        let fits =
-            previous <= (file, extent.offset) && extent.bytes > 0 && end == extent.end() && end <= view.size(file);
-        agree(&format!("{extent:?} fits in {file}"), true, fits)?;
-        previous = (file, end);
+        let (file, (era, end)) = key.parts().take::<ExtentCursor>();
+        let shape = view.shape(file).filter(|shape| shape.era_of(end) == era);
+        let is_loose = loose.get(&(file, era)).is_some_and(|&after| after < end);
+        agree(&format!("{extent:?} counts in {file}"), !is_loose, shape.is_some())?;
+        if let Some(shape) = shape {
+            let fits =
+                previous <= (file, extent.offset) && extent.bytes > 0 && end == extent.end() && end <= shape.size;
+            agree(&format!("{extent:?} fits in {file}"), true, fits)?;
+            previous = (file, end);
+        }
         let (live, bytes, wanted, _) = counts.entry(extent.block).or_default();
         (*live, *bytes, *wanted) = (*live + 1, *bytes + u64::from(extent.bytes), copies.max(*wanted));
     }

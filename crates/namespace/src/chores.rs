@@ -27,6 +27,12 @@ pub(crate) enum Chore {
         file: InodeId,
         offset: u64,
     },
+    /// Those of an [era](crate::eras) that end beyond `after`, and count no more. The file may be gone.
+    DropExtents {
+        file: InodeId,
+        era: u64,
+        after: u64,
+    },
     /// Makes a file's extents ask their blocks for the copies that the file now wants.
     Recopy {
         file: InodeId,
@@ -64,6 +70,7 @@ impl Draft {
             let (spent, rest) = match chore {
                 Chore::DismantleFolder { folder, after } => self.dismantle_folder(folder, after.as_deref(), budget),
                 Chore::DismantleFile { file, offset } => self.dismantle_file(file, offset, budget),
+                Chore::DropExtents { file, era, after } => self.drop_extents(file, era, after, budget),
                 Chore::Recopy { file, offset } => self.recopy(file, offset, budget),
                 Chore::ForgetFates { after } => self.forget_fates(after, budget),
             };
@@ -114,8 +121,8 @@ impl Draft {
 
     fn dismantle_file(&mut self, file: InodeId, offset: u64, budget: usize) -> (usize, Option<Chore>) {
         let (extents, resume) = self.extents_from(file, offset, budget);
-        let mut references = References::default();
-        extents.iter().for_each(|&stored| self.remove_extent(file, stored, &mut references));
+        let (shape, mut references) = (self.view().shape(file).unwrap_or_default(), References::default());
+        extents.iter().for_each(|&stored| self.remove_extent(file, &shape, stored, &mut references));
         self.settle(references);
         let note_kib = if resume.is_none() { self.remove_inode(file) } else { 0 };
         (extents.len() + note_kib, resume.map(|offset| Chore::DismantleFile { file, offset }))
@@ -137,10 +144,10 @@ impl Draft {
     fn recopy(&mut self, file: InodeId, offset: u64, budget: usize) -> (usize, Option<Chore>) {
         let Some(Inode { copies, .. }) = self.view().get(&Inode::key(file)) else { return (0, None) };
         let (extents, resume) = self.extents_from(file, offset, budget);
-        let mut references = References::default();
+        let (shape, mut references) = (self.view().shape(file).unwrap_or_default(), References::default());
         for &stored in extents.iter().filter(|stored| stored.row.copies != copies) {
-            self.remove_extent(file, stored, &mut references);
-            self.add_extent(file, ExtentRow { copies, ..stored.row }, &mut references);
+            self.remove_extent(file, &shape, stored, &mut references);
+            self.add_extent(file, &shape, ExtentRow { copies, ..stored.row }, &mut references);
         }
         self.settle(references);
         (extents.len(), resume.map(|offset| Chore::Recopy { file, offset }))

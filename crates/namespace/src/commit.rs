@@ -11,17 +11,19 @@ use pactfs_types::{BlockId, Error, InodeId, Result, TxnId};
 
 use crate::blocks::{NewBlock, References};
 use crate::chores::Chore;
-use crate::extents::{ExtentRow, StoredExtent};
+use crate::eras::Shape;
+use crate::extents::{Extent, ExtentRow, StoredExtent};
 use crate::key::{Key, Table};
 use crate::rows::{Activity, Entry, Inode, add, size_key};
 use crate::sequencer::Draft;
+use crate::staging::{Staged, staged_key};
 use crate::transaction::{Content, Merge, Patch, Touch, Transaction};
 
 /// The most that one commit adds to [`Draft::bytes`]. A batch must be sealed while it has room for this much.
 pub const COMMIT_BYTES_MAX: usize = 24 << 20;
 /// A file is queued for compaction each time it gains this many fragments.
 const FRAGMENTS_MAX: u32 = 32;
-/// The most extents that one commit may overwrite or truncate away. Every other commit waits for that work.
+/// The most extents that one commit may overwrite. Every other commit waits for that work.
 const EXTENTS_REPLACED_MAX: usize = 200_000;
 
 /// Scanning this many takes about a millisecond.
@@ -32,11 +34,22 @@ type NewBlocks<'b> = BTreeMap<u32, &'b NewBlock>;
 
 /// A file's edits, worked out against its newest rows.
 struct FileChange<'t> {
-    old_size: u64,
+    old: Shape,
     patch: Cow<'t, Patch>,
     /// The ranges whose old bytes go, and the extents that meet them.
     holes: Vec<Range<u64>>,
     replaced: Vec<StoredExtent>,
+    /// Where it is cut by a new era. The extents that start there or later are not among `replaced`.
+    era_from: Option<u64>,
+    staged: Option<Staged>,
+}
+
+impl FileChange<'_> {
+    /// The extents of the patch that have no rows yet.
+    fn unwritten(&self, txn: TxnId) -> impl Iterator<Item = Extent> {
+        let staged_until = self.staged.map_or(0, |staged| staged.until);
+        self.patch.extents().filter(move |extent| extent.end() > staged_until || extent.block.txn == txn)
+    }
 }
 
 pub(crate) fn too_large(txn: TxnId) -> String {
@@ -62,7 +75,7 @@ impl Draft {
         let mut allowance = EXTENTS_REPLACED_MAX;
         for (file, content) in transaction.contents() {
             let change = self.prepare_file(transaction, file, content, allowance)?;
-            self.check_blocks(transaction, &change.patch, &blocks)?;
+            self.check_blocks(transaction, &change, &blocks)?;
             allowance -= change.replaced.len();
             files.insert(file, change);
         }
@@ -92,7 +105,8 @@ impl Draft {
             content.patch_over(size).into_iter().flat_map(move |patch| patch.hides(size)).map(move |hole| (file, hole))
         });
         let replaced = holes.flat_map(|(file, hole)| self.newest_extents(file, hole));
-        transaction.extents_to_check(self).chain(replaced).nth(BRIEF_EXTENTS_MAX).is_some()
+        transaction.large_copies().next().is_some()
+            || transaction.extents_to_check(self).chain(replaced).nth(BRIEF_EXTENTS_MAX).is_some()
     }
 
     fn apply(
@@ -111,7 +125,8 @@ impl Draft {
             references.admit(BlockId { txn: transaction.id(), index: block.index }, block);
         }
         for (inode, touch) in transaction.touches(merge) {
-            let fragments = files.get(&inode).map_or(0, |change| self.apply_file(inode, change, &mut references));
+            let fragments =
+                files.get(&inode).map_or(0, |change| self.apply_file(transaction.id(), inode, change, &mut references));
             self.merge_activity(inode, &touch, fragments, transaction.made(inode));
         }
         for file in self.settle(references) {
@@ -136,13 +151,21 @@ impl Draft {
         allowance: usize,
     ) -> Result<FileChange<'t>> {
         let id = transaction.id();
-        let old_size = if transaction.made(file) { 0 } else { self.view().size(file) };
+        // What has been abandoned is written again, if it fits.
+        let staged = transaction.staging.get(&file).copied();
+        let staged = staged.filter(|staged| self.view().row(&staged_key(file, staged.era)).is_some());
+        let old = if transaction.made(file) { Shape::default() } else { self.view().shape(file).unwrap_or_default() };
+        let old_size = old.size;
         let patch = content.patch_over(old_size).map_err(|_| {
             Error::conflict(format!("a file grew too large for what transaction {id} appends; nothing was changed"))
         })?;
         let holes = patch.hides(old_size);
         let mut replaced: Vec<StoredExtent> = Vec::new();
-        for stored in holes.iter().flat_map(|hole| self.newest_extents(file, hole.clone())) {
+        let cut_allowance = self.cut_extents_max.saturating_sub(EXTENTS_REPLACED_MAX - allowance);
+        let is_long = |cut| self.newest_extents(file, cut..old_size).nth(cut_allowance).is_some();
+        let era_from = patch.cut().filter(|&cut| old.has_room_for_era(cut) && is_long(cut));
+        let met = holes.iter().flat_map(|hole| self.newest_extents(file, hole.clone()));
+        for stored in met.take_while(|stored| era_from.is_none_or(|cut| stored.row.extent.offset < cut)) {
             if replaced.last().is_none_or(|last| last.row != stored.row) {
                 replaced.push(stored);
             }
@@ -153,7 +176,7 @@ impl Draft {
                 )));
             }
         }
-        Ok(FileChange { old_size, patch, holes, replaced })
+        Ok(FileChange { old, patch, holes, replaced, era_from, staged })
     }
 
     /// Whether a file still has a name once `transaction` has been applied, which it has not been yet.
@@ -180,8 +203,8 @@ impl Draft {
     }
 
     /// No extent may point at bytes that are not stored.
-    fn check_blocks(&self, transaction: &Transaction, patch: &Patch, blocks: &NewBlocks<'_>) -> Result<()> {
-        for extent in patch.extents() {
+    fn check_blocks(&self, transaction: &Transaction, change: &FileChange<'_>, blocks: &NewBlocks<'_>) -> Result<()> {
+        for extent in change.unwritten(transaction.id()) {
             let block = extent.block;
             if block.txn != transaction.id() {
                 // A clone. Its pin has kept the block, but data must not rest on that alone.
@@ -201,20 +224,27 @@ impl Draft {
     }
 
     /// Returns how many fragments it made.
-    fn apply_file(&mut self, file: InodeId, change: &FileChange<'_>, references: &mut References) -> u32 {
-        let FileChange { old_size, patch, holes, replaced } = change;
-        let mut fragments = self.punch(file, replaced, holes, references);
-        let inode: Inode = self.view().get(&Inode::key(file)).expect("validation found a path to the file");
-        for extent in patch.extents() {
-            self.add_extent(file, ExtentRow { extent, copies: inode.copies, version: self.position() }, references);
-            fragments += u32::from(extent.bytes < BLOCK_BYTES_MIN);
+    fn apply_file(&mut self, txn: TxnId, file: InodeId, change: &FileChange<'_>, references: &mut References) -> u32 {
+        let FileChange { old, patch, holes, replaced, era_from, staged } = change;
+        let remnants = self.punch(file, old, replaced, holes, references);
+        let mut shape = old.clone();
+        if let Some(offset) = *era_from {
+            self.begin_era(file, &mut shape, offset);
+        } else if let Some(Staged { era, .. }) = *staged {
+            self.remove(staged_key(file, era));
+            shape = Shape::all_in(era);
         }
-        match patch.size_over(*old_size) {
-            size if size == *old_size => {}
-            0 => self.remove(size_key(file)),
-            size => self.set(size_key(file), &size),
+        shape.size = patch.size_over(old.size);
+        let Inode { copies, .. } = self.view().get(&Inode::key(file)).expect("validation found a path to the file");
+        for extent in change.unwritten(txn) {
+            self.add_extent(file, &shape, ExtentRow { extent, copies, version: self.position() }, references);
         }
-        fragments
+        match shape {
+            shape if shape == *old => {}
+            shape if shape == Shape::default() => self.remove(size_key(file)),
+            shape => self.set(size_key(file), &shape),
+        }
+        remnants + patch.extents().filter(|extent| extent.bytes < BLOCK_BYTES_MIN).count() as u32
     }
 
     fn merge_activity(&mut self, inode: InodeId, touch: &Touch, fragments: u32, is_new: bool) {

@@ -14,7 +14,7 @@ use crate::blocks::{NewBlock, References};
 use crate::extents::{Extent, ExtentRow, StoredExtent};
 use crate::key::{Key, Table};
 use crate::sequencer::Draft;
-use crate::view::{View, decode};
+use crate::view::View;
 
 /// Bounds the work of one swap.
 const RUN_EXTENTS_MAX: usize = 2048;
@@ -174,9 +174,8 @@ impl Draft {
     pub fn compact(&mut self, run: &Run, txn: TxnId, block: &NewBlock, oldest_snapshot: Position) -> bool {
         let (file, id) = (run.file, BlockId { txn, index: block.index });
         let unchanged = |planned: &ExtentRow| {
-            let row = self.view().row(&ExtentRow::key(file, planned.extent.end()))?;
-            (decode::<ExtentRow>(&row.value) == *planned)
-                .then_some(StoredExtent { row: *planned, written: row.written })
+            let mut found = self.view().stored_extents(file, planned.extent.offset..planned.extent.end());
+            found.next().filter(|stored| stored.row == *planned)
         };
         let Some(old) = run.rows.iter().map(unchanged).collect::<Option<Vec<_>>>() else { return false };
         if block.bytes != run.bytes || block.copies.len() < COPIES_MIN.into() || self.view().block(id).is_some() {
@@ -202,10 +201,10 @@ impl Draft {
                 new.push(row);
             }
         }
-        let mut references = References::default();
+        let (shape, mut references) = (self.view().shape(file).unwrap_or_default(), References::default());
         references.admit(id, block);
-        old.into_iter().for_each(|stored| self.remove_extent(file, stored, &mut references));
-        new.into_iter().for_each(|row| self.add_extent(file, row, &mut references));
+        old.into_iter().for_each(|stored| self.remove_extent(file, &shape, stored, &mut references));
+        new.into_iter().for_each(|row| self.add_extent(file, &shape, row, &mut references));
         // The swap may leave a block sparse whose other extents the pass has gone by.
         for file in self.settle(references) {
             self.queue_fragmented(file);

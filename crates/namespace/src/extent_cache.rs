@@ -53,6 +53,11 @@ impl ExtentCache {
         }
     }
 
+    /// None that ends beyond `offset` is left.
+    pub fn cut(&mut self, file: InodeId, offset: u64) {
+        self.extents -= self.files.get_mut(&file).map_or(0, |extents| extents.split_off(&(offset + 1)).len());
+    }
+
     pub fn removed(&mut self, file: InodeId, end: u64) {
         self.extents -= usize::from(self.files.get_mut(&file).and_then(|extents| extents.remove(&end)).is_some());
     }

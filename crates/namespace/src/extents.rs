@@ -1,15 +1,18 @@
 //! A file as a map of extents onto blocks. Extents never overlap, are never empty, and end within the file's size.
 //!
-//! Rows are keyed by where an extent *ends*, so one forward scan finds every extent that meets a range.
+//! Rows are keyed by where an extent *ends*, so one forward scan of each [era](crate::eras) finds every extent that meets a
+//! range.
 
 use std::iter;
 use std::ops::Range;
 
+use pactfs_store::Row;
 use pactfs_types::config::BLOCK_BYTES_MIN;
 use pactfs_types::{BlockId, InodeId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::blocks::References;
+use crate::eras::{Shape, Stretch};
 use crate::key::{Key, Table};
 use crate::sequencer::Draft;
 use crate::view::{View, decode};
@@ -68,8 +71,13 @@ pub(crate) struct ExtentRow {
 }
 
 impl ExtentRow {
-    pub fn key(file: InodeId, end: u64) -> Key {
-        Key::new(Table::Extent).with(file).with(end)
+    fn key(file: InodeId, shape: &Shape, end: u64) -> Key {
+        Key::new(Table::Extent).with(file).with(shape.era_of(end)).with(end)
+    }
+
+    pub fn keys(file: InodeId, Stretch { era, after, until }: Stretch) -> Range<Key> {
+        let beyond = |end: u64| Key::new(Table::Extent).with(file).with(era).with(end).successor();
+        beyond(after)..beyond(until)
     }
 }
 
@@ -80,6 +88,12 @@ pub(crate) struct StoredExtent {
     pub written: Position,
 }
 
+impl From<Row> for StoredExtent {
+    fn from(row: Row) -> Self {
+        Self { row: decode(&row.value), written: row.written }
+    }
+}
+
 impl<'a> View<'a> {
     /// The extents of a file that meet `range`, in order and uncut.
     pub fn extents(self, file: InodeId, range: Range<u64>) -> impl Iterator<Item = Extent> + 'a {
@@ -87,16 +101,15 @@ impl<'a> View<'a> {
     }
 
     pub(crate) fn stored_extents(self, file: InodeId, range: Range<u64>) -> impl Iterator<Item = StoredExtent> + 'a {
-        let mut keys = Key::new(Table::Extent).with(file).all_after(Some(range.start));
-        if range.is_empty() {
-            keys.end = keys.start.clone();
-        }
+        let shape = (!range.is_empty()).then(|| self.shape(file)).flatten();
+        let stretches = shape.into_iter().flat_map(move |shape| shape.stretches(range.start));
         // Most short ranges lie within one extent, and a map's split meets two or three. Each fetch costs a seek.
         let expected = if range.end.saturating_sub(range.start) <= BLOCK_BYTES_MIN.into() { 1 } else { 3 };
-        let (mut rows, mut reached) = (self.rows_expecting(expected, keys), range.start);
+        let mut rows = stretches.flat_map(move |stretch| self.rows_expecting(expected, ExtentRow::keys(file, stretch)));
+        let mut reached = range.start;
         iter::from_fn(move || {
             let (_, row) = if reached < range.end { rows.next()? } else { return None };
-            let stored = StoredExtent { row: decode(&row.value), written: row.written };
+            let stored = StoredExtent::from(row);
             reached = stored.row.extent.end();
             (stored.row.extent.offset < range.end).then_some(stored)
         })
@@ -128,15 +141,21 @@ impl Draft {
     }
 
     /// Adds an extent where the file has none.
-    pub(crate) fn add_extent(&mut self, file: InodeId, row: ExtentRow, references: &mut References) {
+    pub(crate) fn add_extent(&mut self, file: InodeId, shape: &Shape, row: ExtentRow, references: &mut References) {
         references.count_live(file, &row, 1);
-        self.set(ExtentRow::key(file, row.extent.end()), &row);
+        self.set(ExtentRow::key(file, shape, row.extent.end()), &row);
         self.extent_cache.borrow_mut().added(file, StoredExtent { row, written: self.position() });
     }
 
-    pub(crate) fn remove_extent(&mut self, file: InodeId, stored: StoredExtent, references: &mut References) {
+    pub(crate) fn remove_extent(
+        &mut self,
+        file: InodeId,
+        shape: &Shape,
+        stored: StoredExtent,
+        references: &mut References,
+    ) {
         self.supersede_extent(file, stored, references);
-        self.remove(ExtentRow::key(file, stored.row.extent.end()));
+        self.remove(ExtentRow::key(file, shape, stored.row.extent.end()));
         self.extent_cache.borrow_mut().removed(file, stored.row.extent.end());
     }
 
@@ -154,6 +173,7 @@ impl Draft {
     pub(crate) fn punch(
         &mut self,
         file: InodeId,
+        shape: &Shape,
         extents: &[StoredExtent],
         holes: &[Range<u64>],
         references: &mut References,
@@ -164,7 +184,7 @@ impl Draft {
             let later = &holes[holes.partition_point(|hole| hole.end <= whole.offset)..];
             let met = &later[..later.partition_point(|hole| hole.start < whole.end())];
             if met.last().is_some_and(|hole| hole.end >= whole.end()) {
-                self.remove_extent(file, stored, references);
+                self.remove_extent(file, shape, stored, references);
             } else {
                 // Its last remnant has the same end, and so the same key.
                 self.supersede_extent(file, stored, references);
@@ -172,7 +192,7 @@ impl Draft {
             let starts = iter::once(0).chain(met.iter().map(|hole| hole.end));
             let ends = met.iter().map(|hole| hole.start).chain([u64::MAX]);
             for extent in starts.zip(ends).filter_map(|(start, end)| whole.cut_to(start..end)) {
-                self.add_extent(file, ExtentRow { extent, ..stored.row }, references);
+                self.add_extent(file, shape, ExtentRow { extent, ..stored.row }, references);
                 remnants += 1;
             }
         }

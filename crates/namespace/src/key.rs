@@ -14,9 +14,9 @@ use pactfs_types::{BlockId, CopyId, InodeId, NodeName, Position, SessionId, TxnI
 pub enum Table {
     /// (folder, name): what the name stands for.
     Entry = 1,
-    /// (inode): its kind and permissions. (file, 0): its size, unless that is zero.
+    /// (inode): its kind and permissions. (file, 0): its size and its eras, unless it has neither.
     Inode = 2,
-    /// (file, end offset): where a range of its bytes is stored.
+    /// (file, era, end offset): where a range of its bytes is stored.
     Extent = 4,
     /// (inode): its note, if it has one.
     Note = 5,
@@ -47,6 +47,8 @@ pub enum Table {
     Fragmented = 25,
     /// (inode): where it was moved or removed, for the readers of named snapshots.
     Fate = 26,
+    /// (file, era): extents that have been written ahead of their commit.
+    Staged = 27,
 
     /// The namenode's: sessions that are open.
     Session = 64,

@@ -13,6 +13,7 @@ mod blocks;
 mod chores;
 mod commit;
 mod compaction;
+mod eras;
 mod extent_cache;
 mod extents;
 mod fates;
@@ -24,6 +25,7 @@ mod removers;
 mod rows;
 mod sequencer;
 mod snapshot;
+mod staging;
 mod transaction;
 mod view;
 

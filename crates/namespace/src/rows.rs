@@ -159,7 +159,7 @@ impl<'a> View<'a> {
     }
 
     pub(crate) fn size(self, file: InodeId) -> u64 {
-        self.get(&size_key(file)).unwrap_or(0)
+        self.shape(file).map_or(0, |shape| shape.size)
     }
 
     pub(crate) fn activity(self, inode: InodeId) -> Activity {

@@ -28,6 +28,7 @@ const ROOT_OWNER: &str = "admin";
 pub(crate) const MUTATION_OVERHEAD_BYTES: usize = 8;
 /// Of one commit.
 const USUAL_WRITES_MAX: usize = 160;
+const CUT_EXTENTS_MAX: usize = 8192;
 
 pub struct Sequencer {
     draft: Draft,
@@ -53,6 +54,7 @@ impl Sequencer {
             audience,
             counters,
             now_ns: 0,
+            cut_extents_max: CUT_EXTENTS_MAX,
             changed_named_pins: BTreeSet::new(),
         };
         Self { draft, sealed_counters: counters }
@@ -123,6 +125,8 @@ pub struct Draft {
     pub(crate) audience: Audience,
     pub(crate) counters: Counters,
     pub(crate) now_ns: i64,
+    /// The most extents that one commit's truncations remove themselves. They leave any more to a chore.
+    pub cut_extents_max: usize,
     pub(crate) changed_named_pins: BTreeSet<String>,
 }
 

@@ -2,6 +2,7 @@
 
 use pactfs_client::{Client, Files, Options};
 use pactfs_types::FsPath;
+use pactfs_types::op::WriteAt;
 
 use crate::support::Cluster;
 
@@ -54,4 +55,32 @@ async fn participants_that_stay_do_not_keep_later_ones_out() {
         let answer = tokio::time::timeout(std::time::Duration::from_secs(120), files.stat(&root)).await;
         answer.unwrap_or_else(|_| panic!("request {nth} was never served")).unwrap();
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_file_of_more_pieces_than_a_commit_holds_can_be_copied_cut_and_replaced() {
+    const PIECES: u64 = 240_000;
+    const GAP: u64 = 8 << 10;
+    let cluster = Cluster::new();
+    let options = Options { timeout: std::time::Duration::from_secs(600), ..Options::default() };
+    let client = Client::connect(&cluster.client_config().unwrap(), options).unwrap();
+    let path: FsPath = "/f".parse().unwrap();
+    client.create(&path).await.unwrap();
+    for part in Vec::from_iter(0..PIECES).chunks(20_000) {
+        let mut change = client.change().await.unwrap();
+        let staged = change.stager(None).finish_with("x".into()).await.unwrap();
+        change.extend(part.iter().map(|nth| staged.clone().write_op(&path, WriteAt::Offset(nth * GAP))));
+        change.commit().await.unwrap();
+    }
+    let sh = |script: &str| cluster.sh(&format!("pactfs() {{ command pactfs --timeout 10m \"$@\"; }}; {script}"));
+    let ends = |file: &str| {
+        let last = (PIECES - 1) * GAP;
+        sh(&format!("for at in 0 {GAP} {last}; do pactfs cat --offset $at --length 2 {file}; done | tr '\\0' ."))
+    };
+    sh("pactfs snapshot create before; pactfs cp /f /g; printf y | pactfs write --append /g");
+    sh(&format!("pactfs truncate -s 1 /f; pactfs truncate -s {} /f", PIECES * GAP));
+    assert_eq!([ends("/f"), ends("/g"), ends("--at before /f")], ["x.....", "x.x.xy", "x.x.x"]);
+    assert_eq!(sh("echo whole | pactfs put - /g; pactfs cat /g"), "whole\n");
+    sh("pactfs rm /f /g");
+    assert_eq!(cluster.json("fsck")["healthy"], true);
 }

@@ -78,7 +78,7 @@ impl Patch {
         ranges
     }
 
-    pub(super) fn cut(&self) -> Option<u64> {
+    pub fn cut(&self) -> Option<u64> {
         self.cut
     }
 
@@ -92,7 +92,7 @@ impl Patch {
     }
 
     /// The extents that meet `range`, uncut.
-    pub(super) fn meeting(&self, range: Range<u64>) -> impl Iterator<Item = Extent> {
+    pub fn meeting(&self, range: Range<u64>) -> impl Iterator<Item = Extent> {
         let later = self.extents.range((Excluded(range.start), Unbounded)).map(|(_, &extent)| extent);
         later.take_while(move |extent| extent.offset < range.end)
     }
@@ -164,11 +164,13 @@ impl Patch {
 pub(crate) struct Content {
     edits: Vec<Edit>,
     patch: Patch,
+    /// Whether it is a new copy with so many extents that they are [staged](crate::staging).
+    pub(super) is_large_copy: bool,
 }
 
 impl Content {
     pub(super) fn new(snapshot_size: u64) -> Self {
-        Self { edits: Vec::new(), patch: Patch::new(snapshot_size) }
+        Self { edits: Vec::new(), patch: Patch::new(snapshot_size), is_large_copy: false }
     }
 
     pub(super) fn patch(&self) -> &Patch {

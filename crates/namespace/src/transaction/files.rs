@@ -11,6 +11,8 @@ use rustc_hash::FxHashMap;
 use super::Transaction;
 use super::content::{Edit, Patch, SizeNeed};
 use super::resolve::{READ, WRITE};
+use super::writes::STAGED_EDITS_MAX;
+use crate::eras::Shape;
 use crate::extents::Extent;
 use crate::rows::size_key;
 use crate::view::decode;
@@ -82,6 +84,13 @@ impl Transaction {
             let page = self.read_page(original, offset..size);
             for extent in page.extents {
                 self.edit(copy, Edit::Write(extent), from)?;
+                // Most files have only one page of extents, which goes with the commit.
+                if offset > 0 && extent.block.txn != self.id && !self.writes.stage_last_edit(copy) {
+                    return Err(Error::invalid(format!(
+                        "{from} brings what this transaction copies to more than {STAGED_EDITS_MAX} separate pieces; \
+                         copy less at a time, or use `pactfs cat` and `pactfs put`"
+                    )));
+                }
                 stored_to = extent.end();
             }
             offset = page.end;
@@ -133,7 +142,7 @@ impl Transaction {
                 size
             }
             None if self.made(file) => 0,
-            None => self.read_bytes(size_key(file)).map_or(0, |size| decode(&size)),
+            None => self.read_bytes(size_key(file)).map_or(0, |row| decode::<Shape>(&row).size),
         }
     }
 

@@ -47,6 +47,7 @@ use crate::latest::Lookout;
 use crate::rows::{Inode, is_size_key};
 use crate::sequencer::Draft;
 use crate::snapshot::Snapshot;
+use crate::staging::Staging;
 use crate::view::{View, decode};
 
 /// About the most that the answers to one step may take, so that they fit in a frame.
@@ -76,6 +77,7 @@ pub struct Transaction {
     /// Only early checks rely on this. A commit validates everything.
     checked: Checked,
     pub(crate) writes: Writes,
+    pub(crate) staging: Staging,
 }
 
 /// One of a transaction's own blocks, which its commit needs.
@@ -106,6 +108,7 @@ impl Transaction {
             reads: Reads::default(),
             checked: Checked::default(),
             writes: Writes::new(),
+            staging: Staging::new(),
         }
     }
 
@@ -199,7 +202,7 @@ impl Transaction {
         keys.filter_map(move |key| view.row(&key)).map(|row| (row.written, row.value.len()))
     }
 
-    /// About how much its commit adds to a batch.
+    /// About how much its commit adds to batches.
     pub fn written_bytes(&self) -> usize {
         self.writes.bytes()
     }
@@ -212,7 +215,7 @@ impl Transaction {
     pub fn blocks_named(&self) -> Vec<NamedBlock> {
         let mut named = BTreeMap::new();
         for (file, content) in self.contents() {
-            let copies = self.view().get::<Inode>(&Inode::key(file)).map_or(0, |inode| inode.copies);
+            let copies = self.copies_of(file);
             for extent in content.may_survive().filter(|extent| extent.block.txn == self.id) {
                 let index = extent.block.index;
                 let block = named.entry(index).or_insert(NamedBlock { index, bytes_used: 0, copies });
@@ -359,6 +362,14 @@ impl Transaction {
     /// The files whose bytes the commit changes.
     pub(crate) fn contents(&self) -> impl Iterator<Item = (InodeId, &Content)> {
         self.writes.contents.iter().map(|(&file, content)| (file, content)).filter(|&(file, _)| !self.discarded(file))
+    }
+
+    pub(crate) fn large_copies(&self) -> impl Iterator<Item = (InodeId, &Patch)> {
+        self.contents().filter(|(_, content)| content.is_large_copy).map(|(file, content)| (file, content.patch()))
+    }
+
+    pub(crate) fn copies_of(&self, file: InodeId) -> u8 {
+        self.view().get::<Inode>(&Inode::key(file)).map_or(0, |inode| inode.copies)
     }
 
     pub(crate) fn made(&self, inode: InodeId) -> bool {

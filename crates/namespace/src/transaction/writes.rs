@@ -19,6 +19,8 @@ use crate::view::{Layer, Undo, set};
 
 /// An extent, its block's row and that block's index rows.
 const EDIT_BYTES: usize = 256;
+/// They take 256 MiB of memory. It is 64 TiB in blocks of 64 MiB.
+pub(super) const STAGED_EDITS_MAX: usize = 1 << 20;
 /// An inode's activity or size row.
 const TOUCH_BYTES: usize = 32;
 
@@ -58,6 +60,8 @@ pub(crate) struct Writes {
     /// It is kept here because any change to `rows` may cut it.
     pub(super) trail: Trail,
     bytes: usize,
+    /// Those that are written ahead of the commit, and so are left out of `bytes`.
+    staged_edits: usize,
     step: StepUndo,
 }
 
@@ -71,6 +75,7 @@ struct StepUndo {
     fates: usize,
     removed: usize,
     bytes: usize,
+    staged_edits: usize,
 }
 
 impl Writes {
@@ -85,6 +90,7 @@ impl Writes {
             removed_bytes: 0,
             trail: Trail::default(),
             bytes: 0,
+            staged_edits: 0,
             step: StepUndo::default(),
         }
     }
@@ -98,7 +104,7 @@ impl Writes {
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.bytes
+        self.bytes + self.staged_edits * EDIT_BYTES
     }
 
     /// An estimate, so that the user hears early. The commit measures.
@@ -184,9 +190,22 @@ impl Writes {
         content.edit(edit)
     }
 
+    /// The last edit, which was of a new copy, will be written ahead of the commit. False if too many would be.
+    pub(super) fn stage_last_edit(&mut self, copy: InodeId) -> bool {
+        self.contents.get_mut(&copy).expect("it has been edited").is_large_copy = true;
+        self.bytes -= EDIT_BYTES;
+        self.staged_edits += 1;
+        self.staged_edits <= STAGED_EDITS_MAX
+    }
+
     pub(super) fn keep_step(&mut self) {
-        self.step =
-            StepUndo { bytes: self.bytes, fates: self.fates.len(), removed: self.removed.len(), ..StepUndo::default() };
+        self.step = StepUndo {
+            bytes: self.bytes,
+            fates: self.fates.len(),
+            removed: self.removed.len(),
+            staged_edits: self.staged_edits,
+            ..StepUndo::default()
+        };
     }
 
     /// Returns how many earlier edits it had to apply again.
@@ -209,7 +228,7 @@ impl Writes {
         }
         self.fates.truncate(step.fates);
         self.removed_bytes -= self.removed.drain(step.removed..).map(|(_, path)| path.as_str().len()).sum::<usize>();
-        self.bytes = step.bytes;
+        (self.bytes, self.staged_edits) = (step.bytes, step.staged_edits);
         self.keep_step();
         replayed
     }

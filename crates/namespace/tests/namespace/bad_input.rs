@@ -148,7 +148,7 @@ fn a_transaction_that_has_read_too_much_reads_on_but_cannot_write() {
 }
 
 #[test]
-fn a_file_too_fragmented_to_truncate_in_one_commit_can_still_be_removed() {
+fn a_file_too_fragmented_to_overwrite_in_one_commit_can_still_be_truncated_and_removed() {
     let mut script = Script::new();
     let fs = &mut script.play("now create /f").fs;
     for _ in 0..3 {
@@ -159,7 +159,8 @@ fn a_file_too_fragmented_to_truncate_in_one_commit_can_still_be_removed() {
             .commit(&txn, &[NewBlock { index: 0, bytes: 1, checksum: Default::default(), copies: copies(2) }])
             .unwrap();
     }
-    script.play("now truncate /f 0 => no_space \n now rm /f");
+    let overwrite = format!("now write /f 0 {} => no_space", "x".repeat(210_000));
+    script.play(&overwrite).play("now truncate /f 0 \n now rm /f");
 }
 
 #[test]

@@ -65,14 +65,23 @@ pub struct Filesystem {
     stored: BTreeMap<BlockId, Vec<u8>>,
     transactions: u64,
     now_ns: i64,
+    /// Whether every truncation leaves its extents to a chore, as only a huge one otherwise does.
+    pub puts_off_cuts: bool,
 }
 
 impl Filesystem {
     pub fn new() -> Self {
         let store = Store::in_memory();
         let sequencer = Sequencer::new(store.clone());
-        let mut fs =
-            Self { store, sequencer, in_flight: VecDeque::new(), stored: BTreeMap::new(), transactions: 0, now_ns: 0 };
+        let mut fs = Self {
+            store,
+            sequencer,
+            in_flight: VecDeque::new(),
+            stored: BTreeMap::new(),
+            transactions: 0,
+            now_ns: 0,
+            puts_off_cuts: false,
+        };
         fs.draft().format(FilesystemId(1), 3);
         fs.decide_all();
         fs
@@ -84,7 +93,11 @@ impl Filesystem {
 
     pub fn draft(&mut self) -> &mut Draft {
         self.now_ns += 1;
-        self.sequencer.draft(self.now_ns)
+        let draft = self.sequencer.draft(self.now_ns);
+        if self.puts_off_cuts {
+            draft.cut_extents_max = 0;
+        }
+        draft
     }
 
     pub fn lookout(&self) -> Lookout {

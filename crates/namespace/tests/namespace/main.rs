@@ -15,5 +15,6 @@ mod operations;
 mod permissions;
 mod random;
 mod removal;
+mod scattered;
 mod script;
 mod snapshots;

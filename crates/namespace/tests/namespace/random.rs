@@ -275,10 +275,15 @@ fn walk(folder: &str, run: &mut impl FnMut(&[Action]) -> Outcome) -> Vec<Outcome
 }
 
 fn check(workload: Workload) {
+    check_with(workload, false);
+}
+
+fn check_with(workload: Workload, puts_off_cuts: bool) {
     let mut tally = Tally::default();
     for seed in 0..std::env::var("SEEDS").map_or(60, |seeds| seeds.parse().unwrap()) {
         println!("{workload:?}, seed {seed}");
         let mut world = World::new(workload, seed, tally);
+        world.fs.puts_off_cuts = puts_off_cuts;
         for _ in 0..4 {
             (0..250).for_each(|_| world.act());
             world.check_contents();
@@ -298,6 +303,12 @@ fn all_operations_are_serializable_in_commit_order() {
 #[test]
 fn edits_of_shared_files_are_serializable_in_commit_order() {
     check(Workload::Bytes);
+}
+
+#[test]
+fn so_are_both_if_every_truncation_begins_an_era() {
+    check_with(Workload::Everything, true);
+    check_with(Workload::Bytes, true);
 }
 
 #[test]

@@ -57,15 +57,24 @@ async fn others_commits_pass_a_users_queue_of_long_ones() {
         let txn = eve.begin().await;
         let receipts = eve.store(&eve.ticket(txn).await, b"x").await;
         let pieces = vec![Piece { block_index: 0, offset: 0, bytes: 1 }];
-        let write = |nth: u64| Op::Write { path: path("/f"), at: WriteAt::Offset(nth << 20), pieces: pieces.clone() };
+        let write = |nth: u64| Op::Write { path: path("/f"), at: WriteAt::Offset(nth << 13), pieces: pieces.clone() };
         let create = Op::Create { path: path("/f"), if_exists: IfExists::Keep, mode: None };
         let step = [create].into_iter().chain((round * 52_000..(round + 1) * 52_000).map(write)).collect();
         eve.commit(txn, step, receipts).await.unwrap();
     }
     let session = eve.open_session().await;
-    let truncate = |seq| eve.commit(TxnId { session, seq }, vec![Op::Truncate { path: path("/f"), size: 0 }], vec![]);
-    let mut truncates = FuturesUnordered::from_iter((0..1000).map(truncate));
-    truncates.next().await.unwrap().unwrap_err();
+    let mut prepared = Vec::new();
+    for txn in (0..1000).map(|seq| TxnId { session, seq }) {
+        prepared.push((txn, eve.store(&eve.ticket(txn).await, b"x").await));
+        // This keeps her session.
+        eve.ask(Request::CheckReads { session, watched: vec![] }).await.unwrap();
+    }
+    let pieces = vec![Piece { block_index: 0, offset: 0, bytes: 64 << 20 }; 32];
+    let overwrite = Op::Write { path: path("/f"), at: WriteAt::Offset(0), pieces };
+    let commit = |(txn, receipts)| eve.commit(txn, vec![overwrite.clone()], receipts);
+    let mut overwrites = FuturesUnordered::from_iter(prepared.into_iter().map(commit));
+    let first = overwrites.next().await.unwrap();
+    assert!(matches!(&first, Err(Refusal::Failed(it)) if it.message.contains("200000 extents")), "{first:?}");
 
     let ada = target.peer(Role::User, "ada");
     let mkdir = vec![Op::Mkdir { path: path("/adas"), parents: false, mode: None }];
@@ -74,7 +83,7 @@ async fn others_commits_pass_a_users_queue_of_long_ones() {
         tokio::select! {
             biased;
             _ = &mut adas => break,
-            _ = truncates.next() => assert!(truncates.len() > 100, "ada has waited for nearly all of them"),
+            _ = overwrites.next() => assert!(overwrites.len() > 100, "ada has waited for nearly all of them"),
         }
     }
 }

@@ -1,0 +1,90 @@
+//! Writing a large copy's extents ahead of its commit, a few in each batch.
+//!
+//! They go into an [era](crate::eras) of a file that does not exist yet, so nobody can see them, and the commit adopts
+//! them all by naming that era. Until then a row says that they are staged. Whoever removes that row has the last word:
+//! either the commit, or an abandonment, which leaves them to a chore. So it is always safe to abandon them.
+
+use std::collections::BTreeMap;
+
+use pactfs_types::{InodeId, Position};
+
+use crate::blocks::References;
+use crate::chores::Chore;
+use crate::eras::Shape;
+use crate::extents::ExtentRow;
+use crate::key::{Key, Table};
+use crate::sequencer::Draft;
+use crate::transaction::Transaction;
+
+/// Of one call, for which every other commit waits.
+const ROUND_EXTENTS_MAX: usize = 4096;
+
+/// What a transaction has staged, by file.
+pub(crate) type Staging = BTreeMap<InodeId, Staged>;
+
+/// The extents that end by `until` are in `era`, except those of the transaction's own blocks, which have no rows yet.
+#[derive(Clone, Copy)]
+pub(crate) struct Staged {
+    pub era: u64,
+    pub until: u64,
+}
+
+pub(crate) fn staged_key(file: InodeId, era: u64) -> Key {
+    Key::new(Table::Staged).with(file).with(era)
+}
+
+impl Draft {
+    /// Stages some more of a transaction's large copies, and returns whether there was any. If so, call it again in a
+    /// later batch. The transaction must run no step between the first call and [`Self::unstage`].
+    pub fn stage(&mut self, transaction: &mut Transaction) -> bool {
+        let next = transaction.large_copies().find_map(|(file, patch)| {
+            let Position(era) = self.position();
+            let staged = transaction.staging.get(&file).copied().unwrap_or(Staged { era, until: 0 });
+            let shared = patch.meeting(staged.until..u64::MAX).filter(|extent| extent.block.txn != transaction.id());
+            // The commit will refuse one whose block is gone.
+            let kept = shared.take(ROUND_EXTENTS_MAX).take_while(|extent| self.view().block(extent.block).is_some());
+            let extents = Vec::from_iter(kept);
+            Some((file, Staged { until: extents.last()?.end(), ..staged }, extents))
+        });
+        let Some((file, staged, extents)) = next else { return false };
+        let key = staged_key(file, staged.era);
+        if !transaction.staging.contains_key(&file) {
+            self.set(key, &());
+        } else if self.view().row(&key).is_none() {
+            return false;
+        }
+        let (shape, copies) = (Shape::all_in(staged.era), transaction.copies_of(file));
+        let mut references = References::default();
+        for extent in extents {
+            self.add_extent(file, &shape, ExtentRow { extent, copies, version: self.position() }, &mut references);
+        }
+        self.settle(references);
+        transaction.staging.insert(file, staged);
+        true
+    }
+
+    /// Abandons whatever the transaction has staged and not committed.
+    pub fn unstage(&mut self, transaction: &mut Transaction) {
+        std::mem::take(&mut transaction.staging).into_iter().for_each(|(file, staged)| self.abandon(file, staged.era));
+    }
+
+    /// For a new coordinator, which has none of its predecessor's transactions.
+    pub fn unstage_all(&mut self) {
+        let all = Vec::from_iter(self.view().staged());
+        all.into_iter().for_each(|(file, era)| self.abandon(file, era));
+    }
+
+    fn abandon(&mut self, file: InodeId, era: u64) {
+        if self.view().row(&staged_key(file, era)).is_some() {
+            self.remove(staged_key(file, era));
+            self.queue_chore(&Chore::DropExtents { file, era, after: 0 });
+        }
+    }
+}
+
+impl<'a> crate::View<'a> {
+    /// Each file and era that has staged extents.
+    pub fn staged(self) -> impl Iterator<Item = (InodeId, u64)> + 'a {
+        self.rows(Key::new(Table::Staged).all()).map(|(key, _)| key.parts().take())
+    }
+}
