@@ -8,7 +8,7 @@ it the only good instance of the other's damaged chunk.
 **Fix.** Unless the block has two others, a corrupt copy is kept until the datanode with the other has read all of it. If that is
 corrupt too, a third datanode makes a good copy from the two. It takes each MiB whole from one of them, so two that are damaged
 within the same MiB are both kept, and not mended. Nor are they if no third datanode has room. Beyond 65,536 corrupt copies at
-once the old rule applies.
+once the old rule applies. [A later fix](three-rotten-copies-lose-a-good-chunk.md) took out both exceptions.
 
 **Test.** `two_copies_that_are_rotten_in_different_places_make_a_good_one`, in `crates/cli/tests/program/datanode_disks.rs`. It
 failed without the fix. The reproduction then passed. The keeper's test of a block with three corrupt copies demanded that only

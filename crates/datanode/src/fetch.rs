@@ -1,7 +1,8 @@
 //! Making a copy out of other datanodes' copies, for repair and for compaction.
 //!
 //! Each piece is tried at each of its holders in turn, and then chunk by chunk, so two copies that are rotten in different
-//! places can still yield a good one. Only a few pieces are in memory at a time, whatever the block's size.
+//! places can still yield a good one, even on a datanode that holds one of them.
+//! Only a few pieces are in memory at a time, whatever the block's size.
 //!
 //! Repair passes chunks on as they are stored. Compaction cuts across them, so it decompresses and compresses anew.
 
@@ -18,7 +19,7 @@ use pactfs_net::{Channel, backoff};
 use pactfs_types::config::BLOCK_BYTES_MAX;
 use pactfs_types::datanode::{BlockRange, Datanode, PART_BYTES, ReadPermit, Refusal, Request, Response};
 use pactfs_types::keeper::{Fetch, Source};
-use pactfs_types::{Role, checksum};
+use pactfs_types::{CopyId, Role, checksum};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -54,11 +55,14 @@ impl Fetcher {
         Self { host, network, store, timeout, channels: Mutex::default() }
     }
 
-    /// Returns once the copy is durable, or says why it was given up.
-    pub async fn fetch(&self, order: &Order) -> Result<(), String> {
+    /// Returns the copy once it is whole and durable, or says why it was given up.
+    pub async fn fetch(&self, order: &Order) -> Result<CopyId, String> {
         let fetch = order.borrow().clone();
         if let Some(held) = self.store.held(fetch.block) {
-            return self.store.verify(held.stored.copy).await.map_err(|refusal| refusal.to_string());
+            match self.store.verify(held.stored.copy).await {
+                Err(Refusal::Corrupt) if fetch.checksum.is_some() => {}
+                read => return read.map(|()| held.stored.copy).map_err(|refusal| refusal.to_string()),
+            }
         }
         let (whole, pieces) = plan(&fetch).ok_or("the order's ranges lie outside their sources, or make no block")?;
         // A fragmented file has thousands of pieces in one chunk, which is read once for those in a row.
@@ -73,8 +77,8 @@ impl Fetcher {
         while let Some(group) = groups.next().await {
             let (chunks, pieces) = group?;
             if fetch.checksum.is_some() {
-                if self.put(whole, &chunks).await? {
-                    return Ok(());
+                if let Some(copy) = self.put(whole, &chunks).await? {
+                    return Ok(copy);
                 }
                 continue;
             }
@@ -82,8 +86,8 @@ impl Fetcher {
             while offset < whole.bytes && gathered.len() >= whole.part_bytes(offset) as usize {
                 let data = gathered.split_to(whole.part_bytes(offset) as usize).freeze();
                 let part = self.host.blocking(move || StoredChunks::compress(whole.block, offset, data)).await;
-                if self.put(whole, &part).await? {
-                    return Ok(());
+                if let Some(copy) = self.put(whole, &part).await? {
+                    return Ok(copy);
                 }
                 offset += PART_BYTES;
             }
@@ -91,15 +95,15 @@ impl Fetcher {
         Err("the sources were so slow that the first parts were thrown away".to_owned())
     }
 
-    /// Stores a part, and says whether the copy is now whole. It outwaits a full queue, or the reading would be
+    /// Stores a part, and returns the copy if that is now whole. It outwaits a full queue, or the reading would be
     /// wasted, and a busy disk could keep blocks short of copies for as long as it stayed busy.
-    async fn put(&self, whole: Whole, part: &StoredChunks) -> Result<bool, String> {
-        let part = Part::of(whole, part).map_err(|refusal| refusal.to_string())?;
+    async fn put(&self, whole: Whole, part: &StoredChunks) -> Result<Option<CopyId>, String> {
+        let part = Part::of(whole, part).map_err(|refusal| refusal.to_string())?.replacing_rot();
         let (deadline, mut failed) = (self.host.now() + self.timeout, 0);
         loop {
             match self.store.put(part.clone()).await {
                 Err(Refusal::Busy) if self.host.now() < deadline => failed += 1,
-                stored => return stored.map(|copy| copy.is_some()).map_err(|refusal| refusal.to_string()),
+                stored => return stored.map(|it| it.map(|it| it.copy)).map_err(|refusal| refusal.to_string()),
             }
             self.host.sleep(backoff::pause(&self.host, failed)).await;
         }

@@ -22,6 +22,7 @@ pub struct Outbox {
     corrupt: BTreeSet<CopyId>,
     /// Reported as corrupt, and perhaps left in place for want of a better. Only that coordinator knows of them.
     rotten: BTreeSet<CopyId>,
+    fetched: BTreeSet<CopyId>,
     unfetched: BTreeSet<BlockId>,
     checked: Option<Checked>,
     pub probed: Option<Probe>,
@@ -44,6 +45,7 @@ impl Outbox {
             missing: BTreeSet::new(),
             corrupt: BTreeSet::new(),
             rotten: BTreeSet::new(),
+            fetched: BTreeSet::new(),
             unfetched: BTreeSet::new(),
             checked: None,
             probed: None,
@@ -52,7 +54,8 @@ impl Outbox {
 
     pub fn news(&mut self) -> News {
         self.take_store_events();
-        let queued = [self.new.len(), self.missing.len(), self.corrupt.len(), self.unfetched.len()];
+        self.fetched.retain(|&copy| self.store.condition(copy) == Some(Condition::Good));
+        let queued = [self.new.len(), self.missing.len(), self.corrupt.len(), self.fetched.len(), self.unfetched.len()];
         let has_more = queued.iter().any(|items| *items > ITEMS_MAX);
         let (mut stored, mut dropped) = (Vec::new(), Vec::new());
         for &copy in self.new.iter().take(ITEMS_MAX) {
@@ -71,6 +74,7 @@ impl Outbox {
             deleted: first_items(deleted),
             missing: first_items(&self.missing),
             corrupt: first_items(&self.corrupt),
+            fetched: first_items(&self.fetched),
             unfetched: first_items(&self.unfetched),
             checked: self.checked.filter(|_| self.missing.len().max(self.corrupt.len()) <= ITEMS_MAX),
             fetching: Vec::new(),
@@ -92,6 +96,7 @@ impl Outbox {
         remove_all(&mut self.corrupt, &news.corrupt);
         self.rotten.extend(&news.corrupt);
         remove_all(&mut self.rotten, &news.deleted);
+        remove_all(&mut self.fetched, &news.fetched);
         remove_all(&mut self.unfetched, &news.unfetched);
         self.checked.take_if(|checked| news.checked == Some(*checked));
 
@@ -131,12 +136,13 @@ impl Outbox {
         self.checked = Some(checked);
     }
 
-    pub fn fetch_ended(&mut self, block: BlockId, succeeded: bool) {
+    pub fn fetch_ended(&mut self, block: BlockId, whole: Option<CopyId>) {
         // Also if it was here all along, intact or not.
         self.new.extend(self.store.held(block).map(|held| held.stored.copy));
-        if !succeeded {
-            self.unfetched.insert(block);
-        }
+        match whole {
+            Some(copy) => self.fetched.insert(copy),
+            None => self.unfetched.insert(block),
+        };
     }
 
     fn take_store_events(&mut self) {

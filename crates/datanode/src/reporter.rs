@@ -10,7 +10,7 @@ use pactfs_host::{Disk, Host, Task};
 use pactfs_net::{CoordinatorLink, LinkError};
 use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::keeper::{Check, Checked, Cue, Fetch, ITEMS_MAX, Location, News, Orders, Probe, Report};
-use pactfs_types::{BlockId, FilesystemId, Incarnation};
+use pactfs_types::{BlockId, CopyId, FilesystemId, Incarnation};
 use tokio::sync::{mpsc, watch};
 
 use crate::fetch::Fetcher;
@@ -43,7 +43,7 @@ pub struct Reporter {
 
 /// A reason to report at once.
 enum Event {
-    FetchEnded { block: BlockId, succeeded: bool },
+    FetchEnded { block: BlockId, whole: Option<CopyId> },
     CheckEnded(Checked, Findings),
     ProbePassed(Probe),
 }
@@ -200,16 +200,16 @@ impl Reporting {
         let (renew, order) = watch::channel(fetch);
         let fetching = async move {
             let fetched = fetcher.fetch(&order).await.inspect_err(|why| tracing::info!(%block, why, "gave up a fetch"));
-            _ = events.send(Event::FetchEnded { block, succeeded: fetched.is_ok() }).await;
+            _ = events.send(Event::FetchEnded { block, whole: fetched.ok() }).await;
         };
         self.fetches.insert(block, (renew, self.node.work_host.spawn(fetching)));
     }
 
     fn note(&mut self, event: Event) {
         match event {
-            Event::FetchEnded { block, succeeded } => {
+            Event::FetchEnded { block, whole } => {
                 self.fetches.remove(&block);
-                self.outbox.fetch_ended(block, succeeded);
+                self.outbox.fetch_ended(block, whole);
             }
             Event::ProbePassed(probe) => (self.probe, self.outbox.probed) = (None, Some(probe)),
             Event::CheckEnded(checked, findings) => {

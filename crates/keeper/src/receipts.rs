@@ -14,16 +14,14 @@ use smallvec::SmallVec;
 use crate::placement::Distance;
 use crate::registry::{Datanode, Registry};
 
-/// Corrupt copies beyond this many are forgotten, until they are next read.
-const ROTTEN_MAX: usize = 1 << 16;
-
 /// Copies known to be bad that the blocks' rows cannot speak for.
 #[derive(Default)]
 pub struct BadCopies {
     /// Lost while their transactions were open, so that receipts for them may still be presented. Each is also a row,
     /// for the next coordinator, until its transaction ends. Changed only inside the sequencer.
     pub uncommitted: BTreeSet<(CopyId, NodeName)>,
-    /// Corrupt, but still listed because no better copy is certain, and most of their chunks can be read.
+    /// Corrupt copies of committed blocks. Each is kept until another has been read whole, since most of its chunks are
+    /// good and may be the last. The row lists it, unless it was found corrupt while its datanode was written off.
     pub rotten: BTreeSet<(CopyId, NodeName)>,
 }
 
@@ -44,20 +42,9 @@ impl BadCopies {
         draft.remove(Key::new(Table::Lost).with(loss));
     }
 
-    pub fn note_rotten(&mut self, copy: CopyId, datanode: NodeName) {
-        if self.has_room() {
-            self.rotten.insert((copy, datanode));
-        }
-    }
-
-    pub fn has_room(&self) -> bool {
-        self.rotten.len() < ROTTEN_MAX
-    }
-
-    pub fn rotten_of(&self, view: View, block: BlockId) -> Vec<(CopyId, NodeName)> {
-        let row = (!self.rotten.is_empty()).then(|| view.block(block)).flatten();
-        let copies = row.into_iter().flat_map(|row| row.copies).map(|(name, nonce)| (CopyId { block, nonce }, name));
-        copies.filter(|copy| self.rotten.contains(copy)).collect()
+    pub fn rotten_of(&self, block: BlockId) -> Vec<(CopyId, NodeName)> {
+        let from_block = self.rotten.range((CopyId { block, nonce: 0 }, NodeName::MIN)..);
+        from_block.take_while(|(copy, _)| copy.block == block).copied().collect()
     }
 
     /// The datanodes among `copies` whose copy of `block` is not known to be corrupt.

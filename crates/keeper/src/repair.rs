@@ -12,6 +12,7 @@ use pactfs_namespace::Block;
 use pactfs_types::checksum::BlockSum;
 use pactfs_types::config::COPIES_MIN;
 use pactfs_types::{BlockId, NodeName, Position};
+use rand::seq::IndexedRandom;
 use smallvec::SmallVec;
 
 use crate::placement::{Breadth, Distance, REPAIR_GROUP_HOSTS_MIN, Sites, draw, has_its_share_free};
@@ -32,6 +33,7 @@ pub struct Relief {
 }
 
 /// A block that may be short of copies.
+#[derive(Clone)]
 pub struct Need {
     pub id: BlockId,
     pub bytes: u32,
@@ -151,27 +153,39 @@ impl Shared {
         self.need_of_committed(id).map_or(TopUp::Ordered(0), |need| self.order_copies(need, relief))
     }
 
-    /// Orders the fetch that will show a block to have one good copy, so that its corrupt ones can go: a datanode that
-    /// seems to have one reads it, or else another makes one of what is left.
+    /// Orders the fetch that will show a block to have one good copy, so that its corrupt ones can go. A datanode that
+    /// seems to have one reads it. Or else one is made of what is left: on another datanode, or failing that on a holder.
     pub fn seek_good_copy(&self, id: BlockId) {
         let Some(need) = self.need_of_committed(id) else { return };
-        if need.intact.is_empty() {
-            self.order_copies(need, None);
-            return;
-        }
         let (registry, now) = (self.registry.read(), self.host.now());
+        let trusted = |names: &[NodeName]| {
+            Vec::from_iter(names.iter().copied().filter(|&name| registry.is(name, Datanode::is_trusted)))
+        };
+        let (mut readers, holders) = (trusted(&need.intact), trusted(&need.holders));
+        drop(registry);
+        if readers.is_empty() {
+            if holders.len() < 2 || self.order_copies(need.clone(), None) != TopUp::Ordered(0) {
+                return;
+            }
+            readers = holders;
+        }
+        let registry = self.registry.read();
         let mut fetches = self.fetches.lock();
-        let can_read = |it: &Datanode| it.is_trusted() && fetches.has_room(it, now, &self.config);
-        let reader = need.intact.iter().copied().find(|&name| registry.is(name, can_read));
-        if let Some(reader) = reader.filter(|_| fetches.targets(id).is_empty() && !fetches.is_resting(id)) {
+        readers.retain(|&name| registry.is(name, |it| fetches.has_room(it, now, &self.config)));
+        let is_due = fetches.targets(id).is_empty() && !fetches.is_resting(id);
+        // At random, since one may fail every time, as for lack of room.
+        if is_due && let Some(&reader) = readers.choose(&mut self.rng()) {
             fetches.start(reader, self.repair_order(&registry, reader, &need), None, now, &self.config);
         }
     }
 
     fn need_of_committed(&self, id: BlockId) -> Option<Need> {
         let Block { bytes, checksum, wanted, ref copies, .. } = self.view().block(id)?;
-        let (holders, intact) = (copies.iter().map(|copy| copy.0).collect(), self.bad_copies.lock().intact(id, copies));
-        Some(Need { id, bytes, checksum, wanted, holders, intact })
+        let bad_copies = self.bad_copies.lock();
+        let mut holders: SmallVec<_> = copies.iter().map(|copy| copy.0).collect();
+        let rotten = bad_copies.rotten_of(id).into_iter().map(|(_, name)| name);
+        holders.extend(rotten.filter(|&name| copies.iter().all(|copy| copy.0 != name)));
+        Some(Need { id, bytes, checksum, wanted, holders, intact: bad_copies.intact(id, copies) })
     }
 
     pub fn order_copies(&self, block: Need, relief: Option<Relief>) -> TopUp {

@@ -15,7 +15,7 @@ use pactfs_namespace::Draft;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::keeper::{Cue, ITEMS_MAX, Location, News, Orders, Probe, Report, Source, StoredCopy, Verdict};
 use pactfs_types::ticket::Receipt;
-use pactfs_types::{BlockId, CopyId, Error, Identity, Incarnation, NodeName, Position, Role};
+use pactfs_types::{CopyId, Error, Identity, Incarnation, NodeName, Position, Role};
 
 use crate::compaction::Gatherings;
 use crate::registry::{DatanodeRow, Gauges, Mark};
@@ -104,9 +104,10 @@ impl Shared {
                  restore the namenodes' disks, or start the datanode on an empty folder"
             )));
         }
-        let (News { stored, deleted, missing, corrupt, unfetched, fetching, .. }, at) =
+        let (News { stored, deleted, missing, corrupt, fetched, unfetched, fetching, .. }, at) =
             (&report.news, &report.location);
-        let lists = [stored.len(), deleted.len(), missing.len(), corrupt.len(), unfetched.len(), fetching.len()];
+        let lists =
+            [stored.len(), deleted.len(), missing.len(), corrupt.len(), fetched.len(), unfetched.len(), fetching.len()];
         let location_bytes = at.addr.len() + at.host.len() + at.rack.len();
         if lists.iter().any(|&items| items > ITEMS_MAX) || location_bytes > LOCATION_BYTES_MAX {
             return Err(Error::invalid("the report is too long"));
@@ -177,14 +178,13 @@ impl Shared {
         let open = news.stored.iter().zip(&verdicts).filter(|(_, verdict)| **verdict == Verdict::Open);
         self.note_open(name, incarnation, open.map(|(&stored, _)| stored).collect());
         self.inventories.lock().entry(name).and_modify(|inventory| inventory.note_corrupt(&news.corrupt));
-        let proven = self.note_fetches(name, &news);
-        let rotten =
-            Vec::from_iter(proven.into_iter().flat_map(|block| self.bad_copies.lock().rotten_of(self.view(), block)));
-        if !rotten.is_empty() {
-            let discard = |shared: &Self, draft: &mut Draft| {
-                rotten.into_iter().for_each(|(copy, datanode)| shared.discard_rotten(draft, datanode, copy, 1));
-            };
-            self.sequence(discard).await?;
+        self.note_fetches(name, &news);
+        let settles_rot = |copy: &CopyId| !self.bad_copies.lock().rotten_of(copy.block).is_empty();
+        let whole =
+            Vec::from_iter(news.fetched.iter().copied().filter(|it| settles_rot(it) && !news.corrupt.contains(it)));
+        if !whole.is_empty() {
+            self.sequence(move |shared, draft| whole.into_iter().for_each(|it| shared.note_whole(draft, name, it)))
+                .await?;
         }
         if let Some(checked) = news.checked {
             self.note_checked(name, checked).await?;
@@ -192,14 +192,12 @@ impl Shared {
         Ok(verdicts)
     }
 
-    /// Returns the blocks whose fetch has ended well, so that the datanode has just seen all their bytes.
-    fn note_fetches(&self, name: NodeName, news: &News) -> Vec<BlockId> {
+    fn note_fetches(&self, name: NodeName, news: &News) {
         let (mut fetches, now) = (self.fetches.lock(), self.host.now());
         news.unfetched.iter().for_each(|&block| fetches.fail(block, name, now + self.config.fetch_retry));
-        let proven = news.stored.iter().map(|it| it.copy.block).filter(|&block| fetches.end(block, name)).collect();
+        news.stored.iter().for_each(|it| _ = fetches.end(it.copy.block, name));
         let renew = |it: &mut Source| *it = self.source(name, it.ticket.claim.block, it.block_bytes, it.addrs.clone());
         news.fetching.iter().for_each(|&block| fetches.prolong(block, name, now, &self.config, renew));
-        proven
     }
 
     /// Notes copies that are told to wait for their transactions. A datanode's report is as good as its receipt.

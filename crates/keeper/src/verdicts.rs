@@ -3,6 +3,9 @@
 //! A wrong `Keep` or `Open` costs a little space for a little while, so those are read off the decided rows, outside
 //! the sequencer, and most copies get no further. Anything else is decided inside it, on rows that include the batches
 //! in flight, and is said only once that batch is decided. A deposed coordinator therefore deletes nothing.
+//!
+//! A corrupt copy of a committed block goes only when another has just been read whole. However many others are listed,
+//! they may all be corrupt too, in other places.
 
 use pactfs_namespace::{Adoption, Draft, View};
 use pactfs_types::keeper::{StoredCopy, Verdict};
@@ -10,10 +13,6 @@ use pactfs_types::{BlockId, CopyId, NodeName};
 
 use crate::placement;
 use crate::shared::Shared;
-
-/// A corrupt copy goes at once only if there are so many others. A single one may be corrupt too, in another place, so it
-/// must first be read.
-pub const UNREAD_OTHERS_MIN: usize = 2;
 
 impl Shared {
     /// The verdict, if it is one that need not go through the sequencer.
@@ -72,6 +71,7 @@ impl Shared {
 
     /// The datanode does not hold this copy.
     pub fn note_missing(&self, draft: &mut Draft, datanode: NodeName, copy: CopyId) {
+        self.bad_copies.lock().rotten.remove(&(copy, datanode));
         if !draft.drop_copy(datanode, copy) && !self.has_ended(copy.block.txn) {
             self.bad_copies.lock().void_receipt(draft, (copy, datanode));
         }
@@ -79,36 +79,38 @@ impl Shared {
 
     pub fn note_corrupt(&self, draft: &mut Draft, datanode: NodeName, copy: CopyId) {
         tracing::warn!(%datanode, block = %copy.block, "a copy is corrupt");
-        let others_min = if self.bad_copies.lock().has_room() { UNREAD_OTHERS_MIN } else { 1 };
-        if self.is_last_hope(draft.view(), datanode, copy, others_min) {
-            self.bad_copies.lock().note_rotten(copy, datanode);
+        if self.may_be_needed(draft.view(), datanode, copy) {
+            self.bad_copies.lock().rotten.insert((copy, datanode));
         } else {
-            let bytes = draft.view().block(copy.block).map_or(0, |block| block.bytes);
             self.note_missing(draft, datanode, copy);
+            draft.doom_copy(datanode, copy, 0);
+        }
+    }
+
+    /// The datanode has just found this copy good from end to end, so the block's corrupt ones can go.
+    pub fn note_whole(&self, draft: &mut Draft, datanode: NodeName, copy: CopyId) {
+        let is_listed = draft.view().block(copy.block).is_some_and(|block| block.lists(datanode, copy.nonce));
+        if is_listed && self.registry.read().is(datanode, |it| it.is_trusted()) {
+            // It may have failed once, for a passing reason.
+            self.bad_copies.lock().rotten.remove(&(copy, datanode));
+            let rotten = self.bad_copies.lock().rotten_of(copy.block);
+            rotten.into_iter().for_each(|(copy, datanode)| self.discard_rotten(draft, datanode, copy));
+        }
+    }
+
+    /// Dooms a corrupt copy that was kept.
+    pub fn discard_rotten(&self, draft: &mut Draft, datanode: NodeName, copy: CopyId) {
+        let is_known = self.registry.read().get(datanode).is_some();
+        if self.bad_copies.lock().rotten.remove(&(copy, datanode)) && is_known {
+            let bytes = draft.view().block(copy.block).map_or(0, |block| block.bytes);
             draft.doom_copy(datanode, copy, bytes);
         }
     }
 
-    /// Dooms a corrupt copy that was kept, if there are now `others_min` better ones or its block is gone.
-    pub fn discard_rotten(&self, draft: &mut Draft, datanode: NodeName, copy: CopyId, others_min: usize) {
-        if self.is_last_hope(draft.view(), datanode, copy, others_min)
-            || !self.bad_copies.lock().rotten.remove(&(copy, datanode))
-        {
-            return;
-        }
-        if let Some(block) = draft.view().block(copy.block).filter(|block| block.lists(datanode, copy.nonce)) {
-            draft.doom_copy(datanode, copy, block.bytes);
-        }
-    }
-
-    /// Whether the block lists this corrupt copy, and fewer than `others_min` that can be trusted.
-    pub fn is_last_hope(&self, view: View, datanode: NodeName, copy: CopyId, others_min: usize) -> bool {
-        let Some(block) = view.block(copy.block).filter(|block| block.lists(datanode, copy.nonce)) else {
-            return false;
-        };
-        let intact = self.bad_copies.lock().intact(copy.block, &block.copies);
-        let registry = self.registry.read();
-        let others = intact.into_iter().filter(|&other| other != datanode && registry.is(other, |it| it.is_trusted()));
-        others.count() < others_min
+    /// Whether this corrupt copy is of a committed block, and has been neither given up nor forgotten with its datanode.
+    pub fn may_be_needed(&self, view: View, datanode: NodeName, copy: CopyId) -> bool {
+        view.block(copy.block).is_some()
+            && !view.is_doomed(datanode, copy)
+            && self.registry.read().get(datanode).is_some()
     }
 }

@@ -12,7 +12,6 @@ use pactfs_types::keeper::ITEMS_MAX;
 use pactfs_types::{CopyId, NodeName, TxnId};
 
 use crate::shared::Shared;
-use crate::verdicts::UNREAD_OTHERS_MIN;
 
 /// A datanode that falls further behind than this misses some revocations, and takes some garbage.
 const REVOKED_MAX: usize = 1024;
@@ -92,16 +91,15 @@ impl Shared {
                 )
             };
             lost.retain(|(copy, _)| self.has_ended(copy.block.txn));
-            let is_needed = |it: &mut (CopyId, NodeName)| self.is_last_hope(self.view(), it.1, it.0, UNREAD_OTHERS_MIN);
+            let is_needed = |it: &mut (CopyId, NodeName)| self.may_be_needed(self.view(), it.1, it.0);
             rotten.extract_if(.., is_needed).for_each(|(copy, _)| self.seek_good_copy(copy.block));
             if !(lost.is_empty() && rotten.is_empty()) {
                 // A refusal leaves both where they are, for the next time round.
                 _ = self
                     .sequence(move |shared, draft| {
                         lost.into_iter().for_each(|loss| shared.bad_copies.lock().forget(draft, loss));
-                        rotten.into_iter().for_each(|(copy, datanode)| {
-                            shared.discard_rotten(draft, datanode, copy, UNREAD_OTHERS_MIN)
-                        });
+                        rotten.retain(|&(copy, datanode)| !shared.may_be_needed(draft.view(), datanode, copy));
+                        rotten.into_iter().for_each(|(copy, datanode)| shared.discard_rotten(draft, datanode, copy));
                     })
                     .await;
             }

@@ -122,6 +122,11 @@ impl fmt::Display for InodeId {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeName(ArrayString<20>);
 
+impl NodeName {
+    /// It names no node, and sorts before all that do.
+    pub const MIN: Self = Self(ArrayString::new_const());
+}
+
 impl FromStr for NodeName {
     type Err = Error;
 

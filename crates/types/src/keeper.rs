@@ -93,6 +93,8 @@ pub struct News {
     pub missing: Vec<CopyId>,
     /// Copies whose bytes failed their sums, or could not be read. They get no receipt, and are not in `stored`.
     pub corrupt: Vec<CopyId>,
+    /// Copies that a [`Fetch`] has just written, or read, from end to end. Nothing else shows that a copy is good.
+    pub fetched: Vec<CopyId>,
     /// Blocks whose [`Fetch`] was given up.
     pub unfetched: Vec<BlockId>,
     /// Blocks whose [`Fetch`] is getting on. Each is ordered again, with new tickets, before the old ones expire.
@@ -177,8 +179,9 @@ pub enum Verdict {
 
 /// Makes a copy of `block` out of ranges of other datanodes' copies, end to end, checking their sums on the way.
 ///
-/// It ends in [`News::stored`] or in [`News::unfetched`]. A datanode that holds the block already reads that copy, and
-/// reports it as stored (or as corrupt, and the block as unfetched); one that is fetching it already takes only the new tickets.
+/// It ends in [`News::stored`] and [`News::fetched`], or in [`News::unfetched`]. A datanode that holds the block already reads
+/// that copy. If it is corrupt, a repair makes a new one beside it, which takes its place once it is whole and durable.
+/// A datanode that is fetching the block already takes only the new tickets.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fetch {
     pub block: BlockId,

@@ -226,3 +226,22 @@ fn two_copies_that_are_rotten_in_different_places_make_a_good_one() {
 fn two_copies_that_are_rotten_in_the_same_part_make_a_good_one() {
     make_a_good_copy(1 << 20, [300_000, 800_000]);
 }
+
+/// There is no other datanode on which to make the good copy.
+#[test]
+fn three_copies_that_each_have_the_only_good_instance_of_a_chunk_are_mended() {
+    let (layout, data) = (Layout { block_bytes: 1 << 20, copies: 3 }, random_bytes(1 << 20));
+    let cluster = Cluster::with(Settings { datanodes: 3, layout, ..small() });
+    cluster.put("/data", &data);
+    cluster.sh(WAIT_SAFE);
+    let offsets = [300_000, 600_000, 900_000];
+    for (datanode, spared) in ["dn1", "dn2", "dn3"].into_iter().zip(offsets) {
+        for offset in offsets.into_iter().filter(|&offset| offset != spared) {
+            segments(&cluster, datanode).iter().for_each(|file| file.write_all_at(&[0; 100], offset).unwrap());
+        }
+    }
+    cluster.sh(&format!("pactfs fsck || true; timeout 100 {WAIT_SAFE}; pactfs fsck"));
+    cluster.sh("for name in dn1 dn2 dn3; do pactfs cluster kill --dir cluster $name; done
+        for name in dn1 dn2 dn3; do pactfs cluster start --dir cluster $name; done; pactfs admin wait-safe; pactfs fsck");
+    assert!(cluster.cat("/data") == data);
+}

@@ -60,8 +60,8 @@ impl Record {
     }
 }
 
-/// A block has one copy or one upload at most. A copy leaves only when it is durably forgotten, so the disk never
-/// has two slots for a block either.
+/// A block has one copy or one upload at most, but for an upload that is to replace a corrupt copy. Any other copy leaves
+/// only when it is durably forgotten, so the disk has no second slot for its block either.
 #[derive(Default)]
 pub struct Index {
     copies: BTreeMap<BlockId, Entry>,
@@ -113,13 +113,13 @@ impl Index {
         let entry = Entry { nonce: copy.nonce, checksum, place, condition: Condition::Good, is_seen: false };
         self.copies_bytes += place.size.footprint();
         self.uncompressed_bytes += u64::from(place.size.bytes);
-        // Only a disk that lost a synced write holds two. One of them stays unused until the other is deleted.
+        // If recovery finds two, after a crash in a replacement, the first stays unused until the other is deleted.
         if let Some(twin) = self.copies.insert(copy.block, entry) {
             self.uncount(twin.place.size);
         }
     }
 
-    /// Claims a block that the store does not hold.
+    /// Claims a block of which the store holds no good copy.
     pub fn begin_upload(&mut self, block: BlockId, size: Size) -> Result<(), Refusal> {
         if !self.uploads.insert(block) {
             return Err(other_content(block));
@@ -153,8 +153,11 @@ impl Index {
     }
 
     pub fn remove(&mut self, record: &Record) {
-        self.copies.remove(&record.copy.block).expect("a doomed copy stays until it is removed");
-        self.uncount(record.place.size);
+        // Unless it has been replaced.
+        if self.copies.get(&record.copy.block).is_some_and(|entry| entry.place == record.place) {
+            self.copies.remove(&record.copy.block);
+            self.uncount(record.place.size);
+        }
     }
 
     fn uncount(&mut self, size: Size) {

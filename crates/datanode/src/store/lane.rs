@@ -207,11 +207,12 @@ impl Writer<'_> {
         let mut index = self.store.index.lock();
         if let Some(held) = index.get(block) {
             let same = held.stored.bytes == bytes && checksum.is_none_or(|checksum| checksum == held.stored.checksum);
-            return match held.condition {
-                Condition::Doomed => Err(Refusal::Busy),
-                _ if same => held.vouch().map(Some),
-                _ => Err(other_content(block)),
-            };
+            match held.condition {
+                Condition::Doomed => return Err(Refusal::Busy),
+                _ if !same => return Err(other_content(block)),
+                Condition::Corrupt if part.replaces_rot => {}
+                _ => return held.vouch().map(Some),
+            }
         }
         if size.footprint() > self.store.room(&index, disk_free_bytes) {
             return Err(Refusal::Full);
@@ -257,6 +258,10 @@ impl Writer<'_> {
         let mut index = self.store.index.lock();
         reserved.into_iter().for_each(|(block, size)| index.end_upload(block, size));
         for (record, _) in &copies {
+            // A crash before the old copy is forgotten leaves both. The new one lies later, so recovery takes that.
+            if let Some(replaced) = index.get(record.copy.block) {
+                index.doom(replaced.stored.copy);
+            }
             index.insert(*record);
             index.judge(record.copy, true).expect("it has just been inserted");
             index.events.stored.push(record.copy);

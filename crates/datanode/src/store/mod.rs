@@ -2,7 +2,7 @@
 //!
 //! - A copy is in the index, and so can be read or vouched for, only after its fsync.
 //! - No byte leaves without having matched its sum.
-//! - A copy goes only when it is doomed, and its space is then given back to the disk.
+//! - A copy goes only when it is doomed, or is corrupt and a whole one has taken its place, and its space is then given back to the disk.
 //! - A failed fsync halts the process, since the kernel may have dropped the pages and would not say so again.
 
 mod index;

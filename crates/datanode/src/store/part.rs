@@ -22,6 +22,7 @@ pub struct Part {
     pub(super) whole: Whole,
     pub(super) chunks: StoredChunks,
     pub(super) sum: PartSum,
+    pub(super) replaces_rot: bool,
     sender: Option<Caller>,
 }
 
@@ -44,7 +45,7 @@ impl Part {
         if bytes <= PART_BYTES && checksum.is_some_and(|checksum| checksum != BlockSum::of([sum])) {
             return Err(wrong_checksum(block));
         }
-        Ok(Self { whole, chunks, sum, sender: None })
+        Ok(Self { whole, chunks, sum, replaces_rot: false, sender: None })
     }
 
     /// As [`Part::new`], for chunks that are to be stored just as they are.
@@ -56,6 +57,12 @@ impl Part {
     /// on two other copies, and this one would then have to be made by a repair.
     pub fn sent_by(self, sender: Caller) -> Self {
         Self { sender: Some(sender), ..self }
+    }
+
+    /// If the store holds a corrupt copy, a new one is then begun beside it. Only the block's checksum can show that the
+    /// new one is better.
+    pub fn replacing_rot(self) -> Self {
+        Self { replaces_rot: self.whole.checksum.is_some(), ..self }
     }
 
     pub(super) fn is_withdrawn(&self) -> bool {

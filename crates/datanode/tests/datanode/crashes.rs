@@ -157,3 +157,32 @@ async fn a_segment_that_vanishes_is_corrupt_and_can_still_be_deleted() {
     store.delete(copies[0]).await;
     store.load(&blocks[4]).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_power_cut_while_a_corrupt_copy_is_replaced_leaves_it_or_the_good_one() {
+    let block = Block::new(1, MIB + 9000);
+    let disk = TestDisk::default();
+    let old = TestStore::open(disk.clone()).save(&block).await.unwrap();
+    let settled = disk.state().after_kill();
+    drop(TestStore::open(settled.clone()));
+    settled.rot(&block.part_data(1));
+    for step in 0.. {
+        let disk = settled.state().after_kill();
+        let store = TestStore::open(disk.clone());
+        assert_eq!(store.verify(old).await, Err(Refusal::Corrupt));
+        let now = disk.state().steps;
+        disk.state().cut_power_at = Some(now + step);
+        assert_eq!(store.put(block.part(0).replacing_rot()).await, Ok(None));
+        let new = store.put(block.part(1).replacing_rot()).await.unwrap().unwrap().copy;
+        let was_promised = disk.state().wreck.is_none();
+        eventually("the old copy is deleted", || disk.list("segments").unwrap().len() == 1).await;
+        assert_eq!(store.load(&block).await, Ok(()));
+        let Some(wreck) = disk.state().wreck.take() else { return assert!(step > 5) };
+
+        let store = TestStore::open(wreck);
+        let found = store.held(block.id).unwrap().stored.copy;
+        assert!(found == new || (found == old && !was_promised), "after a cut at step {step}");
+        assert!(store.load_range(&block, 0..MIB as u32).await.is_ok(), "after a cut at step {step}");
+        assert_eq!(store.load(&block).await.is_ok(), found == new, "after a cut at step {step}");
+    }
+}

@@ -1,6 +1,6 @@
 //! A datanode that keeps the rules of `pactfs_types::keeper`, and no bytes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use pactfs_types::checksum::BlockSum;
 use pactfs_types::keeper::{Check, Checked, Cue, Location, News, Orders, Report, StoredCopy, Verdict, Vitals};
@@ -9,6 +9,8 @@ use tokio::sync::watch;
 
 pub const BLOCK_BYTES: u32 = 1 << 20;
 pub const CHECKSUM: BlockSum = BlockSum([77; _]);
+/// A block has three chunks, and a set of them has a bit for each.
+pub const ALL_CHUNKS: u8 = 0b111;
 const DISK_BYTES: u64 = 1 << 30;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,7 +27,8 @@ pub struct Datanode {
     pub running: Option<watch::Sender<()>>,
     cue: Option<Cue>,
     copies: BTreeMap<BlockId, (CopyId, State)>,
-    corrupt: BTreeSet<CopyId>,
+    /// With the chunks that are still good.
+    corrupt: BTreeMap<CopyId, u8>,
     nonces: u32,
     pub news: News,
     pub vitals: Vitals,
@@ -39,7 +42,7 @@ impl Datanode {
             running: Some(watch::Sender::default()),
             cue: None,
             copies: BTreeMap::new(),
-            corrupt: BTreeSet::new(),
+            corrupt: BTreeMap::new(),
             nonces: 0,
             news: News::default(),
             vitals: Vitals::default(),
@@ -60,8 +63,22 @@ impl Datanode {
         self.copies.get(&block).map(|&(copy, _)| copy)
     }
 
-    pub fn has_intact(&self, block: BlockId) -> bool {
-        self.copy(block).is_some_and(|copy| !self.corrupt.contains(&copy))
+    pub fn good_chunks(&self, block: BlockId) -> u8 {
+        self.copy(block).map_or(0, |copy| self.corrupt.get(&copy).copied().unwrap_or(ALL_CHUNKS))
+    }
+
+    /// Reads the copy that it has, or makes one.
+    pub fn fetch(&mut self, block: BlockId) {
+        if self.good_chunks(block) != ALL_CHUNKS {
+            self.copies.remove(&block);
+        }
+        self.store(block);
+        self.news.fetched.extend(self.copy(block));
+    }
+
+    pub fn fail_to_fetch(&mut self, block: BlockId) {
+        self.news.corrupt.extend(self.copy(block).filter(|copy| self.corrupt.contains_key(copy)));
+        self.news.unfetched.push(block);
     }
 
     pub fn store(&mut self, block: BlockId) {
@@ -74,9 +91,12 @@ impl Datanode {
     }
 
     pub fn corrupt(&mut self, block: BlockId) {
-        let copy = self.copy(block).unwrap();
-        self.corrupt.insert(copy);
-        self.news.corrupt.push(copy);
+        self.rot(block, 0);
+        self.news.corrupt.extend(self.copy(block));
+    }
+
+    pub fn rot(&mut self, block: BlockId, good: u8) {
+        self.corrupt.insert(self.copy(block).unwrap(), good);
     }
 
     fn in_state(&self, wanted: State) -> impl Iterator<Item = CopyId> {
@@ -84,7 +104,7 @@ impl Datanode {
     }
 
     pub fn report(&self) -> Report {
-        let new = self.in_state(State::New).filter(|copy| !self.corrupt.contains(copy));
+        let new = self.in_state(State::New).filter(|copy| !self.corrupt.contains_key(copy));
         let stored = new.map(|copy| StoredCopy { copy, bytes: BLOCK_BYTES, checksum: CHECKSUM }).collect();
         let used_bytes = self.copies.len() as u64 * u64::from(BLOCK_BYTES);
         Report {
@@ -131,7 +151,7 @@ impl Datanode {
     fn check(&mut self, check: &Check) {
         let (held, missing): (Vec<_>, _) = check.listed.iter().partition(|copy| self.copy(copy.block) == Some(**copy));
         self.news.missing = missing;
-        self.news.corrupt = held.into_iter().filter(|copy| check.read && self.corrupt.contains(copy)).collect();
+        self.news.corrupt = held.into_iter().filter(|copy| check.read && self.corrupt.contains_key(copy)).collect();
         for (copy, state) in self.copies.values_mut() {
             let in_range = Some(copy.block) > check.after && check.through.is_none_or(|through| copy.block <= through);
             if in_range && *state == State::Kept && !check.listed.contains(copy) {

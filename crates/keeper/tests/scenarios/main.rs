@@ -6,6 +6,7 @@ mod forgetting;
 mod log;
 mod operators;
 mod rig;
+mod rot;
 mod spread;
 
 use std::collections::BTreeSet;
@@ -314,15 +315,15 @@ async fn a_good_copy_is_not_given_up_for_one_on_a_disk_that_may_be_empty() {
 }
 
 #[tokio::test]
-async fn a_corrupt_copy_is_replaced_but_the_last_two_are_kept_and_fsck_calls_it_missing() {
+async fn a_corrupt_copy_is_replaced_but_with_no_good_one_all_are_kept_and_fsck_calls_it_missing() {
     let mut rig = Rig::start("a@r/h b@r/h c@r/h").await;
     let (healed, lost) = (rig.committed_block("a b c").await, rig.committed_block("a b c").await);
     rig.corrupt(healed, "a");
     ["a", "b", "c"].into_iter().for_each(|holder| rig.corrupt(lost, holder));
     rig.until("one is healed", |rig| rig.fetched.contains(&healed) && rig.is_whole(healed, "a b c")).await;
     let Response::Fsck(fsck) = rig.ask_until(Request::Fsck { id: 1 }).await else { panic!() };
-    assert_eq!((fsck.blocks, fsck.missing, fsck.corrupt_copies), (2, vec![lost], 2));
-    assert!(rig.is_whole(lost, "b c"));
+    assert_eq!((fsck.blocks, fsck.missing, fsck.corrupt_copies), (2, vec![lost], 3));
+    assert!(rig.is_whole(lost, "a b c"));
 }
 
 #[tokio::test]

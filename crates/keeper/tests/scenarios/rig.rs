@@ -16,7 +16,7 @@ use pactfs_types::op::{IfExists, Op, Piece, WriteAt};
 use pactfs_types::ticket::{Key, Receipt};
 use pactfs_types::{BlockId, CopyId, FilesystemId, FsPath, Identity, NodeName, Reign, Role, SessionId, TxnId};
 
-use crate::datanode::{BLOCK_BYTES, CHECKSUM, Datanode};
+use crate::datanode::{ALL_CHUNKS, BLOCK_BYTES, CHECKSUM, Datanode};
 use crate::log::Log;
 
 const MASTER: Key = Key([3; 32]);
@@ -114,6 +114,20 @@ impl Rig {
         self.datanode(datanode).corrupt(block);
     }
 
+    /// Only the chunks with a bit in `good` stay so, and the datanode does not notice.
+    pub fn rot(&mut self, block: BlockId, datanode: &str, good: u8) {
+        self.datanode(datanode).rot(block, good);
+    }
+
+    /// The chunks that are good on some disk.
+    pub fn good_chunks(&self, block: BlockId) -> u8 {
+        self.datanodes.values().fold(0, |good, datanode| good | datanode.good_chunks(block))
+    }
+
+    pub fn intact_copies(&self, block: BlockId) -> usize {
+        self.datanodes.values().filter(|datanode| datanode.good_chunks(block) == ALL_CHUNKS).count()
+    }
+
     /// The copy vanishes, and its datanode does not notice.
     pub fn lose(&mut self, block: BlockId, datanode: &str) -> CopyId {
         let copy = self.datanode(datanode).copy(block).unwrap();
@@ -196,12 +210,13 @@ impl Rig {
         let orders = self.send(datanode, report.clone()).await.unwrap();
         self.datanode(datanode).obey(&report, &orders);
         for fetch in &orders.fetch {
-            let mut sources = fetch.sources[0].addrs.iter().map(|addr| &self.datanodes[addr]);
-            if sources.any(|source| source.running.is_some() && source.has_intact(fetch.block)) {
-                self.datanode(datanode).store(fetch.block);
+            let sources = fetch.sources[0].addrs.iter().map(|addr| &self.datanodes[addr]);
+            let good = sources.filter(|it| it.running.is_some()).fold(0, |good, it| good | it.good_chunks(fetch.block));
+            if good == ALL_CHUNKS {
+                self.datanode(datanode).fetch(fetch.block);
                 self.fetched.push(fetch.block);
             } else {
-                self.datanode(datanode).news.unfetched.push(fetch.block);
+                self.datanode(datanode).fail_to_fetch(fetch.block);
             }
         }
         orders

@@ -1,0 +1,70 @@
+//! No corrupt copy goes until a whole good one is known to exist.
+
+use pactfs_types::BlockId;
+use pactfs_types::keeper::News;
+
+use crate::FOUR;
+use crate::datanode::ALL_CHUNKS;
+use crate::rig::Rig;
+
+async fn notice(rig: &mut Rig, block: BlockId, holder: &str) {
+    let corrupt = vec![rig.receipts(block, holder)[0].claim().copy];
+    rig.tell(holder, News { corrupt, ..News::default() }).await;
+}
+
+async fn is_mended(rig: &mut Rig, block: BlockId) {
+    rig.until("it has three good copies and no other", |rig| {
+        assert_eq!(rig.good_chunks(block), ALL_CHUNKS, "a chunk is lost");
+        rig.intact_copies(block) == 3
+            && rig.listed(block).split(' ').count() == 3
+            && rig.listed(block) == rig.on_disks(block)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn three_copies_with_one_good_chunk_each_are_mended() {
+    for datanodes in ["a@r/h b@r/h c@r/h", FOUR] {
+        for noticed in ["a", "a b", "a b c"] {
+            let mut rig = Rig::start(datanodes).await;
+            let block = rig.committed_block("a b c").await;
+            [("a", 1), ("b", 2), ("c", 4)].into_iter().for_each(|(holder, good)| rig.rot(block, holder, good));
+            for holder in noticed.split(' ') {
+                notice(&mut rig, block, holder).await;
+            }
+            // Nothing else would read a copy that the mending had no need to judge.
+            rig.until("one is good", |rig| rig.intact_copies(block) > 0).await;
+            rig.ask_until(pactfs_types::keeper::Request::Fsck { id: 1 }).await;
+            is_mended(&mut rig, block).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_corrupt_copy_that_no_row_lists_is_kept_for_its_good_chunks() {
+    let mut rig = Rig::start(FOUR).await;
+    let block = rig.committed_block("a b").await;
+    rig.rot(block, "a", 0b011);
+    rig.rot(block, "b", 0b011);
+    // As on a datanode that comes back after it was written off.
+    rig.store_again(block, "c");
+    rig.rot(block, "c", 0b100);
+    for holder in ["c", "a", "b"] {
+        notice(&mut rig, block, holder).await;
+    }
+    is_mended(&mut rig, block).await;
+}
+
+#[tokio::test]
+async fn a_copy_that_is_only_mentioned_while_it_is_being_read_is_not_taken_for_good() {
+    let mut rig = Rig::start("a@r/h b@r/h").await;
+    let block = rig.committed_block("a b").await;
+    rig.rounds(2).await;
+    rig.corrupt(block, "a");
+    rig.report("a").await;
+    while rig.report("b").await.fetch.is_empty() {
+        rig.pause().await;
+    }
+    rig.tell("b", News::default()).await;
+    assert_eq!(rig.listed(block), "a b");
+}
