@@ -34,6 +34,7 @@ const FULL_TICKETS_MAX: u32 = 6;
 const APART_TICKETS_MAX: u32 = 3;
 /// A full queue takes seconds to drain, and each try costs it a whole part to receive. So pauses are this much longer.
 const CROWDED_PAUSES: u32 = 20;
+const SLOW_WAIT_MAX: Duration = Duration::from_secs(60);
 
 type Stored = Result<Signed<Receipt>, CallFailure>;
 
@@ -50,8 +51,10 @@ pub struct Upload {
     puts: Race<NodeName, Stored>,
     /// The running puts, and for each whether we still count on it.
     running: BTreeMap<NodeName, bool>,
-    /// Those that are not counted on only because their links are slow. They are awaited once the ticket has no spare.
+    /// Those that are not counted on only because their links are slow. They are awaited for as long as they last.
     slow: BTreeSet<NodeName>,
+    /// How long to wait for those before the next look for a faster datanode.
+    slow_wait: Duration,
     last_failure: Option<(NodeName, CallFailure)>,
     /// Whether a datanode could not be reached.
     has_lost_a_put: bool,
@@ -69,6 +72,7 @@ impl Upload {
         receipts: Vec<Signed<Receipt>>,
     ) -> Self {
         Self {
+            slow_wait: tickets.cluster.options.stuck_after,
             tickets,
             id,
             content: Arc::new(content),
@@ -112,8 +116,12 @@ impl Upload {
         }
         while self.ticket.is_none() || !self.is_safe() {
             self.start_puts();
-            if self.counted_on() > 0 || !self.slow.is_empty() {
+            if self.counted_on() > 0 {
                 self.await_progress().await?;
+                continue;
+            }
+            if !self.slow.is_empty() {
+                self.await_slow_puts().await?;
                 continue;
             }
             if self.tickets_used > 0 {
@@ -210,20 +218,47 @@ impl Upload {
         }
     }
 
+    /// Returns when a put has got further, or there is a new ticket. That may name a datanode which has come back. It does
+    /// not count as used, and no failure to get it matters, since the block is getting on without it.
+    async fn await_slow_puts(&mut self) -> Result<()> {
+        let (tickets, index, copies, wait) = (self.tickets.clone(), self.id.index, self.copies, self.slow_wait);
+        let new_ticket = async {
+            let cluster = &tickets.cluster;
+            cluster.host.sleep(wait).await;
+            cluster.datanodes.refresh(cluster.deadline()).await?;
+            let ticket = tickets.get_new(index, copies, cluster.deadline()).await?;
+            cluster.datanodes.learn(&ticket.claim.datanodes, cluster.deadline()).await.map(|()| ticket)
+        };
+        let ticket = tokio::select! {
+            biased;
+            progress = self.await_progress() => return progress,
+            ticket = new_ticket => ticket,
+        };
+        // Each vain try may take some parts' worth of the slow link.
+        self.slow_wait = (wait * 2).min(SLOW_WAIT_MAX);
+        ticket.into_iter().for_each(|ticket| self.use_ticket(ticket));
+        Ok(())
+    }
+
     async fn take_ticket(&mut self, deadline: Instant) -> Result<()> {
-        let (datanodes, index) = (&self.tickets.cluster.datanodes, self.id.index);
+        let index = self.id.index;
         let ticket = match self.tickets_used {
             0 => self.tickets.get(index, self.copies, deadline).await?,
             _ => self.tickets.get_new(index, self.copies, deadline).await?,
         };
-        datanodes.learn(&ticket.claim.datanodes, deadline).await?;
+        self.tickets.cluster.datanodes.learn(&ticket.claim.datanodes, deadline).await?;
+        self.use_ticket(ticket);
+        self.tickets_used += 1;
+        Ok(())
+    }
+
+    fn use_ticket(&mut self, ticket: Signed<WriteTicket>) {
+        let datanodes = &self.tickets.cluster.datanodes;
         let untried =
             |name: &&NodeName| !self.running.contains_key(name) && self.holders().all(|holder| holder != **name);
         self.candidates =
             ticket.claim.datanodes.iter().filter(untried).filter_map(|&name| datanodes.peer(name)).collect();
         self.ticket = Some(ticket);
-        self.tickets_used += 1;
-        Ok(())
     }
 
     fn start_puts(&mut self) {

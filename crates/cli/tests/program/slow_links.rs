@@ -10,7 +10,7 @@ use std::time::Duration;
 use pactfs_cluster::Settings;
 use pactfs_types::config::Layout;
 
-use crate::support::{Cluster, random_bytes, small};
+use crate::support::{Cluster, eventually, random_bytes, small};
 
 const MIB: usize = 1 << 20;
 
@@ -148,5 +148,20 @@ fn a_writer_turns_from_a_slow_link_to_a_fast_one() {
     while rig.link.slow_bytes.load(Relaxed) < MIB / 4 {
         rig.cluster.put("/data", &data);
     }
+    assert!(rig.link.slow_bytes.load(Relaxed) < data.len(), "it waited for the slow link");
+}
+
+/// Its first ticket names only the slow datanode and one other.
+#[test]
+fn a_writer_turns_from_a_slow_link_to_a_datanode_that_comes_back() {
+    let (rig, data) = (Rig::of(3, 64 * MIB, 3 * MIB / 4), random_bytes(60 * MIB));
+    rig.cluster.kill("dn3").unwrap();
+    eventually("dn3 is missed", || rig.cluster.json("status")["datanodes"]["live"] == 2);
+    rig.link.is_slow.store(true, Relaxed);
+    std::thread::scope(|scope| {
+        scope.spawn(|| rig.cluster.put("/data", &data));
+        eventually("the slow link is in use", || rig.link.slow_bytes.load(Relaxed) > MIB / 4);
+        rig.cluster.start("dn3").unwrap();
+    });
     assert!(rig.link.slow_bytes.load(Relaxed) < data.len(), "it waited for the slow link");
 }
