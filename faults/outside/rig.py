@@ -19,6 +19,8 @@ DATANODES, SCHEDULERS, WORKERS = [f"dn{n}" for n in range(1, 7)], ["sched1", "sc
 NODES = NAMENODES + ARBITERS + DATANODES + SCHEDULERS + WORKERS
 PORT = {name: 7000 + 10 * n for n, name in enumerate(NODES)}
 GID = {name: 41000 + n for n, name in enumerate(NODES)}  # The packet filter tells senders apart by it.
+# No account passes from one cluster to another, so a fixed range would be used up. This takes nothing from the seed.
+FIRST_ACCOUNT = 1_700_000_000 + 1000 * random.SystemRandom().randrange(400_000)
 USERS = ["ada", "bob", "cyd"]
 
 
@@ -100,7 +102,8 @@ class Cluster:
         if role == "datanode":
             words += ["--rack", f"r{int(name[-1]) % 3}"]
         if role == "worker":
-            words += ["--slots", 5, "--task-accounts", f"6{name[-1]}700-6{name[-1]}799"]
+            first = FIRST_ACCOUNT + 100 * int(name[-1])
+            words += ["--slots", 5, "--task-accounts", f"{first}-{first + 99}"]
         with self.lock, open(self.home / f"logs/{name}.log", "ab") as out:
             self.process[name] = subprocess.Popen(list(map(str, words)), stdout=out, stderr=out, stdin=subprocess.DEVNULL,
                                                   group=GID[name], start_new_session=True)

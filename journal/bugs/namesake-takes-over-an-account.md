@@ -10,6 +10,7 @@ machine waits for it.
 **Test.** `namesakes_in_two_running_clusters_get_different_accounts` was extended, and was seen to fail without the fix.
 
 **Cost.** A namesake with no entry of her own still takes over one that is not in use. The documents say to give clusters different ranges.
+[That has since been fixed](namesakes-share-an-account.md).
 
 **Attempt to break it.** An independent review ran two real clusters on one range, each with the same two users, and restarted them in the
 other order. All four kept their own accounts. A crash before the sync was not tried.

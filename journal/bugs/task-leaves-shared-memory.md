@@ -1,13 +1,17 @@
-# What a task leaves in `/dev/shm` outlives its job (open)
+# What a task left in `/dev/shm` outlived its job
 
 **Showed.** A task wrote a file in `/dev/shm`. After the job had ended, the file still took its worker's memory.
 
-**Cause.** All tasks share the machine's `/dev/shm`, and nothing removes what they leave there.
+**Cause.** All tasks share the machine's `/dev/shm`, and nothing removed what they left there.
 
-**Fix.** None has been tried. [A review](../reviews/security-fixes.md) decided against a private one for each task, which would hide an index that a site has put there.
+**Fix.** A worker holds a shared lock on an account's entry in the machine's table while it has a job or a process of that account. Whoever lets go last removes
+what the account owns directly in `/dev/shm`, `/dev/mqueue`, `/run/lock` and `/tmp`, and the System V objects that it made. A worker does the same for all its idle
+accounts as it starts. A private `/dev/shm` for each task would have hidden a site's index, and needs the right to mount.
 
-**Test.** `bugs/open/task-leaves-shared-memory`.
+**Test.** `what_an_account_leaves_goes_with_its_last_job_on_the_machine` and `what_a_killed_worker_leaves_goes_when_it_starts_again`, in
+`crates/cli/tests/program/jobs/accounts.rs`. Both failed without the fix. The reproduction then exited 0. POSIX queues were not tested, since the machine had no `/dev/mqueue`.
 
-**Cost.** None.
+**Cost.** A job can no longer leave anything in `/tmp` for a later one. Those folders are listed at the end of each job. Nothing is removed without accounts, nor
+within a folder that a site has opened to all, nor while the user has any job on the machine.
 
 **Attempt to break it.** None yet.

@@ -12,4 +12,4 @@
 outside. A worker that may not mount only warns.
 
 **Attempt to break it.** An independent review reran the reproduction, and showed the bug on [a worker that may not
-mount](unprivileged-worker-shows-commands.md). That is open.
+mount](unprivileged-worker-shows-commands.md). That has since been fixed.

@@ -1,13 +1,17 @@
-# A worker that may not mount lets tasks see other users' commands
+# A worker that may not mount let tasks see other users' commands
 
 **Showed.** With `CAP_SYS_ADMIN` taken from the worker, one user's task printed a word of another's command.
 
-**Cause.** [Hiding processes](task-sees-others-commands.md) takes a mount. Without one the worker only warns.
+**Cause.** [Hiding processes](task-sees-others-commands.md) takes a mount. Without one the worker only warned.
 
-**Fix.** None, and none was tried. Refusing to start would leave such a site the choice of no accounts at all.
+**Fix.** Such workers run one account's tasks at a time, by a lock that all of them on a machine share. It is held until a task's last process has gone. An attempt
+that cannot have it goes back to the scheduler, as for want of a slot, and its account is next. Keeping the command out of `bash`'s arguments would not do, since
+each program that it starts shows its own.
 
-**Test.** `bugs/open/unprivileged-worker-shows-commands` exits 1.
+**Test.** `workers_that_cannot_hide_processes_run_one_users_tasks_at_a_time`, in `crates/cli/tests/program/jobs/accounts.rs`. It failed without the fix. The reproduction
+needs both users' tasks to run at once, so it then exited 2, with the second one still waiting. The test has the same two tasks, and ends the first once the second has run or is waiting.
 
-**Cost.** None.
+**Cost.** On such a machine a user waits for another's running tasks, however long they take, and slots stay idle meanwhile. The scheduler does not know why, and offers the
+task again about twice a second. The tasks of a worker that may mount take no turns, and can be seen from one that may not, if both are in one namespace of processes.
 
 **Attempt to break it.** None yet.

@@ -25,8 +25,8 @@ read for a number, length or name that reaches a panic or an unbounded cost. No 
 | [Failed steps were not charged](../bugs/failed-steps-are-not-charged.md) | fixed |
 | [The scheduler multiplied huge requests](../bugs/scheduler-multiplies-huge-requests.md) | fixed |
 | [Seventeen addresses could fill a port's handshakes](../bugs/silent-sockets-delay-commands.md) | it now takes over a thousand |
-| [A worker that may not mount shows commands](../bugs/unprivileged-worker-shows-commands.md) | open |
-| What a task leaves in `/dev/shm` outlives it | open. A private one for each task would hide an index that a site has put there |
+| [A worker that may not mount shows commands](../bugs/unprivileged-worker-shows-commands.md) | fixed later |
+| [What a task leaves in `/dev/shm` outlives it](../bugs/task-leaves-shared-memory.md) | fixed later |
 
 ## Tests that changed
 

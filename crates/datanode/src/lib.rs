@@ -39,6 +39,11 @@ use crate::reporter::Reporter;
 use crate::service::Service;
 use crate::store::BlockStore;
 
+/// Refuses a data folder that another version wrote, and writes nothing. Call it before [`Datanode::start`].
+pub fn check_format(disk: &dyn Disk) -> io::Result<()> {
+    if allegiance::read(disk)?.is_some() { Ok(()) } else { store::check_format(disk) }
+}
+
 /// A running datanode. It stops when dropped.
 pub struct Datanode {
     service: Arc<Service>,

@@ -25,12 +25,20 @@ pub struct LocalDisk {
     root: PathBuf,
     /// It also holds the lock that keeps a second process out.
     folder: fs::File,
+    /// What its file `owner` should say, if that was missing or rotten.
+    lacking_label: Option<String>,
 }
 
 impl LocalDisk {
     /// Takes `root` for this process alone, making it if need be. `owner` names the node and its cluster; a folder
     /// that another owner has used is refused.
     pub fn claim(root: &Path, owner: &str) -> io::Result<Self> {
+        let disk = Self::reserve(root, owner)?;
+        disk.write_label().map(|()| disk)
+    }
+
+    /// The same, but it writes nothing in the folder. Call [`Self::write_label`] once that is known to be of our format.
+    pub fn reserve(root: &Path, owner: &str) -> io::Result<Self> {
         let refuse = |why: String| io::Error::other(format!("the data folder {} {why}", root.display()));
         fs::DirBuilder::new().recursive(true).mode(0o700).create(root)?;
         let folder = fs::File::open(root)?;
@@ -38,16 +46,20 @@ impl LocalDisk {
             TryLockError::WouldBlock => refuse("is in use by another process; stop it, or give another folder".into()),
             TryLockError::Error(error) => error,
         })?;
-        let disk = Self { root: root.to_owned(), folder };
+        let mut disk = Self { root: root.to_owned(), folder, lacking_label: None };
         let label = |owner: &str| format!("{owner}\n{:08x}\n", crc32fast::hash(owner.as_bytes()));
         let found = disk.open_with(OWNER_FILE, OFlags::RDONLY).and_then(io::read_to_string).unwrap_or_default();
         match found.lines().next().filter(|named| label(named) == found) {
             Some(named) if named == owner => {}
             Some(named) => return Err(refuse(format!("belongs to {named}, not to {owner}; give another folder"))),
             // A rotten label must not keep a node down. What the folder holds is checked again by its reader.
-            None => replace_file(&disk, OWNER_FILE, label(owner).as_bytes())?,
+            None => disk.lacking_label = Some(label(owner)),
         }
         Ok(disk)
+    }
+
+    pub fn write_label(&self) -> io::Result<()> {
+        self.lacking_label.as_ref().map_or(Ok(()), |label| replace_file(self, OWNER_FILE, label.as_bytes()))
     }
 
     fn open_with(&self, name: &str, flags: OFlags) -> io::Result<fs::File> {

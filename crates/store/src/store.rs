@@ -47,7 +47,10 @@ struct Shared {
 impl Store {
     /// Opens the store in `folder`, making both if need be. The folder is the store's alone.
     pub fn open(folder: impl AsRef<Path>) -> io::Result<Self> {
-        Self::over(BtreeEngine::open(Arc::new(LocalDisk::claim(folder.as_ref(), "store")?))?)
+        let disk = Arc::new(LocalDisk::reserve(folder.as_ref(), "store")?);
+        let opened = BtreeEngine::open(disk.clone())?;
+        disk.write_label()?;
+        Self::over(opened)
     }
 
     /// A store with no threads, that rewrites the one file `store.image` at each flush: for the simulator and tests.

@@ -160,11 +160,11 @@ impl Serve {
         };
         daemon::start_logging(&flags.log, context.json || flags.log_format == "json")?;
         daemon::raise_open_file_limit();
-        if let Self::Worker(WorkerFlags { task_accounts: Some(_), .. }) = &self
-            && let Err(error) = seclusion::hide_processes()
-        {
-            tracing::warn!(%error, "cannot mount a /proc of our own, so tasks may see other users' commands");
-        }
+        let warn = |error: &std::io::Error| {
+            tracing::warn!(%error, "cannot mount a /proc of our own, so only one user's tasks will run at a time");
+        };
+        let hides_processes = matches!(&self, Self::Worker(WorkerFlags { task_accounts: Some(_), .. }))
+            && seclusion::hide_processes().inspect_err(warn).is_ok();
         let stays_small = matches!(role, Role::Datanode | Role::Worker);
         if stays_small {
             allocator::share_one_c_heap();
@@ -179,7 +179,7 @@ impl Serve {
             }
             Self::Datanode(flags) => node.start_datanode(flags)?,
             Self::Scheduler(flags) => node.start_scheduler(flags)?,
-            Self::Worker(flags) => node.start_worker(flags, context)?,
+            Self::Worker(flags) => node.start_worker(flags, hides_processes, context)?,
         };
         let dashboard = (role == Role::Scheduler)
             .then(|| Dashboard::start(Host::current(), node.network.clone(), node.config.roster.clone()));
@@ -248,9 +248,16 @@ impl Node {
         listen(&*self.network, &self.listen_addr)
     }
 
-    fn claim(&self, data: &Path) -> Result<Arc<LocalDisk>> {
+    /// Nothing is written in a folder that `open` refuses.
+    fn claim<T>(&self, data: &Path, open: impl FnOnce(&LocalDisk) -> Result<T>) -> Result<(Arc<LocalDisk>, T)> {
         let owner = format!("{} of cluster {}", self.config.name, self.config.credentials.cluster_id());
-        Ok(Arc::new(LocalDisk::claim(data, &owner).with_context(|| format!("cannot use {}", data.display()))?))
+        let claim = || {
+            let disk = LocalDisk::reserve(data, &owner)?;
+            let opened = open(&disk)?;
+            disk.write_label()?;
+            anyhow::Ok((Arc::new(disk), opened))
+        };
+        claim().with_context(|| format!("cannot use {}", data.display()))
     }
 
     fn replica_config(&self) -> Result<pactfs_replica::Config> {
@@ -272,10 +279,10 @@ impl Node {
 
     fn start_namenode(&self, data: &Path, peer_listen: Option<&str>) -> Result<Running> {
         let Some(Secrets::Namenode { master_key }) = self.config.secrets.clone() else { bail!(NO_KEYS) };
-        let disk = self.claim(data)?;
-        pactfs_replica::check_format(&*disk).with_context(|| format!("cannot use {}", data.display()))?;
-        let store =
-            Store::open(data.join("store")).with_context(|| format!("cannot open the store in {}", data.display()))?;
+        let (disk, store) = self.claim(data, |disk| {
+            pactfs_replica::check_format(disk)?;
+            Store::open(data.join("store")).context("cannot open the store")
+        })?;
         // So that votes and heartbeats never queue behind clients.
         let peer_runtime = daemon::own_threads("replica", REPLICA_THREADS)?;
         let vital_runtime = daemon::own_threads("vital", VITAL_THREADS)?;
@@ -292,7 +299,7 @@ impl Node {
 
     fn start_datanode(&self, flags: &DatanodeFlags) -> Result<Running> {
         let Some(Secrets::Datanode { ticket_key, receipt_key }) = self.config.secrets.clone() else { bail!(NO_KEYS) };
-        let disk = self.claim(&flags.data)?;
+        let (disk, ()) = self.claim(&flags.data, |disk| Ok(pactfs_datanode::check_format(disk)?))?;
         let listener = self.listen()?;
         let addr = match (self.advertised_addr.strip_suffix(":0"), split_addr(&listener.addr())) {
             (Some(host), Some((_, chosen_port))) => with_port(host, chosen_port),
@@ -322,8 +329,8 @@ impl Node {
         Ok(Arc::new(Scheduler::start(Host::current(), self.network.clone(), self.listen()?, config)?))
     }
 
-    fn start_worker(&self, flags: &WorkerFlags, context: &Context) -> Result<Running> {
-        let disk = self.claim(&flags.data)?;
+    fn start_worker(&self, flags: &WorkerFlags, hides_processes: bool, context: &Context) -> Result<Running> {
+        let (disk, ()) = self.claim(&flags.data, |_| Ok(()))?;
         if flags.task_accounts.is_some() {
             std::fs::set_permissions(&flags.data, PermissionsExt::from_mode(0o711))?;
         } else {
@@ -339,6 +346,7 @@ impl Node {
         config.memory_bytes = flags.memory.unwrap_or(config.memory_bytes);
         config.timeout = context.timeout;
         config.task_accounts.clone_from(&flags.task_accounts);
+        config.hides_processes = hides_processes;
         config.cluster = self.config.credentials.cluster_id();
         (config.task_processes, config.task_scratch_bytes) = (flags.task_processes, flags.task_scratch);
         config.owns_cgroup = flags.own_cgroup;

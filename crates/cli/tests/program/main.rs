@@ -20,6 +20,7 @@ mod mount;
 mod namenode_disks;
 mod namenode_room;
 mod namesakes;
+mod old_folders;
 mod operations;
 mod revoking;
 mod run;

@@ -225,6 +225,12 @@ pub fn can_mount() -> bool {
     device.inspect_err(|error| _ = writeln!(std::io::stderr(), "SKIPPED: /dev/fuse cannot be opened: {error}")).is_ok()
 }
 
+/// No account passes from one cluster to another, so a fixed range would be used up.
+pub fn fresh_accounts() -> std::ops::Range<u32> {
+    let first = 200_000_000 + 10 * rand::random_range(0..100_000_000);
+    first..first + 10
+}
+
 pub fn base64(data: impl AsRef<[u8]>) -> String {
     BASE64_STANDARD.encode(data)
 }

@@ -36,6 +36,7 @@ use self::lane::{LANES, Lane, lane_of};
 pub use self::part::{Part, Whole};
 use self::record::{Reach, Record};
 use self::segments::Segments;
+pub(crate) use self::segments::check_format;
 pub use self::slot::TABLE_BYTES;
 use crate::Tunables;
 use crate::vitals::Meter;

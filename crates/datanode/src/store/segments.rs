@@ -59,6 +59,22 @@ fn name(segment: u32) -> String {
     format!("{FOLDER}/{segment:08x}")
 }
 
+/// Fails if any slot is of another format. It writes nothing.
+pub fn check_format(disk: &dyn Disk) -> io::Result<()> {
+    if !disk.list("")?.iter().any(|name| name == FOLDER) {
+        return Ok(());
+    }
+    for segment in disk.list(FOLDER)?.iter().filter_map(|name| u32::from_str_radix(name, 16).ok()) {
+        let (file, mut table) = (disk.open(&name(segment))?, Vec::new());
+        // Recovery passes over a table that cannot be read.
+        if file.read_onto(0, file.size()?.min(TABLE_BYTES as u64) as usize, &mut table).is_ok() {
+            let mut slots = table.as_chunks().0.iter().zip(0..);
+            slots.try_for_each(|(slot, number)| slot::decode(segment, number, slot).map(drop))?;
+        }
+    }
+    Ok(())
+}
+
 impl Segments {
     /// Finds all durable copies.
     pub fn recover(disk: Arc<dyn Disk>, copies_max: u32, mut found: impl FnMut(Record)) -> io::Result<Self> {

@@ -116,7 +116,7 @@ async fn another_filesystem_can_neither_read_nor_reclaim_even_after_rot_in_the_l
     let copy = node.put(&block).await.unwrap().copy;
     let rotten = node.disk.state().after_kill();
     // The same bit of each of its first lines.
-    (14..400).step_by(26).for_each(|byte| rotten.flip_bit("filesystem", byte, 0));
+    (14..430).step_by(28).for_each(|byte| rotten.flip_bit("filesystem", byte, 0));
 
     for node in [node, cluster.start("dn1", rotten, Tunables::default()).unwrap()] {
         let foreign = Orders { filesystem: FilesystemId(43), delete: vec![copy], ..orders() };

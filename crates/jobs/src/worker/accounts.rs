@@ -1,72 +1,120 @@
-//! Which submitter has which user id on this machine.
+//! Which submitter has which user id on this machine, and which of them are in use.
 //!
-//! An id is the machine's, and so is what a task leaves in `/tmp`. So all workers share one table, outside their scratch
-//! folders, and a submitter's name keeps its id for good. The table is a folder with a file for each id that is taken,
-//! which holds the id of the cluster that used it last and then the name.
+//! An id is the machine's, and so is what a task leaves behind. So all workers share one table, outside their scratch
+//! folders, and a submitter keeps an id for good. The table is a folder with a file for each id that is taken, which
+//! holds the id of the submitter's cluster and then the name.
 //!
-//! A worker keeps a shared lock on each file that it uses. That keeps a namesake in another cluster out of the account.
+//! A worker keeps a shared lock on an account's file for as long as it has a job or a process of that account. Whoever
+//! lets go last gets the lock alone, and removes the account's `leftovers`.
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, Read};
+use std::io::{self, Write};
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, FileExt};
-use std::path::Path;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
 
+use pactfs_host::Host;
 use parking_lot::Mutex;
 
-const TABLE: &str = "/var/lib/pactfs-accounts";
+use super::leftovers;
+
+pub(super) const TABLE: &str = "/var/lib/pactfs-accounts";
 
 pub(super) struct Accounts {
+    host: Host,
     ids: Range<u32>,
     cluster: String,
-    held: Mutex<BTreeMap<String, (u32, File)>>,
+    known: Mutex<BTreeMap<String, u32>>,
+}
+
+/// Shows all the machine's workers that an account is in use.
+pub(super) struct Tenancy {
+    host: Host,
+    pub id: u32,
+    entry: File,
 }
 
 impl Accounts {
-    pub fn open(ids: Range<u32>, cluster: &str) -> io::Result<Self> {
+    pub fn open(host: &Host, ids: Range<u32>, cluster: &str) -> io::Result<Self> {
         let made = DirBuilder::new().recursive(true).mode(0o700).create(TABLE);
         made.and_then(|()| File::open(Path::new(TABLE).join(".."))?.sync_all())
             .map_err(|why| io::Error::other(format!("cannot keep the table of task accounts in {TABLE}: {why}")))?;
-        Ok(Self { ids, cluster: format!("{cluster:16.16}"), held: Mutex::default() })
+        // A worker that is killed removes nothing.
+        tidy_unused(host, ids.clone());
+        Ok(Self { host: host.clone(), ids, cluster: format!("{cluster:16.16}"), known: Mutex::default() })
     }
 
     /// It blocks.
-    pub fn of(&self, user: &str) -> io::Result<u32> {
-        let mut held = self.held.lock();
-        if !held.contains_key(user) {
-            let table = File::open(TABLE)?;
-            table.lock()?;
-            let taken = self.take(user);
-            // Closing it would not do, since a warden that is just being started has it open too.
-            table.unlock()?;
-            // Only now, since all the machine's workers wait for that lock. A crash before this loses an account that
-            // nobody has used yet.
-            let (id, file) = taken?;
-            file.sync_all()?;
-            table.sync_all()?;
-            held.insert(user.to_owned(), (id, file));
-        }
-        Ok(held[user].0)
+    pub fn enter(&self, user: &str) -> io::Result<Tenancy> {
+        let id = self.id_of(user)?;
+        let entry = File::open(entry_path(id))?;
+        entry.lock_shared()?;
+        Ok(Tenancy { host: self.host.clone(), id, entry })
     }
 
-    /// The user's own, or else a namesake's that is not in use, or else a new one.
-    fn take(&self, user: &str) -> io::Result<(u32, File)> {
+    fn id_of(&self, user: &str) -> io::Result<u32> {
+        let mut known = self.known.lock();
+        if !known.contains_key(user) {
+            let id = with_table_locked(|| self.take(user))?;
+            // Only now, since all the machine's workers wait for that lock. A crash before this loses an account that
+            // nobody has used yet.
+            File::open(entry_path(id))?.sync_all()?;
+            File::open(TABLE)?.sync_all()?;
+            known.insert(user.to_owned(), id);
+        }
+        Ok(known[user])
+    }
+
+    /// The user's own, or else a new one. A namesake in another cluster is somebody else.
+    fn take(&self, user: &str) -> io::Result<u32> {
         let ours = format!("{} {user}\n", self.cluster);
-        let path = |id: u32| Path::new(TABLE).join(id.to_string());
-        let mut entries = self.ids.clone().map_while(|id| Some((id, fs::read(path(id)).ok()?)));
-        let own = entries.find(|(_, entry)| entry == ours.as_bytes()).map(|(id, _)| id);
-        for id in own.into_iter().chain(self.ids.clone()) {
-            let mut file = File::options().read(true).write(true).create(true).truncate(false).open(path(id))?;
-            let mut entry = Vec::new();
-            file.read_to_end(&mut entry)?;
-            let is_namesakes = entry.get(self.cluster.len()..) == ours.as_bytes().get(self.cluster.len()..);
-            if entry == ours.as_bytes() || entry.is_empty() || (is_namesakes && file.try_lock().is_ok()) {
-                file.write_all_at(ours.as_bytes(), 0)?;
-                file.lock_shared()?;
-                return Ok((id, file));
+        let entries = fs::read_dir(TABLE)?.map(|entry| Ok(entry?.file_name().to_str().and_then(|it| it.parse().ok())));
+        let taken: Vec<Option<u32>> = entries.collect::<io::Result<_>>()?;
+        let is_ours =
+            |id: &u32| self.ids.contains(id) && fs::read(entry_path(*id)).is_ok_and(|it| it == ours.as_bytes());
+        if let Some(id) = taken.into_iter().flatten().filter(is_ours).min() {
+            return Ok(id);
+        }
+        for id in self.ids.clone() {
+            let mut entry = File::options().append(true).create(true).open(entry_path(id))?;
+            if entry.metadata()?.len() == 0 {
+                return entry.write_all(ours.as_bytes()).map(|()| id);
             }
         }
-        Err(io::Error::other(format!("out of task accounts, as {TABLE} shows; give this worker more")))
+        Err(io::Error::other(format!(
+            "out of task accounts; give this worker more, or remove from {TABLE} those of clusters that are gone"
+        )))
     }
+}
+
+impl Drop for Tenancy {
+    fn drop(&mut self) {
+        // Closing it would not do, since a warden that is just being started has it open too.
+        _ = self.entry.unlock();
+        tidy_unused(&self.host, self.id..self.id + 1);
+    }
+}
+
+pub(super) fn with_table_locked<T>(work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    let table = File::open(TABLE)?;
+    table.lock()?;
+    let done = work();
+    table.unlock().and(done)
+}
+
+fn entry_path(id: u32) -> PathBuf {
+    Path::new(TABLE).join(id.to_string())
+}
+
+/// Removes, in the background, the leftovers of those of these accounts that no worker is using.
+fn tidy_unused(host: &Host, ids: Range<u32>) {
+    drop(host.blocking(move || {
+        for id in leftovers::owners().into_iter().filter(|id| ids.contains(id)) {
+            if let Some(entry) = File::open(entry_path(id)).ok().filter(|entry| entry.try_lock().is_ok()) {
+                leftovers::remove(id);
+                _ = entry.unlock();
+            }
+        }
+    }));
 }

@@ -31,6 +31,7 @@ use super::launch::{Launch, withhold};
 use super::meter::{Excess, Limits};
 use super::premises::AttemptFolder;
 use super::setback::{Fallible, Setback};
+use super::solitude::{self, Solitude};
 use super::streams::{Feed, SplitSource, StderrTail, sort_all, store_all, wide_pipe};
 use super::timeout::Timeout;
 use super::warden::{Exit, Sighting};
@@ -44,6 +45,8 @@ use crate::{Rival, Stage};
 
 /// An attempt that has waited this long for a slot goes back to the scheduler, which may know of a free one.
 const SLOT_WAIT_MAX: Duration = Duration::from_millis(400);
+/// How often one that waits for another account's tasks to end looks whether they have.
+const SOLITUDE_GAP: Duration = Duration::from_millis(20);
 
 pub(super) struct Attempt {
     shop: Arc<Shop>,
@@ -66,6 +69,7 @@ struct Setting<'a> {
     sharing: &'a Sharing,
     folder: &'a AttemptFolder,
     data: Option<&'a DataView>,
+    solitude: Option<Arc<Solitude>>,
     /// `PACTFS_ATTEMPT`.
     number: u32,
 }
@@ -218,9 +222,14 @@ impl Attempt {
             data = Some(data::Data::view(&self.shop.host, processes, &self.job, account).await?);
         }
 
+        let solitude = match account.filter(|_| !processes.premises.hides_processes) {
+            Some(account) => Some(Arc::new(self.take_solitude(account).await?)),
+            None => None,
+        };
         let slot = self.take_slot().await?;
         self.note_start();
-        let setting = Setting { processes, txn: &txn, sharing: &sharing, folder: &folder, data: data.as_ref(), number };
+        let setting =
+            Setting { processes, txn: &txn, sharing: &sharing, folder: &folder, data: data.as_ref(), solitude, number };
         // When a transaction ends under a command, the command fails too, and is not to blame.
         let ran = tokio::select! {
             biased;
@@ -228,6 +237,7 @@ impl Attempt {
             ran = data::watch(setting.data, self.run_commands(&setting, feed)) => ran,
             timeout = self.time_out(&setting) => Err(timeout),
         };
+        drop(setting);
         if ran.is_ok() && !self.job.job.spec.outputs(self.assignment.attempt.task.stage).is_empty() {
             let permit = self.shop.uploads.clone().acquire_owned().await;
             *self.upload_permit.lock() = permit.ok();
@@ -311,6 +321,21 @@ impl Attempt {
         }
     }
 
+    async fn take_solitude(&self, account: u32) -> Fallible<Solitude> {
+        let host = &self.shop.host;
+        let deadline = host.now() + SLOT_WAIT_MAX;
+        loop {
+            match host.blocking(move || solitude::try_take(account)).await? {
+                Some(solitude) => return Ok(solitude),
+                None if host.now() >= deadline => {
+                    tracing::debug!(account, "tasks wait for those of another account to end");
+                    return Err(Setback::NoSlot);
+                }
+                None => host.sleep(SOLITUDE_GAP).await,
+            }
+        }
+    }
+
     async fn time_out(&self, setting: &Setting<'_>) -> Setback {
         let Some(timeout) = self.job.job.spec.timeout else { return std::future::pending().await };
         let unanswered_since =
@@ -374,7 +399,9 @@ impl Attempt {
             let moved_bytes = roughly(self.usage.lock().moved_bytes);
             self.report(Progress::Running { asleep, moved_bytes });
         };
-        let command = async { Ok(setting.processes.wardens.run(self.launch(setting, program), streams, seen).await?) };
+        let (launch, needed) =
+            (self.launch(setting, program), (setting.folder.tenancy.clone(), setting.solitude.clone()));
+        let command = async { Ok(setting.processes.wardens.run(launch, streams, needed, seen).await?) };
         // A feed that fails looks to the command like the end of its input, so the exit alone proves nothing.
         let ((exit, usage), fed, printed, ()) =
             tokio::try_join!(command, feed.feeding, take_stdout(stdout), self.stderr.clone().follow(stderr))?;

@@ -11,6 +11,7 @@
 //! | `heartbeat` | showing that it lives, however busy it is |
 //! | `holdings`, `glimpses` | what the scheduler must be told, and what it is shown for people to read |
 //! | `premises`, with `accounts`, `program` and `trees` | local folders, and the accounts that keep users apart |
+//! | `leftovers`, `solitude` | removing what an account leaves behind, and running one at a time where processes cannot be hidden |
 //! | `warden`, with `process`, `launch` and `shell` | starting a command's processes |
 //! | `descendants`, `strays` | when they have ended, and making sure that they do |
 //! | `meter`, with `cgroup` and `procfs` | what they use, and their limits |
@@ -25,6 +26,7 @@ mod heartbeat;
 mod holdings;
 mod kept_lines;
 mod launch;
+mod leftovers;
 mod meter;
 mod outputs;
 mod premises;
@@ -33,6 +35,7 @@ mod procfs;
 mod program;
 mod setback;
 mod shell;
+mod solitude;
 mod strays;
 mod streams;
 mod timeout;
@@ -94,6 +97,8 @@ pub struct WorkerConfig {
     /// On a shared cluster: user and group ids that nothing on this machine uses but workers. Each
     /// submitter's tasks run under one of their own. The worker must then run as root.
     pub task_accounts: Option<Range<u32>>,
+    /// Whether a task under one of those can see no other account's processes. If it can, accounts take turns.
+    pub hides_processes: bool,
     /// The cluster's id, by which workers that share those ids tell their submitters from another cluster's.
     pub cluster: String,
     /// The most processes and threads that one task may have.
@@ -125,6 +130,7 @@ impl WorkerConfig {
             host,
             addr,
             task_accounts: None,
+            hides_processes: false,
             cluster: String::new(),
             timeout: Options::default().timeout,
             task_processes: Self::TASK_PROCESSES,

@@ -20,13 +20,14 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt, chown, fchown};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use pactfs_host::Host;
 use pactfs_types::{Error, check_name};
 
-use super::accounts::Accounts;
+use super::accounts::{Accounts, Tenancy};
 use super::launch::Account;
 use super::meter::Limits;
 use super::program::{OwnProgram, closed_to_others};
@@ -47,6 +48,7 @@ pub(super) struct Premises {
     pub limits: Limits,
     /// The cgroup below which commands get theirs.
     pub cgroups: Option<PathBuf>,
+    pub hides_processes: bool,
     slots: u32,
     accounts: Option<Accounts>,
     job_folders_made: AtomicU64,
@@ -55,6 +57,7 @@ pub(super) struct Premises {
 pub(super) struct JobFolder {
     folder: Scratch,
     pub account: Option<u32>,
+    tenancy: Option<Arc<Tenancy>>,
     /// The files below `files/`.
     shipped: Vec<String>,
     /// The folders there, each before those within it.
@@ -64,6 +67,7 @@ pub(super) struct JobFolder {
 pub(super) struct AttemptFolder {
     pub folder: Scratch,
     pub account: Option<u32>,
+    pub tenancy: Option<Arc<Tenancy>>,
     pub socket: PathBuf,
     /// Outside the working folder, where a task's `rm -r *` would find it.
     pub mount: Option<Scratch>,
@@ -100,7 +104,7 @@ impl Premises {
         environment.push(("PATH".into(), task_path.map_err(io::Error::other)?));
 
         let accounts =
-            config.task_accounts.clone().map(|ids| open_accounts(&folder, ids, &config.cluster)).transpose()?;
+            config.task_accounts.clone().map(|ids| open_accounts(host, &folder, ids, &config.cluster)).transpose()?;
         let disk = rustix::fs::statvfs(&folder)?;
         let half_of_disk = Some(disk.f_blocks * disk.f_frsize / 2).filter(|&bytes| bytes > 0);
         let scratch_bytes = config.task_scratch_bytes.or(half_of_disk).unwrap_or(u64::MAX);
@@ -109,6 +113,7 @@ impl Premises {
             host: host.clone(),
             limits: Limits { memory_bytes: None, processes: config.task_processes, scratch_bytes },
             cgroups: config.owns_cgroup.then(cgroup::take_own).and_then(|own| own.inspect_err(without).ok()),
+            hides_processes: config.hides_processes,
             slots: config.slots,
             folder,
             bash,
@@ -140,7 +145,8 @@ impl Premises {
 
     /// It blocks.
     pub fn job_folder(&self, user: &str, bundle: Bundle) -> io::Result<JobFolder> {
-        let account = self.accounts.as_ref().map(|accounts| accounts.of(user)).transpose()?;
+        let tenancy = self.accounts.as_ref().map(|accounts| accounts.enter(user)).transpose()?.map(Arc::new);
+        let account = tenancy.as_ref().map(|tenancy| tenancy.id);
         let subfolders = folders_of(&bundle).map_err(io::Error::other)?.into_iter().map(str::to_owned).collect();
         let path = self.folder.join(format!("jobs/{}", self.job_folders_made.fetch_add(1, Ordering::Relaxed)));
         let folder = Scratch::create(&self.host, path)?;
@@ -157,11 +163,11 @@ impl Premises {
             chown(&folder.path, None, account)?;
             fs::set_permissions(&folder.path, Permissions::from_mode(0o710))?;
         }
-        Ok(JobFolder { folder, account, shipped: bundle.into_keys().collect(), subfolders })
+        Ok(JobFolder { folder, account, tenancy, shipped: bundle.into_keys().collect(), subfolders })
     }
 }
 
-fn open_accounts(folder: &Path, ids: Range<u32>, cluster: &str) -> io::Result<Accounts> {
+fn open_accounts(host: &Host, folder: &Path, ids: Range<u32>, cluster: &str) -> io::Result<Accounts> {
     if !rustix::process::geteuid().is_root() || ids.start == 0 {
         return Err(io::Error::other("task accounts need a worker that runs as root, and ids above 0"));
     }
@@ -170,7 +176,7 @@ fn open_accounts(folder: &Path, ids: Range<u32>, cluster: &str) -> io::Result<Ac
         let closed = closed.display();
         return Err(io::Error::other(format!("task accounts cannot pass through {closed}; run `chmod o+x {closed}`")));
     }
-    Accounts::open(ids, cluster)
+    Accounts::open(host, ids, cluster)
 }
 
 /// Names that cannot be on a disk together are the job's fault, and anything else is the worker's.
@@ -208,7 +214,7 @@ impl JobFolder {
             let mut given = subfolders.iter().chain(mount.iter().chain([&folder]).map(|scratch| &scratch.path));
             given.try_for_each(|path| chown(path, self.account, self.account))?;
         }
-        Ok(AttemptFolder { account: self.account, socket: beside("txn"), folder, mount })
+        Ok(AttemptFolder { account: self.account, tenancy: self.tenancy.clone(), socket: beside("txn"), folder, mount })
     }
 }
 

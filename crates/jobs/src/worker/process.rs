@@ -40,6 +40,8 @@ struct Warden {
     socket: BufReader<UnixStream>,
     /// Ends after the process, and after any strays that it left.
     watching: JoinHandle<()>,
+    /// What its command's processes need. `watching` shares it, since they outlast a warden that is dropped.
+    needed: Arc<Mutex<Option<Box<dyn Send>>>>,
 }
 
 impl Wardens {
@@ -49,22 +51,25 @@ impl Wardens {
     }
 
     /// Runs a command on `streams`, which are its stdin, stdout and stderr. Returns its exit and what it used,
-    /// once all of its processes have gone. Dropping this future kills them.
+    /// once all of its processes have gone. Dropping this future kills them. Either way `needed` is kept until they have gone.
     pub async fn run(
         &self,
         launch: Launch,
         streams: [OwnedFd; 3],
+        needed: impl Send + 'static,
         seen: impl Fn(Sighting),
     ) -> io::Result<(Exit, Usage)> {
         if let Some(Account { id, .. }) = launch.account {
             give_pipes(&streams, id)?;
         }
         let mut warden = self.take()?;
+        *warden.needed.lock() = Some(Box::new(needed));
         warden.launch(launch, streams).await?;
         loop {
             match warden.news().await? {
                 News::Running(sighting) => seen(sighting),
                 News::Ended(exit, usage) => {
+                    *warden.needed.lock() = None;
                     self.unused.lock().push((warden, Instant::now()));
                     return Ok((exit, usage));
                 }
@@ -112,14 +117,17 @@ impl Warden {
             living.push(pid);
             (process, pid)
         };
+        let needed = Arc::new(Mutex::new(None));
+        let kept = needed.clone();
         let watching = tokio::spawn(async move {
             let left_nothing = process.wait().await.is_ok_and(|status| status.success());
             living.lock().retain(|&other| other != pid);
             if !left_nothing {
                 _ = tokio::task::spawn_blocking(move || kill_strays(&living)).await;
             }
+            drop(kept);
         });
-        Ok(Self { socket, watching })
+        Ok(Self { socket, watching, needed })
     }
 
     async fn launch(&mut self, launch: Launch, streams: [OwnedFd; 3]) -> io::Result<()> {

@@ -1,13 +1,14 @@
 //! No two submitters' tasks get one user id on a machine.
 
 use std::ops::Range;
+use std::path::Path;
 use std::process::Child;
 
 use pactfs_cluster::Settings;
 use pactfs_types::Role;
 
 use super::rig::{Rig, WAYPOINT};
-use crate::support::{Cluster, small};
+use crate::support::{Cluster, eventually, fresh_accounts, small};
 
 /// Workers that are started by hand, as their unit starts them: all with the same accounts.
 struct Machine {
@@ -26,10 +27,14 @@ impl Machine {
     }
 
     fn start(&mut self, worker: &str, data: &str) {
+        self.start_under("", worker, data);
+    }
+
+    fn start_under(&mut self, wrapper: &str, worker: &str, data: &str) {
         let (addr, Range { start, end }) = (self.rig.node(worker).unwrap().addr, &self.accounts);
         self.workers.push(self.rig.spawn(&format!(
-            "exec pactfs worker --config cluster/nodes/{worker}.toml --listen {addr} --data {data} \
-             --task-accounts {start}-{} >/dev/null 2>&1",
+            "exec {wrapper} pactfs worker --config cluster/nodes/{worker}.toml --listen {addr} --data {data} \
+             --task-accounts {start}-{} --slots 2 >> {worker}.log 2>&1",
             end - 1
         )));
     }
@@ -55,12 +60,11 @@ impl Drop for Machine {
 }
 
 fn unused_accounts() -> Option<Range<u32>> {
-    let first = 200_000_000 + 10 * rand::random_range(0..100_000_000);
     let is_root = rustix::process::geteuid().is_root();
     if !is_root {
         eprintln!("not checked: only root can run tasks under other accounts");
     }
-    is_root.then_some(first..first + 10)
+    is_root.then(fresh_accounts)
 }
 
 #[test]
@@ -87,6 +91,86 @@ fn namesakes_in_two_running_clusters_get_different_accounts() {
     clusters.iter_mut().for_each(Machine::stop);
     clusters[1].start("worker1", "data");
     assert_eq!(clusters[1].account_of("ann", "b"), anns[1], "she has been handed her namesake's");
+}
+
+#[test]
+fn a_namesake_gets_no_account_of_a_cluster_that_is_stopped() {
+    let Some(accounts) = unused_accounts() else { return };
+    let anns = [(); 2].map(|()| {
+        let mut cluster = Machine::new(accounts.clone());
+        cluster.start("worker1", "data");
+        cluster.account_of("ann", "a")
+    });
+    assert_ne!(anns[0], anns[1]);
+}
+
+/// Submits a job of ann's that leaves something of each kind, and returns once its task is held.
+fn leave_things(machine: &Machine) -> impl Fn() -> usize + use<> {
+    let (rig, account) = (&machine.rig, machine.accounts.start.to_string());
+    let [file, folder] = ["/dev/shm", "/tmp"].map(|place| format!("{place}/pactfs-test-{account}"));
+    let leave =
+        format!("echo x > {file}; mkdir -p {folder}; ln -sf $LOCAL {folder}; ipcmk -M 4096; ipcmk -S 1; ipcmk -Q");
+    let held = format!("duplicates = false\nmap.command = '''{leave}; {WAYPOINT}; waypoint held'''");
+    rig.arm("held");
+    rig.sh(&format!("pactfs --cluster ann.toml job submit {}", rig.spec("leaver", "/in", &held)));
+    rig.reach("held");
+    move || {
+        let tables =
+            ["shm", "sem", "msg"].map(|kind| std::fs::read_to_string(format!("/proc/sysvipc/{kind}")).unwrap());
+        let objects = tables.iter().filter(|table| table.contains(&format!(" {account} {account} "))).count();
+        objects + [&file, &folder].iter().filter(|path| Path::new(path).exists()).count()
+    }
+}
+
+#[test]
+fn what_an_account_leaves_goes_with_its_last_job_on_the_machine() {
+    let Some(mut machine) = unused_accounts().map(Machine::new) else { return };
+    let index = tempfile::NamedTempFile::new_in("/dev/shm").unwrap();
+    machine.start("worker1", "first");
+    let count_left = leave_things(&machine);
+    machine.start("worker2", "second");
+    eventually("both work", || machine.rig.json("status")["workers"]["live"] == 2);
+    let looks = format!("map.command = 'ls {}'", index.path().display());
+    machine.rig.sh(&format!("pactfs --cluster ann.toml job run {}", machine.rig.spec("other", "/in", &looks)));
+    assert_eq!(count_left(), 5);
+    machine.rig.release("held");
+    eventually("nothing is left", || count_left() == 0);
+    assert!(index.path().exists() && machine.rig.local.join("other.toml").exists());
+}
+
+#[test]
+fn what_a_killed_worker_leaves_goes_when_it_starts_again() {
+    let Some(mut machine) = unused_accounts().map(Machine::new) else { return };
+    machine.start("worker1", "data");
+    let count_left = leave_things(&machine);
+    machine.stop();
+    machine.rig.sh("pactfs --cluster ann.toml job cancel leaver");
+    assert_eq!(count_left(), 5);
+    machine.start("worker1", "data");
+    eventually("nothing is left", || count_left() == 0);
+}
+
+#[test]
+fn workers_that_cannot_hide_processes_run_one_users_tasks_at_a_time() {
+    let Some(mut machine) = unused_accounts().map(Machine::new) else { return };
+    for worker in ["worker1", "worker2"] {
+        machine.start_under("env PACTFS_LOG=pactfs_jobs=debug setpriv --bounding-set -sys_admin", worker, worker);
+    }
+    let (rig, bobs) = (&machine.rig, machine.accounts.start + 1);
+    eventually("both work", || rig.json("status")["workers"]["live"] == 2);
+    let held = format!("duplicates = false\nmap.command = '''{WAYPOINT}; waypoint held; : anns-{bobs}'''");
+    rig.arm("held");
+    rig.sh(&format!("pactfs --cluster ann.toml job submit {}", rig.spec("anns", "/in", &held)));
+    rig.reach("held");
+    let pry = rig.spec("pry", "/in", "map.command = 'cat /proc/[0-9]*/cmdline | tr -cd [:print:]; : own-sample'");
+    rig.sh(&format!("pactfs --cluster bob.toml job submit {pry}"));
+    let waits =
+        || rig.sh("cat worker?.log").lines().any(|it| it.contains("tasks wait") && it.contains(&bobs.to_string()));
+    eventually("bob's task has run, or waits", || waits() || rig.exists("/out/pry"));
+    rig.release("held");
+    rig.sh("pactfs --cluster ann.toml job wait anns; pactfs --cluster bob.toml job wait pry");
+    let seen = rig.output("pry");
+    assert!(seen.contains("own-sample") && !seen.contains(&format!("anns-{bobs}")));
 }
 
 #[test]

@@ -75,10 +75,12 @@ fn on_a_shared_cluster_a_task_can_read_neither_keys_nor_another_users_task() {
     rig.kill(&worker).unwrap();
     let keys = rig.sh(&format!("realpath $(find cluster -name {worker}.toml)")).trim().to_owned();
     let addr = rig.node(&worker).unwrap().addr;
+    let first = crate::support::fresh_accounts().start;
+    let last = first + 9;
     // The build folder may be closed to other accounts.
     let start = format!(
         "cp {PROGRAM} local/pactfs
-        exec local/pactfs worker --config {keys} --listen {addr} --data shared --task-accounts 61000-61009"
+        exec local/pactfs worker --config {keys} --listen {addr} --data shared --task-accounts {first}-{last}"
     );
     let mut worker = rig.spawn(&start);
 

@@ -74,14 +74,16 @@ fn a_task_under_an_account_of_its_own_can_mount() {
         format!("name = 'job'\ninput = ['/in']\noutput = '/out'\nmap = {{ mount = true, command = '{command}' }}");
     std::fs::write(cluster.scratch().join("job.toml"), spec).unwrap();
     let addr = cluster.node(&worker).unwrap().addr;
+    let first = crate::support::fresh_accounts().start;
+    let last = first + 9;
     // The build folder may be closed to other accounts.
     cluster.sh(&format!(
         "chmod 755 .; cp {PROGRAM} pactfs
         ./pactfs worker --config $(find cluster -name {worker}.toml) --listen {addr} \
-            --data shared --task-accounts 61010-61019 &
+            --data shared --task-accounts {first}-{last} &
         trap 'kill -9 $!' EXIT; pactfs --cluster daemon.toml job run job.toml"
     ));
-    assert_eq!(cluster.cat("/out/g"), b"61010\nx\n");
+    assert_eq!(cluster.cat("/out/g"), format!("{first}\nx\n").as_bytes());
 }
 
 /// Its calls used to fail with `EIO` first, and only the top process was signalled.
