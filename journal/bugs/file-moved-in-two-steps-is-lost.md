@@ -15,8 +15,8 @@ place are not kept: no program moves a file so, and keeping them would take a co
 job, cancelling, `--again` and resuming. All failed without the fix. `namespace/keeping.rs` covers clashes of names, concurrent tasks and snapshots. The
 reproduction asked for the file in its old folder, and so still exited 1. Made to search for the bytes in `/` and `/.pactfs/removed`, it exits 0, and 1 on `4b73d99`.
 
-**Cost.** One more operation in the protocol. Space that tasks free comes back only when their job publishes, or when its user removes what was kept. Until then a
-file's count of links includes the kept name. Each name that a task removes adds a row to its commit, so one task can remove fewer files one by one; a tree
+**Cost.** One more operation in the protocol. Space that tasks free comes back only when their job publishes, or when its user removes what was kept.
+Each name that a task removes adds a row to its commit, so one task can remove fewer files one by one; a tree
 still takes one. Moving a kept folder back lists all folders in it.
 
 **Attempt to break it.** None yet.

@@ -1,18 +1,22 @@
-# A file's count of links includes its names in a tree that has been removed
+# A file's count of links included its names in a tree that had been removed
 
-**Showed.** In the transaction of an `rm -r`, and for others until upkeep has taken the tree apart. A snapshot that is made meanwhile keeps
+**Showed.** In the transaction of an `rm -r`, and for others until upkeep had taken the tree apart. A snapshot that was made meanwhile kept
 that count for good: one made straight after the removal of 20,000 files showed 2 links for a file with one name.
 
-**Cause.** `rm -r` removes one name, whatever lies below it. Nothing leads from a file to its names, so only a walk of the tree finds the
+**Cause.** `rm -r` removes one name, whatever lies below it. Nothing led from a file to its names, so only a walk of the tree found the
 counts to lower.
 
-**Fix.** None yet: this is open. Two were thought through, and neither was written. Having `snapshot create` wait for upkeep leaves
-transactions wrong, and may wait for ever among other removals. A sound one keeps, for each file with several names, a row for each folder
-that holds one, marks a removed tree's top, and has a stat count the folders that still lead to the root. The commit must keep those rows,
-since a link and a rename can merge.
+**Fix.** A file that has been linked or moved has a versioned row for each folder that holds a name of it. The commit merges changes into
+those rows, so they cause no conflicts. A removed folder is marked until it is taken apart, and a stat counts the names whose folders still
+lead to the root. What is kept of a task's removals is not counted either. The commit's check that a mount removes a file's last link counts
+in the same way. Having `snapshot create` wait for upkeep was rejected: it leaves transactions wrong.
 
-**Test.** `bugs/open/link-count-counts-removed-tree` shows it.
+**Test.** `namespace/links.rs`. Its named cases were seen to fail without the fix, and one that was added later compares every count with the
+model's under random changes. The recount that tests run after each batch checks the new rows. The reproduction now exits 0.
 
-**Cost.** The sound fix would add a table to the store.
+**Cost.** The store's format goes from 5 to 6, with two more tables. A link, a move and the removal of a folder write up to three more rows.
+A stat of a file with several names reads a row for each of its folders and two for each folder above those. With more than eight names it
+does so only while some tree waits for upkeep, or some task's removals are kept. That is paid from the step's budget, so a long count runs on a thread of its own, and a listing's page ends
+early after one. The commit's check gives up after 4,096 folders, and then takes the file to have another link.
 
 **Attempt to break it.** None yet.

@@ -1,22 +1,25 @@
-# A snapshot refuses colleagues a file that has lost a second link
+# A snapshot refused colleagues a file that had lost a second link
 
-**Showed.** `faults/outside` with seed 8205 saw a user refused a file in a snapshot, "closed since the snapshot was made", though nothing had been closed.
-It takes a rename after the snapshot, a new link, and the removal of that link. `get -r --at` of the whole tree then fails too. `e9bd3a6` did not do this.
+**Showed.** `faults/outside` with seeds 8205 and 8303 saw users refused files in snapshots, "closed since the snapshot was made", though nothing had
+been closed. `get -r --at` of the whole tree then failed too. `e9bd3a6` did not do this.
 
-**Cause.** The fix of [hard-link-reopens-file-in-snapshot](hard-link-reopens-file-in-snapshot.md) judges a file by the names that it was
-given while there were snapshots. Once those are gone, only its owner may read it under a removed name.
+**Cause.** The fix of [hard-link-reopens-file-in-snapshot](hard-link-reopens-file-in-snapshot.md) judged a file by the names that it was
+given while there were snapshots, and [later](removed-link-closes-file-in-snapshot.md) by the last eight of them. Nothing led to any other.
+Removals also counted in the order in which upkeep came to them, so a name in a tree that had been removed earlier could decide for a file
+whose last real name a `cp` or an `mv` had just replaced.
 
-**Fix.** [Keeping eight names](removed-link-closes-file-in-snapshot.md) mended the steps above, but the bug is still open for a file that is
-left with only a name older than the snapshot, or one that eight later names have pushed out. Nothing leads from a file to such a name. The
-earlier fix stays, since its bug gave a closed file away, and this one only refuses.
+**Fix.** A file is judged by all the names that it has, which [the rows for counting links](link-count-counts-removed-tree.md) give. If it has
+none, it is judged by those that it lost last, and each removal now records its moment. A name that was closed when the snapshot was made,
+and still is, closes nothing. The list of eight names is gone. So are the repeated looks at the newest rows: each request is judged by one
+pinned snapshot of the present, for which fates have become versioned.
 
-**Test.** `bugs/open/snapshot-refuses-file-that-lost-a-link` now renames and removes one of two old names, since its first steps pass and
-are in `namespace/snapshots.rs`. It exits 1, and 0 on `e9bd3a6`.
+**Test.** `namespace/links.rs`. Its named cases were seen to fail without the fix. One that was added later makes random changes with prompt,
+slow and no upkeep, and checks that a snapshot gives the same in all three, and everything if nothing is closed.
+`a_tree_can_be_read_while_its_removal_is_being_applied` now gives its reader the present and keeps that pinned, as the namenode does. The
+reproduction now exits 0.
 
-**Cost.** None.
+**Cost.** Fates move to a versioned table, in format 6. A file that had several names at the snapshot is now refused if those that remain
+have been closed since; it used to be judged by the one that was removed. If a file goes with one tree, in which its names were closed in
+more than eight different ways, only eight of those count.
 
-**Attempt to break it.** An independent review found both remaining cases on a real cluster.
-
-Another checked the rewritten script, and found it sound. The old script exits 0, and its steps are two cases of
-`what_is_open_or_was_until_its_removal_can_be_read`, in one transaction and in several. The new one exits 1 only on the refusal itself, does so now,
-and exits 0 on `e9bd3a6`. It does not show the case of eight later names.
+**Attempt to break it.** None yet.

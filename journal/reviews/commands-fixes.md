@@ -18,7 +18,7 @@ the source, closed, full and wrong-way streams, descriptors by name, the same un
 | [An answer that went nowhere exited 0](../bugs/unprinted-answer-exits-0.md) | fixed |
 | [Four more commands exited 1 after their change](../bugs/unreported-change-exits-1.md) | fixed |
 | [`ls` denied a dangling link](../bugs/ls-denies-dangling-link.md) | fixed |
-| [A snapshot keeps a count of links that is too high](../bugs/link-count-counts-removed-tree.md) | open |
+| [A snapshot keeps a count of links that is too high](../bugs/link-count-counts-removed-tree.md) | fixed later |
 | A file of over 200,000 pieces cannot be truncated | open, and now has a script |
 
 These differ from coreutils, and were left. `mv` is rename(2), as promised, so it moves a link onto its own target. `put` and `mkdir -p` make what a dangling link leads to, and `du` and `get` follow a link

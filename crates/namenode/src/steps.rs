@@ -59,6 +59,7 @@ impl Coordinator {
             let Reading { pin, hindsight } = pin?;
             let mut transaction =
                 Transaction::for_query(Arc::new(user), pin.snapshot.clone()).with_hindsight(hindsight);
+            let _present = self.pin_present(&mut transaction);
             let results = run_briefly(&mut transaction, &steps, true);
             drop(permit.take());
             Ok::<_, Error>(match results.len() == steps.len() {
@@ -98,6 +99,13 @@ impl Coordinator {
         Ok(Reading { pin, hindsight: named.only_for.is_none() && !user.superuser })
     }
 
+    /// Lets the reader of a named snapshot be judged by the newest rows, which stay whole until the pin is dropped.
+    fn pin_present(&self, transaction: &mut Transaction) -> Option<Pin> {
+        let pin = transaction.has_hindsight().then(|| self.pins.newest())?;
+        transaction.judge_by(pin.snapshot.clone());
+        Some(pin)
+    }
+
     pub(crate) fn new_transaction(&self, open: &OpenTxn) -> Transaction {
         let (granted, now_ns) = (open.snapshot.lock(), self.host.wall_clock().as_nanos() as i64);
         Transaction::new(open.id, open.session.user.clone(), granted.pin.snapshot.clone(), now_ns)
@@ -112,6 +120,7 @@ impl Coordinator {
         read_only: bool,
         permit: &mut Option<Permit>,
     ) -> Ran {
+        let _present = self.pin_present(&mut transaction);
         let results = run_briefly(&mut transaction, &steps, read_only);
         if results.len() == steps.len() {
             return Ran { transaction, results, was_brief: true };

@@ -58,6 +58,7 @@ pub fn recount(store: &Store) -> Result<(), String> {
     let mut totals = Counters { named_pins: view.named_pins().count() as u64, ..Counters::default() };
     recount_inodes(view, &mut totals)?;
     check_folders(view)?;
+    check_homes(view)?;
     recount_blocks(store, &mut totals)?;
     let Counters { chores_done, chores_queued, .. } = view.counters();
     agree("chores", rows_in(view, Table::Chore).count() as u64, chores_queued - chores_done)?;
@@ -82,16 +83,22 @@ fn recount_inodes(view: View<'_>, totals: &mut Counters) -> Result<(), String> {
     for (&inode, &count) in &links {
         agree(&format!("links of {inode}"), count, view.activity(inode).links)?;
     }
+    let mut removed_folders = 0;
     for (_, chore) in view.scan(Key::new(Table::Chore).all()) {
+        if let Chore::DismantleFolder { folder, .. } = chore {
+            agree(&format!("links of removed {folder}"), 0, view.activity(folder).links)?;
+            removed_folders += 1;
+        }
         if let Chore::DismantleFolder { folder: inode, .. } | Chore::DismantleFile { file: inode, .. } = chore {
             agree(&format!("links of discarded {inode}"), links.insert(inode, 0), None)?;
         }
     }
+    agree("removed folders", removed_folders, view.removed_folders())?;
     if view.filesystem().is_some() {
         let inodes = rows_in(view, Table::Inode).filter(|key| !is_size_key(key)).map(|key| key.parts().take());
         agree("inodes", links.keys().copied().collect::<Vec<InodeId>>(), inodes.collect())?;
     }
-    for table in [Table::Entry, Table::Inode, Table::Note, Table::Activity, Table::Removers] {
+    for table in [Table::Entry, Table::Inode, Table::Note, Table::Activity, Table::Removers, Table::Home] {
         for inode in rows_in(view, table).map(|key| key.parts().take()).filter(|&inode| inode != NAMED_PINS) {
             agree(&format!("{table:?} row's inode {inode} exists"), true, view.row(&Inode::key(inode)).is_some())?;
         }
@@ -108,6 +115,19 @@ fn check_folders(view: View<'_>) -> Result<(), String> {
         agree(&format!("whoever may remove {parent} may remove {id}"), true, are_covered)?;
     }
     Ok(())
+}
+
+fn check_homes(view: View<'_>) -> Result<(), String> {
+    let mut homes: BTreeMap<InodeId, BTreeMap<InodeId, u64>> =
+        rows_in(view, Table::Home).map(|key| (key.parts().take(), BTreeMap::new())).collect();
+    for (key, entry) in view.scan::<Entry>(Key::new(Table::Entry).all()) {
+        if homes.contains_key(&entry.inode) || view.activity(entry.inode).links > 1 {
+            *homes.entry(entry.inode).or_default().entry(key.parts().take()).or_default() += 1;
+        }
+    }
+    homes
+        .into_iter()
+        .try_for_each(|(file, homes)| agree(&format!("homes of {file}"), homes, view.homes(file).collect()))
 }
 
 fn recount_blocks(store: &Store, totals: &mut Counters) -> Result<(), String> {

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::blocks::References;
 use crate::extents::{ExtentRow, StoredExtent};
+use crate::homes::Shift;
 use crate::key::{Key, Table};
 use crate::removers::Removers;
 use crate::rows::{Activity, Entry, Inode, note_key, size_key};
@@ -88,6 +89,9 @@ impl Draft {
     /// An inode has lost its last name.
     pub(crate) fn discard(&mut self, Entry { inode, kind }: Entry) {
         self.counters.files -= u64::from(kind == Kind::File);
+        if kind == Kind::Dir {
+            self.mark_removed(inode);
+        }
         self.queue_chore(&match kind {
             Kind::Dir => Chore::DismantleFolder { folder: inode, after: None },
             Kind::File | Kind::Symlink => Chore::DismantleFile { file: inode, offset: 0 },
@@ -96,11 +100,14 @@ impl Draft {
 
     fn dismantle_folder(&mut self, folder: InodeId, after: Option<&str>, budget: usize) -> (usize, Option<Chore>) {
         let entries: Vec<(Key, Entry)> = self.view().scan(Entry::after(folder, after)).take(budget).collect();
-        let fate = self.fate_of_contents(folder);
+        let loss = self.loss_of_contents(folder);
         for (key, entry) in &entries {
             self.remove(key.clone());
-            if let Some(fate) = &fate {
-                self.meet_fate(entry.inode, fate.clone(), self.view().activity(entry.inode).links > 1);
+            if entry.kind != Kind::Dir {
+                self.shift_home(entry.inode, folder, Shift { names: -1, is_origin: true });
+            }
+            if let Some(loss) = &loss {
+                self.meet_fate(entry.inode, loss.clone(), self.view().activity(entry.inode).links > 1);
             }
             self.authors.forget(key);
             match self.view().activity(entry.inode) {
@@ -112,6 +119,7 @@ impl Draft {
         let mut spent = entries.len();
         if after.is_none() {
             spent += self.remove_inode(folder);
+            self.count_removed_folders(-1);
             if self.view().row(&Removers::key(folder)).is_some() {
                 self.remove(Removers::key(folder));
             }

@@ -17,7 +17,7 @@ use crate::key::{Key, Table};
 use crate::rows::{Activity, Entry, Inode, add, size_key};
 use crate::sequencer::Draft;
 use crate::staging::{Staged, staged_key};
-use crate::transaction::{Content, Merge, Patch, Touch, Transaction};
+use crate::transaction::{Census, Content, Merge, Patch, Touch, Transaction};
 
 /// The most that one commit adds to [`Draft::bytes`]. A batch must be sealed while it has room for this much.
 pub const COMMIT_BYTES_MAX: usize = 24 << 20;
@@ -28,6 +28,8 @@ const EXTENTS_REPLACED_MAX: usize = 200_000;
 
 /// Scanning this many takes about a millisecond.
 const BRIEF_EXTENTS_MAX: usize = 2048;
+/// A file whose other names take more work than this to rule out is taken to have some.
+const CENSUS_WORK_MAX: usize = 4096;
 
 /// A transaction's own blocks, by index.
 type NewBlocks<'b> = BTreeMap<u32, &'b NewBlock>;
@@ -83,11 +85,11 @@ impl Draft {
         let keeps_fates = !self.audience.is_empty() || !pins.made.is_empty();
 
         let apply = |draft: &mut Self| {
-            let fates = transaction.fates(&merge).take_while(|_| keeps_fates);
-            let fates =
-                Vec::from_iter(fates.map(|(inode, fate)| (inode, fate, draft.keeps_a_name(transaction, inode))));
+            for (inode, way) in transaction.writes.losses.iter().take_while(|_| keeps_fates) {
+                let loss = draft.loss_by(way.clone());
+                draft.meet_fate(*inode, loss, draft.keeps_a_name(transaction, *inode));
+            }
             draft.apply(transaction, &merge, &files, &blocks);
-            fates.into_iter().for_each(|(inode, fate, lives_on)| draft.meet_fate(inode, fate, lives_on));
         };
         if !self.change_within(COMMIT_BYTES_MAX, apply) {
             return Err(Error::no_space(too_large(transaction.id())));
@@ -120,6 +122,7 @@ impl Draft {
             self.write(key, value);
         }
         transaction.regraded(merge).for_each(|(folder, before)| self.narrow_removers(folder, before));
+        transaction.shifts(merge).for_each(|(file, folder, shift)| self.shift_home(file, folder, shift));
         let mut references = References::default();
         for block in blocks.values() {
             references.admit(BlockId { txn: transaction.id(), index: block.index }, block);
@@ -187,7 +190,8 @@ impl Draft {
 
     fn check_last_links(&self, transaction: &Transaction) -> Result<()> {
         let mut doomed = transaction.writes.touches.iter().filter(|(_, touch)| touch.expects_no_links);
-        if doomed.any(|(&inode, touch)| add(self.view().activity(inode).links, touch.links) > 0) {
+        let mut census = Census::default();
+        if doomed.any(|(&file, _)| census.links(transaction, self.view(), file, CENSUS_WORK_MAX) != Some(0)) {
             let id = transaction.id();
             return Err(Error::exists(format!("a file that transaction {id} removes has another link")));
         }

@@ -1,10 +1,11 @@
-//! What became of the files that named snapshots still show: forwarding addresses and tombstones.
+//! What became of the files that named snapshots still show: tombstones.
 //!
 //! A named snapshot gives a user a file only if they could read it then, and can now or could just before it was
-//! removed. `transaction/hindsight.rs` checks that. The newest rows cannot tell where a file has gone or who could read
-//! it last, so while any such snapshot exists, moving or removing a name leaves a [`Fate`]. It is forgotten once no
-//! snapshot shows the file. The pins of jobs need none.
+//! removed. `transaction/hindsight.rs` checks that. The newest rows tell [where a file is](crate::homes), but not who could
+//! reach a name that is gone, so while any such snapshot exists, removing a name leaves a [`Fate`]. It is forgotten once
+//! no snapshot shows the file. The pins of jobs need none.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use pactfs_types::op::{Kind, NamedSnapshot};
@@ -13,36 +14,56 @@ use serde::{Deserialize, Serialize};
 
 use crate::chores::Chore;
 use crate::key::{Key, Table};
-use crate::rows::{Entry, Inode};
+use crate::rows::Inode;
 use crate::sequencer::Draft;
-use crate::view::{View, decode};
+use crate::view::View;
 
 /// More kinds of closed folder than this on one path count as one that is closed to all.
 const GATES_MAX: usize = 32;
-/// Older ones are forgotten.
-const NAMES_MAX: usize = 8;
+/// Of the names that a file loses with one tree, so many count that were each open to different users.
+const WAYS_MAX: usize = 8;
 
-/// Where an inode is, as far as the changes to its names tell.
+/// When a name was removed: the batch, and a number that orders the removals in it.
+pub(crate) type Moment = (Position, u64);
+
+/// The removal of a name, or of those that went with one tree.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Fate {
-    /// The names that a file has been given and still has, each with its folder. If there are none, we do not know where
-    /// its others are. A folder's own row says where it is.
-    Named(Vec<(InodeId, String)>),
-    Removed(Way),
-    /// It has been taken apart, and this was its row.
-    Dismantled(Way, Inode),
+pub(crate) struct Loss {
+    pub at: Moment,
+    pub ways: Vec<Way>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct FateRow {
-    pub fate: Fate,
+pub(crate) struct Fate {
+    /// The latest, in whatever order upkeep has taken trees apart.
+    pub loss: Loss,
     /// The file has lost one of several names. Where others keep theirs must not stop its owner from restoring it.
     pub is_left_to_owner: bool,
+    /// Its row, once it has been taken apart.
+    pub remains: Option<Inode>,
 }
 
 impl View<'_> {
-    pub(crate) fn fate(self, inode: InodeId) -> Option<FateRow> {
+    pub(crate) fn fate(self, inode: InodeId) -> Option<Fate> {
         self.get(&Fate::key(inode))
+    }
+}
+
+impl Loss {
+    fn or_later(mut self, other: Self) -> Self {
+        match self.at.cmp(&other.at) {
+            Ordering::Less => return other,
+            Ordering::Greater => return self,
+            Ordering::Equal => {}
+        }
+        for way in other.ways {
+            if !self.ways.iter().any(|known| known.is_as_open_as(&way)) {
+                self.ways.retain(|known| !way.is_as_open_as(known));
+                self.ways.push(way);
+            }
+        }
+        self.ways.truncate(WAYS_MAX);
+        self
     }
 }
 
@@ -60,13 +81,21 @@ pub(crate) struct Way {
 
 impl Way {
     pub fn pass(&mut self, folder: Inode) {
-        let is_alike =
-            |gate: &Inode| (gate.mode, &gate.owner, &gate.group) == (folder.mode, &folder.owner, &folder.group);
         if self.gates.len() == GATES_MAX {
             self.gates = vec![Inode { mode: 0, ..folder }];
-        } else if folder.mode & 0o111 != 0o111 && !self.gates.iter().any(is_alike) {
+        } else if folder.mode & 0o111 != 0o111 && !self.has_gate_like(&folder) {
             self.gates.push(folder);
         }
+    }
+
+    fn has_gate_like(&self, folder: &Inode) -> bool {
+        self.gates
+            .iter()
+            .any(|gate| (gate.mode, &gate.owner, &gate.group) == (folder.mode, &folder.owner, &folder.group))
+    }
+
+    fn is_as_open_as(&self, other: &Self) -> bool {
+        self.gates.iter().all(|gate| other.has_gate_like(gate))
     }
 }
 
@@ -75,6 +104,8 @@ impl Way {
 pub(crate) struct Audience {
     snapshots: BTreeSet<(Position, String)>,
     sweep: Sweep,
+    /// How many removals it has witnessed in this reign.
+    removals: u64,
 }
 
 /// Whether a chore is looking for fates to forget. One at a time is enough, however many snapshots are deleted.
@@ -103,24 +134,18 @@ impl Audience {
 }
 
 impl Draft {
-    /// Call this once the names have been changed. `lives_on` is whether the inode has any left.
-    pub(crate) fn meet_fate(&mut self, inode: InodeId, fate: Fate, lives_on: bool) {
-        let (old, loses_one) = (self.view().fate(inode), lives_on && matches!(fate, Fate::Removed(_)));
-        let is_left_to_owner = loses_one || old.as_ref().is_some_and(|old| old.is_left_to_owner);
-        let is_there = |(folder, name): &(InodeId, String)| {
-            self.view().get::<Entry>(&Entry::key(*folder, name)).is_some_and(|entry| entry.inode == inode)
-        };
-        let fate = match (old.map(|old| old.fate), fate) {
-            (Some(Fate::Named(mut names)), Fate::Named(given)) => {
-                names.retain(|name| !given.contains(name) && is_there(name));
-                names.extend(given);
-                Fate::Named(names.split_off(names.len().saturating_sub(NAMES_MAX)))
-            }
-            // Removing a name that was open must not reopen a file that has been moved out of reach.
-            (Some(Fate::Named(names)), _) if loses_one => Fate::Named(names.into_iter().filter(is_there).collect()),
-            (_, fate) => fate,
-        };
-        self.set(Fate::key(inode), &FateRow { fate, is_left_to_owner });
+    /// The loss of a name, by a commit that is being made.
+    pub(crate) fn loss_by(&mut self, way: Way) -> Loss {
+        self.audience.removals += 1;
+        Loss { at: (self.position(), self.audience.removals), ways: vec![way] }
+    }
+
+    /// `has_others` is whether any entry still names the inode.
+    pub(crate) fn meet_fate(&mut self, inode: InodeId, loss: Loss, has_others: bool) {
+        let old = self.view().fate(inode);
+        let is_left_to_owner = has_others || old.is_some();
+        let loss = old.into_iter().map(|old| old.loss).fold(loss, |new, old| old.or_later(new));
+        self.set(Fate::key(inode), &Fate { loss, is_left_to_owner, remains: None });
     }
 
     /// A named snapshot is gone.
@@ -136,22 +161,21 @@ impl Draft {
         }
     }
 
-    /// The fate of each name in a folder that is being taken apart.
-    pub(crate) fn fate_of_contents(&self, folder: InodeId) -> Option<Fate> {
-        let Fate::Removed(mut way) = self.view().fate(folder)?.fate else { return None };
-        way.pass(self.view().get(&Inode::key(folder))?);
-        Some(Fate::Removed(way))
+    /// That of each name in a folder that is being taken apart.
+    pub(crate) fn loss_of_contents(&self, folder: InodeId) -> Option<Loss> {
+        let mut loss = self.view().fate(folder)?.loss;
+        let inode: Inode = self.view().get(&Inode::key(folder))?;
+        loss.ways.iter_mut().for_each(|way| way.pass(inode.clone()));
+        Some(loss)
     }
 
     /// Call this before an inode's row is removed.
     pub(crate) fn seal_fate(&mut self, id: InodeId) {
-        match (self.view().fate(id), self.is_shown(id, self.position())) {
-            (Some(FateRow { fate: Fate::Removed(way), is_left_to_owner }), true) => {
-                let inode = self.view().get(&Inode::key(id)).expect("its row is still there");
-                self.set(Fate::key(id), &FateRow { fate: Fate::Dismantled(way, inode), is_left_to_owner });
-            }
-            (Some(_), _) => self.remove(Fate::key(id)),
-            (None, _) => {}
+        let Some(fate) = self.view().fate(id) else { return };
+        if self.is_shown(id, self.position()) {
+            self.set(Fate::key(id), &Fate { remains: self.view().get(&Inode::key(id)), ..fate });
+        } else {
+            self.remove(Fate::key(id));
         }
     }
 
@@ -160,8 +184,7 @@ impl Draft {
         for (key, row) in &fates {
             let id = key.parts().take();
             // What is in a removed folder gets its fate from the folder's.
-            let is_folder = || self.view().get::<Inode>(&Inode::key(id)).is_some_and(|inode| inode.kind == Kind::Dir);
-            let has_heirs = matches!(decode::<FateRow>(&row.value).fate, Fate::Removed(_)) && is_folder();
+            let has_heirs = self.view().get::<Inode>(&Inode::key(id)).is_some_and(|inode| inode.kind == Kind::Dir);
             if !has_heirs && !self.is_shown(id, row.written) {
                 self.remove(key.clone());
             }

@@ -26,6 +26,12 @@ pub enum Table {
     Removers = 7,
     /// (inode): its hot fields, which are merged at commit. Reading it is not validated. Its tag was once 18.
     Activity = 8,
+    /// (file, folder): how many names it has there, if it has ever been linked or moved.
+    Home = 9,
+    /// The one row that counts the removed folders which are not yet taken apart, if there are any.
+    Removed = 10,
+    /// (inode): how it last lost a name, for the readers of named snapshots. Its tag was once 26.
+    Fate = 11,
 
     /// The one row that says which filesystem this is. This table and those below keep no history.
     Filesystem = 16,
@@ -45,8 +51,6 @@ pub enum Table {
     Surplus = 24,
     /// (file): files that may be worth compacting.
     Fragmented = 25,
-    /// (inode): where it was moved or removed, for the readers of named snapshots.
-    Fate = 26,
     /// (file, era): extents that have been written ahead of their commit.
     Staged = 27,
 

@@ -18,6 +18,7 @@ mod extent_cache;
 mod extents;
 mod fates;
 mod garbage;
+mod homes;
 mod key;
 mod latest;
 mod named_pins;

@@ -98,7 +98,8 @@ pub(crate) struct Activity {
     pub changed: Position,
     /// `None` means when it was made.
     pub mtime_ns: Option<i64>,
-    /// The entries that name it, those in removed trees that are not yet taken apart included.
+    /// The entries that name it, those in removed trees that are not yet taken apart included. A folder has none
+    /// while it waits to be taken apart.
     pub links: u64,
     /// Small or cut extents made since the file was last queued for compaction.
     pub fragments: u32,

@@ -40,14 +40,6 @@ impl Snapshot {
         View::at(&self.store, self.position)
     }
 
-    pub(crate) fn store(&self) -> &Store {
-        &self.store
-    }
-
-    pub(crate) fn newest(&self) -> View<'_> {
-        View::newest(&self.store)
-    }
-
     /// A versioned row that many others are likely to read too.
     pub(crate) fn get_trodden<T: DeserializeOwned>(&self, key: &Key) -> Option<T> {
         let first = FxBuildHasher.hash_one(&key[..]) as usize % (SLOTS - PROBES + 1);

@@ -8,8 +8,8 @@ use pactfs_types::op::{Kind, Stat, held_path, is_held_path};
 use pactfs_types::{Error, FsPath, InodeId, Result};
 use smallvec::smallvec;
 
-use super::Transaction;
 use super::resolve::{Place, SEARCH, Walk, not_a_folder};
+use super::{Census, Transaction};
 use crate::rows::Entry;
 
 /// About what one takes, besides its path.
@@ -83,7 +83,7 @@ impl Transaction {
         let Entry { inode: id, kind: Kind::Dir } = place.found()? else { return Err(not_a_folder(path)) };
         self.check_not_misled(&place, id, Some(SEARCH))?;
         self.held.folders_asked.push(HeldFolder { id, link_owners: place.link_owners });
-        self.read_inode(id).map(|inode| self.describe(id, inode))
+        self.read_inode(id).and_then(|inode| self.describe(id, inode, &mut Census::default()))
     }
 
     /// As `reach`, but also at and below a held folder. There the place lacks the ancestors of that folder, which a

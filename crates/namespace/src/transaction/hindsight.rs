@@ -4,27 +4,57 @@
 //! still be within the user's reach, wherever it has been moved, and each inode must still allow what is asked of it. For
 //! what has been removed, the moment before counts as now. [`Fate`]s record what the newest rows no longer show.
 //!
-//! A transaction on a named snapshot cannot write, so these reads of the newest rows need no validation.
+//! A file is judged by the names that have lasted longest, and one of those that is open is enough. So removing an open name
+//! does not reopen a file that lives on in a closed folder.
+//!
+//! The present is a second snapshot, which is renewed for each request. A transaction on a named snapshot cannot write, so
+//! what it reads there needs no validation.
 
-use pactfs_store::Store;
+use std::sync::Arc;
+
 use pactfs_types::{Error, FsPath, InodeId, Result};
+use rustc_hash::FxHashMap;
 
 use super::Transaction;
-use super::resolve::{NAMES_FOLLOWED_MAX, READ, SEARCH};
-use crate::fates::{Fate, Way};
+use super::resolve::{READ, SEARCH};
+use crate::fates::{Loss, Moment, Way};
+use crate::homes::home_key;
 use crate::key::Key;
 use crate::rows::{Entry, Inode};
+use crate::snapshot::Snapshot;
+use crate::view::View;
 
-/// Each look takes far less time than a batch does, so this many in a row hardly ever meet one.
-const LOOKS_MAX: usize = 64;
-
-/// Of one name. Among a file's names the greatest counts, so one that was removed opens nothing that lives on closed.
+/// How long a name has lasted.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Reach {
-    OpenUntilRemoved,
-    Closed,
-    Open,
+enum Life {
+    /// It was removed before the snapshot, or while that was being made. Or it only keeps what a task has removed.
+    Unrecorded,
+    Until(Moment),
+    Ongoing,
 }
+
+/// Of one name. Among a file's names the greatest counts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Reach {
+    life: Life,
+    is_open: bool,
+}
+
+/// Climbs through one view, and remembers the folders that it has passed.
+struct Climber<'a> {
+    view: View<'a>,
+    known: FxHashMap<InodeId, Reach>,
+}
+
+impl<'a> Climber<'a> {
+    fn new(view: View<'a>) -> Self {
+        Self { view, known: FxHashMap::from_iter(view.keep().map(|keep| (keep, UNKNOWN))) }
+    }
+}
+
+const OPEN: Reach = Reach { life: Life::Ongoing, is_open: true };
+const CLOSED: Reach = Reach { life: Life::Ongoing, is_open: false };
+const UNKNOWN: Reach = Reach { life: Life::Unrecorded, is_open: false };
 
 impl Transaction {
     /// Makes this refuse whatever has been closed to its user since its snapshot.
@@ -33,29 +63,44 @@ impl Transaction {
         Self { hindsight, ..self }
     }
 
+    pub fn has_hindsight(&self) -> bool {
+        self.hindsight
+    }
+
+    /// With hindsight, call this before the steps of each request, and keep `present` pinned while they run.
+    pub fn judge_by(&mut self, present: Arc<Snapshot>) {
+        self.present = Some(present);
+    }
+
+    fn present(&self) -> Option<Arc<Snapshot>> {
+        self.hindsight.then(|| self.present.clone().expect("hindsight is given a present"))
+    }
+
     /// Checks an inode's own permissions.
     pub(super) fn require_still(&self, id: InodeId, access: u16, path: &FsPath) -> Result<()> {
-        if !self.hindsight {
-            return Ok(());
-        }
-        let inode = look_steadily(self.snapshot.store(), || Ok(self.last_row(id)))?;
-        self.judge(id, inode.map(|inode| self.may(&inode, access)), path)
+        let Some(present) = self.present() else { return Ok(()) };
+        self.judge(id, last_row(present.view(), id).map(|inode| self.may(&inode, access)), path)
     }
 
     /// Checks the folders that lead to `entry`, which the snapshot has under `name` in a folder that has been checked.
     pub(super) fn require_still_in_reach(&mut self, name: &Key, entry: Entry, path: &FsPath) -> Result<()> {
-        if !self.hindsight || self.snapshot.newest().get(name) == Some(entry) {
-            return Ok(());
+        let Some(present) = self.present() else { return Ok(()) };
+        let now = present.view();
+        // The name may be in a removed tree, which matters only if the file has had another.
+        if now.get(name) == Some(entry) {
+            let folder = name.parts().take();
+            let is_only_name = now.activity(entry.inode).links == 1 && now.fate(entry.inode).is_none();
+            if is_only_name || self.reach_within(&mut Climber::new(now), folder)? == OPEN {
+                return Ok(());
+            }
         }
         self.require_reachable_now(entry, path)
     }
 
     /// Checks all the folders that lead to `entry` now.
     pub(super) fn require_reachable_now(&mut self, entry: Entry, path: &FsPath) -> Result<()> {
-        if !self.hindsight {
-            return Ok(());
-        }
-        let in_reach = look_steadily(self.snapshot.clone().store(), || self.is_in_reach(entry.inode))?;
+        let Some(present) = self.present().filter(|_| entry.inode != InodeId::ROOT) else { return Ok(()) };
+        let in_reach = self.is_in_reach(present.view(), entry.inode)?;
         self.judge(entry.inode, in_reach, path)
     }
 
@@ -65,54 +110,65 @@ impl Transaction {
             && self.require_still_in_reach(&Entry::key(folder, name), entry, path).is_ok()
     }
 
-    fn is_in_reach(&mut self, id: InodeId) -> Result<Option<bool>> {
-        let row = self.snapshot.newest().fate(id);
-        let is_left_to_owner = row.as_ref().is_some_and(|row| row.is_left_to_owner);
-        if is_left_to_owner && self.last_row(id).is_some_and(|inode| self.owns(&inode)) {
+    fn is_in_reach(&mut self, now: View<'_>, id: InodeId) -> Result<Option<bool>> {
+        let (fate, inode, entries) = (now.fate(id), last_row(now, id), now.activity(id).links);
+        let is_owner = inode.as_ref().is_some_and(|inode| self.owns(inode));
+        if is_owner && fate.as_ref().is_some_and(|fate| fate.is_left_to_owner) {
             return Ok(Some(true));
         }
-        let reach = match row.map(|row| row.fate) {
-            Some(Fate::Named(names)) => {
-                let each = names.iter().map(|&(folder, _)| self.reach_within(folder));
-                each.collect::<Result<Vec<_>>>()?.into_iter().max().flatten()
+        let snapshot = self.snapshot.clone();
+        let (mut today, mut that_day) = (Climber::new(now), Climber::new(snapshot.view()));
+        let mut best = fate.as_ref().map_or(UNKNOWN, |fate| self.reach_until(&fate.loss));
+        if let Some(parent) = inode.and_then(|inode| inode.parent).filter(|_| fate.is_none() && entries > 0) {
+            best = self.reach_within(&mut today, parent)?;
+        }
+        for (folder, _) in now.homes(id) {
+            let reach = self.reach_within(&mut today, folder)?;
+            // Upkeep will leave the file to its owner when it comes to this name.
+            if reach == OPEN || (is_owner && entries > 1 && reach.life != Life::Ongoing) {
+                return Ok(Some(true));
             }
-            Some(Fate::Removed(way) | Fate::Dismantled(way, _)) => Some(self.reach_by(&way)),
-            None => match self.snapshot.newest().get::<Inode>(&Inode::key(id)).and_then(|inode| inode.parent) {
-                Some(parent) => self.reach_within(parent)?,
-                None => None,
-            },
-        };
-        Ok(reach.map(|reach| reach != Reach::Closed))
+            // A name that was out of reach all along has closed nothing.
+            let is_old = now.row(&home_key(id, folder)).is_some_and(|row| row.written <= snapshot.position());
+            if !(reach == CLOSED && is_old && self.reach_within(&mut that_day, folder)? == CLOSED) {
+                best = best.max(reach);
+            }
+        }
+        Ok((best.life != Life::Unrecorded).then_some(best.is_open))
     }
 
     /// Climbs from a folder to the root, or to the top of the tree that it was removed with.
-    fn reach_within(&mut self, mut folder: InodeId) -> Result<Option<Reach>> {
-        for _ in 0..NAMES_FOLLOWED_MAX {
+    fn reach_within(&mut self, Climber { view, known }: &mut Climber<'_>, mut folder: InodeId) -> Result<Reach> {
+        let mut climbed = Vec::new();
+        let mut reach = loop {
             self.spend(1)?;
-            let Some(inode) = self.last_row(folder) else { break };
-            if !self.may(&inode, SEARCH) {
-                return Ok(Some(Reach::Closed));
+            if let Some(&reach) = known.get(&folder) {
+                break reach;
             }
-            let now = self.snapshot.newest();
-            folder = match (now.fate(folder).map(|row| row.fate), inode.parent) {
-                (Some(Fate::Removed(way) | Fate::Dismantled(way, _)), _) => return Ok(Some(self.reach_by(&way))),
-                (_, Some(parent)) => parent,
-                (_, None) => return Ok(Some(Reach::Open)),
-            };
+            let inode: Inode = view.get(&Inode::key(folder)).ok_or_else(|| self.snapshot_lost())?;
+            climbed.push((folder, self.may(&inode, SEARCH)));
+            if let Some(fate) = view.fate(folder) {
+                break self.reach_until(&fate.loss);
+            } else if view.activity(folder).links == 0 {
+                break UNKNOWN;
+            }
+            let Some(parent) = inode.parent else { break OPEN };
+            folder = parent;
+        };
+        for (folder, is_open) in climbed.into_iter().rev() {
+            reach.is_open &= is_open;
+            known.insert(folder, reach);
         }
-        Ok(None)
+        Ok(reach)
     }
 
-    fn reach_by(&self, way: &Way) -> Reach {
-        if way.gates.iter().all(|gate| self.may(gate, SEARCH)) { Reach::OpenUntilRemoved } else { Reach::Closed }
-    }
-
-    fn last_row(&self, id: InodeId) -> Option<Inode> {
-        let now = self.snapshot.newest();
-        now.get(&Inode::key(id)).or_else(|| match now.fate(id)?.fate {
-            Fate::Dismantled(_, inode) => Some(inode),
-            Fate::Named(_) | Fate::Removed(_) => None,
-        })
+    fn reach_until(&self, Loss { at, ways }: &Loss) -> Reach {
+        let is_open = |way: &Way| way.gates.iter().all(|gate| self.may(gate, SEARCH));
+        if at.0 > self.snapshot() {
+            Reach { life: Life::Until(*at), is_open: ways.iter().any(is_open) }
+        } else {
+            UNKNOWN
+        }
     }
 
     /// Nothing is known of what was removed while the snapshot was being made. Then only its owner may have it.
@@ -125,18 +181,6 @@ impl Transaction {
     }
 }
 
-/// The rows of a batch appear one by one, so an inode may be gone before its fate is there. Finding nothing therefore
-/// counts only if no batch was applied meanwhile.
-fn look_steadily<T>(store: &Store, mut look: impl FnMut() -> Result<Option<T>>) -> Result<Option<T>> {
-    for _ in 0..LOOKS_MAX {
-        let before = store.applied();
-        if let Some(found) = look()? {
-            return Ok(Some(found));
-        }
-        store.finish_applying();
-        if store.applied() == before {
-            break;
-        }
-    }
-    Ok(None)
+fn last_row(now: View<'_>, id: InodeId) -> Option<Inode> {
+    now.get(&Inode::key(id)).or_else(|| now.fate(id)?.remains)
 }

@@ -3,32 +3,49 @@
 use pactfs_types::op::{self, Answer, Detail, Kind, Listing, PAGE_MAX, Stat};
 use pactfs_types::{Error, FsPath, InodeId, NAME_BYTES_MAX, Result};
 
-use super::Transaction;
 use super::resolve::{READ, SEARCH, Walk, is_system_folder, not_a_folder};
+use super::{Census, Transaction};
 use crate::rows::{Activity, Entry, Inode};
 
 /// A page of a listing ends early once it has grown to this, as notes and long targets can make it.
 const PAGE_BYTES_MAX: usize = 4 << 20;
+/// Or once counting the links of its files has taken this much work.
+const PAGE_CENSUS_WORK_MAX: usize = 1 << 16;
 
 impl Transaction {
     pub(super) fn stat(&mut self, path: &FsPath, follow: bool) -> Result<Stat> {
         let id = self.reach(path, if follow { Walk::ThroughLinks } else { Walk::to_read(path) })?.found()?.inode;
         let inode = self.read_inode(id)?;
-        Ok(self.describe(id, inode))
+        self.describe(id, inode, &mut Census::default())
     }
 
-    pub(super) fn describe(&mut self, id: InodeId, inode: Inode) -> Stat {
-        let Inode { kind, mode, owner, group, copies, target, created_ns, .. } = inode;
+    pub(super) fn describe(&mut self, id: InodeId, inode: Inode, census: &mut Census) -> Result<Stat> {
+        let activity = self.activity(id);
+        let (mtime_ns, changed) = (self.mtime_ns(id, &inode, &activity), activity.changed);
+        let Inode { kind, mode, owner, group, copies, target, .. } = inode;
         let size = if kind == Kind::File { self.read_size(id) } else { target.as_ref().map_or(0, String::len) as u64 };
-        let activity = if self.made(id) { Activity::default() } else { self.view().activity(id) };
+        let may_be_linked = activity.links > 1 || self.writes.touches.get(&id).is_some_and(|touch| touch.links > 0);
+        let links = if may_be_linked { self.count_links(id, census)? } else { 1 };
+        Ok(Stat { inode: id, kind, size, mode, owner, group, copies, target, mtime_ns, links, changed })
+    }
+
+    pub(super) fn activity(&self, id: InodeId) -> Activity {
+        if self.made(id) { Activity::default() } else { self.view().activity(id) }
+    }
+
+    pub(super) fn mtime_ns(&self, id: InodeId, inode: &Inode, activity: &Activity) -> i64 {
         let touch = self.writes.touches.get(&id);
         let own_mtime_ns = touch.and_then(|touch| touch.mtime_ns.or(touch.changed.then_some(self.now_ns)));
-        let mtime_ns = own_mtime_ns.or(activity.mtime_ns).unwrap_or(created_ns);
-        // Changes to the count are merged at commit, and a path has just led here.
-        let links =
-            activity.links.saturating_add_signed(touch.map_or(0, |touch| touch.links)).clamp(1, u32::MAX.into());
-        let (links, changed) = (links as u32, activity.changed);
-        Stat { inode: id, kind, size, mode, owner, group, copies, target, mtime_ns, links, changed }
+        own_mtime_ns.or(activity.mtime_ns).unwrap_or(inode.created_ns)
+    }
+
+    fn count_links(&mut self, file: InodeId, census: &mut Census) -> Result<u32> {
+        let before = census.work;
+        let links = census.links(self, self.snapshot.view(), file, before.saturating_add(self.work_left.unwrap_or(0)));
+        // If the census gave up, this is more than was left.
+        self.spend(census.work - before)?;
+        // A held file may have none.
+        Ok(links.unwrap_or(0).clamp(1, u32::MAX.into()) as u32)
     }
 
     pub(super) fn list(&mut self, path: &FsPath, after: Option<&str>, limit: u32, detail: Detail) -> Result<Listing> {
@@ -44,9 +61,9 @@ impl Transaction {
         self.require_still(folder, access, path)?;
         let limit = limit.min(PAGE_MAX) as usize;
         let mut listing = Listing { entries: Vec::new(), more: false };
-        let mut bytes = 0;
+        let (mut bytes, mut census) = (0, Census::default());
         for (name, entry) in self.entries(folder, after, limit + 1) {
-            if listing.entries.len() == limit || bytes > PAGE_BYTES_MAX {
+            if listing.entries.len() == limit || bytes > PAGE_BYTES_MAX || census.work > PAGE_CENSUS_WORK_MAX {
                 listing.more = true;
                 break;
             }
@@ -59,7 +76,7 @@ impl Transaction {
                 {
                     listed.note = Some(self.note_of(entry.inode));
                 }
-                listed.stat = Some(self.describe(entry.inode, inode));
+                listed.stat = Some(self.describe(entry.inode, inode, &mut census)?);
             }
             bytes += entry_bytes(&listed);
             listing.entries.push(listed);

@@ -4,7 +4,7 @@
 //! has taken a name from gets another, below [`REMOVED_FOLDER`], in the same commit. Whether it had a further name does not
 //! matter: that may be in the output, or be removed by another task at the same moment.
 //!
-//! To named snapshots it has been removed all the same. So names are given and taken there without leaving a [`Fate`].
+//! To named snapshots, and to counts of links, it has been removed all the same. So names are given and taken there without leaving a [`Fate`].
 
 use pactfs_types::op::{JOBS_FOLDER, Kind, REMOVED_FOLDER};
 use pactfs_types::{Error, FsPath, InodeId, PATH_BYTES_MAX, Result};
@@ -96,6 +96,8 @@ impl Transaction {
         }
         let touch = self.writes.touch(entry);
         (touch.links, touch.is_kept) = (touch.links + 1, true);
+        self.writes.shift(entry, place.folder_id(), 1);
+        self.writes.strands_names = true;
         self.set_name(place.folder_id(), name, Some(entry));
         self.check_size()
     }

@@ -18,7 +18,7 @@ use pactfs_types::op::Kind;
 
 use super::resolve::{SEARCH, WRITE};
 use super::{Touch, Transaction};
-use crate::fates::Fate;
+use crate::homes::Shift;
 use crate::key::{Key, Table};
 use crate::latest::Latest;
 use crate::removers::Removers;
@@ -138,13 +138,11 @@ impl Transaction {
         regraded.chain(adopted.map(|(key, _)| (key.parts().take(), None)))
     }
 
-    pub(crate) fn fates(&self, merge: &Merge) -> impl Iterator<Item = (InodeId, Fate)> {
-        self.writes.fates.iter().map(|(inode, fate)| match fate {
-            Fate::Named(names) => {
-                (*inode, Fate::Named(names.iter().map(|(folder, name)| (merge.inode(*folder), name.clone())).collect()))
-            }
-            other => (*inode, other.clone()),
-        })
+    /// What the commit does to the homes of files. One that is new and ends with one name needs no row.
+    pub(crate) fn shifts(&self, merge: &Merge) -> impl Iterator<Item = (InodeId, InodeId, Shift)> {
+        let is_linked = |file| self.writes.touches.get(file).is_some_and(|touch| touch.links > 0);
+        let shifts = self.writes.shifts.iter().filter(move |((file, _), _)| !self.made(*file) || is_linked(file));
+        shifts.map(|(&(file, folder), &shift)| (file, merge.inode(folder), shift))
     }
 
     /// What the commit does to the hot fields of each inode.

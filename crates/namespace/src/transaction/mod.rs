@@ -6,6 +6,7 @@
 //! snapshot's too, but are not validated.
 
 mod attributes;
+mod census;
 mod content;
 mod files;
 mod finding;
@@ -30,6 +31,7 @@ use pactfs_types::{Conflict, Error, InodeId, NAME_BYTES_MAX, Position, Read, Res
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub(crate) use self::census::Census;
 pub(crate) use self::content::{Content, Patch};
 use self::held::Held;
 pub use self::inspect::answer_bytes;
@@ -42,6 +44,7 @@ pub(crate) use self::writes::Touch;
 use self::writes::Writes;
 use crate::commit::too_large;
 use crate::extents::StoredExtent;
+use crate::homes::home_key;
 use crate::key::{Key, Table};
 use crate::latest::Lookout;
 use crate::rows::{Inode, is_size_key};
@@ -70,6 +73,8 @@ pub struct Transaction {
     /// What the running step may still spend, or `None` once it has asked for more.
     work_left: Option<usize>,
     hindsight: bool,
+    /// What hindsight goes by.
+    present: Option<Arc<Snapshot>>,
     label: Option<TaskLabel>,
     held: Held,
     parents: Parents,
@@ -102,6 +107,7 @@ impl Transaction {
             expected: None,
             work_left: Some(usize::MAX),
             hindsight: false,
+            present: None,
             label: None,
             held: Held::default(),
             parents: Parents::default(),
@@ -198,7 +204,8 @@ impl Transaction {
     pub fn rows_given_up(&self) -> impl Iterator<Item = (Position, usize)> {
         let (view, snapshots) = (self.snapshot.view(), Key::new(Table::NamedPin).all());
         let replaced = self.writes.rows.rows.keys().filter(move |key| !snapshots.contains(key)).cloned();
-        let keys = replaced.chain(self.writes.contents.keys().map(|file| Inode::key(*file)));
+        let homes = self.writes.shifts.keys().map(|&(file, folder)| home_key(file, folder));
+        let keys = replaced.chain(homes).chain(self.writes.contents.keys().map(|file| Inode::key(*file)));
         keys.filter_map(move |key| view.row(&key)).map(|row| (row.written, row.value.len()))
     }
 

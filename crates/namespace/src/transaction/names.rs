@@ -7,7 +7,7 @@ use super::attributes::check_mode;
 use super::content::Edit;
 use super::resolve::{Place, READ, SEARCH, WRITE, Walk, is_a_folder, not_a_folder};
 use super::{FIRST_INODE_INDEX, Transaction};
-use crate::fates::{Fate, Way};
+use crate::fates::Way;
 use crate::removers::Removers;
 use crate::rows::{Entry, Inode, SET_GROUP_ID, note_key};
 
@@ -109,7 +109,8 @@ impl Transaction {
         let name = self.require_rename(&place)?;
         let entry = Entry { inode: file, kind: inode.kind };
         self.writes.touch(entry).links += 1;
-        self.settle_in(entry, &place, target)?;
+        self.writes.shift(entry, source.folder_id(), 0);
+        self.writes.shift(entry, place.folder_id(), 1);
         self.set_name(place.folder_id(), name, Some(entry));
         Ok(())
     }
@@ -147,9 +148,11 @@ impl Transaction {
         if was_kept && moved.kind == Kind::Dir {
             self.revive(moved.inode)?;
         }
-        if moved.kind != Kind::Dir || source.folder_id() != target.folder_id() {
-            self.settle_in(moved, &target, from)?;
+        if moved.kind == Kind::Dir && source.folder_id() != target.folder_id() {
+            self.reparent(moved.inode, &target, from)?;
         }
+        self.writes.shift(moved, source.folder_id(), -1);
+        self.writes.shift(moved, target.folder_id(), 1);
         self.set_name(source.folder_id(), old_name, None);
         self.set_name(target.folder_id(), new_name, Some(moved));
         Ok(())
@@ -167,18 +170,13 @@ impl Transaction {
         if moved.kind == Kind::Dir { self.require_emptying(moved.inode, from) } else { Ok(()) }
     }
 
-    /// Records where something that existed, at `from`, has been given a name.
-    fn settle_in(&mut self, Entry { inode: id, kind }: Entry, place: &Place<'_>, from: &FsPath) -> Result<()> {
-        if kind == Kind::Dir {
-            let inode = self.read_inode(id)?;
-            // As on Linux, where this rewrites the folder's `..`.
-            self.require(&inode, WRITE, from)?;
-            self.put(Inode::key(id), &Inode { parent: Some(place.folder_id()), ..inode });
-            self.regrade(id, None, &place.ancestors);
-        } else if !self.made(id) {
-            let name = place.name.as_deref().unwrap_or_default().to_owned();
-            self.writes.meet(id, Fate::Named(vec![(place.folder_id(), name)]));
-        }
+    /// Records where the folder that was at `from` has been moved.
+    fn reparent(&mut self, folder: InodeId, place: &Place<'_>, from: &FsPath) -> Result<()> {
+        let inode = self.read_inode(folder)?;
+        // As on Linux, where this rewrites the folder's `..`.
+        self.require(&inode, WRITE, from)?;
+        self.put(Inode::key(folder), &Inode { parent: Some(place.folder_id()), ..inode });
+        self.regrade(folder, None, &place.ancestors);
         Ok(())
     }
 
@@ -296,7 +294,7 @@ impl Transaction {
     ) -> Result<(Entry, Inode)> {
         let inode = self.read_inode(original.inode)?;
         self.require(&inode, access_to_copy(inode.kind), from)?;
-        let mtime_ns = self.describe(original.inode, inode.clone()).mtime_ns;
+        let mtime_ns = self.mtime_ns(original.inode, &inode, &self.activity(original.inode));
         // Another user's program must not come to run with our rights.
         let is_foreign_file = inode.kind == Kind::File && inode.owner != self.user.name;
         let mode = if is_foreign_file { inode.mode & 0o1777 } else { inode.mode };
@@ -375,6 +373,7 @@ impl Transaction {
     /// Gives up one link. Only the commit can tell whether it was the last, unless this transaction made the inode.
     fn release(&mut self, entry: Entry, place: &Place<'_>) -> Result<()> {
         self.writes.touch(entry).links -= 1;
+        self.writes.shift(entry, place.folder_id(), -1);
         if self.discarded(entry.inode) {
             // A held file still needs its row, which the commit leaves out.
             if !self.held.has(entry.inode) {
@@ -390,7 +389,7 @@ impl Transaction {
         for &folder in &place.ancestors {
             way.pass(self.read_folder(folder)?);
         }
-        self.writes.meet(entry.inode, Fate::Removed(way));
+        self.writes.lose(entry, way);
         Ok(())
     }
 }

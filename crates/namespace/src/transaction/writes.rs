@@ -10,7 +10,8 @@ use pactfs_types::{FsPath, InodeId, Position, wire};
 use super::content::{Content, Edit, TooLarge};
 use super::trail::Trail;
 use crate::commit::COMMIT_BYTES_MAX;
-use crate::fates::Fate;
+use crate::fates::Way;
+use crate::homes::Shift;
 use crate::key::Key;
 use crate::removers::Removers;
 use crate::rows::Entry;
@@ -23,6 +24,8 @@ const EDIT_BYTES: usize = 256;
 pub(super) const STAGED_EDITS_MAX: usize = 1 << 20;
 /// An inode's activity or size row.
 const TOUCH_BYTES: usize = 32;
+/// The row of a file's home.
+const SHIFT_BYTES: usize = 40;
 
 /// Changes to an inode's hot fields. They are merged at commit, and so never conflict.
 #[derive(Clone, Copy, Debug)]
@@ -51,12 +54,16 @@ pub(crate) struct Writes {
     pub touches: BTreeMap<InodeId, Touch>,
     /// Folders whose summaries may have to narrow, with who could empty each before its permissions were changed.
     pub regraded: BTreeMap<InodeId, Option<Removers>>,
-    /// In the order that they were met.
-    pub fates: Vec<(InodeId, Fate)>,
     /// What might have to be [kept](super::keeping), each with the path by which it was removed.
     pub(super) removed: Vec<(Entry, FsPath)>,
     /// What that takes in memory. It adds nothing to a batch.
     pub(super) removed_bytes: usize,
+    /// By file and folder.
+    pub shifts: BTreeMap<(InodeId, InodeId), Shift>,
+    /// What has lost a name, in order, with the way that led to it.
+    pub losses: Vec<(InodeId, Way)>,
+    /// Whether it may have left names that are no links, in a removed tree or among what is kept.
+    pub strands_names: bool,
     /// It is kept here because any change to `rows` may cut it.
     pub(super) trail: Trail,
     bytes: usize,
@@ -72,8 +79,10 @@ struct StepUndo {
     touches: Vec<(InodeId, Option<Touch>)>,
     edit_counts: BTreeMap<InodeId, usize>,
     regraded: Vec<(InodeId, Option<Option<Removers>>)>,
-    fates: usize,
     removed: usize,
+    shifts: Vec<((InodeId, InodeId), Option<Shift>)>,
+    losses: usize,
+    strands_names: bool,
     bytes: usize,
     staged_edits: usize,
 }
@@ -85,9 +94,11 @@ impl Writes {
             contents: BTreeMap::new(),
             touches: BTreeMap::new(),
             regraded: BTreeMap::new(),
-            fates: Vec::new(),
             removed: Vec::new(),
             removed_bytes: 0,
+            shifts: BTreeMap::new(),
+            losses: Vec::new(),
+            strands_names: false,
             trail: Trail::default(),
             bytes: 0,
             staged_edits: 0,
@@ -167,9 +178,28 @@ impl Writes {
         }
     }
 
-    pub(super) fn meet(&mut self, inode: InodeId, fate: Fate) {
-        self.bytes += wire::encode(&fate).len() + TOUCH_BYTES;
-        self.fates.push((inode, fate));
+    /// Notes a change to the names that a file has in `folder`. The first call must be for a name that it had already.
+    pub(super) fn shift(&mut self, Entry { inode: file, kind }: Entry, folder: InodeId, names: i64) {
+        if kind == Kind::Dir {
+            return;
+        }
+        let before = self.shifts.get(&(file, folder)).copied();
+        let shift = before.unwrap_or_else(|| Shift { names: 0, is_origin: self.shifts_of(file).next().is_none() });
+        self.shifts.insert((file, folder), Shift { names: shift.names + names, ..shift });
+        self.step.shifts.push(((file, folder), before));
+        self.bytes += if before.is_none() { SHIFT_BYTES } else { 0 };
+    }
+
+    /// By folder.
+    pub(super) fn shifts_of(&self, file: InodeId) -> impl Iterator<Item = (InodeId, Shift)> {
+        let from_first = self.shifts.range((file, InodeId::ROOT)..);
+        from_first.map_while(move |(&(other, folder), &shift)| (other == file).then_some((folder, shift)))
+    }
+
+    pub(super) fn lose(&mut self, Entry { inode, kind }: Entry, way: Way) {
+        self.bytes += wire::encode(&way).len() + TOUCH_BYTES;
+        self.losses.push((inode, way));
+        self.strands_names |= kind == Kind::Dir;
     }
 
     pub(super) fn note_removed(&mut self, entry: Entry, path: &FsPath) {
@@ -201,7 +231,8 @@ impl Writes {
     pub(super) fn keep_step(&mut self) {
         self.step = StepUndo {
             bytes: self.bytes,
-            fates: self.fates.len(),
+            losses: self.losses.len(),
+            strands_names: self.strands_names,
             removed: self.removed.len(),
             staged_edits: self.staged_edits,
             ..StepUndo::default()
@@ -226,9 +257,12 @@ impl Writes {
         for (folder, before) in step.regraded.into_iter().rev() {
             set(&mut self.regraded, folder, before);
         }
-        self.fates.truncate(step.fates);
         self.removed_bytes -= self.removed.drain(step.removed..).map(|(_, path)| path.as_str().len()).sum::<usize>();
-        (self.bytes, self.staged_edits) = (step.bytes, step.staged_edits);
+        for (home, before) in step.shifts.into_iter().rev() {
+            set(&mut self.shifts, home, before);
+        }
+        self.losses.truncate(step.losses);
+        (self.bytes, self.staged_edits, self.strands_names) = (step.bytes, step.staged_edits, step.strands_names);
         self.keep_step();
         replayed
     }

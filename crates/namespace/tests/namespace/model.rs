@@ -118,6 +118,17 @@ impl Model {
         self.nodes.len() - 1
     }
 
+    /// How many names lead to what is at `path`.
+    pub fn links(&mut self, path: &FsPath) -> Option<u32> {
+        let node = self.find(path, false).ok().filter(|&node| node != 0)?;
+        let (mut unseen, mut links) = (vec![0], 0);
+        while let Some(next) = unseen.pop() {
+            links += u32::from(next == node);
+            unseen.extend(self.nodes[next].names.values());
+        }
+        Some(links)
+    }
+
     fn describe(&self, node: usize) -> Described {
         let Node { kind, mode, copies, ref data, .. } = self.nodes[node];
         Described { kind, size: data.len() as u64, mode, owner: "admin".into(), copies }

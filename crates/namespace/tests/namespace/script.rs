@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use pactfs_namespace::Transaction;
+use pactfs_namespace::{Snapshot, Transaction};
 use pactfs_types::op::{AttributeChange, Detail, IfExists, Op, Removal, WriteAt};
 use pactfs_types::{FsPath, Position};
 
@@ -62,6 +62,7 @@ impl Script {
         } else if let Some(name) = label.strip_prefix('@') {
             let position = self.fs.view().named_pin(name).unwrap().position;
             let mut reader = self.fs.begin_at(user, position).with_hindsight(true);
+            reader.judge_by(Snapshot::new(self.fs.store.clone(), self.fs.store.applied()));
             return show(self.fs.run(&mut reader, &parse(step)));
         }
         let mut txn = self.open.remove(label).unwrap_or_else(|| self.fs.begin(user));

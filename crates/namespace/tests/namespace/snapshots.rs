@@ -3,7 +3,7 @@
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use pactfs_namespace::{Key, Table};
+use pactfs_namespace::{Key, Snapshot, Table};
 use pactfs_types::op::Op;
 
 use crate::script::Script;
@@ -16,7 +16,7 @@ const BEFORE: &str = "
 
 /// Plays ann's `changes`, and then `reads` before and after what she removed has been taken apart.
 #[track_caller]
-fn check(changes: &str, reads: &str) {
+pub fn check(changes: &str, reads: &str) {
     let mut script = Script::new();
     script.play(BEFORE);
     changes.split(',').for_each(|step| _ = script.play(&format!("now/ann {step}")));
@@ -130,16 +130,19 @@ fn a_tree_can_be_read_while_its_removal_is_being_applied() {
     let position = script.fs.view().named_pin("s").unwrap().position;
     let mut reader = script.fs.begin_at("bob", position).with_hindsight(true);
     let read = [Op::ReadNote { path: "/d/0".parse().unwrap() }];
-    let (started, is_done) = (Barrier::new(2), AtomicBool::new(false));
+    let (store, started, is_done) = (script.fs.store.clone(), Barrier::new(2), AtomicBool::new(false));
     std::thread::scope(|scope| {
         scope.spawn(|| {
             started.wait();
             while !is_done.load(Ordering::Relaxed) {
+                reader.judge_by(Snapshot::new(store.clone(), store.applied()));
                 reader.run(&read).unwrap();
             }
         });
         started.wait();
-        script.play("now/ann rm-r /d").tidy();
+        script.play("now/ann rm-r /d");
+        // As the namenode does, this pins whatever the reader may be judged by.
+        script.fs.tidy(&[position.next(), store.applied()]);
         is_done.store(true, Ordering::Relaxed);
     });
 }
