@@ -1,13 +1,16 @@
-# A user's link leads an administrator to move that user's folder out of another's closed one
+# A user's link led an administrator to move that user's folder out of another's closed one
 
-**Showed.** An independent review then read a file that the other user kept in it.
+**Showed.** An independent review then read a file that the other user kept in it. The same link led to removing, writing, copying and linking there.
 
-**Cause.** `check_not_misled` skips the folders above what the link's owner owns.
+**Cause.** `check_not_misled` skipped the folders above what the link's owner owns.
 
-**Fix.** None was tried yet. It is open.
+**Fix.** Those folders must now let the link's owner pass too. Only those that the administrator's own path went through before that link are
+skipped, so that a user's links within a lab's closed folder go on working.
 
-**Test.** `bugs/open/admin-moves-users-folder-out-of-closed-one`, which is expected to fail.
+**Test.** `a_users_link_cannot_lead_an_administrator_to_what_is_his_own_inside_anothers_closed_folder`, which was seen to fail without the fix,
+and one beside it for what must still be allowed. The reproduction now exits 0.
 
-**Cost.** None.
+**Cost.** The coordinator does not know the groups of a link's owner. So an administrator must spell out the real path if a user's link leads
+from outside into a folder that only its group may pass, even to what that user owns.
 
-**Attempt to break it.** There is no fix to break.
+**Attempt to break it.** None yet.

@@ -134,6 +134,7 @@ impl Transaction {
             entry: Some(entry),
             is_first_look: false,
             link_owners: Vec::new(),
+            chosen: Vec::new(),
         })
     }
 }

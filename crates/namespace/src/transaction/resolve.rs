@@ -52,6 +52,8 @@ pub(super) struct Place<'p> {
     pub is_first_look: bool,
     /// Who owns the symbolic links that were followed, and so chose where the path leads.
     pub link_owners: Vec<String>,
+    /// The folders above the first link of another user's, which are the user's own choice.
+    pub chosen: Vec<InodeId>,
 }
 
 impl Place<'_> {
@@ -108,8 +110,9 @@ impl Transaction {
         let ancestors: SmallVec<_> = iter::once(InodeId::ROOT).chain(self.writes.trail.along(path)).collect();
         let (mut links_followed, mut names_followed) = (0, ancestors.len() - 1);
         let folder = self.read_folder(ancestors[names_followed])?;
-        let link_owners = Vec::new();
-        let mut place = Place { path, ancestors, folder, name: None, entry: None, is_first_look: false, link_owners };
+        let (link_owners, chosen) = (Vec::new(), Vec::new());
+        let mut place =
+            Place { path, ancestors, folder, name: None, entry: None, is_first_look: false, link_owners, chosen };
         // The names still to follow, the next one last.
         let mut names: SmallVec<[Cow<'p, str>; 8]> = path.names().rev().map(Cow::Borrowed).collect();
         names.truncate(names.len() - names_followed);
@@ -175,6 +178,9 @@ impl Transaction {
                  if you trust it, use the path that it points to"
             )));
         }
+        if place.link_owners.iter().all(|owner| *owner == self.user.name) {
+            place.chosen = place.ancestors.to_vec();
+        }
         place.link_owners.push(link.owner);
         Ok(link.target.expect("a symbolic link has a target"))
     }
@@ -185,7 +191,8 @@ impl Transaction {
     }
 
     /// A superuser may do anything, so a user's link leads one to change or copy only what that user could: what is his
-    /// own, or what `access`, if any, allows both its group and others. We do not know his groups.
+    /// own, or what `access`, if any, allows both its group and others. We do not know his groups. He must be able to
+    /// get there too, though for what is his own, folders that the superuser has named herself are let pass.
     pub(super) fn check_not_misled(&mut self, place: &Place<'_>, id: InodeId, access: Option<u16>) -> Result<()> {
         if !self.user.superuser || self.made(id) {
             return Ok(());
@@ -195,13 +202,16 @@ impl Transaction {
             let allows =
                 |inode: &Inode, access| inode.owner == *stranger || (inode.mode & (inode.mode >> 3)) & access == access;
             let inode = self.read_inode(id)?;
-            let mut is_open = inode.owner == *stranger || access.is_some_and(|access| allows(&inode, access));
-            for &folder in place.ancestors.iter().take_while(|_| inode.owner != *stranger) {
+            let is_his = inode.owner == *stranger;
+            let mut is_open = is_his || access.is_some_and(|access| allows(&inode, access));
+            let named = iter::zip(&place.ancestors, &place.chosen).take_while(|(led, named)| is_his && led == named);
+            for &folder in &place.ancestors[named.count()..] {
                 is_open = is_open && allows(&self.read_folder(folder)?, SEARCH);
             }
             if !is_open {
                 return Err(Error::denied(format!(
-                    "{} leads through a link of {stranger}'s to something of {}'s; if you mean that, use its own path",
+                    "{} leads through a link of {stranger}'s to something of {}'s that may be closed to {stranger}; if you \
+                     mean that, use its own path",
                     place.path, inode.owner
                 )));
             }

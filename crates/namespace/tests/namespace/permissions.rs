@@ -203,6 +203,41 @@ fn a_users_link_cannot_lead_an_administrator_to_destroy_or_copy_what_is_closed_t
 }
 
 #[test]
+fn a_users_link_cannot_lead_an_administrator_to_what_is_his_own_inside_anothers_closed_folder() {
+    check(
+        "
+        now/ann mkdir /shut 777
+        now/bob mkdir /shut/b 777; put /shut/b/own x; ln-s own /shut/b/alias; mkdir /home; ln-s / /home/top
+        now/ann chmod /shut 700; put /shut/b/file secret
+        now mv /home/top/shut/b /home/x => denied
+        now mv /home/top/shut/b/file /home/x => denied
+        now rm-r /home/top/shut/b => denied
+        now cp /home/top/shut/b/own /home/x => denied
+        now ln /home/top/shut/b/own /home/x => denied
+        now put /home/top/shut/b/own y => denied
+        now put /home/top/shut/b/alias y => denied
+        now put /home/top/shut/b/new y => denied
+        now chmod /home/top/shut/b 700 => denied
+        now/ann chmod /shut 711
+        now mv /home/top/shut/b /home/x
+    ",
+    );
+}
+
+/// Its owner may well be in the group, which we cannot know.
+#[test]
+fn a_users_link_may_lead_an_administrator_to_his_things_below_folders_that_the_administrator_has_named() {
+    check(
+        "
+        now/ann mkdir /lab 770
+        now/amy mkdirs /lab/amy/run; put /lab/amy/run/f x; ln-s run /lab/amy/near; ln-s /lab/amy/run /lab/amy/far
+        now put /lab/amy/near/f y; chmod /lab/amy/far/f 600; put /lab/amy/far/new z; mv /lab/amy/near/f /lab/f
+        now ln-s /lab/amy /official; rm /official/near/new
+    ",
+    );
+}
+
+#[test]
 fn a_users_link_cannot_lead_an_administrator_to_copy_what_is_closed_inside_an_open_tree() {
     check(
         "
