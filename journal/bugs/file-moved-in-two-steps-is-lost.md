@@ -19,4 +19,5 @@ reproduction asked for the file in its old folder, and so still exited 1. Made t
 Each name that a task removes adds a row to its commit, so one task can remove fewer files one by one; a tree
 still takes one. Moving a kept folder back lists all folders in it.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** None yet by another hand. Its author tried, on real processes, a tree of 140,000 files, 100,000 files removed one by one, a path of 4,000 bytes,
+another user's private file, a coordinator that was killed between the removal and the commit, and a cancellation with no scheduler. Each was kept, and the private file stayed closed.

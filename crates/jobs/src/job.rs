@@ -21,6 +21,7 @@
 //!             by-TXID           if the job has `outputs`: a link whose text is the task that committed that transaction
 //!             published/        made by the transaction that renames `out`
 //!             cancelled/        made by a user who cancels the job with no scheduler
+//!         work-cancelled/       what was `work`, if an administrator has done so. The new one holds only that mark
 //! /.pactfs/removed/USER/        the submitter's, and closed to other users
 //!     NAME.ID/map-00017/        what that task removed or replaced. Only the job's publication, or the user, removes it
 //! ```

@@ -179,3 +179,29 @@ fn an_administrator_can_cancel_a_users_job_while_no_scheduler_runs() {
     rig.await_tidiness();
     assert_eq!(rig.status("--user ann job").state, JobState::Cancelled);
 }
+
+/// The submitter owns `work`, and so can make, move and remove any mark in it.
+#[test]
+fn a_submitter_cannot_undo_or_forestall_an_administrators_cancellation() {
+    let rig = rig_with_users();
+    let command = format!("{WAYPOINT}; waypoint running; echo late | pactfs put - /late");
+    let stages = format!("duplicates = false\nmap.command = '''{command}'''");
+    rig.arm("running");
+    rig.sh(&format!("{ANN} job submit {}", rig.spec("job", "/in", &stages)));
+    rig.reach("running");
+    let schedulers = rig.nodes(Role::Scheduler);
+    schedulers.iter().for_each(|scheduler| rig.kill(scheduler).unwrap());
+
+    let work = "/.pactfs/jobs/named/ann:job/work";
+    rig.sh(&format!("{ANN} mkdir {work}/cancelled"));
+    for user in ["pactfs", "pactfs", ANN] {
+        rig.sh(&format!("{user} --timeout 5s job cancel --user ann job"));
+    }
+    rig.refused(&format!("{ANN} mv {work}/cancelled {work}/aside"));
+    rig.refused(&format!("{ANN} mkdir -p {work}/won-0"));
+    rig.release("running");
+    rig.restart(&schedulers[0]);
+    rig.await_tidiness();
+    assert_eq!(rig.status("--user ann job").state, JobState::Cancelled);
+    assert!(!rig.exists("/late"));
+}

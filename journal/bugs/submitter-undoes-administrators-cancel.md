@@ -1,0 +1,15 @@
+# A submitter could undo an administrator's cancellation while no scheduler ran
+
+**Showed.** With the schedulers dead, an administrator's `job cancel --user alice` exited 0. Alice renamed the mark and made a new folder for the records of wins. Her
+task then committed, and the next scheduler published the job. If she made the mark herself beforehand, the command exited 0 and her task still committed.
+
+**Cause.** The mark lay in `work`, which is the submitter's.
+
+**Fix.** An administrator's cancellation renames `work`, which the submitter cannot, and leaves the mark in a new folder of that name which is the administrator's.
+
+**Test.** `a_submitter_cannot_undo_or_forestall_an_administrators_cancellation` failed without the fix. The steps that had shown the bug then left both jobs cancelled, with
+nothing committed.
+
+**Cost.** One more request.
+
+**Attempt to break it.** None yet.
