@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pactfs_types::op::{Answer, Detail, Op, SYSTEM_FOLDER, is_held_path};
+use pactfs_types::op::{Answer, Detail, Op, REMOVED_FOLDER, SYSTEM_FOLDER, is_held_path};
 use pactfs_types::{FsPath, Result};
 use serde::{Deserialize, Serialize};
 
@@ -251,6 +251,8 @@ fn through(link: &FsPath, target: &str, rest: &str) -> Option<FsPath> {
     Some(path)
 }
 
+/// What tasks have removed is users' own files, though it is kept there.
 fn is_system(path: &FsPath) -> bool {
-    path.names().next() == Some(SYSTEM_FOLDER)
+    let mut names = path.names();
+    names.next() == Some(SYSTEM_FOLDER) && names.next() != Some(REMOVED_FOLDER)
 }

@@ -119,3 +119,14 @@ fn what_is_kept_outlasts_a_jobs_work_and_goes_only_if_resuming_publishes_it() {
         assert_eq!(rig.cat(&format!("{folder}/map-00000/new/a")), b"precious\n");
     }
 }
+
+#[test]
+fn a_job_that_has_read_what_is_kept_is_stale_once_that_has_changed() {
+    let rig = rig();
+    let failing = rig.spec("failing", "/in", "max_attempts = 1\nsetup.command = 'pactfs rm /a'\nmap.command = 'false'");
+    let said = rig.refused(&format!("echo old | {ANN} put - /a; {ANN} job run {failing}"));
+    let kept = format!("{}/setup-00000/a", folder_in(&said));
+    let run = format!("{ANN} job run {}", rig.spec("job", "/in", &format!("map.command = 'pactfs cat {kept}'")));
+    check_says(&rig.sh(&format!("{run}; {run}")), &["up to date"]);
+    check_says(&rig.refused(&format!("echo new | {ANN} put - {kept}; {run}")), &["has changed"]);
+}
