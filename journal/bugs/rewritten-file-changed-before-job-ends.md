@@ -7,7 +7,7 @@ changed.
 
 **Fix.** A new file with a note, as a task's record is, now shows the batch that made it. The scheduler takes a file as the job's own only if its
 version is that of the last task to write there, or if it is unchanged since and a task made it or had seen it elsewhere. A missing name is the job's
-own only if a task removed it last. Anything else is compared with what the tasks saw. [One gap](rewritten-file-changed-in-same-batch.md) is left.
+own only if a task removed it last. Anything else is compared with what the tasks saw. [One gap](rewritten-file-changed-in-same-batch.md) was left, and is closed now.
 
 **Test.** `a_change_to_what_a_job_has_rewritten_is_noticed_though_it_comes_before_the_job_ends` tries seven ways of rewriting against three of
 meddling, and against none. It failed without the fix, and the script that had shown the bug then exited 0.
@@ -19,5 +19,5 @@ afresh.
 
 **Attempt to break it.** An independent review tried, on real processes, three tasks that append to one file, write logs or use temporary folders, and
 tasks that `chmod` and `touch`, swap two files, link one, or remove a folder and make it anew. Each job was up to date, and stale after another's later change.
-One that rewrote a file [by another name than it had read it by](own-write-through-link-makes-job-stale.md) was wrongly called stale, which is open.
+One that rewrote a file [by another name than it had read it by](own-write-through-link-makes-job-stale.md) was wrongly called stale, which is fixed.
 No further change was made while a job ran.

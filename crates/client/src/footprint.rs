@@ -2,19 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pactfs_types::op::{Answer, Detail, Op, REMOVED_FOLDER, SYSTEM_FOLDER, is_held_path};
-use pactfs_types::{FsPath, Result};
+use pactfs_types::FsPath;
+use pactfs_types::op::{Detail, Op, REMOVED_FOLDER, SYSTEM_FOLDER, is_held_path};
 use serde::{Deserialize, Serialize};
 
-use crate::Files;
-
-/// Of its looks, and again of its writes, and of what it keeps of the system folder.
-const BYTES_MAX: usize = 128 << 10;
-/// What an entry takes in a record beside its text, at most.
-const ENTRY_BYTES: usize = 16;
-/// As in following a path.
-const LINKS_FOLLOWED_MAX: usize = 40;
-const STATS_AT_ONCE: usize = 256;
+/// Of its looks and origins, and again of its writes.
+const BYTES_MAX: usize = 16 << 20;
+/// What an entry takes in memory beside its text.
+const ENTRY_BYTES: usize = 64;
 
 /// A question that has been put to the filesystem, whatever the answer was.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -41,88 +36,54 @@ pub enum Aspect {
     Tree,
 }
 
-/// It leaves out the system folder, which holds only what jobs have made themselves, but for what is seen through
-/// [links there](Self::follow_links).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Write {
+    /// A folder has been made, or something has only been given attributes.
+    Folder,
+    /// Something has been put there, with all below it.
+    Name,
+    /// A file has been made or written there, or wherever a link there leads.
+    Bytes,
+    Removal,
+}
+
+/// How a link may have come to be at a path.
+#[derive(Clone, Debug)]
+pub enum Origin {
+    /// It was made, with this target.
+    Link(String),
+    /// Something was moved or copied from there.
+    Brought(FsPath),
+}
+
+/// Its paths are as the task spelt them.
 #[derive(Clone, Debug, Default)]
 pub struct Footprint {
     pub looks: BTreeSet<Look>,
-    /// Whether there were more looks than could be kept.
+    /// In order. Nobody else can see these before the commit, and they may be gone by then.
+    pub origins: Vec<(FsPath, Origin)>,
+    /// Whether there were more of those than could be kept.
     pub is_partial: bool,
-    /// The paths that have been changed, each with all below it. One that ends in a slash is only a folder that has been
-    /// made, and one that ends in [`Self::REMOVED`] was last removed. Those that are too many are left out, and so seem to be somebody else's doing.
-    pub writes: BTreeSet<String>,
-    /// Those in the system folder, for as long as there is room.
-    inner_looks: BTreeSet<(FsPath, Aspect)>,
-    /// Every target that a link has been given, and whence a name has been moved or copied, since that may have brought
-    /// links along. Nobody else can see these before the commit, and they may be gone by then.
-    origins: BTreeMap<FsPath, BTreeSet<String>>,
-    inner_bytes: usize,
-    origin_bytes: usize,
+    /// Those that are not internal, each with a number that is higher for a later one. Those that are too many are left
+    /// out, and so seem to be somebody else's doing.
+    pub writes: BTreeMap<(FsPath, Write), usize>,
+    write_count: usize,
     look_bytes: usize,
     write_bytes: usize,
 }
 
 impl Footprint {
-    pub const REMOVED: &str = "//";
-
-    pub fn note_look(&mut self, path: &FsPath, aspect: Aspect) {
-        if !is_system(path) {
-            self.note(Look::At(path.clone(), aspect), path.as_str());
-        } else if self.inner_bytes < BYTES_MAX && !is_held_path(path) && self.inner_looks.insert((path.clone(), aspect))
-        {
-            self.inner_bytes += path.as_str().len() + ENTRY_BYTES;
-        }
+    /// Whether a path is among what only jobs make. What tasks have removed is users' own files, though it is kept there.
+    pub fn is_internal(path: &str) -> bool {
+        let mut names = path.split('/').skip(1);
+        names.next() == Some(SYSTEM_FOLDER) && names.next() != Some(REMOVED_FOLDER)
     }
 
-    /// Adds the looks that have gone through the task's own links, or have left `folder`, a job's output, through those
-    /// that `files` shows there.
-    pub async fn follow_links(&mut self, files: &Files, folder: &FsPath) -> Result<()> {
-        let (mut targets, mut done) = (BTreeMap::new(), BTreeSet::new());
-        let (has_dropped_some, look_count) = (self.inner_bytes >= BYTES_MAX, self.looks.len());
-        for _ in 0..LINKS_FOLLOWED_MAX {
-            let outer = self.looks.iter().filter_map(|look| match look {
-                Look::At(path, aspect) if !self.origins.is_empty() => Some((path.clone(), *aspect)),
-                _ => None,
-            });
-            let looks = Vec::from_iter(outer.chain(std::mem::take(&mut self.inner_looks)));
-            let looks = Vec::from_iter(looks.into_iter().filter(|look| done.insert(look.clone())));
-            if looks.is_empty() {
-                break;
-            }
-            self.inner_bytes = 0;
-            for (path, aspect) in looks {
-                // One path at a time, since a deep one has very many folders above it.
-                let above = std::iter::successors(Some(path.clone()), FsPath::parent);
-                let followed = Vec::from_iter(above.skip(matches!(aspect, Aspect::Name | Aspect::Tree).into()));
-                let is_unknown =
-                    |it: &&FsPath| *it != folder && it.below(folder).is_some() && !targets.contains_key(*it);
-                let unknown = Vec::from_iter(followed.iter().filter(is_unknown));
-                for paths in unknown.chunks(STATS_AT_ONCE) {
-                    let steps = paths.iter().map(|&path| vec![Op::Stat { path: path.clone(), follow: false }]);
-                    for (&path, answers) in paths.iter().zip(files.run_steps(steps.collect()).await?) {
-                        let stat = answers.ok().and_then(|mut answers| answers.pop());
-                        targets.insert(path.clone(), if let Some(Answer::Stat(it)) = stat { it.target } else { None });
-                    }
-                }
-                let shown = followed.iter().rev().find_map(|it| Some((it, targets.get(it)?.as_ref()?)));
-                let own =
-                    followed.iter().flat_map(|it| self.origins.get(it).into_iter().flatten().map(move |to| (it, to)));
-                let ends = own.chain(shown).map(|(link, to)| through(link, to, path.below(link).unwrap_or_default()));
-                for end in Vec::from_iter(ends) {
-                    match end {
-                        Some(path) => self.note_look(&path, aspect),
-                        None => self.is_partial = true,
-                    }
-                }
-                if self.is_partial || targets.len() > BYTES_MAX / ENTRY_BYTES {
-                    self.is_partial = true;
-                    return Ok(());
-                }
-            }
+    /// A held file has been looked at by its name before.
+    pub fn note_look(&mut self, path: &FsPath, aspect: Aspect) {
+        if !is_held_path(path) {
+            self.note(Look::At(path.clone(), aspect), path.as_str());
         }
-        // If some have led out, so may those for which there was no room.
-        self.is_partial |= has_dropped_some && self.looks.len() > look_count;
-        Ok(())
     }
 
     pub(crate) fn note_snapshot(&mut self, name: Option<&str>) {
@@ -133,23 +94,26 @@ impl Footprint {
     pub(crate) fn note_step(&mut self, trace: &Trace, has_succeeded: bool) {
         let Trace { looks, writes, origins, lists_snapshots } = trace;
         looks.iter().for_each(|(path, aspect)| self.note_look(path, *aspect));
-        for (path, origin) in origins.iter().filter(|_| has_succeeded) {
-            if self.origin_bytes < BYTES_MAX && self.origins.entry(path.clone()).or_default().insert(origin.clone()) {
-                self.origin_bytes += path.as_str().len() + origin.len() + ENTRY_BYTES;
+        for (path, origin) in origins {
+            if has_succeeded && !self.is_partial {
+                self.origins.push((path.clone(), origin.clone()));
+                self.count(path.as_str());
+                self.count(match origin {
+                    Origin::Link(target) => target,
+                    Origin::Brought(from) => from.as_str(),
+                });
             }
         }
         if *lists_snapshots {
             self.note_snapshot(None);
         }
-        for (path, end) in writes.iter().filter(|(path, _)| !is_system(path)) {
+        for (path, write) in writes.iter().filter(|(path, _)| !Self::is_internal(path.as_str())) {
+            self.write_count += 1;
             if !has_succeeded {
                 self.note_look(path, Aspect::Name);
-                continue;
-            }
-            if end.is_empty() && self.writes.remove(&format!("{}{}", path.as_str(), Self::REMOVED)) {
-                self.write_bytes -= path.as_str().len() + ENTRY_BYTES;
-            }
-            if self.write_bytes < BYTES_MAX && self.writes.insert(format!("{}{end}", path.as_str())) {
+            } else if self.write_bytes < BYTES_MAX
+                && self.writes.insert((path.clone(), *write), self.write_count).is_none()
+            {
                 self.write_bytes += path.as_str().len() + ENTRY_BYTES;
             }
         }
@@ -157,9 +121,13 @@ impl Footprint {
 
     fn note(&mut self, look: Look, text: &str) {
         if !self.is_partial && self.looks.insert(look) {
-            self.look_bytes += text.len() + ENTRY_BYTES;
-            self.is_partial = self.look_bytes > BYTES_MAX;
+            self.count(text);
         }
+    }
+
+    fn count(&mut self, text: &str) {
+        self.look_bytes += text.len() + ENTRY_BYTES;
+        self.is_partial = self.look_bytes > BYTES_MAX;
     }
 }
 
@@ -167,9 +135,8 @@ impl Footprint {
 #[derive(Default)]
 pub(crate) struct Trace {
     looks: Vec<(FsPath, Aspect)>,
-    /// Each with its ending in [`Footprint::writes`].
-    writes: Vec<(FsPath, &'static str)>,
-    origins: Vec<(FsPath, String)>,
+    writes: Vec<(FsPath, Write)>,
+    origins: Vec<(FsPath, Origin)>,
     lists_snapshots: bool,
 }
 
@@ -184,7 +151,7 @@ impl Trace {
         use Aspect::{Entries, Name, Names, Note, Notes, Target, Tree};
         let mut look =
             |path: &FsPath, aspects: &[Aspect]| self.looks.extend(aspects.iter().map(|it| (path.clone(), *it)));
-        let mut write = |path: &FsPath, end| self.writes.push((path.clone(), end));
+        let mut write = |path: &FsPath, how| self.writes.push((path.clone(), how));
         match op {
             Op::Stat { path, follow: false }
             | Op::Expect { path, .. }
@@ -201,30 +168,30 @@ impl Trace {
             Op::List { path, detail: Detail::StatsAndNotes, .. } => look(path, &[Target, Notes]),
             Op::FindFolder { seen_at, .. } => look(seen_at, &[Name]),
             Op::ListSnapshots => self.lists_snapshots = true,
-            Op::Mkdir { path, .. } | Op::SetAttributes { path, .. } => write(path, "/"),
+            Op::Mkdir { path, .. } | Op::SetAttributes { path, .. } => write(path, Write::Folder),
             Op::Create { path, .. }
             | Op::Write { path, .. }
             | Op::Truncate { path, .. }
-            | Op::WriteNote { path, .. } => write(path, ""),
-            Op::Remove { path, .. } => write(path, Footprint::REMOVED),
+            | Op::WriteNote { path, .. } => write(path, Write::Bytes),
+            Op::Remove { path, .. } => write(path, Write::Removal),
             Op::Symlink { path, target } => {
-                write(path, "");
-                self.origins.push((path.clone(), target.clone()));
+                write(path, Write::Name);
+                self.origins.push((path.clone(), Origin::Link(target.clone())));
             }
             Op::Rename { from, to, .. } => {
                 look(from, &[Name]);
-                write(from, Footprint::REMOVED);
-                write(to, "");
-                self.origins.push((to.clone(), from.as_str().to_owned()));
+                write(from, Write::Removal);
+                write(to, Write::Name);
+                self.origins.push((to.clone(), Origin::Brought(from.clone())));
             }
             Op::Clone { from, to, recursive } => {
                 look(from, if *recursive { &[Name, Tree] } else { &[Name] });
-                write(to, "");
-                self.origins.push((to.clone(), from.as_str().to_owned()));
+                write(to, Write::Name);
+                self.origins.push((to.clone(), Origin::Brought(from.clone())));
             }
             Op::Link { target, path } => {
                 look(target, &[Target]);
-                write(path, "");
+                write(path, Write::Name);
             }
             Op::CreateSnapshot { .. }
             | Op::DeleteSnapshot { .. }
@@ -233,26 +200,4 @@ impl Trace {
             | Op::KeepRemoved { .. } => {}
         }
     }
-}
-
-/// Where `rest` is, below the target of `link`. Gives nothing if that cannot be told from the text.
-fn through(link: &FsPath, target: &str, rest: &str) -> Option<FsPath> {
-    let mut path = if target.starts_with('/') { FsPath::root() } else { link.parent()? };
-    let mut has_descended = false;
-    for name in target.split('/').chain(rest.split('/')) {
-        match name {
-            "" | "." => {}
-            // The name before it may be a link too.
-            ".." if has_descended => return None,
-            ".." => path = path.parent().unwrap_or(path),
-            name => (path, has_descended) = (path.join(name).ok()?, true),
-        }
-    }
-    Some(path)
-}
-
-/// What tasks have removed is users' own files, though it is kept there.
-fn is_system(path: &FsPath) -> bool {
-    let mut names = path.names();
-    names.next() == Some(SYSTEM_FOLDER) && names.next() != Some(REMOVED_FOLDER)
 }

@@ -19,6 +19,7 @@
 //!             won-0/map-00017   made by the one attempt at that task that commits; note: its `Win`
 //!                               (the number is the job's generation; a map that changed nothing needs none: see `shuffle`)
 //!             by-TXID           if the job has `outputs`: a link whose text is the task that committed that transaction
+//!             reads-TXID        what the task that committed that transaction has read, if it is too much for a note
 //!             published/        made by the transaction that renames `out`
 //!             cancelled/        made by a user who cancels the job with no scheduler
 //!         work-cancelled/       what was `work`, if an administrator has done so. The new one holds only that mark
@@ -44,7 +45,7 @@ use crate::spec::Spec;
 
 /// Begins the note of a [`Win`]. A job may outlive the program that began it, and a note of another format may well
 /// decode, to something else.
-const WIN_FORMAT: &[u8] = b"win 4";
+const WIN_FORMAT: &[u8] = b"win 5";
 
 /// Names within a job's `work`.
 pub const PUBLISHED: &str = "published";
@@ -217,6 +218,10 @@ impl JobId {
         path(format_args!("active/{self}/work/by-{txn}"))
     }
 
+    pub fn filed_reads(self, txn: TxnId) -> FsPath {
+        path(format_args!("active/{self}/work/reads-{txn}"))
+    }
+
     pub fn published(self) -> FsPath {
         path(format_args!("active/{self}/work/{PUBLISHED}"))
     }
@@ -368,7 +373,7 @@ mod tests {
     #[test]
     fn a_win_of_an_older_format_is_refused() {
         let older = wire::encode(&Win { input_bytes: 1000, output_bytes: 300, ..Win::default() });
-        assert!(Win::from_note(&[b"win 3", &older[..]].concat()).is_err());
+        assert!(Win::from_note(&[b"win 4", &older[..]].concat()).is_err());
         assert!(Win::from_note(&older).unwrap_err().message.contains("another version"));
 
         let win: Win = wire::decode(&older).unwrap();

@@ -241,8 +241,21 @@ mod tests {
 
     fn stat(index: u32, kind: Kind) -> Stat {
         let (inode, owner, group) = (InodeId { index, ..InodeId::ROOT }, String::new(), String::new());
-        let changed = Default::default();
-        Stat { inode, kind, size: 0, mode: 0, owner, group, copies: 0, target: None, mtime_ns: 0, links: 1, changed }
+        let (changed, changed_by) = Default::default();
+        Stat {
+            inode,
+            kind,
+            size: 0,
+            mode: 0,
+            owner,
+            group,
+            copies: 0,
+            target: None,
+            mtime_ns: 0,
+            links: 1,
+            changed,
+            changed_by,
+        }
     }
 
     /// The kernel keeps only the folders of the name by which a file was opened.

@@ -130,7 +130,7 @@ impl Draft {
         for (inode, touch) in transaction.touches(merge) {
             let fragments =
                 files.get(&inode).map_or(0, |change| self.apply_file(transaction.id(), inode, change, &mut references));
-            self.merge_activity(inode, &touch, fragments, transaction.made(inode));
+            self.merge_activity(transaction, inode, &touch, fragments);
         }
         for file in self.settle(references) {
             self.queue_fragmented(file);
@@ -251,7 +251,8 @@ impl Draft {
         remnants + patch.extents().filter(|extent| extent.bytes < BLOCK_BYTES_MIN).count() as u32
     }
 
-    fn merge_activity(&mut self, inode: InodeId, touch: &Touch, fragments: u32, is_new: bool) {
+    fn merge_activity(&mut self, transaction: &Transaction, inode: InodeId, touch: &Touch, fragments: u32) {
+        let is_new = transaction.made(inode);
         self.counters.files += u64::from(is_new && touch.kind == Kind::File);
         // A change to a folder's names replaces all that its row holds, so the hottest rows are never read.
         let replaced = is_new || (touch.kind == Kind::Dir && touch.changed);
@@ -263,6 +264,7 @@ impl Draft {
         // Nobody can have read what this batch makes, so it needs no record of when it changed.
         if touch.changed && !is_new {
             (activity.changed, activity.mtime_ns) = (self.position(), Some(self.now_ns));
+            activity.changed_by = Some(transaction.id());
         }
         // But a file with a note is a record, such as a task's, whose readers must know when it was committed.
         if touch.noted {

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use pactfs_types::op::{Kind, NamedSnapshot};
-use pactfs_types::{FilesystemId, InodeId, Position};
+use pactfs_types::{FilesystemId, InodeId, Position, TxnId};
 use serde::{Deserialize, Serialize};
 
 use crate::key::{Key, Table};
@@ -96,6 +96,8 @@ pub(crate) struct Activity {
     /// The last batch that changed a folder's names or a file's bytes, if any did since it was made, or that made a file
     /// with its note.
     pub changed: Position,
+    /// The last transaction that did so, unless that is the one which made it.
+    pub changed_by: Option<TxnId>,
     /// `None` means when it was made.
     pub mtime_ns: Option<i64>,
     /// The entries that name it, those in removed trees that are not yet taken apart included. A folder has none
@@ -107,7 +109,7 @@ pub(crate) struct Activity {
 
 impl Default for Activity {
     fn default() -> Self {
-        Self { changed: Position(0), mtime_ns: None, links: 1, fragments: 0 }
+        Self { changed: Position(0), changed_by: None, mtime_ns: None, links: 1, fragments: 0 }
     }
 }
 

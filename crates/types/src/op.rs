@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::ticket::{Bearer, Key, ReadTicket, Signed, TICKET_RANGES_MAX, Validity};
-use crate::{BlockId, Error, FsPath, InodeId, NodeName, Position, Result, TaskLabel};
+use crate::{BlockId, Error, FsPath, InodeId, NodeName, Position, Result, TaskLabel, TxnId};
 
 /// No file reaches past this offset.
 pub const FILE_BYTES_MAX: u64 = i64::MAX as u64;
@@ -325,6 +325,8 @@ pub struct Stat {
     /// can set it, so it tells whether anything changed between some position and the snapshot. A file that was made with a
     /// note starts at the batch that made it.
     pub changed: Position,
+    /// The transaction that made that change, or else the one that made it. A batch holds many.
+    pub changed_by: TxnId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

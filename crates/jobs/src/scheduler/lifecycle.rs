@@ -17,8 +17,9 @@ use super::ledger::{ROOM_LOOK_GAP, persist};
 use super::plan::{MapTask, Planner};
 use super::progress::{Chore, JobProgress};
 use super::provenance::{self, InputDigest, Manifest};
+use super::win_records::with_filed_reads;
 use crate::job::{Job, JobId, TaskId, Win};
-use crate::reads::{Reads, Settled};
+use crate::reads::Settled;
 use crate::waypoint::waypoint;
 use crate::{JobState, JobStatus, Stage};
 
@@ -133,7 +134,10 @@ impl Active {
                 let mut difference = old.compare_tasks(&new);
                 let reads = match self.ledger.load::<(usize, Settled)>(&job.name().kept_reads()).await? {
                     Some((finished, reads)) if finished == wins.len() => reads,
-                    _ => Reads::of_all(wins.iter().map(|(_, win)| &win.reads)).unsettled(),
+                    _ => {
+                        let wins = wins.iter().map(|(_, win)| win.clone()).collect();
+                        Settled::as_seen(&with_filed_reads(&submitter, job, wins).await?)
+                    }
                 };
                 // A snapshot cannot tell when a file changed that has been removed since, so the present is asked too.
                 for files in [submitter.at(&job.pin), submitter.files()] {
@@ -217,12 +221,13 @@ impl Active {
         let submitter = self.submitter(&job.user);
         let wins = self.ledger.standing_wins(&submitter, job, maps).await?;
         let sealed = self.ledger.seal_of(job).await?.map(|seal| seal.wins).unwrap_or_default();
-        let tasks = Vec::from_iter(wins.iter().map(|(_, win)| win).chain(&sealed).map(|win| &win.reads));
+        let (finished, wins) = (wins.len(), wins.into_iter().map(|(_, win)| win).chain(sealed).collect());
+        let tasks = with_filed_reads(&submitter, job, wins).await?;
         let output = is_publishing.then_some(&job.spec.output);
-        let reads = Reads::settle(&tasks, &submitter.at(&job.pin), &submitter, output).await?;
+        let reads = Settled::new(&tasks, &submitter.at(&job.pin), &submitter.consistent().await?, output).await?;
         match is_publishing {
             true => self.ledger.store(job, &job.name().reads(), &reads).await,
-            false => self.ledger.store(job, &job.name().kept_reads(), &(wins.len(), reads)).await,
+            false => self.ledger.store(job, &job.name().kept_reads(), &(finished, reads)).await,
         }
     }
 

@@ -17,6 +17,9 @@ use crate::reads::Reads;
 const PATHS_BYTES_MAX: usize = 64 << 20;
 /// What a path takes in memory beside its text.
 const PATH_OVERHEAD_BYTES: usize = 96;
+/// Of one task's reads that are in a file. A forged one could take many times its size in memory.
+const FILED_BYTES_MAX: u64 = 32 << 20;
+const FILED_VALUES_MAX: usize = 6 << 20;
 /// Samples of keys beyond this are left out, which can only make a sort's parts less even.
 const SAMPLES_BYTES_MAX: usize = 64 << 20;
 /// What a page should take, if its records are like those before it. The allocator keeps many times that.
@@ -36,8 +39,7 @@ pub(super) async fn read_wins(files: &Files, job: &Job, maps: u32) -> Result<Vec
         for entry in &entries {
             if let Some(task) = task_of(entry, job, maps) {
                 let mut win = Win::from_note(entry.note.as_deref().unwrap_or_default())?;
-                let stat = entry.stat.as_ref().filter(|_| !win.reads.writes.is_empty());
-                win.reads.commit = stat.map(|stat| (stat.inode.txn, stat.changed));
+                win.reads.commit = entry.stat.as_ref().map(|stat| (stat.inode.txn, stat.changed));
                 wins.push((task, if win.is_revoked(job.generation) { win.abridged() } else { kept.trim(win) }));
             }
         }
@@ -46,6 +48,26 @@ pub(super) async fn read_wins(files: &Files, job: &Job, maps: u32) -> Result<Vec
             return Ok(wins);
         }
     }
+}
+
+/// Brings in the reads that are [filed](Reads::filed). `files` must have the submitter's rights.
+pub(super) async fn with_filed_reads(files: &Files, job: &Job, wins: Vec<Win>) -> Result<Vec<Reads>> {
+    let (mut all, mut kept) = (Vec::new(), Kept::default());
+    for mut win in wins {
+        if let Some((hash, (txn, _))) = win.reads.filed.zip(win.reads.commit).filter(|_| !kept.is_full()) {
+            let content = match files.read_range(&job.id.filed_reads(txn), 0, FILED_BYTES_MAX).await {
+                Err(error) if error.kind.ends_transaction() => return Err(error),
+                content => content.ok().filter(|content| blake3::hash(content) == hash),
+            };
+            let filed = content
+                .and_then(|content| wire::decode_within(&content, FILED_VALUES_MAX).ok())
+                .map(|(reads, _)| reads);
+            win.reads = Reads { commit: win.reads.commit, ..filed.unwrap_or_else(Reads::partial) };
+        }
+        win.reads.is_partial |= win.reads.filed.is_some();
+        all.push(kept.trim(win).reads);
+    }
+    Ok(all)
 }
 
 async fn read_page(files: &Files, folder: &FsPath, after: Option<String>, limit: u32) -> Result<Listing> {
@@ -81,14 +103,19 @@ struct Kept {
 
 impl Kept {
     fn trim(&mut self, mut win: Win) -> Win {
-        if self.path_bytes > PATHS_BYTES_MAX {
+        if self.is_full() {
             win.reads = Reads::partial();
         }
         win.reads.seen.retain(|seen| self.is_new(&wire::encode(seen)));
         // Each task keeps its writes, since it matters which of them came last.
-        self.path_bytes += win.reads.writes.iter().map(|path| path.len() + PATH_OVERHEAD_BYTES).sum::<usize>();
+        self.path_bytes +=
+            win.reads.writes.iter().map(|(path, _)| path.as_str().len() + PATH_OVERHEAD_BYTES).sum::<usize>();
         self.sample_bytes += win.run.as_ref().map_or(0, |run| run.sample.bytes());
         if self.sample_bytes > SAMPLES_BYTES_MAX { win.without_sample() } else { win }
+    }
+
+    fn is_full(&self) -> bool {
+        self.path_bytes > PATHS_BYTES_MAX
     }
 
     fn is_new(&mut self, entry: &[u8]) -> bool {

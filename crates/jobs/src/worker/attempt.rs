@@ -244,15 +244,11 @@ impl Attempt {
         }
         drop(slot);
         let ran = ran.and_then(|ran| Ok(sharing.check_finished().map(|()| ran)?));
-        let (mut footprint, used_txn, (input_bytes, printed)) = (sharing.footprint(), sharing.close(), ran?);
+        let (footprint, used_txn, (input_bytes, printed)) = (sharing.footprint(), sharing.close(), ran?);
         self.report(Progress::Committing);
-        let (mut reads, data_folder) = (Reads::default(), data.as_ref().map(|view| view.path().to_owned()));
-        if let Some(footprint) = data.map(|view| view.footprint()) {
-            reads.observe(&self.job.client.at(&self.job.job.pin), footprint).await?;
-        }
-        // Outside the transaction, where it adds nothing that could conflict.
-        footprint.follow_links(&self.job.client, &self.job.job.id.out()).await?;
-        reads.observe(&self.job.client, footprint).await?;
+        let (client, data_folder) = (&self.job.client, data.as_ref().map(|view| view.path().to_owned()));
+        let through_data = data.map(|view| view.footprint()).unwrap_or_default();
+        let reads = Reads::observe(&client.at(&self.job.job.pin), client, through_data, footprint).await?;
         Ok(Ran {
             txn,
             used_txn,

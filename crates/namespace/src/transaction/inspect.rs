@@ -26,7 +26,8 @@ impl Transaction {
         let size = if kind == Kind::File { self.read_size(id) } else { target.as_ref().map_or(0, String::len) as u64 };
         let may_be_linked = activity.links > 1 || self.writes.touches.get(&id).is_some_and(|touch| touch.links > 0);
         let links = if may_be_linked { self.count_links(id, census)? } else { 1 };
-        Ok(Stat { inode: id, kind, size, mode, owner, group, copies, target, mtime_ns, links, changed })
+        let changed_by = activity.changed_by.unwrap_or(id.txn);
+        Ok(Stat { inode: id, kind, size, mode, owner, group, copies, target, mtime_ns, links, changed, changed_by })
     }
 
     pub(super) fn activity(&self, id: InodeId) -> Activity {

@@ -19,3 +19,4 @@ mod removal;
 mod scattered;
 mod script;
 mod snapshots;
+mod versions;

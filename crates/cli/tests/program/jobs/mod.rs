@@ -2,6 +2,7 @@
 
 mod accounts;
 mod answers;
+mod authorship;
 mod blocking;
 mod bounds;
 #[cfg(target_arch = "x86_64")]

@@ -12,6 +12,7 @@ use super::{Attempt, Printed, Ran};
 use crate::Stage;
 use crate::job::Win;
 use crate::protocol::{Input, Verdict};
+use crate::reads::Reads;
 use crate::shuffle::{self, Recipe, Run, RunSummary, StoredRun, UNSAVED_WORK_MAX};
 use crate::waypoint::waypoint;
 use crate::worker::outputs::{LocalPlaces, Outputs, refuse_local_links};
@@ -20,6 +21,7 @@ use crate::worker::setback::{Fallible, Setback};
 use crate::worker::streams::on_thread;
 use crate::worker::working_folder::WorkingFolder;
 
+const NOTED_READS_BYTES_MAX: usize = 128 << 10;
 /// A map that has read more names than this through `data` commits the list itself, so that a seal stays small.
 const SEALED_READS_BYTES_MAX: usize = 1 << 10;
 /// So does one that has read more than its share of this.
@@ -28,6 +30,7 @@ const ALL_SEALED_READS_BYTES_MAX: usize = 16 << 20;
 impl Attempt {
     pub(super) async fn commit(&self, ran: Ran) -> Fallible<Win> {
         let Ran { txn, used_txn, input_bytes, printed, reads, output_bytes, mut last_ops, folder, .. } = ran;
+        let reads = self.file_if_many(reads, &txn, &mut last_ops).await?;
         let (attempt, mut win) = (self.assignment.attempt, Win { input_bytes, output_bytes, reads, ..Win::default() });
         match printed {
             Printed::ForReduces(sorter) => return self.commit_run(txn, used_txn, win, sorter, last_ops).await,
@@ -49,6 +52,18 @@ impl Attempt {
         self.commit_record(txn, &win, last_ops).await.map(|()| win)
     }
 
+    /// Gives what the task's note is to hold.
+    async fn file_if_many(&self, reads: Reads, txn: &Transaction, ops: &mut Vec<Op>) -> Fallible<Reads> {
+        let content = wire::encode(&reads);
+        if content.len() <= NOTED_READS_BYTES_MAX {
+            return Ok(reads);
+        }
+        let (path, hash) = (self.job.job.id.filed_reads(txn.id()), blake3::hash(&content).into());
+        let staged = txn.stager(None).finish_with(content).await?;
+        ops.extend([create(path.clone()), staged.write_op(&path, WriteAt::Offset(0))]);
+        Ok(Reads { filed: Some(hash), ..Reads::default() })
+    }
+
     /// Of a map whose output goes to reduces. Its run stays on this worker whether or not it is saved, if there is room.
     async fn commit_run(
         &self,
@@ -60,6 +75,7 @@ impl Attempt {
     ) -> Fallible<Win> {
         let share = ALL_SEALED_READS_BYTES_MAX / self.assignment.run.maps.max(1) as usize;
         let must_save = used_txn
+            || win.reads.filed.is_some()
             || self.assignment.run.save
             || self.elapsed() > UNSAVED_WORK_MAX
             || wire::encode(&win.reads).len() > SEALED_READS_BYTES_MAX.min(share);
@@ -121,6 +137,8 @@ impl Attempt {
         if recipe != wanted && used_txn {
             return Err(failed("printed something other than the attempt that won"));
         }
+        // The attempt that it repeats had read little, or would have saved its run.
+        let reads = if wire::encode(&reads).len() > NOTED_READS_BYTES_MAX { Reads::partial() } else { reads };
         let win = self.with_run(Win { input_bytes, reads, ..Win::default() }, recipe, &run.index);
         self.shelve(&win, run);
         if recipe != wanted || !self.assignment.run.save {
