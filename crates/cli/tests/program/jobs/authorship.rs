@@ -131,3 +131,20 @@ fn tasks_that_look_at_thousands_of_paths_are_resumed_and_joined() {
         rig.sh(&format!("pactfs rm {late} /ready/s2"));
     }
 }
+
+/// The first glob asks the filesystem nothing that the second does not, and yet it makes the new name matter.
+#[test]
+fn a_sample_that_a_failed_task_missed_is_a_change_to_those_that_listed_its_folder() {
+    if !can_mount() {
+        return;
+    }
+    let rig = Rig::new(1, 1);
+    rig.put("/samples", "s1\ns2\n");
+    rig.put("/run/s1_R1", "");
+    let command = "set -- $PACTFS_DATA/run/*_R[12]; echo one of $#; cat $PACTFS_DATA/run/${PACTFS_LINE}_R[12]";
+    let keys = "format = 'each-line'\nkeep_going = true\nmax_attempts = 1";
+    let spec = rig.spec("job", "/samples", &format!("{keys}\nmap = {{ data = true, command = '{command}' }}"));
+    rig.refused(&format!("pactfs job run {spec}"));
+    rig.put("/run/s2_R1", "");
+    check_says(&rig.refused("pactfs job resume job"), &["/run has changed", "listed", "--again"]);
+}
