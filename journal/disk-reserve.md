@@ -34,5 +34,5 @@ little truly free for any commit, and the file never shrinks. We had charged 8 K
 Those runs waited 70 s for the room, where the test waits 120. In the last of them the second fullest database reached 99 MiB, and writes stopped from 102 on, so the margin is thin on so small a disk.
 The coordinator releases a round's charge at its own flush, though another member may not have flushed yet. That may be why followers grew most, and we have not changed it.
 
-**Known gaps.** Sessions, outcomes and the resuming and retiring of jobs are not charged, so a user who makes them without pause can still eat into the reserve until they are
-forgotten. And one user can still use up all the room outside the reserve, which stops everybody's writes until his files are removed.
+**Known gaps.** [Sessions and outcomes](bugs/renewals-fill-namenode-disks.md), and [jobs that end](bugs/resumed-jobs-use-up-reserve.md), may each take a bounded part of the reserve.
+And one user can still use up all the room outside the reserve, which stops everybody's writes until his files are removed.

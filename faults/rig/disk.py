@@ -48,7 +48,7 @@ class Folder:
 
     def corrupt(self, draw, flips):
         """Flips bits in bytes that are in use, in files chosen in proportion to the space that they take."""
-        files = self._sizes()
+        files = {path: size for path, size in self._sizes().items() if os.path.basename(path) != "spare-room"}
         for path in draw.choices(list(files), [size + 1 for size in files.values()], k=flips) if files else []:
             with contextlib.suppress(FileNotFoundError), open(path, "r+b", buffering=0) as file:
                 for _ in range(50):

@@ -1,13 +1,18 @@
-# Namenodes that all start empty make a new filesystem, if the arbiters have restarted too
+# Namenodes that all started empty made a new filesystem, if the arbiters had restarted too
 
-**Showed.** It is what [an earlier fix](restored-namenodes-take-empty-filesystem.md) left. `ls /` then shows nothing, and exits 0.
+**Showed.** It is what [an earlier fix](restored-namenodes-take-empty-filesystem.md) left. `ls /` then showed nothing, and exited 0.
 
-**Cause.** Only the datanodes then remember the old filesystem, and the new one is made before any is heard.
+**Cause.** Only the datanodes then remember the old filesystem, and the new one was made before any was heard.
 
-**Fix.** None was tried yet. It is open.
+**Fix.** A datanode that finds no coordinator tells every namenode whether its disk belongs to a filesystem. Nobody proposes a view of blank disks once one has said so, nor until
+all have said that theirs do not, or two have and 3 s have passed (`commit/founding.rs`). The namenodes' files say how many datanodes there are. Nothing is written meanwhile, so
+putting back one real folder is enough. The model already lets a proposer wait for any time, so only its description changed.
+A new filesystem is still made if no running node has any trace of the old one: every namenode and two datanodes are empty, the other datanodes are down, and the arbiters have restarted. So it is
+where the namenodes' files were written for a cluster with no datanodes.
 
-**Test.** `bugs/open/empty-restart-makes-new-filesystem`, which is expected to fail.
+**Test.** `namenodes_on_empty_folders_make_no_filesystem_while_the_datanodes_have_one` in `cli/tests/program/namenode_history.rs`, which failed without the fix. The reproduction then exited 0.
+`status_says_when_the_datanodes_have_known_another_filesystem` relied on the bug to make its second filesystem. It now empties two datanodes too, and checks the same advice.
 
-**Cost.** None.
+**Cost.** A first start waits for two datanodes. There is a new request, and a new key `datanodes` in each node's file.
 
-**Attempt to break it.** There is no fix to break.
+**Attempt to break it.** None yet.

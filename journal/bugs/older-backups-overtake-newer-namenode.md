@@ -1,17 +1,20 @@
-# A namenode's newer commits are replaced, if the others were restored from backups and have run far past it
+# A namenode's newer commits were replaced, if the others were restored from backups and had run far past it
 
 **Showed.** Every namenode was restored from an old backup, and they ran on. One was then given back its newer folder. The others had by then made
 more commits than it had, and trimmed their logs past its position, so a checkpoint replaced its store, which was the last copy of the lost commits.
-That takes more lost disks than is promised.
 
-**Cause.** A source can tell that a namenode's last batch is not one of its own only while its log still reaches that position. Beyond that, such a
-namenode looks like any that was long away.
+**Cause.** A source could tell that a namenode's last batch was not one of its own only while its log reached that position. A namenode that had lost its
+log, or was mending rot, took a checkpoint without asking at all.
 
-**Fix.** None yet. A source would have to keep, with its store and its checkpoints, the position at which each epoch's batches begin. The runbook says
-to decide soon, or to stop that namenode.
+**Fix.** Each store has a row for every epoch in which batches were born, which says where they begin (`replica/lineage.rs`). An epoch includes its proposer's
+random incarnation, so a reused counter does not confuse two. Every request for a checkpoint names the asker's last decided batch, which it takes from its own rows if its log is lost, and
+is refused unless the source has that batch. `status` then says that it has commits which the others lack. What was set aside is likewise kept after rejoining, unless the view has the last batch that
+its log names; no test covers that part. Batches that the namenode did not yet know to be decided cannot be told from aborted ones, and are cut if they are its only difference. A namenode with a full disk
+still deletes what it has set aside by position alone.
 
-**Test.** `bugs/open/older-backups-overtake-newer-namenode`, which exits 1.
+**Test.** `a_namenode_keeps_commits_that_older_backups_have_run_far_past` in `cli/tests/program/namenode_history.rs`, with the folder whole, without its log, and with rot. It failed
+without the fix, at the first. The reproduction then exited 0.
 
-**Cost.** None.
+**Cost.** The store's format changes, and so do the messages between namenodes. Each change of view that is followed by a batch adds one small row for good.
 
 **Attempt to break it.** None yet.

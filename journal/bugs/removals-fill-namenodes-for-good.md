@@ -6,7 +6,7 @@
 
 **Fix.** Once the reserve is reached, a removal is weighed. If a named snapshot or a lasting pin sees most of the rows that it gives up, it is charged
 4 KiB a row against the first half of the reserve, and refused beyond that with a message that says what to delete. Other removals, and deleting a
-snapshot, always pass. There is no ballast file: a disk that something else has filled must still be freed from outside.
+snapshot, always pass. For a disk that something else has filled, see [full-namenodes-take-no-removal](full-namenodes-take-no-removal.md).
 
 **Test.** `removals_that_a_snapshot_makes_useless_leave_room_to_delete_it` in `cli/tests/program/namenode_room.rs`, which failed without the fix. The
 reproduction exits 0.

@@ -9,7 +9,7 @@ one.
 checkpoint, with no file of its own to lose. A namenode ignores one of another origin, and `status` names both. An empty one copies neither, unless
 one of them is served. Within one filesystem, a namenode that has decided batches which a view lacks now stays out and keeps them. Empty namenodes
 make no filesystem while an arbiter remembers a view. The runbook now says to put all folders back at once.
-If the arbiters have restarted too, a new filesystem is still made. No datanode serves it, and `status` now says why
+If the arbiters have restarted too, a new filesystem was still made, [until later](empty-restart-makes-new-filesystem.md). No datanode serves it, and `status` now says why
 (`status_says_when_the_datanodes_have_known_another_filesystem`).
 
 **Test.** `a_namenode_never_takes_another_filesystem_for_its_own`, `namenodes_on_empty_folders_make_no_filesystem_while_an_arbiter_remembers_one` and
@@ -21,5 +21,5 @@ they went on without the lost commits. One case is not caught: a view of old bac
 it, still replaces that folder.
 
 **Attempt to break it.** An independent review followed the runbooks for two emptied disks, and for two damaged ones beside an old backup. Both
-worked, as did six first starts that were each killed five times. The case that is not caught is
+worked, as did six first starts that were each killed five times. The case that was not caught, and has since been fixed, is
 [older-backups-overtake-newer-namenode](older-backups-overtake-newer-namenode.md).

@@ -16,4 +16,4 @@ without the fix.
 **Attempt to break it.** On real clusters an independent review swapped a running follower's whole folder, and then only `log/promise`, for a copy. It
 also cut a segment to 100 bytes, and one page from the store. Each time the namenode stopped, and `wait-safe` passed only after it had been started
 again. But the size of `log/promise` is not checked: with that file cut to nothing, `wait-safe` and `fsck` passed. The next start takes it for an
-older disk's promise, and the namenode rejoined.
+older disk's promise, and the namenode rejoined. That is [fixed](wiped-promise-passes-wait-safe.md).

@@ -18,7 +18,7 @@ Fixed: [foreign-store-joins-beside-own-log](../bugs/foreign-store-joins-beside-o
 [scrub-misses-or-forgets-damage](../bugs/scrub-misses-or-forgets-damage.md) and [damaged-namenode-is-admitted](../bugs/damaged-namenode-is-admitted.md). The runbook did not say how to bring back a log
 that was set aside. The planted bug that skips catching up no longer applied; only its context was changed.
 
-Open: [older-backups-overtake-newer-namenode](../bugs/older-backups-overtake-newer-namenode.md).
+Fixed since: [older-backups-overtake-newer-namenode](../bugs/older-backups-overtake-newer-namenode.md).
 
 ## Changes to existing tests
 
@@ -34,3 +34,7 @@ Open: [older-backups-overtake-newer-namenode](../bugs/older-backups-overtake-new
 ## Not tried
 
 Real loss of power, hung or full disks beyond the reproductions, stores larger than memory, five namenodes, and the runbook for removing one.
+
+The last two have been tried since, on a local cluster, and not independently. Of five namenodes, one to four were stopped in turn, three at once, and one with the arbiter; one disk was
+emptied, and then four; and cold starts lacked one, and two, with and without a declaration. Three were then removed one after another, and one added. Every acknowledged file was read back, and `fsck`
+passed. No step failed, but two sentences of the runbook held only for three namenodes.

@@ -215,6 +215,7 @@ impl Blueprint {
         let credentials = self.authority.issue(&Identity::new(node.role, &node.name))?;
         Ok(NodeConfig {
             name: node.name,
+            datanodes: self.nodes_of(Role::Datanode).count() as u32,
             layout: self.layout,
             roster: roster.clone(),
             credentials,

@@ -15,6 +15,9 @@ use crate::TimeoutsTable;
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
     pub name: NodeName,
+    /// How many the cluster had when this was written. Only a namenode's first start goes by it.
+    #[serde(default)]
+    pub datanodes: u32,
     pub layout: Layout,
     pub roster: Roster,
     /// These state the node's role.

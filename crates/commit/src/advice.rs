@@ -115,12 +115,13 @@ impl Namenode {
         }
         let no_history = Default::default();
         match past::objectors(disks.clone().map(|(name, disk)| (name, &no_history, Some(disk)))).as_slice() {
-            [] if self.election.has_heard_of_a_view && disks.clone().all(|(_, disk)| disk.standing == Standing::default()) => Some(
+            [] if disks.clone().any(|(_, disk)| disk.standing != Standing::default()) => None,
+            [] if self.election.has_heard_of_a_view => Some(
                 "Writes wait: every namenode's folder is empty, but this cluster has had a filesystem. Stop them and \
-                 put their folders back; or, to begin a new one, restart the arbiters too."
+                 put their folders back; see \"More than one disk is damaged\" in docs/runbooks.md."
                     .into(),
             ),
-            [] => None,
+            [] => self.objection_to_founding(),
             objectors => Some(format!(
                 "Writes wait: {objectors:?} had commits that no namenode can now supply, so more than one disk has been \
                  damaged or restored. Delete nothing; see \"More than one disk is damaged\" in docs/runbooks.md."
@@ -128,9 +129,18 @@ impl Namenode {
         }
     }
 
-    fn why_writes_wait(&self, missing: &[NodeName], lacks_arbiter: bool) -> String {
+    fn writers(&self) -> usize {
         let disks = self.cx.names.namenodes.iter().filter_map(|name| self.disk_of(*name));
-        let can_write = disks.filter(|disk| disk.fitness.can_write()).count();
+        disks.filter(|disk| disk.fitness.can_write()).count()
+    }
+
+    /// Whether too few of the namenodes that we can reach can write, ourselves included.
+    pub fn lacks_writers(&self) -> bool {
+        self.writers() < MEMBERS_MIN
+    }
+
+    fn why_writes_wait(&self, missing: &[NodeName], lacks_arbiter: bool) -> String {
+        let can_write = self.writers();
         match missing {
             _ if can_write < MEMBERS_MIN => {
                 format!("Writes wait: they need {MEMBERS_MIN} namenodes that can write, and there is {can_write}.")
@@ -157,15 +167,18 @@ impl Namenode {
                 "{name}'s files have been removed, moved or cut short while it ran. It stops once the others can do \
                  without it: then start it again. Until then its process may hold the only copy, so do not stop it."
             )),
+            _ if is_outside && (is_ahead || disk.is_apart) => Some(format!(
+                "{name} had commits that the others lack, and does not join them. Delete nothing; see \"More than one \
+                 disk is damaged\" in docs/runbooks.md."
+            )),
             _ if disk.damage.is_some() => Some(format!(
                 "{name} has found damage on its disk. It mends that from the others, if they can do without it \
                  meanwhile; see its log, and look at the disk."
             )),
-            _ if is_outside && is_ahead => Some(format!(
-                "{name} had commits that the others lack, and does not join them. Delete nothing; see \"More than one \
-                 disk is damaged\" in docs/runbooks.md."
+            Fitness::Full => Some(format!(
+                "{name} has a full disk: free some space, and it rejoins by itself. If there is none to free, remove \
+                 the file `spare-room` in its data folder."
             )),
-            Fitness::Full => Some(format!("{name} has a full disk: free some space, and it rejoins by itself.")),
             Fitness::Slow => Some(format!("{name} is much slower than the others, or losing packets: see its log.")),
             _ if is_outside && disk.write_time > self.planner(None).stall_limit / 2 => Some(format!(
                 "{name} is not a member, because its disk takes {} ms over a write. It rejoins when that is mended.",

@@ -16,7 +16,7 @@ use crate::pace::{Sickness, stall_limit};
 use crate::plan::Planner;
 use crate::proposer::{Installing, Phase, Probing, Sealing};
 use crate::view::newest_active;
-use crate::{Effect, Epoch, Namenode, Process, View, cover, past};
+use crate::{Effect, Epoch, Namenode, Process, Standing, View, cover, past};
 
 #[derive(Default)]
 pub struct Election {
@@ -237,6 +237,10 @@ impl Namenode {
             return Err("the best log lacks commits that are known of");
         }
         let answers = answers.filter(|(process, _)| !objectors.contains(&process.name));
+        let mut disks = answers.clone().filter_map(|(_, answer)| answer.report.disk).chain(self.report().disk);
+        if disks.all(|disk| disk.standing == Standing::default()) && self.objection_to_founding().is_some() {
+            return Err("the datanodes have not said that this is a first start");
+        }
         let histories = answers.clone().map(|(process, answer)| (*process, &answer.history));
         let group: Vec<_> = histories.chain([(self.cx.me, self.acceptor.history())]).collect();
         let declared_lost = self.declared_lost_for(group.iter().map(|(process, _)| *process));

@@ -34,6 +34,7 @@ mod damage;
 mod declaration;
 mod detector;
 mod election;
+mod founding;
 mod log;
 mod loss;
 mod member;

@@ -47,6 +47,8 @@ pub struct Member {
     is_importing: bool,
     set_aside: Past,
     pub damage: Option<Damage>,
+    /// Our last decided batch when a source said that it had another in its place.
+    pub apart_at: Option<Mark>,
 }
 
 #[derive(Clone, Copy)]
@@ -73,6 +75,7 @@ impl Member {
             is_importing: false,
             set_aside: stored.set_aside,
             damage: None,
+            apart_at: None,
         }
     }
 
@@ -82,6 +85,10 @@ impl Member {
 
     pub fn past(&self) -> Past {
         Past::from(self.stored.standing().decided).and(self.set_aside)
+    }
+
+    pub fn is_apart(&self) -> bool {
+        self.apart_at == Some(self.stored.standing().decided)
     }
 
     pub fn fitness(&self) -> Fitness {
@@ -96,7 +103,7 @@ impl Member {
         let busy_for = self.writes.front().map_or(Duration::ZERO, |(_, began)| cx.since(*began));
         let write_time = self.write_time.get(cx).max(busy_for);
         let (standing, past, fitness) = (self.stored.standing(), self.past(), self.fitness());
-        DiskReport { standing, past, fitness, damage: self.damage, busy_for, write_time }
+        DiskReport { standing, past, is_apart: self.is_apart(), fitness, damage: self.damage, busy_for, write_time }
     }
 
     /// Writes what the disk already holds, to see how long that takes.

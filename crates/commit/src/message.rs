@@ -142,6 +142,8 @@ pub struct Report {
 pub struct DiskReport {
     pub standing: Standing,
     pub past: Past,
+    /// Another namenode has decided other batches in the place of its last ones.
+    pub is_apart: bool,
     pub fitness: Fitness,
     pub damage: Option<Damage>,
     /// The age of its oldest write that is not yet durable.

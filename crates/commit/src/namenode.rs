@@ -14,6 +14,7 @@ use crate::coordinator::Coordinator;
 use crate::declaration::Declaration;
 use crate::detector::{Detector, Heard};
 use crate::election::Election;
+use crate::founding::Founding;
 use crate::log::weight;
 use crate::member::Member;
 use crate::message::{Answer, DiskReport, Fitness, Report};
@@ -39,6 +40,7 @@ pub struct Namenode {
     pub(crate) declaration: Option<Declaration>,
     /// Namenodes that hold another filesystem, and when each last spoke.
     pub(crate) strangers: BTreeMap<NodeName, (Past, Duration)>,
+    pub(crate) founding: Founding,
     failed_source: Option<NodeName>,
     pub(crate) reach: Reach,
     pub(crate) starvation: Starvation,
@@ -58,6 +60,7 @@ impl Namenode {
             admission: Admission::default(),
             declaration: None,
             strangers: BTreeMap::new(),
+            founding: Founding::default(),
             failed_source: None,
             reach: Reach::default(),
             starvation: Starvation::default(),

@@ -103,6 +103,13 @@ impl Namenode {
         !theirs.is_foreign_to(ours) && is_undisputed
     }
 
+    /// `source` has decided other batches in the place of those that we asked with.
+    pub fn note_apart(&mut self, source: NodeName, asked_with: &Standing) {
+        if self.member.apart_at.replace(asked_with.decided) != Some(asked_with.decided) {
+            tracing::error!(peer = %source, "it lacks commits that we have, and has made others; we take nothing from it");
+        }
+    }
+
     /// Whether we are a member of an active view, and hold again all that we ever knew of.
     pub fn has_rejoined(&self) -> bool {
         let is_seated = self.acceptor.history().active.as_ref().is_some_and(|view| view.members.contains(&self.cx.me));
@@ -116,6 +123,8 @@ impl Namenode {
             disk.is_some_and(|disk| disk.damage.is_none() && self.member.past().is_within(disk.past))
         };
         let mut served = self.detector.reachable().filter_map(|heard| heard.report.serving.as_ref());
-        served.any(|view| view.epoch > self.member.stored().log_epoch() && view.member_names().iter().all(is_sound))
+        !self.member.is_apart()
+            && served
+                .any(|view| view.epoch > self.member.stored().log_epoch() && view.member_names().iter().all(is_sound))
     }
 }

@@ -2,10 +2,12 @@
 //! all that may wait for a disk or a peer to other tasks.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use pactfs_host::{Disk, Host, Task};
 use pactfs_net::{CoordinatorLink, LinkError};
 use pactfs_types::coordinator::{Request, Response};
@@ -90,6 +92,19 @@ impl Reporter {
     }
 }
 
+impl Reporter {
+    /// While a report goes unanswered. Namenodes that are all blank wait for this, since only we may know that they are not new.
+    async fn tell_allegiance(&self) -> Infallible {
+        let request = Request::Allegiance { has_filesystem: self.filesystem.is_some() };
+        if self.link.coordinator().is_some() {
+            self.host.sleep(REPORT_TIMEOUT / 2).await;
+        }
+        loop {
+            join(self.link.call_each(&request, REPORT_TIMEOUT / 2), self.host.sleep(REFUSED_PAUSE)).await;
+        }
+    }
+}
+
 impl Reporting {
     /// Sends one report, obeys its answer, and returns how long to rest.
     async fn report(&mut self) -> Duration {
@@ -112,7 +127,13 @@ impl Reporting {
             vitals,
             news: news.clone(),
         };
-        let orders = match node.link.call(&Request::Report(Box::new(report)), node.host.now() + REPORT_TIMEOUT).await {
+        let request = Request::Report(Box::new(report));
+        let answer = tokio::select! {
+            biased;
+            answer = node.link.call(&request, node.host.now() + REPORT_TIMEOUT) => answer,
+            never = node.tell_allegiance() => match never {},
+        };
+        let orders = match answer {
             Ok((_, Response::Orders(orders))) => *orders,
             Ok(_) => return self.complain("the coordinator's answer was not orders".to_owned()),
             Err(LinkError::Failed(error)) => return self.stop_serving(error.to_string()),

@@ -37,6 +37,11 @@ pub trait File: Send + Sync + 'static {
     fn punch_hole(&self, offset: u64, bytes: u64) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
 
+    /// Takes room on the disk for the first so many bytes, where that can be done without writing them.
+    fn allocate(&self, _bytes: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
     /// Whether it has no name left, so that all its bytes go when this process does.
     fn is_removed(&self) -> io::Result<bool> {
         Ok(false)

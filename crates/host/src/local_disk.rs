@@ -146,6 +146,14 @@ impl File for fs::File {
         self.sync_data()
     }
 
+    fn allocate(&self, bytes: u64) -> io::Result<()> {
+        let found = self.metadata()?;
+        if found.len().min(found.blocks() * 512) < bytes {
+            rustix::fs::fallocate(self, FallocateFlags::empty(), 0, bytes)?;
+        }
+        Ok(())
+    }
+
     fn is_removed(&self) -> io::Result<bool> {
         Ok(self.metadata()?.nlink() == 0)
     }

@@ -201,6 +201,7 @@ impl Coordinator {
             }
             Request::Query { .. }
             | Request::Room
+            | Request::Allegiance { .. }
             | Request::SideRead(_)
             | Request::AwaitReign { .. }
             | Request::Status
@@ -260,7 +261,6 @@ impl Coordinator {
         tickets.collect::<Result<_, _>>().map(Response::Tickets)
     }
 
-    /// If every namenode and arbiter starts with nothing, only the datanodes know that there was a filesystem before.
     fn note_allegiance(&self, peer: &Identity, filesystem: Option<FilesystemId>) {
         let mut foreign = self.foreign_datanodes.lock();
         if peer.role == Role::Datanode && filesystem.is_some_and(|theirs| theirs != self.filesystem) {

@@ -186,6 +186,12 @@ impl Node {
             }
             Request::Room if call.peer.role != Role::Namenode => Err(Error::denied("only a namenode may ask").into()),
             Request::Room => Ok(Response::Room(self.reserve.own_room().await)),
+            Request::Allegiance { has_filesystem } => {
+                let name = call.peer.name.parse().ok().filter(|_| call.peer.role == Role::Datanode);
+                self.replica
+                    .hear_datanode(name.ok_or_else(|| Error::denied("only a datanode may say"))?, has_filesystem);
+                Ok(Response::Done)
+            }
             Request::SideRead(request) => self.side_read(&call.peer, &request).map(Response::Located),
             // Boxed, or every query would carry room for the largest of the others.
             _ => Box::pin(self.coordinator().ok_or(Refusal::NotCoordinator)?.answer(call, class)).await,

@@ -33,6 +33,8 @@ const RESERVE_BYTES_MAX: i64 = 1 << 30;
 const DISK_BYTES_PER_BYTE: i64 = 4;
 /// What removing a row may take while its old version is kept: a new copy of its page. Each KiB of a note counts as a row.
 const REMOVED_ROW_BYTES: i64 = 4 << 10;
+/// What the log takes at a time, which upkeep must always leave it.
+const LOG_BYTES: i64 = 1 << 20;
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
 const UNLIMITED: i64 = i64::MAX / 2;
 
@@ -64,6 +66,8 @@ struct Upkeep {
     room_bytes: i64,
     /// For removals that free nothing. It is no more than `room_bytes`.
     pinned_room_bytes: i64,
+    /// For when no pin sees what is taken apart, which then frees as much as it takes.
+    unpinned_room_bytes: i64,
     /// For each round, the batch before it and what it may take. No measurement shows that until it is flushed.
     unflushed: Vec<(Position, i64)>,
 }
@@ -72,6 +76,7 @@ impl Upkeep {
     fn take(&mut self, bytes: i64, applied: Position) {
         self.room_bytes -= bytes;
         self.pinned_room_bytes -= bytes;
+        self.unpinned_room_bytes -= bytes;
         self.unflushed.push((applied, bytes));
     }
 }
@@ -97,7 +102,12 @@ impl Reserve {
             charged: AtomicI64::new(0),
             charged_max: AtomicI64::new(UNLIMITED),
             may_find_room: AtomicBool::new(false),
-            upkeep: Mutex::new(Upkeep { room_bytes: UNLIMITED, pinned_room_bytes: UNLIMITED, unflushed: Vec::new() }),
+            upkeep: Mutex::new(Upkeep {
+                room_bytes: UNLIMITED,
+                pinned_room_bytes: UNLIMITED,
+                unpinned_room_bytes: UNLIMITED,
+                unflushed: Vec::new(),
+            }),
             measured: Default::default(),
         }
     }
@@ -130,8 +140,7 @@ impl Reserve {
         if !transaction.only_frees() {
             return Err(Error::namenodes_full());
         }
-        let named = View::newest(&self.store).named_pins().map(|named| named.position);
-        let Some(pinned) = named.chain(pins.newest_lasting_besides(transaction.snapshot())).max() else { return Ok(0) };
+        let Some(pinned) = self.newest_pin(pins, transaction.snapshot()) else { return Ok(0) };
         let (kept, freed): (Vec<_>, Vec<_>) = transaction.rows_given_up().partition(|(written, _)| *written <= pinned);
         let cost = |rows: &[(Position, usize)]| -> i64 {
             rows.iter().map(|(_, bytes)| (1 + *bytes as i64 / 1024) * REMOVED_ROW_BYTES).sum()
@@ -141,6 +150,11 @@ impl Reserve {
             bytes if bytes <= self.upkeep.lock().pinned_room_bytes => Ok(bytes),
             _ => Err(Error::namenodes_full_for_removal()),
         }
+    }
+
+    fn newest_pin(&self, pins: &Pins, besides: Position) -> Option<Position> {
+        let named = View::newest(&self.store).named_pins().map(|named| named.position);
+        named.chain(pins.newest_lasting_besides(besides)).max()
     }
 
     /// Whether rows of this many bytes would have to come out of the reserve.
@@ -157,9 +171,13 @@ impl Reserve {
     /// Taking a removed tree apart frees nothing while a snapshot sees it, and takes room for its old versions.
     /// Says how many rows the next round may take, if any. The database never gives back what it has grown by, so a
     /// round that went beyond the room could leave too little for any commit, for good.
-    pub fn admit_upkeep(&self, rows_max: usize) -> Option<usize> {
+    pub fn admit_upkeep(&self, rows_max: usize, pins: &Pins) -> Option<usize> {
+        let is_short = self.upkeep.lock().room_bytes < REMOVED_ROW_BYTES;
+        // The rest of the reserve is kept for deleting a snapshot, so with none it may be used.
+        let may_use_rest = is_short && self.newest_pin(pins, Position::NEWEST).is_none();
         let mut upkeep = self.upkeep.lock();
-        let rows = (upkeep.room_bytes / REMOVED_ROW_BYTES).min(rows_max as i64);
+        let room_bytes = if may_use_rest { upkeep.unpinned_room_bytes } else { upkeep.room_bytes };
+        let rows = (room_bytes / REMOVED_ROW_BYTES).min(rows_max as i64);
         (rows > 0).then(|| {
             upkeep.take(rows * REMOVED_ROW_BYTES, self.store.applied());
             rows as usize
@@ -204,6 +222,7 @@ impl Reserve {
         let unflushed_bytes: i64 = upkeep.unflushed.iter().map(|(_, bytes)| bytes).sum();
         upkeep.room_bytes = known(|room| room.upkeep_bytes) - unflushed_bytes;
         upkeep.pinned_room_bytes = known(|room| room.pinned_bytes) - unflushed_bytes;
+        upkeep.unpinned_room_bytes = known(|room| room.unpinned_bytes) - unflushed_bytes;
     }
 
     pub async fn own_room(&self) -> Option<Room> {
@@ -216,7 +235,9 @@ impl Reserve {
             // small to use, and is of no use to the log, so some of the reserve must be truly free.
             let usable = free + store.reusable_bytes() as i64 - unflushed;
             let (growth_bytes, upkeep_bytes) = ((usable - reserve).min(free - reserve / 4), usable - reserve / 2);
-            Some(Room { growth_bytes, upkeep_bytes, pinned_bytes: upkeep_bytes.min(free - reserve / 8) })
+            let (pinned_bytes, unpinned_bytes) =
+                (upkeep_bytes.min(free - reserve / 8), (free - unflushed - LOG_BYTES) / 2);
+            Some(Room { growth_bytes, upkeep_bytes, pinned_bytes, unpinned_bytes })
         };
         self.host.blocking(measure).await
     }

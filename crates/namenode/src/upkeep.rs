@@ -60,7 +60,7 @@ impl Coordinator {
         loop {
             self.host.sleep(self.config.upkeep_pause).await;
             while View::newest(&self.store).counters().has_chores()
-                && let Some(rows) = self.reserve.admit_upkeep(self.config.upkeep_rows)
+                && let Some(rows) = self.reserve.admit_upkeep(self.config.upkeep_rows, &self.pins)
             {
                 self.pipeline.submit(move |draft| draft.do_chores(rows)).await?;
             }

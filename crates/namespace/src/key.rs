@@ -8,7 +8,7 @@ use std::ops::{Deref, Range};
 use pactfs_types::batch::RowKey;
 use pactfs_types::{BlockId, CopyId, InodeId, NodeName, Position, SessionId, TxnId};
 
-/// Every kind of row in the store. The tags are on disk: never change or reuse one.
+/// Every kind of row in the store. The tags are on disk: never change or reuse one. The name-replica keeps 0xf0 for itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
 pub enum Table {

@@ -7,20 +7,24 @@ use std::sync::Arc;
 
 use pactfs_commit::{Epoch, Mark, Past, Stored};
 use pactfs_store::Store;
+use pactfs_types::batch::Batch;
 use pactfs_types::{Incarnation, Position, wire};
 
-use crate::Config;
 use crate::log::DiskLog;
 use crate::shared::Shared;
 use crate::writer::is_full;
+use crate::{Config, lineage};
 
 /// Applying this much takes about as long as handing it to another thread and back, and too little to delay a heartbeat.
 const INLINE_BYTES_MAX: usize = 8 << 10;
 /// The brake acts between steps of this size, so that its pauses are many and short.
 const STEP_BYTES: usize = 256 << 10;
 
-fn apply(store: &Store, position: Position, batch: &[u8]) {
-    store.apply(position, &wire::decode(batch).expect("a decided batch was encoded by a coordinator"));
+fn apply(log: &DiskLog, store: &Store, position: Position, batch: &[u8]) {
+    let mark_at = |position| log.mark_at(position).expect("the log reaches back to the store");
+    let mut batch: Batch = wire::decode(batch).expect("a decided batch was encoded by a coordinator");
+    batch.mutations.extend(lineage::row_for(mark_at(store.applied()), mark_at(position)));
+    store.apply(position, &batch);
 }
 
 /// The filesystem that the store holds, and how much of it.
@@ -45,7 +49,7 @@ pub fn replay(log: &DiskLog, store: &Store, config: &Config) -> io::Result<Store
         let tail = log.read(store.applied(), stored.undecided.after.position, config.fetch_bytes)?;
         set_origin(store, tail.last());
         for (mark, entry) in tail.marks().skip(1).zip(&tail.entries) {
-            apply(store, mark.position, &entry.batch);
+            apply(log, store, mark.position, &entry.batch);
         }
         if store.unflushed_bytes() > config.unflushed_bytes_max {
             store.flush().map(drop).or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })?;
@@ -73,7 +77,7 @@ pub async fn apply_decided(shared: Arc<Shared>) {
             shared.log.set_decided(last);
             set_origin(&shared.store, shared.log.mark_at(last).expect("a batch is logged before it is applied"));
             for (position, batch) in decided {
-                apply(&shared.store, position, &batch);
+                apply(&shared.log, &shared.store, position, &batch);
                 // From this thread, which saves those who wait for the decision one more wake-up.
                 shared.with(|core| {
                     core.unapplied_bytes -= batch.len();

@@ -17,7 +17,7 @@ use crate::shared::Shared;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// Decided batches that follow this log's. Answered by `Batches` or `NeedCheckpoint`.
+    /// Decided batches that follow this log's. Answered by `Batches`, `NeedCheckpoint` or `Apart`.
     Fetch(Standing),
     /// Freezes the store, now or at exactly this position. Answered by `Frozen`.
     Freeze(Option<Position>),
@@ -27,6 +27,8 @@ pub enum Request {
     /// Answered by `Condition`, after reading the whole disk or only looking at it.
     Scrub,
     Look,
+    /// Freezes the store to replace one that ends with this batch. Answered by `Frozen`, if that loses nothing.
+    FreezeToReplace(Mark),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -38,6 +40,8 @@ pub enum Response {
     Digest(Digest),
     Condition(Condition),
     Unable,
+    /// The caller has decided batches that the answerer has not, and never will.
+    Apart,
 }
 
 pub struct Caller {

@@ -3,6 +3,8 @@
 //! We fetch decided batches from the peer that the state machine names, or a checkpoint if it no longer has them, one
 //! bounded piece at a time. The state machine may refuse any piece, if things have moved on. Once we lack only what the
 //! coordinator still has in memory it admits us, and that last part comes with INSTALL.
+//!
+//! A checkpoint destroys our store, so its source must first find our last batch in its own [`lineage`].
 
 use std::io;
 use std::sync::Arc;
@@ -16,7 +18,7 @@ use tokio::sync::mpsc;
 use crate::call::{Caller, Request, Response};
 use crate::shared::Shared;
 use crate::writer::is_full;
-use crate::{applier, scrub};
+use crate::{applier, lineage, scrub};
 
 /// Enough to keep the source busy through one of the import's writes. Its store grows for as long as the fetch lasts.
 const PAGES_AHEAD: usize = 16;
@@ -58,14 +60,25 @@ async fn step(shared: &Arc<Shared>, caller: &mut Caller, ours: &Standing) -> Opt
         Response::Batches(tail) if tail.entries.is_empty() => shared.host.sleep(shared.config.settings.tick).await,
         Response::Batches(tail) => shared.with(|core| core.node.learn(ours, &tail)),
         Response::NeedCheckpoint => take_checkpoint(shared, caller, ours).await?,
-        _ => return None,
+        refusal => return refused(shared, caller, ours, &refusal),
     }
     Some(())
 }
 
+fn refused(shared: &Shared, caller: &Caller, ours: &Standing, refusal: &Response) -> Option<()> {
+    if matches!(refusal, Response::Apart) {
+        shared.with(|core| core.node.note_apart(caller.peer, ours));
+    }
+    None
+}
+
 async fn take_checkpoint(shared: &Arc<Shared>, caller: &mut Caller, ours: &Standing) -> Option<()> {
-    let Response::Frozen(mark) = caller.call(&Request::Freeze(None), shared.config.fetch_timeout).await? else {
-        return None;
+    let decided = ours.decided;
+    let request =
+        Request::FreezeToReplace(shared.blocking(move |shared| lineage::recall(&shared.store, decided)).await);
+    let mark = match caller.call(&request, shared.config.fetch_timeout).await? {
+        Response::Frozen(mark) => mark,
+        refusal => return refused(shared, caller, ours, &refusal),
     };
     // The source may have restarted on another disk since we chose it.
     ours.may_catch_up_to(mark).then_some(())?;

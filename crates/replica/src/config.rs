@@ -25,6 +25,8 @@ pub struct Config {
     pub absence_bytes_max: u64,
     /// How often a full disk is tried again.
     pub full_retry: Duration,
+    /// Held back on the disk, for when it has filled.
+    pub ballast_bytes_max: u64,
 
     /// The store is flushed this often, or sooner once it holds `flush_bytes`.
     pub flush_interval: Duration,
@@ -55,6 +57,7 @@ impl Default for Config {
             retained_bytes: 64 << 20,
             absence_bytes_max: 4 << 30,
             full_retry: Duration::from_millis(500),
+            ballast_bytes_max: 0,
             flush_interval: Duration::from_secs(5),
             flush_bytes: 64 << 20,
             unflushed_bytes_max: 512 << 20,

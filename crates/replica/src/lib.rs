@@ -8,12 +8,14 @@
 
 mod applier;
 mod arbiter;
+mod ballast;
 mod brake;
 mod call;
 mod catch_up;
 mod compare;
 mod config;
 mod leadership;
+mod lineage;
 mod log;
 mod peers;
 mod scrub;
@@ -62,7 +64,7 @@ impl Replica {
         config: Config,
     ) -> io::Result<Self> {
         let peers = Peers::new(&host, network, Role::Namenode, &config)?;
-        let log = DiskLog::open(disk, applier::past_of(&store), &config)?;
+        let log = DiskLog::open(disk.clone(), applier::past_of(&store), &config)?;
         let stored = applier::replay(&log, &store, &config)?;
         let node = Namenode::new(peers.me, Names::of(&config.roster), config.settings.clone(), stored);
         let (links, dialers) = peers.links();
@@ -75,6 +77,9 @@ impl Replica {
         tasks.push(host.spawn(catch_up::keep_up(shared.clone())));
         tasks.push(host.spawn(scrub::scrub_forever(shared.clone())));
         tasks.push(host.spawn(scrub::look_forever(shared.clone())));
+        if shared.config.ballast_bytes_max > 0 {
+            tasks.push(host.spawn(ballast::keep_ballast(shared.clone(), disk)));
+        }
         Ok(Self { shared, _tasks: tasks })
     }
 
@@ -108,6 +113,11 @@ impl Replica {
     /// How many datanodes have called lately. A coordinator that far fewer can reach than another namenode hands over.
     pub fn set_datanodes_in_touch(&self, count: u32) {
         self.shared.with(|core| core.node.set_datanodes_in_touch(count));
+    }
+
+    /// A datanode that finds no coordinator has said whether its disk belongs to a filesystem.
+    pub fn hear_datanode(&self, name: NodeName, has_filesystem: bool) {
+        self.shared.with(|core| core.node.hear_datanode(name, has_filesystem));
     }
 
     /// Lets views form without this namenode, or with `None` withdraws that. It is enough to tell one namenode that can

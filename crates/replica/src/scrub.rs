@@ -11,6 +11,7 @@ use pactfs_commit::Damage;
 use pactfs_store::engine::Scrub;
 use serde::{Deserialize, Serialize};
 
+use crate::lineage::{Kinship, kinship};
 use crate::shared::Shared;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -95,6 +96,7 @@ pub async fn scrub(shared: &Arc<Shared>, rest_factor: u32) -> Condition {
         segment = shared.blocking(move |shared| shared.log.scrub(after)).await;
         rest(began).await;
     }
+    shared.blocking(|shared| shared.log.scrub_promise()).await;
     shared.with(|core| core.findings.note_scrub(before, next.is_err()));
     look(shared).await
 }
@@ -123,7 +125,10 @@ pub async fn look_forever(shared: Arc<Shared>) {
         if is_outlived && damage == Some(Damage::Removed) {
             shared.host.halt("this namenode's files were removed, moved or cut short while it ran; start it again");
         }
-        if may_hold_damaged && ((has_rejoined && is_sound) || (is_outlived && shared.log.is_full())) {
+        let holds_all = |shared: &Shared| kinship(shared, shared.log.last_set_aside) == Kinship::Held;
+        if may_hold_damaged
+            && ((has_rejoined && is_sound && shared.blocking(holds_all).await) || (is_outlived && shared.log.is_full()))
+        {
             may_hold_damaged = !discard_damaged(&shared).await;
         }
         shared.host.sleep(LOOK_EVERY).await;

@@ -9,6 +9,7 @@ use pactfs_store::Checkpoint;
 use pactfs_types::{NodeName, Position, wire};
 
 use crate::call::{Request, Response};
+use crate::lineage::{Kinship, kinship};
 use crate::log::{Hold, Lookup};
 use crate::scrub;
 use crate::shared::Shared;
@@ -51,10 +52,16 @@ impl Session {
                 Box::new(move |shared| fetch(shared, &theirs))
             }
             (Request::Freeze(at), _) => {
-                self.hold = Some(shared.log.hold(shared.store.applied()));
-                let (checkpoint, mark) = freeze(shared, at).await.unzip();
-                self.frozen = checkpoint.map(Arc::new);
-                Box::new(move |_| mark.map_or(Response::Unable, Response::Frozen))
+                let response = self.freeze(shared, at).await;
+                Box::new(move |_| response)
+            }
+            (Request::FreezeToReplace(theirs), _) => {
+                let response = match shared.blocking(move |shared| kinship(shared, theirs)).await {
+                    Kinship::Held => self.freeze(shared, None).await,
+                    Kinship::Ahead => Response::Unable,
+                    Kinship::Apart => Response::Apart,
+                };
+                Box::new(move |_| response)
             }
             (Request::Page(cursor), Some(frozen)) => {
                 let frozen = frozen.clone();
@@ -78,6 +85,13 @@ impl Session {
         self.last_answer = Some(Frame { call: frame.call, head, ..Frame::default() });
         self.last_answer.clone()
     }
+
+    async fn freeze(&mut self, shared: &Arc<Shared>, at: Option<Position>) -> Response {
+        self.hold = Some(shared.log.hold(shared.store.applied()));
+        let (checkpoint, mark) = freeze(shared, at).await.unzip();
+        self.frozen = checkpoint.map(Arc::new);
+        mark.map_or(Response::Unable, Response::Frozen)
+    }
 }
 
 fn fetch(shared: &Shared, theirs: &Standing) -> Response {
@@ -87,6 +101,11 @@ fn fetch(shared: &Shared, theirs: &Standing) -> Response {
         // Their store has lost its log. Any other that we do not know holds commits that we lack, and must keep them.
         Lookup::Unknown { log_epoch } if log_epoch > theirs.log_epoch && theirs.decided.born == Epoch::default() => {
             Response::NeedCheckpoint
+        }
+        Lookup::Unknown { .. }
+            if theirs.decided.born != Epoch::default() && kinship(shared, theirs.decided) == Kinship::Apart =>
+        {
+            Response::Apart
         }
         Lookup::Unknown { .. } => Response::Batches(Tail { after: theirs.decided, entries: Vec::new() }),
     }

@@ -88,6 +88,9 @@ pub enum Request {
 
     /// Asks which of these open transactions would lose a conflict. It ends none. Answered by `Prognoses`.
     CheckReads { session: SessionId, watched: Vec<(u64, Watch)> },
+
+    /// A datanode that finds no coordinator tells every namenode this about its disk. Answered by `Done`.
+    Allegiance { has_filesystem: bool },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -304,6 +307,8 @@ pub struct Room {
     pub upkeep_bytes: i64,
     /// Before removals of what a pin still sees must be refused.
     pub pinned_bytes: i64,
+    /// Before taking removed trees apart must wait even though no pin sees them.
+    pub unpinned_bytes: i64,
 }
 
 /// What reading the namenodes' disks showed.

@@ -28,6 +28,7 @@ use crate::address::{default_port, split_addr, with_port};
 use crate::context::{Context, cores, host_name};
 use crate::{allocator, daemon, output, seclusion, units};
 
+const BALLAST_BYTES: u64 = 32 << 20;
 const REPLICA_THREADS: usize = 2;
 /// The sequencer may fill one.
 const VITAL_THREADS: usize = 3;
@@ -272,6 +273,7 @@ impl Node {
         let timeouts = self.config.timeouts.check()?;
         tracing::info!(?timeouts);
         (config.replica, config.lease) = (self.replica_config()?, timeouts.session_lease);
+        (config.replica.ballast_bytes_max, config.replica.settings.datanodes) = (BALLAST_BYTES, self.config.datanodes);
         (config.keeper.silence_max, config.keeper.grace) = (timeouts.datanode_silence, timeouts.repair_grace);
         config.keeper.fetch_bytes_per_second = timeouts.repair_bytes_per_second;
         Ok(config)

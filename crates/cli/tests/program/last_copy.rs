@@ -7,17 +7,17 @@ use crate::support::{Cluster, eventually};
 
 const NAMENODES: [&str; 3] = ["nn1", "nn2", "nn3"];
 
-fn with_genome() -> Cluster {
+pub fn with_genome() -> Cluster {
     let cluster = Cluster::new();
     cluster.sh("echo precious | pactfs put - /genome-of-a-patient; pactfs admin wait-safe");
     cluster
 }
 
-fn genome(cluster: &Cluster) -> String {
+pub fn genome(cluster: &Cluster) -> String {
     cluster.sh("pactfs cat /genome-of-a-patient")
 }
 
-fn start_all_but(cluster: &Cluster, left_out: &[&str]) {
+pub fn start_all_but(cluster: &Cluster, left_out: &[&str]) {
     let stopped = cluster.ps().into_iter().filter(|node| node.pid.is_none() && !left_out.contains(&&*node.name));
     stopped.for_each(|node| cluster.start(&node.name).unwrap());
 }
@@ -26,7 +26,7 @@ fn status(cluster: &Cluster) -> String {
     String::from_utf8(cluster.try_sh("pactfs status").stdout).unwrap()
 }
 
-fn await_advice(cluster: &Cluster, words: &str) {
+pub fn await_advice(cluster: &Cluster, words: &str) {
     eventually(words, || status(cluster).contains(words));
 }
 
@@ -116,9 +116,11 @@ fn namenodes_on_empty_folders_make_no_filesystem_while_an_arbiter_remembers_one(
 fn status_says_when_the_datanodes_have_known_another_filesystem() {
     let cluster = with_genome();
     cluster.down().unwrap();
-    cluster.sh("rm -r cluster/nn?");
+    cluster.sh("rm -r cluster/nn? cluster/dn{1,2}");
+    start_all_but(&cluster, &["dn3", "dn4"]);
+    cluster.sh("pactfs ls / --timeout 100s");
     // A datanode may stop as soon as it is refused.
-    cluster.ps().iter().for_each(|node| _ = cluster.start(&node.name));
+    _ = cluster.start("dn3");
     await_advice(&cluster, "belong to another filesystem");
 }
 

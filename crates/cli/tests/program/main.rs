@@ -18,6 +18,7 @@ mod local_cluster;
 mod maintenance;
 mod mount;
 mod namenode_disks;
+mod namenode_history;
 mod namenode_room;
 mod namesakes;
 mod old_folders;

@@ -6,7 +6,7 @@ use pactfs_cluster::Settings;
 use pactfs_types::op::{AttributeChange, Op, Removal, USER_NOTE_BYTES_MAX};
 use pactfs_types::{ErrorKind, FsPath};
 
-use crate::last_copy::{await_flush, follower, rot};
+use crate::last_copy::{await_advice, await_flush, follower, rot};
 use crate::namenode_disks::{SmallDisks, add_notes, connect};
 use crate::support::{Cluster, eventually, small};
 
@@ -129,4 +129,58 @@ async fn a_removal_that_is_held_back_is_a_shortage_that_mounts_and_jobs_wait_out
     let remove = |nth| Op::Remove { path: format!("/junk/0/{nth}").parse().unwrap(), what: Removal::FileOrEmptyFolder };
     let refusal = eve.run((0..100).map(remove).collect()).await.unwrap_err();
     assert!(refusal.message.contains("still sees these files") && refusal.is_namenodes_full(), "{refusal}");
+}
+
+fn fill_to_the_last_byte(cluster: &Cluster) {
+    cluster.sh("for disk in cluster/nn?; do cat /dev/zero >> $disk/filler || true; done");
+}
+
+#[tokio::test]
+async fn disks_that_something_else_has_filled_to_the_last_byte_still_take_removals() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
+    add_junk(cluster, 2).await;
+    cluster.sh("echo data | pactfs put - /junk/0/file; pactfs snapshot create nightly; pactfs admin wait-safe");
+    // A start needs a new segment, for which there is no room.
+    let restart_on_full_disks = || {
+        cluster.down().unwrap();
+        fill_to_the_last_byte(cluster);
+        ["arb1", "arb2", "nn1", "nn2", "nn3"].iter().for_each(|name| cluster.start(name).unwrap());
+    };
+    restart_on_full_disks();
+    cluster.sh("pactfs snapshot delete nightly --timeout 100s");
+    await_refusal(cluster);
+
+    // What they gave up is taken too, so the administrator gives up the rest.
+    restart_on_full_disks();
+    await_advice(cluster, "remove the file `spare-room`");
+    cluster.sh("rm cluster/nn?/spare-room; pactfs rm -r /junk --timeout 100s");
+    (1..=4).for_each(|nth| cluster.start(&format!("dn{nth}")).unwrap());
+    eventually("the tree is taken apart", || {
+        cluster.try_sh("pactfs fsck --json | grep -E 'files.: ?0'").code == Some(0)
+    });
+
+    cluster.sh("rm cluster/nn?/filler");
+    eventually("there is ballast again", || cluster.try_sh("ls cluster/nn{1,2,3}/spare-room").code == Some(0));
+}
+
+#[test]
+fn a_job_that_fails_and_is_resumed_cannot_use_up_the_reserve() {
+    let settings = Settings { schedulers: 1, workers: 1, slots: Some(4), ..small() };
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(settings) else { return };
+    let spec = "name = 'loud'\ninput = ['/list']\noutput = '/out'\nformat = 'each-line'\nkeep_going = true\n\
+                max_attempts = 3\nmap.command = 'while [ ! -e $GO ]; do sleep 0.05; done; cat $GO >&2; false'\n";
+    let go = cluster.scratch().join("go");
+    std::fs::write(cluster.scratch().join("loud.toml"), format!("{spec}env.GO = {go:?}")).unwrap();
+    cluster.sh("seq 4 | pactfs put - /list; pactfs job submit loud.toml");
+    eventually("it runs", || cluster.json("job status loud")["attempts"] != 0);
+    leave_free(cluster, "nn?", 24);
+    await_refusal(cluster);
+    cluster.sh("head -c 6000 /dev/zero | tr '\\0' '#' > draft; mv draft go");
+    cluster.try_sh("pactfs job wait loud").failed(1, "4 of 4 map tasks failed");
+
+    cluster.try_sh("pactfs job resume loud").failed(1, "too full");
+    let printed = cluster.sh("pactfs job logs --failed loud").matches('#').count();
+    assert!((6000..=12_000).contains(&printed), "{printed} bytes are kept");
+    cluster.sh("rm cluster/nn?/filler");
+    eventually("it is resumed", || !cluster.try_sh("pactfs job resume loud").stderr.contains("too full"));
 }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use pactfs_client::Client;
 use pactfs_client::Files;
 use pactfs_types::{Error, FsPath, Result, User, wire};
 
@@ -145,16 +146,16 @@ impl Active {
             if caller.name == job.user.name {
                 job.user = caller.clone();
             }
-            self.revive(&named, job, nonce).await?;
+            self.revive(&self.ledger.clerk, &named, job, nonce).await?;
         }
     }
 
     /// Does nothing if the job's folder is no longer kept.
-    pub async fn revive(self: &Arc<Self>, failed: &Named, job: Job, nonce: u64) -> Result<()> {
+    pub async fn revive(self: &Arc<Self>, client: &Client, failed: &Named, job: Job, nonce: u64) -> Result<()> {
         let (id, pin) = self.new_job_id();
         let job = job.resumed_as(id, pin, self.read(|board| board.last_attempt_id()));
         let _place = self.take_place(&job.user.name)?;
-        self.ledger.resume(failed, &job, nonce).await?.into_iter().for_each(|job| self.admit(job));
+        self.ledger.resume(client, failed, &job, nonce).await?.into_iter().for_each(|job| self.admit(job));
         Ok(())
     }
 

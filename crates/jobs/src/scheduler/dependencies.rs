@@ -49,7 +49,8 @@ impl Active {
                 && let Some(job) = self.ledger.kept_job(&named.name()).await?.filter(|job| !job.awaited.is_empty())
                 && self.hindrance(&job).await?.is_none()
             {
-                match self.revive(&named, job, named.nonce).await {
+                // Whatever room the namenodes have, since they had some for the job that it follows.
+                match self.revive(&self.ledger.client, &named, job, named.nonce).await {
                     // Its user has too many jobs. It stays failed, and can be resumed by hand.
                     Err(error) if error.kind == ErrorKind::Denied => break,
                     revived => revived?,

@@ -40,6 +40,8 @@ const PAGES_AT_ONCE: u32 = 16;
 const LINES_AT_ONCE: usize = 400;
 /// Of the lines that go with another commit, which may use the namenodes' reserve.
 const RIDING_BYTES_MAX: usize = 128 << 10;
+/// Of what they printed, as a job ends.
+const RIDING_TEXT_BYTES_MAX: usize = 8 << 10;
 /// Of one job's lines that wait for the namenodes to have room.
 const KEPT_BYTES_MAX: usize = 1 << 20;
 /// Of the stderr and reasons in a timeline that is read back. They only serve a failed job's message.
@@ -72,7 +74,7 @@ impl Ledger {
     /// Its pin goes in the same commit, and so does its folder, which is set aside if the job may be resumed. What its tasks
     /// removed goes only if it has been published.
     pub async fn retire(&self, job: &Job, status: &JobStatus, unsaved: &Timeline) -> Result<Option<JobStatus>> {
-        let unsaved = self.save_excess(job, unsaved).await;
+        let unsaved = &self.save_texts(job, self.save_excess(job, unsaved).await).await;
         let (id, name) = (job.id, &job.name());
         self.transact(&self.client, |txn| async move {
             let looks = [
@@ -154,6 +156,23 @@ impl Ledger {
         // It fails if the job or the term has ended, which that other commit will find too.
         _ = persist(&self.host, || self.save(job, excess)).await;
         rest
+    }
+
+    /// Returns what is left of `lines` for a commit that may use the namenodes' reserve. If they have much text they are
+    /// saved first, or where there is no room for that, all but the last go without it.
+    async fn save_texts(&self, job: &Job, lines: &[Line]) -> Timeline {
+        let (mut lines, mut text_bytes) = (lines.to_vec(), 0);
+        let is_spared = |(_, report): &&Line| {
+            let is_first = text_bytes == 0;
+            text_bytes += report.stderr.len();
+            is_first || text_bytes <= RIDING_TEXT_BYTES_MAX
+        };
+        let wordy = lines.len() - lines.iter().rev().take_while(is_spared).count();
+        if wordy > 0 && persist(&self.host, || self.save(job, &lines)).await.is_ok() {
+            return Vec::new();
+        }
+        lines[..wordy].iter_mut().for_each(|(_, report)| report.stderr.clear());
+        lines
     }
 
     /// Runs `work` until it commits or is refused for good.

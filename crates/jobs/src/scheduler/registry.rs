@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use pactfs_client::Transaction;
+use pactfs_client::{Client, Transaction};
 use pactfs_types::config::COPIES_MIN;
 use pactfs_types::op::{Answer, AttributeChange, IfExists, Op, Removal, WriteAt};
 use pactfs_types::{Error, ErrorKind, FsPath, Result};
@@ -156,9 +156,9 @@ impl Ledger {
 
     /// Makes the kept folder of `failed` that of `job`, unless it is no longer kept. Attempts from before the failure
     /// know the folder only by its old id, so none of them can commit.
-    pub async fn resume(&self, failed: &Named, job: &Job, nonce: u64) -> Result<Option<Job>> {
+    pub async fn resume(&self, client: &Client, failed: &Named, job: &Job, nonce: u64) -> Result<Option<Job>> {
         let name = &job.name();
-        self.transact(&self.client, |txn| async move {
+        self.transact(client, |txn| async move {
             let notes = [name.record(), job.id.folder()].map(read_note);
             let mut named = match self.look(&txn, notes).await? {
                 [_, Some(resumed)] => return note_in(resumed).map(Some),

@@ -22,7 +22,7 @@ use pactfs_types::{Position, wire};
 use parking_lot::Mutex;
 
 use self::index::Index;
-use self::promise::PromiseFile;
+use self::promise::{PromiseFile, Watch};
 use self::record::{ASIDE_SUFFIX, OpenSegment, Place, SUFFIX, file_name, segment_name};
 use crate::Config;
 
@@ -41,7 +41,10 @@ pub struct DiskLog {
     retained_bytes: u64,
     absence_bytes_max: u64,
     set_aside: Past,
-    promise_file: (String, Arc<dyn File>),
+    /// The last batch that the segments which were set aside show to be decided.
+    pub last_set_aside: Mark,
+    /// Never held through I/O.
+    promised: Mutex<Watch>,
     /// Held through fsyncs, by the one writer.
     appender: Mutex<Appender>,
     /// Never held through I/O.
@@ -124,7 +127,7 @@ impl DiskLog {
             let set_aside = |number| disk.rename(&segment_name(number), &file_name(number, ASIDE_SUFFIX));
             std::mem::take(segments).into_keys().try_for_each(set_aside)?;
         }
-        let set_aside = read_set_aside(&*disk)?;
+        let (set_aside, last_set_aside) = read_set_aside(&*disk)?;
         if !fits {
             *index = Index::default();
             // No other log holds this mark, so unless the store is empty too, catch-up will replace it.
@@ -135,7 +138,7 @@ impl DiskLog {
         disk.sync_folder(FOLDER)?;
         disk.sync_folder("")?;
         let Config { segment_bytes, reserve_bytes, retained_bytes, absence_bytes_max, .. } = *config;
-        let promise_file = promise.file();
+        let promised = Mutex::new(promise.watch());
         let appender = Mutex::new(Appender { promise, segment: None, next_number });
         let contents = Mutex::new(contents);
         Ok(Self {
@@ -145,7 +148,8 @@ impl DiskLog {
             retained_bytes,
             absence_bytes_max,
             set_aside,
-            promise_file,
+            last_set_aside,
+            promised,
             appender,
             contents,
         })
@@ -174,6 +178,7 @@ impl DiskLog {
         // First, so that no log is ever on disk without the promise that was made before it.
         if let Some(promise) = promise {
             appender.promise.write(promise).map_err(io::Error::other)?;
+            self.promised.lock().promise = promise;
         }
         if splices.is_empty() { Ok(()) } else { self.noting_fullness(self.append(&mut appender, &splices)) }
     }
@@ -292,6 +297,12 @@ impl DiskLog {
         Some(number)
     }
 
+    /// Has the next [`Self::is_in_place`] read the promise from the disk itself.
+    pub fn scrub_promise(&self) {
+        let promised = self.promised.lock().clone();
+        promised.forget_cached();
+    }
+
     /// Whether under an eighth of the disk is free, and under a GiB.
     pub fn is_nearly_full(&self) -> bool {
         self.disk.space().is_ok_and(|space| space.free_bytes < (space.total_bytes / 8).min(1 << 30))
@@ -313,8 +324,9 @@ impl DiskLog {
         let segments = self.contents.lock().segments.clone();
         // One may have been trimmed meanwhile.
         let is_kept = |number| self.contents.lock().segments.contains_key(number);
+        let promised = self.promised.lock().clone();
         self.disk.is_in_place()
-            && is_named(&*self.disk, &self.promise_file.0, &*self.promise_file.1)
+            && promised.is_in_place(&*self.disk)
             && segments.iter().all(|(number, segment)| is_whole(*number, segment) || !is_kept(number))
     }
 
@@ -364,17 +376,20 @@ fn read_import(disk: &dyn Disk) -> io::Result<Option<Mark>> {
     Ok(record::parse_record(Place::default(), &note).and_then(|mark| wire::decode(mark).ok()))
 }
 
-/// What the segments that were set aside show to have been decided.
-fn read_set_aside(disk: &dyn Disk) -> io::Result<Past> {
-    let mut past = Past::default();
+/// What the segments that were set aside show to have been decided, and the last such batch that they name.
+fn read_set_aside(disk: &dyn Disk) -> io::Result<(Past, Mark)> {
+    let (mut past, mut last, mut index) = (Past::default(), Mark::default(), Index::default());
     for number in record::segment_numbers(disk, ASIDE_SUFFIX)? {
-        record::scan_segment(number, &*disk.open(&file_name(number, ASIDE_SUFFIX))?, |_, splice| {
+        record::scan_segment(number, &*disk.open(&file_name(number, ASIDE_SUFFIX))?, |place, splice| {
+            index.splice(place, &splice);
+            let named = index.mark_at(splice.decided).filter(|mark| mark.born != Epoch::default());
+            last = named.filter(|mark| mark.position > last.position).unwrap_or(last);
             if splice.decided > Position(0) {
                 past = past.and(Past { origin: splice.tail.last().origin, position: splice.decided });
             }
         })?;
     }
-    Ok(past)
+    Ok((past, last))
 }
 
 /// Batches that have been looked up, to be read without the lock.

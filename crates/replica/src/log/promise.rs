@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 
 use pactfs_commit::Epoch;
-use pactfs_host::{Disk, File, replace_file};
+use pactfs_host::{Disk, File, is_named, replace_file};
 use pactfs_types::wire;
 
 use super::record::{Place, parse_record, put_record, sync};
@@ -25,6 +25,34 @@ fn place(slot: usize) -> Place {
     Place { segment: 0, offset: (slot * SLOT_BYTES) as u64 }
 }
 
+fn slots_in(content: &[u8]) -> [Option<Epoch>; 2] {
+    [0, 1].map(|slot| wire::decode(parse_record(place(slot), content.get(slot * SLOT_BYTES..)?)?).ok())
+}
+
+/// A promise that has been written, for checking its file without waiting for the writer.
+#[derive(Clone)]
+pub struct Watch {
+    file: Arc<dyn File>,
+    pub promise: Epoch,
+}
+
+impl Watch {
+    /// Whether a restart would find this promise, or a later one. An error from the disk says nothing against that.
+    pub fn is_in_place(&self, disk: &dyn Disk) -> bool {
+        let holds = |content: Vec<u8>| {
+            let [first, second] = slots_in(&content);
+            content.len() == 2 * SLOT_BYTES && first.max(second).unwrap_or_default() >= self.promise
+        };
+        // A read that is held up may meet each slot as it is being written.
+        is_named(disk, NAME, &*self.file) && (0..2).any(|_| self.file.read_all().map_or(true, holds))
+    }
+
+    /// Has the next look read the disk itself.
+    pub fn forget_cached(&self) {
+        self.file.forget_cached(0, 2 * SLOT_BYTES as u64);
+    }
+}
+
 impl PromiseFile {
     /// A damaged slot leaves an older promise or none, as an older or empty disk would.
     pub fn open(disk: &dyn Disk) -> io::Result<Self> {
@@ -38,13 +66,12 @@ impl PromiseFile {
         }
         let file = disk.open(NAME)?;
         sync(&*file)?;
-        let read = |slot| wire::decode(parse_record(place(slot), &content[slot * SLOT_BYTES..])?).ok();
-        let slots: [Option<Epoch>; 2] = [read(0), read(1)];
+        let slots = slots_in(&content);
         Ok(Self { file, promise: slots[0].max(slots[1]).unwrap_or_default(), spare: (slots[0] > slots[1]).into() })
     }
 
-    pub fn file(&self) -> (String, Arc<dyn File>) {
-        (NAME.into(), self.file.clone())
+    pub fn watch(&self) -> Watch {
+        Watch { file: self.file.clone(), promise: self.promise }
     }
 
     pub fn write(&mut self, promise: Epoch) -> io::Result<()> {

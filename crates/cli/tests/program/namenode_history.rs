@@ -1,0 +1,116 @@
+//! Namenodes never take one history, or none at all, for another.
+
+use crate::last_copy::{await_advice, genome, start_all_but, with_genome};
+use crate::support::{Cluster, eventually, small};
+
+fn holds(cluster: &Cluster, name: &str, words: &str) -> bool {
+    cluster.try_sh(&format!("grep -q {words} cluster/{name}/store/rows")).code == Some(0)
+}
+
+fn commit_and_flush(cluster: &Cluster, words: &str) {
+    cluster.sh(&format!("pactfs mkdir /{words}; pactfs admin wait-safe"));
+    eventually("every store is flushed", || ["nn1", "nn2", "nn3"].iter().all(|name| holds(cluster, name, words)));
+}
+
+/// A running cluster that was restored from backups, and has gone far past `newer`, the folder that nn1 had. nn1 is
+/// down, and the others' logs do not reach back to where the two parted.
+fn overtaken() -> Cluster {
+    let cluster = with_genome();
+    cluster.down().unwrap();
+    cluster.sh("mkdir backup; cp -r cluster/nn? backup");
+    cluster.up().unwrap();
+    commit_and_flush(&cluster, "the-newer-commit");
+    // Its bytes may be in the file before that flush has ended.
+    commit_and_flush(&cluster, "the-next-commit");
+    cluster.down().unwrap();
+    cluster.sh("mv cluster/nn1 newer; rm -r cluster/nn?; mv backup/nn? cluster");
+    cluster.up().unwrap();
+    cluster.sh("for n in $(seq 100); do pactfs mkdir /$n; done; pactfs admin wait-safe");
+    // Each start begins a segment, so that without the earlier ones the log is as if trimmed.
+    cluster.down().unwrap();
+    cluster.up().unwrap();
+    commit_and_flush(&cluster, "the-last-commit");
+    cluster.down().unwrap();
+    cluster.sh("for n in nn2 nn3; do ls cluster/$n/log/*.segment | head -n -1 | xargs rm; done");
+    cluster.up().unwrap();
+    cluster.sh("pactfs admin wait-safe");
+    cluster.kill("nn1").unwrap();
+    cluster
+}
+
+#[test]
+fn a_namenode_keeps_commits_that_older_backups_have_run_far_past() {
+    let cluster = overtaken();
+    // Whole; without its log; and with rot, which it would mend by a checkpoint.
+    let rot =
+        "printf X | dd of=store/rows bs=1 conv=notrunc seek=$(grep -abo genome-of store/rows | tail -1 | cut -d: -f1)";
+    for harm in ["true", "rm -r log", rot] {
+        cluster.sh(&format!("rm -r cluster/nn1; cp -r newer cluster/nn1; cd cluster/nn1; {harm}; : > ../logs/nn1.log"));
+        cluster.start("nn1").unwrap();
+        let has_chosen = "grep -qE 'lacks commits that we have|fetching a checkpoint' cluster/logs/nn1.log";
+        eventually("it has asked the others", || cluster.try_sh(has_chosen).code == Some(0));
+        assert_eq!(cluster.sh("grep -c 'fetching a checkpoint' cluster/logs/nn1.log || true"), "0\n", "{harm}");
+        await_advice(&cluster, "nn1 had commits that the others lack");
+        cluster.kill("nn1").unwrap();
+        cluster.sh("grep -rq the-newer-commit cluster/nn1/store");
+    }
+
+    cluster.down().unwrap();
+    cluster.sh("rm -r cluster/nn?; mv newer cluster/nn1");
+    cluster.up().unwrap();
+    cluster.sh("pactfs ls /the-newer-commit");
+}
+
+#[test]
+fn wait_safe_waits_for_a_namenode_whose_promise_was_wiped_while_it_ran() {
+    let cluster = with_genome();
+    for (name, harm) in
+        [("nn1", ": > log/promise"), ("nn2", "dd if=/dev/zero of=log/promise bs=8k count=1 conv=notrunc")]
+    {
+        // A change of view may write the promise again, which is as good as a restart.
+        let is_whole =
+            format!("cd cluster/{name}/log; [ $(wc -c < promise) = 8192 ]; ! cmp -s -n 8192 promise /dev/zero");
+        cluster.sh(&format!("cd cluster/{name}; {harm}"));
+        let mut waiting = cluster.command(["admin", "wait-safe"]).spawn().unwrap();
+        eventually("it is safe", || {
+            start_all_but(&cluster, &[]);
+            waiting.try_wait().unwrap().is_some()
+        });
+        assert!(waiting.wait().unwrap().success());
+        cluster.sh(&is_whole);
+    }
+    assert_eq!(genome(&cluster), "precious\n");
+}
+
+#[test]
+fn namenodes_on_empty_folders_make_no_filesystem_while_the_datanodes_have_one() {
+    let cluster = with_genome();
+    cluster.down().unwrap();
+    cluster.sh("mkdir real; mv cluster/nn? cluster/dn1 real");
+    // One datanode has lost its disk too, and is the first to speak.
+    start_all_but(&cluster, &["dn2", "dn3", "dn4"]);
+    let is_decided = || cluster.sh("pactfs status --json || true").contains("first start") || is_writable(&cluster);
+    eventually("they wait, or do not", is_decided);
+    assert!(!is_writable(&cluster));
+    start_all_but(&cluster, &[]);
+    await_advice(&cluster, "holds blocks of a filesystem");
+    assert_ne!(cluster.try_sh("pactfs ls / --timeout 1s").code, Some(0));
+
+    // Nothing has been made, so one real folder is enough.
+    cluster.kill("nn2").unwrap();
+    cluster.sh("rm -r cluster/nn2; mv real/nn2 cluster");
+    cluster.start("nn2").unwrap();
+    assert_eq!(genome(&cluster), "precious\n");
+}
+
+fn is_writable(cluster: &Cluster) -> bool {
+    let status = serde_json::from_slice::<serde_json::Value>(&cluster.try_sh("pactfs status --json").stdout);
+    status.is_ok_and(|status| status["writable"] == true)
+}
+
+#[test]
+fn a_first_start_does_not_wait_for_every_datanode() {
+    let cluster = Cluster::stopped(small());
+    start_all_but(&cluster, &["dn3", "dn4"]);
+    eventually("a filesystem is made", || is_writable(&cluster));
+}

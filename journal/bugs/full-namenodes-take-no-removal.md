@@ -1,0 +1,15 @@
+# Namenodes whose disks were filled to the last byte could commit no removal
+
+**Showed.** Another file took all that was free on the three disks, and the namenodes restarted. No view formed, so `snapshot delete` failed for as long as that file stayed.
+
+**Cause.** The reserve holds back only users' commits. And with less than half of it left, a removed tree was never taken apart, even if no snapshot saw it.
+
+**Fix.** Each namenode holds back room in the file `spare-room` (`replica/ballast.rs`). It gives up half when its log is full and fewer than two can write. `status` and the runbook
+tell the administrator to remove the rest if that is taken too. While nothing is pinned, taking trees apart may use half of what is truly free, beyond 1 MiB.
+
+**Test.** `disks_that_something_else_has_filled_to_the_last_byte_still_take_removals` in `cli/tests/program/namenode_room.rs`, which failed without the fix, at its first removal. It fills the disks
+twice. The runbook's last step, rebuilding each store to make its file smaller, was not tried on full disks.
+
+**Cost.** 32 MiB of each namenode's disk, or a sixteenth of a small one. A filesystem without `fallocate` gets none. The answer about a namenode's room has a new field.
+
+**Attempt to break it.** None yet.
