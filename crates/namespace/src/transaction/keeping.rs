@@ -4,7 +4,8 @@
 //! has taken a name from gets another, below [`REMOVED_FOLDER`], in the same commit. Whether it had a further name does not
 //! matter: that may be in the output, or be removed by another task at the same moment.
 //!
-//! To named snapshots, and to counts of links, it has been removed all the same. So names are given and taken there without leaving a [`Fate`].
+//! To named snapshots, and to counts of links, it has been removed all the same. So names are given and taken there
+//! without leaving a [`Fate`].
 
 use pactfs_types::op::{JOBS_FOLDER, Kind, REMOVED_FOLDER};
 use pactfs_types::{Error, FsPath, InodeId, PATH_BYTES_MAX, Result};
