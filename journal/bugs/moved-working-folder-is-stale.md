@@ -5,7 +5,7 @@
 
 **Cause.** The cluster found folders only by path, and the mount knew only the path by which it last saw this one.
 
-**Fix.** A new operation, `FindFolder`, climbs from a folder's number to the root and gives its path. It needs the right to search each folder on the way,
+**Fix.** A new operation, `Find`, climbs from a folder's number to the root and gives its path. It needs the right to search each folder on the way,
 and to list each in which the name is not one of the old path's. Every failure reads the same, so a guessed number tells nothing. The mount asks when a
 lookup is stale on the kernel's second try, and when a listing, `stat` or `chmod` of the folder itself is.
 

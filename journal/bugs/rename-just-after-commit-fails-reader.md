@@ -4,12 +4,17 @@
 
 **Cause.** The readers' new snapshot is taken by name, a round trip after the commit. It is what [reader-gets-estale](reader-gets-estale.md) left.
 
-**Fix.** A snapshot at the commit would not do, since the rename or removal can be in the same batch. So the mount keeps the bytes of a draft until it has
-committed. If the file has then gone, it makes the same writes, stores or truncation in the transaction that its readers had, which never commits.
+**Fix.** A snapshot at the commit would not do, since the rename or removal can be in the same batch. A file that has moved is now found by its
+number, at a new snapshot. For one that has been removed no snapshot may exist. So the mount keeps the bytes of a draft until it has committed, and then
+makes the same writes, stores or truncation in the transaction that its readers had, which never commits. They see what they had, with their own mount's
+change. At first we did that for renames too, but it showed an append at the wrong offset when another mount had appended just before it.
 
 **Test.** `mount::late_answers::readers_keep_what_their_mount_has_committed_just_before_the_file_goes` holds back the answer to the commit until the file
-has been renamed or removed. It failed without the fix, and passes now. The reproduction exits 0.
+has been renamed or removed. It failed without the fix, and passes now. `readers_of_a_renamed_file_find_an_append_where_it_has_landed` failed on the first
+form of the fix. The reproduction exits 0.
 
-**Cost.** Up to 64 MiB of memory for each file that is being written. One that is also open for reading on that mount commits after 64 MiB, not 1 GiB.
+**Cost.** Up to 64 MiB of memory for each file that is being written. One that is also open for reading on that mount commits after 64 MiB, not 1 GiB,
+and asks for a stat before it commits appends. The readers of a removed file lack what others committed since they last looked, as before, so their own
+append can lie earlier in their bytes than it did in the file.
 
 **Attempt to break it.** None yet.

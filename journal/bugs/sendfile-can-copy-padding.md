@@ -10,6 +10,20 @@ size could do the same when a file grows.
 **Fix.** Partial. The mount sends no notification while such a read is in flight, but it cannot hold back the kernel's own handling of a write.
 Failing that read would give a mapping `SIGBUS`, and keeping an old size [loses writes](write-at-end-overwrites-append.md).
 
+We then tried to refuse the read after all, with `EINTR`, if it was short, the kernel's size might be too large, and a write had been answered in the last
+second. Each run had the script's loops and about 180 truncations. Neither form was kept.
+
+| the mount | truncations that led to zeros | copies made | a program that maps the page |
+|---|---|---|---|
+| as it is | 60 | 46,429 | lived |
+| refuses every such read | 0 | 2 | died of `SIGBUS` |
+| refuses the first after 20 ms, and holds writes back while the kernel asks again | 11 | 56,626 | died of `SIGBUS` |
+
+The first form never lets the size fall. The second still pads, as far as we can tell because nothing says when the kernel has taken in the answer to a
+write, which raises the size to the old end and voids any read in flight. Dropping pages or notifying in another order cannot help with that: no
+notification lowers a size, and the kernel chooses an append's offset before it asks us. To fail the append would break the promise that appends all land.
+Not tried: having the mount `stat` its own file while it holds the read, which risks a deadlock.
+
 **Test.** `bugs/open/sendfile-can-copy-padding`. We also tried to provoke the stall with a real-time process, and saw no zeros in 271,859 copies and
 731 growths. With only another mount truncating and appending, no zeros showed either before or after the partial fix, so that has no test.
 

@@ -166,7 +166,7 @@ impl Trace {
             Op::List { path, detail: Detail::Names, .. } => look(path, &[Target, Names]),
             Op::List { path, detail: Detail::Stats, .. } => look(path, &[Target, Entries]),
             Op::List { path, detail: Detail::StatsAndNotes, .. } => look(path, &[Target, Notes]),
-            Op::FindFolder { seen_at, .. } => look(seen_at, &[Name]),
+            Op::Find { seen_at, .. } => look(seen_at, &[Name]),
             Op::ListSnapshots => self.lists_snapshots = true,
             Op::Mkdir { path, .. } | Op::SetAttributes { path, .. } => write(path, Write::Folder),
             Op::Create { path, .. }

@@ -2,7 +2,7 @@
 //!
 //! A file is read at a [`Version`], which on an everyday mount is a transaction that never commits. It is replaced
 //! whenever we learn that the file has changed, and kept if the file has gone: so whoever removes or replaces a file,
-//! its readers read on. If it goes just after our own commit, that is made again there. A file removed through this mount is written in that transaction too, where nobody can see
+//! its readers read on. If it is removed just after our own commit, that is made again there. A file removed through this mount is written in that transaction too, where nobody can see
 //! it and from where a crash leaves nothing. A mounted transaction has no second one, and instead [holds](Op::Hold) the
 //! files that are open.
 //!
@@ -556,15 +556,25 @@ impl Tree {
             // By their next read the file may have gone. If all this fails, that read tries again.
             _ if state.readers > 0 => {
                 if let (Err(Fault::STALE), Some(old)) = (self.renew_version(node, state).await, old) {
-                    _ = self.redo(node, state, old, done).await;
+                    _ = self.catch_up_nameless(node, state, old, done).await;
                 }
             }
             _ => {}
         }
     }
 
-    /// Gives the readers of a file that has gone what they had, with the change that they could not otherwise see.
-    async fn redo(&self, node: &Node, state: &mut State, old: Pinned, done: Done) -> Result<()> {
+    /// Gives our own change to the readers of a file that lost its name just afterwards: at a new snapshot if the file has
+    /// only moved, and otherwise by making the change again in the one that they had.
+    async fn catch_up_nameless(&self, node: &Node, state: &mut State, old: Pinned, done: Done) -> Result<()> {
+        match self.pin_moved(node).await {
+            Err(Fault::STALE) => {}
+            moved => {
+                let moved = moved?;
+                let stat = moved.files.lstat(&moved.path).await?;
+                state.adopt(node, self.version_at(moved, &stat), stat);
+                return Ok(());
+            }
+        }
         match done {
             Done::Writes(writes) => writes.ok_or(Fault::STALE)?.apply(&old.files, &old.path, node.inode).await?,
             Done::Stores(stores) => stores.apply(&old.files, &old.path, node.inode).await?,
@@ -668,7 +678,7 @@ impl Tree {
             return self.note_settled(node, state, applied.map(|()| Done::Stores(stores))).await;
         }
         if self.may_need_redoing(state) && state.draft.as_ref().is_some_and(Draft::appends) {
-            // Made again in an old version, they would not be where the commit puts them.
+            // If they must be made again, that should be after what others have appended.
             _ = tokio::time::timeout(LAST_LOOK_TIME_MAX, self.refresh(node, state)).await;
         }
         let Some(mut draft) = state.draft.take() else { return Ok(()) };

@@ -222,7 +222,7 @@ impl Nodes {
         join(&FsPath::root(), &names.join("/"))
     }
 
-    fn name_of(&self, number: INodeNo) -> Option<&Name> {
+    pub fn name_of(&self, number: INodeNo) -> Option<&Name> {
         self.known.get(&number)?.names.first()
     }
 

@@ -129,16 +129,36 @@ impl Tree {
         Ok((self.nodes.lock().remember(name.clone(), stat.clone()), stat, Pinned { files, path }))
     }
 
-    /// Learns where another has moved a folder, or one above it. Fails as stale if it has gone, or the user may not know.
-    pub async fn follow(&self, folder: INodeNo) -> Result<Pinned> {
-        let _names = self.names.read().await;
+    /// Where another has moved a folder or file. Fails as stale if it has gone, or the user may not know.
+    async fn find(&self, number: INodeNo) -> Result<Pinned> {
         let (inode, seen_at) = {
             let nodes = self.nodes.lock();
-            (nodes.inode(folder)?, nodes.path(folder).unwrap_or_else(|_| FsPath::root()))
+            (nodes.inode(number)?, nodes.path(number).unwrap_or_else(|_| FsPath::root()))
         };
         let files = self.files.consistent().await?;
-        let found = files.run(vec![Op::FindFolder { inode, seen_at }]).await.map_err(Fault::of_known_file)?.pop();
-        let Some(Answer::Path(path)) = found else { return Err(Fault::IO) };
+        let found = files.run(vec![Op::Find { inode, seen_at }]).await.map_err(Fault::of_known_file)?.pop();
+        if let Some(Answer::Path(path)) = found { Ok(Pinned { files, path }) } else { Err(Fault::IO) }
+    }
+
+    /// Finds a file at a new snapshot though it, or a folder above it, has moved. Its new name is not remembered.
+    pub async fn pin_moved(&self, file: &Node) -> Result<Pinned> {
+        match self.find(file.number).await {
+            Err(Fault::STALE) => {
+                let name = self.nodes.lock().name_of(file.number).cloned().ok_or(Fault::STALE)?;
+                let Pinned { files, path } = self.find(name.folder).await?;
+                let path = join(&path, &name.name)?;
+                let is_same = Op::Expect { path: path.clone(), inode: file.inode };
+                files.run(vec![is_same]).await.map_err(Fault::of_known_file)?;
+                Ok(Pinned { files, path })
+            }
+            found => found,
+        }
+    }
+
+    /// Finds a folder, and remembers the names that now lead to it.
+    pub async fn follow(&self, folder: INodeNo) -> Result<Pinned> {
+        let _names = self.names.read().await;
+        let Pinned { files, path } = self.find(folder).await?;
         let way = std::iter::successors(Some(path.clone()), FsPath::parent).filter(|path| !path.is_root());
         let stats = files.run(way.map(|path| stat_op(&path)).collect()).await?;
         let (nodes, mut above) = (&mut *self.nodes.lock(), INodeNo::ROOT);

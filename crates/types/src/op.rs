@@ -166,9 +166,10 @@ pub enum Op {
     HoldFolder {
         path: FsPath,
     },
-    /// Gives the path that a folder has now. It tells only what the user could find out by listing folders, or by trying
-    /// the names of `seen_at`, and otherwise fails as not found.
-    FindFolder {
+    /// Gives a path to a folder, or to a file that earlier transactions have moved or linked. It tells only what the user
+    /// could find out by listing folders, or by trying the names of `seen_at`, and otherwise fails as not found. That a
+    /// file was not found is not validated.
+    Find {
         inode: InodeId,
         seen_at: FsPath,
     },
@@ -197,7 +198,7 @@ impl Op {
                 | Self::ListSnapshots
                 | Self::Expect { .. }
                 | Self::HasRead { .. }
-                | Self::FindFolder { .. }
+                | Self::Find { .. }
                 | Self::Hold { .. }
                 | Self::HoldFolder { .. }
         )

@@ -1,7 +1,7 @@
-//! Finding a folder by its number, for whoever works in one that has been moved.
+//! Finding a folder or file by its number, for whoever uses one that has been moved.
 //!
 //! Numbers can be guessed, so having one gives no right. The user must be allowed to search every folder on the way, and to
-//! list each in which he does not know the name. Every failure reads the same.
+//! list each in which the name is not known already. Every failure reads the same.
 
 use pactfs_types::op::PAGE_MAX;
 use pactfs_types::{Error, FsPath, InodeId, Result};
@@ -10,23 +10,33 @@ use super::Transaction;
 use super::resolve::{NAMES_FOLLOWED_MAX, READ, SEARCH};
 use crate::rows::{Entry, Inode};
 
+/// Each can take as long as listing every folder above it.
+const HOMES_TRIED_MAX: usize = 16;
+
 impl Transaction {
-    pub(super) fn find_folder(&mut self, id: InodeId, seen_at: &FsPath) -> Result<FsPath> {
-        let lost = || Error::not_found(format!("the folder that was at {seen_at} has gone, or is out of sight"));
+    pub(super) fn find(&mut self, id: InodeId, seen_at: &FsPath) -> Result<FsPath> {
         // At a named snapshot nothing moves, and more than its own rows say what may be seen.
         if self.hindsight {
-            return Err(lost());
+            return Err(lost(seen_at));
         }
-        let (mut way, mut child) = (Vec::new(), id);
-        while child != InodeId::ROOT {
+        if id == InodeId::ROOT {
+            return Ok(FsPath::root());
+        }
+        let parent = self.read::<Inode>(Inode::key(id)).and_then(|inode| inode.parent);
+        let homes = Vec::from_iter(self.view().homes(id).map(|(folder, _)| folder).take(HOMES_TRIED_MAX).chain(parent));
+        homes.into_iter().find_map(|home| self.find_in(home, id, seen_at).ok()).ok_or_else(|| lost(seen_at))
+    }
+
+    fn find_in(&mut self, home: InodeId, mut child: InodeId, seen_at: &FsPath) -> Result<FsPath> {
+        let (lost, mut way, mut above) = (|| lost(seen_at), Vec::new(), Some(home));
+        while let Some(parent) = above {
             self.spend(2)?;
-            let parent = self.read::<Inode>(Inode::key(child)).and_then(|inode| inode.parent).ok_or_else(lost)?;
             let folder = self.read::<Inode>(Inode::key(parent)).ok_or_else(lost)?;
             if !self.may(&folder, SEARCH) || way.len() >= NAMES_FOLLOWED_MAX {
                 return Err(lost());
             }
             way.push((parent, self.may(&folder, READ), child));
-            child = parent;
+            (child, above) = (parent, folder.parent);
         }
         let (old_names, mut path) = (Vec::from_iter(seen_at.names()), FsPath::root());
         for (depth, &(parent, may_list, child)) in way.iter().rev().enumerate() {
@@ -60,4 +70,8 @@ impl Transaction {
             after = Some(last);
         }
     }
+}
+
+fn lost(seen_at: &FsPath) -> Error {
+    Error::not_found(format!("what was at {seen_at} has gone, or is out of sight"))
 }

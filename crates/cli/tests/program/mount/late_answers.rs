@@ -4,31 +4,41 @@ use std::io;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use pactfs_client::{Client, Options};
+use pactfs_client::{Client, Options, TO_THE_END};
 use pactfs_host::{Connection, Frame, FrameReceiver, Host, Listener, Network};
 use pactfs_mount::{Mount, Scope};
 use pactfs_net::TlsNetwork;
-use pactfs_types::op::{Op, Removal};
+use pactfs_types::op::{Op, Removal, WriteAt};
 use pactfs_types::{FsPath, Identity, Position};
 use tokio::sync::Mutex;
 use tokio::task::block_in_place;
 
 use super::{cluster, python};
+use crate::support::Cluster;
 
-/// Runs its operation as soon as `/f` has changed since the position.
 struct Rival {
     client: Client,
+    /// It runs the operation as soon as `/f` has changed since the position.
     plan: Mutex<Option<(Position, Op)>>,
+    /// Whether it appends a byte at each chance until then.
+    appends: bool,
 }
 
 impl Rival {
     async fn strike_if_due(&self) {
         let mut plan = self.plan.lock().await;
-        if let Some((since, op)) = plan.clone()
-            && self.client.stat(&path("/f")).await.unwrap().changed > since
-        {
+        let Some((since, op)) = plan.clone() else { return };
+        let is_due = match self.appends {
+            true => self.client.read_range(&path("/f"), 0, TO_THE_END).await.unwrap().contains(&b'!'),
+            false => self.client.stat(&path("/f")).await.unwrap().changed > since,
+        };
+        if is_due {
             self.client.run(vec![op]).await.unwrap();
             *plan = None;
+        } else if self.appends {
+            let mut change = self.client.change().await.unwrap();
+            change.write(&path("/f"), WriteAt::End, ".".into()).await.unwrap();
+            change.apply().await.unwrap();
         }
     }
 }
@@ -71,16 +81,34 @@ impl FrameReceiver for Late<Box<dyn FrameReceiver>> {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn readers_keep_what_their_mount_has_committed_just_before_the_file_goes() {
-    let Some(cluster) = block_in_place(|| cluster(&["python3"])) else { return };
+async fn mount_with_rival(cluster: &Cluster, appends: bool) -> (Mount, Arc<Rival>) {
     let config = cluster.client_config().unwrap();
-    let rival = Arc::new(Rival { client: Client::connect(&config, Options::default()).unwrap(), plan: None.into() });
+    let client = Client::connect(&config, Options::default()).unwrap();
+    let rival = Arc::new(Rival { client, plan: None.into(), appends });
     let network = Late { sound: TlsNetwork::new(&config.credentials).unwrap(), rival: rival.clone() };
     let client = Client::new(Host::current(), Arc::new(network), &config.roster, Options::default());
     cluster.sh("mkdir mount");
-    let _mount = Mount::start(Scope::Everyday(client), &cluster.scratch().join("mount")).await.unwrap();
+    (Mount::start(Scope::Everyday(client), &cluster.scratch().join("mount")).await.unwrap(), rival)
+}
 
+#[tokio::test(flavor = "multi_thread")]
+async fn readers_of_a_renamed_file_find_an_append_where_it_has_landed() {
+    let Some(cluster) = block_in_place(|| cluster(&["python3"])) else { return };
+    let (_mount, rival) = mount_with_rival(&cluster, true).await;
+    block_in_place(|| cluster.put("/f", b"old"));
+    *rival.plan.lock().await = Some((Position(0), Op::Rename { from: path("/f"), to: path("/g"), replace: true }));
+    let program = "
+        file = os.open('mount/f', os.O_RDWR | os.O_APPEND)
+        os.write(file, b'!')
+        os.fsync(file)
+        print(os.pread(file, 1 << 20, 0).decode(), end='')";
+    block_in_place(|| assert_eq!(cluster.sh(&python(&cluster, program)), cluster.sh("pactfs cat /g")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn readers_keep_what_their_mount_has_committed_just_before_the_file_goes() {
+    let Some(cluster) = block_in_place(|| cluster(&["python3"])) else { return };
+    let (_mount, rival) = mount_with_rival(&cluster, false).await;
     let changes = [
         ("os.pwrite(file, b'NEW', 2)", "olNEW"),
         ("os.pwritev(file, [b'er'], 0, os.RWF_APPEND)", "older"),
