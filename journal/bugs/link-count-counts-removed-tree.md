@@ -11,8 +11,10 @@ those rows, so they cause no conflicts. A removed folder is marked until it is t
 lead to the root. What is kept of a task's removals is not counted either. The commit's check that a mount removes a file's last link counts
 in the same way. Having `snapshot create` wait for upkeep was rejected: it leaves transactions wrong.
 
-**Test.** `namespace/links.rs`. Its named cases were seen to fail without the fix, and one that was added later compares every count with the
-model's under random changes. The recount that tests run after each batch checks the new rows. The reproduction now exits 0.
+**Test.** `namespace/links.rs`. Its first cases were seen to fail without the fix. Two were added later: one for what is kept, and one that
+compares every count with the model's under random changes. The recount that tests run after each batch checks the new rows. The reproduction now
+exits 0, and `faults/outside` with seed 8303 found every promise kept over 503 s and 163 faults. An earlier run with that seed showed no wrong count
+either, but its Python package was replaced by another build's near the end, and then broke B5, T6 and Y1 with messages that it could not decode.
 
 **Cost.** The store's format goes from 5 to 6, with two more tables. A link, a move and the removal of a folder write up to three more rows.
 A stat of a file with several names reads a row for each of its folders and two for each folder above those. With more than eight names it

@@ -16,7 +16,7 @@ pinned snapshot of the present, for which fates have become versioned.
 **Test.** `namespace/links.rs`. Its named cases were seen to fail without the fix. One that was added later makes random changes with prompt,
 slow and no upkeep, and checks that a snapshot gives the same in all three, and everything if nothing is closed.
 `a_tree_can_be_read_while_its_removal_is_being_applied` now gives its reader the present and keeps that pinned, as the namenode does. The
-reproduction now exits 0.
+reproduction now exits 0, and two runs of `faults/outside` with seed 8303 read 534 snapshots without breaking F7.
 
 **Cost.** Fates move to a versioned table, in format 6. A file that had several names at the snapshot is now refused if those that remain
 have been closed since; it used to be judged by the one that was removed. If a file goes with one tree, in which its names were closed in
