@@ -255,6 +255,7 @@ mod tests {
             links: 1,
             changed,
             changed_by,
+            changed_before_job: changed,
         }
     }
 

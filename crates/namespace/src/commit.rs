@@ -261,6 +261,10 @@ impl Draft {
         if activity.links == 0 {
             return self.discard(Entry { inode, kind: touch.kind });
         }
+        if touch.kind == Kind::File && ((touch.changed && !is_new) || touch.noted) {
+            let earlier = |job| activity.job.filter(|(last, _)| *last == job).unwrap_or((job, activity.changed));
+            activity.job = transaction.job().map(earlier);
+        }
         // Nobody can have read what this batch makes, so it needs no record of when it changed.
         if touch.changed && !is_new {
             (activity.changed, activity.mtime_ns) = (self.position(), Some(self.now_ns));

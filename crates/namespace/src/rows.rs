@@ -98,6 +98,8 @@ pub(crate) struct Activity {
     pub changed: Position,
     /// The last transaction that did so, unless that is the one which made it.
     pub changed_by: Option<TxnId>,
+    /// If that was a task's: a hash of its job's user and name, and the last change that was not that job's.
+    pub job: Option<(u64, Position)>,
     /// `None` means when it was made.
     pub mtime_ns: Option<i64>,
     /// The entries that name it, those in removed trees that are not yet taken apart included. A folder has none
@@ -109,7 +111,7 @@ pub(crate) struct Activity {
 
 impl Default for Activity {
     fn default() -> Self {
-        Self { changed: Position(0), changed_by: None, mtime_ns: None, links: 1, fragments: 0 }
+        Self { changed: Position(0), changed_by: None, job: None, mtime_ns: None, links: 1, fragments: 0 }
     }
 }
 

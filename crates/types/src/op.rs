@@ -328,6 +328,8 @@ pub struct Stat {
     pub changed: Position,
     /// The transaction that made that change, or else the one that made it. A batch holds many.
     pub changed_by: TxnId,
+    /// Of a file that the tasks of one job have changed last: what `changed` was before they began to. Otherwise the same.
+    pub changed_before_job: Position,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use pactfs_client::{Aspect, Files, Look};
 use pactfs_types::op::{Answer, Detail, Entry, JOB_SNAPSHOT_PREFIX, Kind, Op, Stat, StepResult};
-use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Position, Result, wire};
+use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Position, Result, TxnId, wire};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -16,23 +16,31 @@ pub(super) const LOOKS_AT_ONCE: usize = 256;
 pub struct Digest {
     /// Of a file, which one it is.
     pub what: u64,
-    pub version: u64,
+    /// Of a file: the batch that last changed it, and the transaction.
+    pub version: Option<(Position, TxnId)>,
+    /// Of a name in a listing that has notes.
+    note: u64,
 }
 
 impl Digest {
     /// Of a name that nothing has, and of a listing with nothing in it.
-    pub const NOTHING: Self = Self { what: 0, version: 0 };
+    pub const NOTHING: Self = Self { what: 0, version: None, note: 0 };
 
     /// Files are compared by version, never by time.
     pub fn of(stat: &Stat) -> Self {
         match stat.kind {
-            Kind::File => Self { version: hash(&(stat.changed, stat.changed_by)), ..Self::plain(&stat.inode) },
+            Kind::File => Self { version: Some((stat.changed, stat.changed_by)), ..Self::plain(&stat.inode) },
             kind => Self::plain(&(kind, &stat.target)),
         }
     }
 
+    /// It sorts before every version of the same file.
+    pub fn without_version(self) -> Self {
+        Self { what: self.what, ..Self::NOTHING }
+    }
+
     fn plain(answer: &impl Serialize) -> Self {
-        Self { what: hash(answer), version: 0 }
+        Self { what: hash(answer), ..Self::NOTHING }
     }
 
     fn of_refusal(error: Error) -> Result<Self> {
@@ -45,7 +53,7 @@ impl Digest {
 
     /// Of a listing, once what has `name` in it is `to` and no longer `from`.
     pub fn with(self, name: &str, from: Self, to: Self) -> Self {
-        Self { what: self.what.wrapping_sub(from.under(name)).wrapping_add(to.under(name)), version: 0 }
+        Self { what: self.what.wrapping_sub(from.under(name)).wrapping_add(to.under(name)), ..Self::NOTHING }
     }
 
     fn under(self, name: &str) -> u64 {
@@ -195,7 +203,7 @@ impl<'a> Listing<'a> {
             self.open.extend(path.filter(|_| descends).map(Folder::new));
             if is_listed {
                 let mut digest = entry.stat.as_ref().map_or(Digest::plain(&entry.kind), Digest::of);
-                digest.version ^= entry.note.filter(|note| !note.is_empty()).map_or(0, |note| hash(&note));
+                digest.note = entry.note.filter(|note| !note.is_empty()).map_or(0, |note| hash(&note));
                 return Ok(Some((prefix + &entry.name, Listed { digest, inode: Some(entry.inode) })));
             }
         }

@@ -13,8 +13,8 @@ mod ways;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pactfs_client::{Files, Footprint, Look, Write};
-use pactfs_types::{FsPath, Position, Result, TxnId};
+use pactfs_client::{Aspect, Files, Footprint, Look, Write};
+use pactfs_types::{FsPath, PATH_BYTES_MAX, Position, Result, TxnId};
 use serde::{Deserialize, Serialize};
 
 use digests::{Digest, Listed, Listing, answers, is_listing};
@@ -79,6 +79,10 @@ impl Reads {
                 if seen.digest != pinned.digest {
                     finding.since_pin.insert(name.to_owned(), seen.digest);
                     bytes += name.len() + CHANGE_OVERHEAD_BYTES;
+                }
+                // Nobody could ask again about what lies deeper than a path can reach.
+                if *aspect == Aspect::Tree && path.as_str().len() + name.len() > PATH_BYTES_MAX {
+                    bytes += CHANGES_BYTES_MAX + 1;
                 }
                 bytes <= CHANGES_BYTES_MAX
             };

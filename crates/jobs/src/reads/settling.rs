@@ -46,6 +46,8 @@ struct Authorship<'a> {
     /// What tasks have seen anywhere. That which they have moved is known by these.
     digests: BTreeSet<Digest>,
     inodes: BTreeSet<InodeId>,
+    /// Where tasks have seen several versions that others had put there.
+    meddled: BTreeSet<&'a FsPath>,
 }
 
 impl Settled {
@@ -126,7 +128,9 @@ impl Settled {
     /// The first thing that `files` shows otherwise, in words that name it.
     pub async fn compare(&self, files: &Files) -> Result<Option<String>> {
         if self.is_partial {
-            return Ok(Some("its tasks looked at too many files for a record of them to be kept".to_owned()));
+            return Ok(Some(
+                "its tasks looked at too many files, or too deep a tree, for a record of them to be kept".to_owned(),
+            ));
         }
         let looks = Vec::from_iter(self.expected.iter().map(|(look, _)| look));
         let now = answers(files, &looks, self.output.as_ref()).await?;
@@ -197,11 +201,31 @@ impl<'a> Authorship<'a> {
                 *last = position.max(*last);
             }
         }
+        it.meddled = it.find_meddled(tasks);
         it
+    }
+
+    fn find_meddled(&self, tasks: &'a [Reads]) -> BTreeSet<&'a FsPath> {
+        let mut places = BTreeMap::<Digest, BTreeSet<&FsPath>>::new();
+        for (look, Finding { digest, .. }) in tasks.iter().flat_map(|task| &task.seen) {
+            if let (Look::At(path, _), Some((_, author))) = (look, digest.version)
+                && !self.transactions.contains(&author)
+            {
+                places.entry(*digest).or_default().insert(path);
+            }
+        }
+        // The job may have brought what it has seen elsewhere too, or what is in a folder that it has put there.
+        let found = places.into_values().filter(|paths| paths.len() == 1).flatten();
+        let is_brought = |path: &FsPath| path.parent().is_some_and(|it| self.last_over(&it, Write::Name).is_some());
+        let mut once = BTreeSet::new();
+        found.filter(|path| !is_brought(path) && !once.insert(*path)).collect()
     }
 
     /// Whether it is the tasks' doing that a path which was `seen` is as it is `now`, when it has `found`.
     fn has_left(&self, path: &FsPath, aspect: Aspect, seen: Digest, now: Digest, found: Option<&Stat>) -> bool {
+        if self.meddled.contains(path) {
+            return false;
+        }
         let (written, removed) = (self.last_over(path, Write::Name), self.last_over(path, Write::Removal));
         let Some(stat) = found else { return now == Digest::NOTHING && removed.is_some() && removed >= written };
         let (digest, is_written) = (Digest::of(stat), written.is_some() && written >= removed);
@@ -214,14 +238,16 @@ impl<'a> Authorship<'a> {
                 || (is_written && is_known)
                 || self.commits.get(&(path.as_str(), Write::Name)) > removed.as_ref();
         }
+        let first_seen = self.digests.range(digest.without_version()..).next().filter(|it| it.what == digest.what);
         if aspect == Aspect::Names {
-            let same_file = self.digests.range(Digest { version: 0, ..digest }..).next();
-            let is_known = self.inodes.contains(&stat.inode) || same_file.is_some_and(|it| it.what == digest.what);
-            return is_written && (has_made || is_known);
+            return is_written && (has_made || first_seen.is_some() || self.inodes.contains(&stat.inode));
         }
-        let has_changed = self.transactions.contains(&stat.changed_by);
+        // A task's change must not hide another's that came before it.
+        let known_from = if has_made { Some(Position(0)) } else { first_seen.and_then(|it| Some(it.version?.0)) };
+        let has_changed = self.transactions.contains(&stat.changed_by) && Some(stat.changed_before_job) <= known_from;
         // A file that it has changed is its own by every name. One that it has moved is so only where it put that.
-        (has_changed && (is_written || seen.what == digest.what)) || (is_written && self.digests.contains(&digest))
+        (has_changed && (is_written || seen.what == digest.what))
+            || (is_written && Some(stat.changed) < written && self.digests.contains(&digest))
     }
 
     /// The last such commit of the path, or of a folder above it.
@@ -263,6 +289,7 @@ mod tests {
             links: 1,
             changed,
             changed_by,
+            changed_before_job: if changed_by == task { Position(0) } else { changed },
         };
         let seen = Digest::of(&version(Position(0), maker));
         let reads = Reads {

@@ -27,7 +27,22 @@ impl Transaction {
         let may_be_linked = activity.links > 1 || self.writes.touches.get(&id).is_some_and(|touch| touch.links > 0);
         let links = if may_be_linked { self.count_links(id, census)? } else { 1 };
         let changed_by = activity.changed_by.unwrap_or(id.txn);
-        Ok(Stat { inode: id, kind, size, mode, owner, group, copies, target, mtime_ns, links, changed, changed_by })
+        let changed_before_job = activity.job.map_or(changed, |(_, before)| before);
+        Ok(Stat {
+            inode: id,
+            kind,
+            size,
+            mode,
+            owner,
+            group,
+            copies,
+            target,
+            mtime_ns,
+            links,
+            changed,
+            changed_by,
+            changed_before_job,
+        })
     }
 
     pub(super) fn activity(&self, id: InodeId) -> Activity {

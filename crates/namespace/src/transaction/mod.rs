@@ -23,11 +23,13 @@ mod trail;
 mod writes;
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use pactfs_types::batch::RowValue;
 use pactfs_types::op::{Answer, Kind, Op, StepResult};
 use pactfs_types::{Conflict, Error, InodeId, NAME_BYTES_MAX, Position, Read, Result, TaskLabel, TxnId, User, Writer};
+use rustc_hash::FxBuildHasher;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -292,6 +294,11 @@ impl Transaction {
         }
         self.label = Some(label.clone());
         Ok(())
+    }
+
+    /// Of a task's transaction. It goes by name, since a job that is resumed has a new id.
+    pub(crate) fn job(&self) -> Option<u64> {
+        self.label.as_ref().map(|label| FxBuildHasher.hash_one((&self.user.name, &label.job)))
     }
 
     pub(crate) fn writer(&self) -> Writer {

@@ -148,3 +148,45 @@ fn a_sample_that_a_failed_task_missed_is_a_change_to_those_that_listed_its_folde
     rig.put("/run/s2_R1", "");
     check_says(&rig.refused("pactfs job resume job"), &["/run has changed", "listed", "--again"]);
 }
+
+#[test]
+fn a_change_to_what_a_task_has_read_is_not_hidden_by_a_later_tasks_write() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    let append = "echo own | pactfs write --offset 100 $F";
+    let replace = "pactfs cat $F | pactfs put - $F.new; pactfs mv $F.new $F";
+    let changes = ["true", "echo other | pactfs put - $F", "echo other | pactfs put - $F.x; pactfs mv $F.x $F"];
+    let mut missed = Vec::new();
+    for (way, write) in [append, replace, &format!("pactfs cat $F; {append}")].into_iter().enumerate() {
+        for (number, change) in changes.into_iter().enumerate() {
+            let name = format!("job-{way}-{number}");
+            rig.put(&format!("/{name}"), "old\n");
+            let stages = format!(
+                "duplicates = false\nenv.F = '/{name}'\nsetup.command = 'set -e; pactfs cat $F; {write}'\n\
+                 map.command = '''set -e; {WAYPOINT}; waypoint {name}; {write}'''"
+            );
+            let spec = rig.spec(&name, "/in", &stages);
+            rig.arm(&name);
+            rig.sh(&format!("pactfs job submit {spec}"));
+            rig.reach(&name);
+            rig.sh(&format!("F=/{name}; {change}"));
+            rig.release(&name);
+            rig.sh(&format!("pactfs job wait {name}"));
+            let again = rig.try_sh(&format!("pactfs job run {spec}"));
+            let is_stale = again.code == Some(1) && again.stderr.contains(&format!("/{name} has changed"));
+            missed.extend((if number == 0 { again.code != Some(0) } else { !is_stale }).then_some(name));
+        }
+    }
+    assert!(missed.is_empty(), "misjudged: {missed:?}");
+}
+
+#[test]
+fn a_job_that_has_walked_a_tree_too_deep_to_name_is_not_called_up_to_date_in_error() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    let half = format!("/{}", "d".repeat(250)).repeat(10);
+    rig.sh(&format!("pactfs mkdir -p /tree{half} /lower{half}; pactfs mv /lower /tree{half}/lower"));
+    let run = format!("pactfs job run {}", rig.spec("job", "/in", "map.command = 'pactfs ls -R /tree | wc -l'"));
+    rig.sh(&format!("{run}; pactfs ln -s /tree{half}/lower /way; pactfs mkdir /way{half}/new"));
+    check_says(&rig.refused(&run), &["--again"]);
+}
