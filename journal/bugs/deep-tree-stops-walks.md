@@ -12,6 +12,8 @@ each commit. `fsck`, upkeep, `cp -r` and `rm -r` go by inodes, and needed no cha
 
 **Test.** `a_tree_that_is_deeper_than_any_path_can_be_walked_fetched_and_removed` was seen to fail without the fix. It also runs those four.
 The reproduction now exits 0.
+On a tree of 20,000 levels each walk took one or two minutes in a debug build. A job whose input takes that tree in was refused, and the
+refusal now says where.
 
 **Cost.** A new operation, `HoldFolder`. Whatever names a file by its whole path still fails with an error on what lies deeper than 4,096
 bytes: a job's input, Python's walks, and a mount. The README's limits say so.

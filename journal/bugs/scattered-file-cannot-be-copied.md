@@ -11,6 +11,8 @@ beyond that is refused with a message that says so. To have no limit, files woul
 
 **Test.** `a_file_of_more_pieces_than_a_commit_holds_can_be_copied_cut_and_replaced` was seen to fail without the fix. Two tests in
 `scattered.rs` cover a copy that is edited before its commit, and what is abandoned or left by a failover. The reproduction now exits 0.
+The simulator's files are too small for this, so it ran 1,500 seeds once with every copy staged, two extents at a time, and every
+truncation beginning an era. None failed, and none left anything staged.
 
 **Cost.** A new table in the store. Such a commit takes a round of commit for each 4,096 extents, and counts as one of its user's long ones.
 A step that copies may hold up to 256 MiB before it is charged to its user.

@@ -19,7 +19,7 @@ the source, closed, full and wrong-way streams, descriptors by name, the same un
 | [Four more commands exited 1 after their change](../bugs/unreported-change-exits-1.md) | fixed |
 | [`ls` denied a dangling link](../bugs/ls-denies-dangling-link.md) | fixed |
 | [A snapshot keeps a count of links that is too high](../bugs/link-count-counts-removed-tree.md) | fixed later |
-| A file of over 200,000 pieces cannot be truncated | open, and now has a script |
+| A file of over 200,000 pieces cannot be truncated | [fixed later](../bugs/scattered-file-cannot-be-truncated.md) |
 
 These differ from coreutils, and were left. `mv` is rename(2), as promised, so it moves a link onto its own target. `put` and `mkdir -p` make what a dangling link leads to, and `du` and `get` follow a link
 that they are given. `cp` replaces a link at its target, and accepts a file as its own target.

@@ -43,5 +43,5 @@ And the fault check draws its task accounts at random, apart from its seed.
 
 ## What was not tried
 
-The datanode's store, the shuffle, the dashboard and the planning of jobs were not read. Nothing ran under systemd. A user's commits that lack receipts are still checked
-in the sequencer as often as he asks, each at the cost of one transaction's size.
+The datanode's store, the shuffle, the dashboard and the planning of jobs were not read. Nothing ran under systemd. A user's commits that lack receipts were still checked
+in the sequencer as often as he asked, each at the cost of one transaction's size. [That is now bounded](../bugs/repeated-commits-stall-all-commits.md).

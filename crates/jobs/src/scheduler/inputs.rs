@@ -75,7 +75,7 @@ impl Walk<'_> {
                     let children = self.children(&folder, |name| !name.starts_with('.')).await?;
                     folders.extend(children.into_iter().filter(|(_, child)| child.is_folder));
                     matches.push((folder, node));
-                } else if let Some(node) = self.find(&folder.join(part)?).await? {
+                } else if let Some(node) = self.find(&join(&folder, part)?).await? {
                     matches.push((folder.join(part)?, node));
                 } else if part.contains(['*', '?', '[']) {
                     let pattern = Glob::new(part).map_err(mistaken)?;
@@ -92,7 +92,7 @@ impl Walk<'_> {
             let page = self.files.list_page(folder, after, Detail::Stats).await?;
             after = page.entries.last().filter(|_| page.more).map(|last| last.name.clone());
             for entry in page.entries.into_iter().filter(|entry| is_wanted(&entry.name)) {
-                let path = folder.join(&entry.name)?;
+                let path = join(folder, &entry.name)?;
                 let stat = entry.stat.ok_or_else(|| Error::unavailable("a listing lacks what was asked for"))?;
                 children.push((path.clone(), self.follow(&path, stat).await?));
             }
@@ -120,6 +120,15 @@ impl Walk<'_> {
             found => found.map(|stat| Node { is_linked: true, ..stat.into() }),
         }
     }
+}
+
+/// Tasks know their inputs by path, and renames can nest a tree deeper than any path goes.
+fn join(folder: &FsPath, name: &str) -> Result<FsPath> {
+    folder.join(name).map_err(|error| {
+        Error::invalid(format!(
+            "the input goes too deep below {folder:.200}...: {error}; move that tree up, or leave it out"
+        ))
+    })
 }
 
 /// The first of the `found` files whose path leads through `output`, however either is spelt.
