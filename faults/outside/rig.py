@@ -19,7 +19,7 @@ DATANODES, SCHEDULERS, WORKERS = [f"dn{n}" for n in range(1, 7)], ["sched1", "sc
 NODES = NAMENODES + ARBITERS + DATANODES + SCHEDULERS + WORKERS
 PORT = {name: 7000 + 10 * n for n, name in enumerate(NODES)}
 GID = {name: 41000 + n for n, name in enumerate(NODES)}  # The packet filter tells senders apart by it.
-# No account passes from one cluster to another, so a fixed range would be used up. This takes nothing from the seed.
+# A machine's workers share one table of accounts, so runs side by side would use a fixed range up. This takes nothing from the seed.
 FIRST_ACCOUNT = 1_700_000_000 + 1000 * random.SystemRandom().randrange(400_000)
 USERS = ["ada", "bob", "cyd"]
 

@@ -225,7 +225,7 @@ pub fn can_mount() -> bool {
     device.inspect_err(|error| _ = writeln!(std::io::stderr(), "SKIPPED: /dev/fuse cannot be opened: {error}")).is_ok()
 }
 
-/// No account passes from one cluster to another, so a fixed range would be used up.
+/// Ids that have never been used, so that tests can tell who gets which.
 pub fn fresh_accounts() -> std::ops::Range<u32> {
     let first = 200_000_000 + 10 * rand::random_range(0..100_000_000);
     first..first + 10

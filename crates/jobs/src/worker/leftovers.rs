@@ -3,14 +3,18 @@
 //! Things are told apart by their owners alone, so an index that a site has put in `/dev/shm` stays.
 
 use std::collections::BTreeSet;
-use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
 use std::{fs, io, ptr};
+
+use rustix::fs::{AtFlags, CWD, Gid, Mode, StatxFlags};
 
 use super::trees;
 
 /// Anyone may make a name in these, and only its owner may then move it.
 const FOLDERS: [&str; 4] = ["/dev/shm", "/dev/mqueue", "/run/lock", "/tmp"];
+/// What is here is meant to last, so it goes only when its account passes on.
+const LASTING_FOLDER: &str = "/var/tmp";
 
 enum Leftover {
     Name(PathBuf),
@@ -24,21 +28,49 @@ pub(super) fn owners() -> BTreeSet<u32> {
     all().map(|(owner, _)| owner).collect()
 }
 
-/// The account must have no process.
 pub(super) fn remove(account: u32) {
-    for (_, leftover) in all().filter(|(owner, _)| *owner == account) {
-        if let Err(error) = leftover.remove() {
+    remove_among(all(), account);
+}
+
+/// Readies an account that has no process for another owner, and says whether nothing is left. `jobs` are the folders in
+/// which workers may have been killed with jobs of its. Those jobs' folders are closed to it, and left to their workers.
+pub(super) fn erase(account: u32, jobs: &BTreeSet<OsString>) -> bool {
+    let everything = || all().chain(names_in(LASTING_FOLDER));
+    remove_among(everything(), account);
+    let close = |job: &Path| {
+        let folder = rustix::fs::open(job, trees::FOLDER, Mode::empty())?;
+        let stat = rustix::fs::fstat(&folder)?;
+        if (stat.st_uid, stat.st_gid) == (0, account) {
+            rustix::fs::fchown(&folder, None, Some(Gid::ROOT)).and_then(|()| rustix::fs::fsync(&folder))?;
+        }
+        io::Result::Ok(())
+    };
+    let mut jobs = jobs.iter().flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path());
+    jobs.all(|job| close(&job).is_ok() || !job.symlink_metadata().is_ok_and(|it| it.is_dir()))
+        && everything().all(|(owner, _)| owner != account)
+}
+
+fn remove_among(leftovers: impl Iterator<Item = (u32, Leftover)>, account: u32) {
+    for (_, leftover) in leftovers.filter(|(owner, _)| *owner == account) {
+        if let Err(error) = leftover.remove(account) {
             tracing::warn!(account, %error, "cannot remove something that a task has left");
         }
     }
 }
 
 fn all() -> impl Iterator<Item = (u32, Leftover)> {
-    let entries = FOLDERS.iter().flat_map(fs::read_dir).flatten().flatten();
-    let names = entries.filter_map(|entry| Some((entry.metadata().ok()?.uid(), Leftover::Name(entry.path()))));
     let objects =
         [system_v("shm", Leftover::Segment), system_v("sem", Leftover::Semaphores), system_v("msg", Leftover::Queue)];
-    names.chain(objects.into_iter().flatten())
+    FOLDERS.into_iter().flat_map(names_in).chain(objects.into_iter().flatten())
+}
+
+fn names_in(folder: &str) -> impl Iterator<Item = (u32, Leftover)> {
+    fs::read_dir(folder).into_iter().flatten().flatten().filter_map(|entry| {
+        // A filesystem that is mounted there is not asked, since it may never answer.
+        let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT | AtFlags::STATX_DONT_SYNC;
+        let owner = rustix::fs::statx(CWD, entry.path(), flags, StatxFlags::UID).ok()?.stx_uid;
+        Some((owner, Leftover::Name(entry.path())))
+    })
 }
 
 /// Each with its creator, since the owner of one can be set to anybody.
@@ -50,9 +82,9 @@ fn system_v(kind: &str, leftover: fn(i32) -> Leftover) -> Vec<(u32, Leftover)> {
 }
 
 impl Leftover {
-    fn remove(self) -> io::Result<()> {
+    fn remove(self, account: u32) -> io::Result<()> {
         let returned = match self {
-            Self::Name(path) if path.symlink_metadata()?.is_dir() => return trees::remove(&path),
+            Self::Name(path) if path.symlink_metadata()?.is_dir() => return trees::remove_as(&path, Some(account)),
             Self::Name(path) => return fs::remove_file(path),
             // SAFETY: for this command, none of the three touches memory.
             Self::Segment(id) => unsafe { libc::shmctl(id, libc::IPC_RMID, ptr::null_mut()) },

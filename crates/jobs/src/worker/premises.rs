@@ -103,8 +103,7 @@ impl Premises {
             std::env::vars_os().filter(|(name, _)| is_inherited(&name.to_string_lossy())).collect();
         environment.push(("PATH".into(), task_path.map_err(io::Error::other)?));
 
-        let accounts =
-            config.task_accounts.clone().map(|ids| open_accounts(host, &folder, ids, &config.cluster)).transpose()?;
+        let accounts = config.task_accounts.clone().map(|ids| open_accounts(host, &folder, ids, config)).transpose()?;
         let disk = rustix::fs::statvfs(&folder)?;
         let half_of_disk = Some(disk.f_blocks * disk.f_frsize / 2).filter(|&bytes| bytes > 0);
         let scratch_bytes = config.task_scratch_bytes.or(half_of_disk).unwrap_or(u64::MAX);
@@ -167,7 +166,7 @@ impl Premises {
     }
 }
 
-fn open_accounts(host: &Host, folder: &Path, ids: Range<u32>, cluster: &str) -> io::Result<Accounts> {
+fn open_accounts(host: &Host, folder: &Path, ids: Range<u32>, config: &WorkerConfig) -> io::Result<Accounts> {
     if !rustix::process::geteuid().is_root() || ids.start == 0 {
         return Err(io::Error::other("task accounts need a worker that runs as root, and ids above 0"));
     }
@@ -176,7 +175,7 @@ fn open_accounts(host: &Host, folder: &Path, ids: Range<u32>, cluster: &str) -> 
         let closed = closed.display();
         return Err(io::Error::other(format!("task accounts cannot pass through {closed}; run `chmod o+x {closed}`")));
     }
-    Accounts::open(host, ids, cluster)
+    Accounts::open(host, ids, config, &folder.join("jobs"))
 }
 
 /// Names that cannot be on a disk together are the job's fault, and anything else is the worker's.

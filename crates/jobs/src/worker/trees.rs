@@ -11,11 +11,19 @@ use std::path::Path;
 use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, ResolveFlags, Stat};
 use rustix::io::Errno;
 
-const FOLDER: OFlags = OFlags::RDONLY.union(OFlags::DIRECTORY).union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
+pub(super) const FOLDER: OFlags =
+    OFlags::RDONLY.union(OFlags::DIRECTORY).union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
 
 pub(super) fn remove(top: &Path) -> io::Result<()> {
+    remove_as(top, None)
+}
+
+/// With an `owner`, it removes names only from folders of his, as he could himself.
+pub(super) fn remove_as(top: &Path, owner: Option<u32>) -> io::Result<()> {
     let unlink = |folder: &OwnedFd, name: &CStr, stat: &Stat| {
-        _ = rustix::fs::unlinkat(folder, name, if is_folder(stat) { AtFlags::REMOVEDIR } else { AtFlags::empty() });
+        if owner.is_none_or(|owner| rustix::fs::fstat(folder).is_ok_and(|it| it.st_uid == owner)) {
+            _ = rustix::fs::unlinkat(folder, name, if is_folder(stat) { AtFlags::REMOVEDIR } else { AtFlags::empty() });
+        }
     };
     // An ordinary user cannot empty a write-protected folder of his own, which Go and conda both make.
     let is_root = rustix::process::geteuid().is_root();

@@ -1,8 +1,9 @@
 //! No two submitters' tasks get one user id on a machine.
 
 use std::ops::Range;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::Child;
+use std::process::{Child, Command, Stdio};
 
 use pactfs_cluster::Settings;
 use pactfs_types::Role;
@@ -104,6 +105,91 @@ fn a_namesake_gets_no_account_of_a_cluster_that_is_stopped() {
     assert_ne!(anns[0], anns[1]);
 }
 
+/// A range with one id, which ann of the cluster that is returned has had.
+fn used_up() -> Option<(Machine, u32)> {
+    let id = unused_accounts()?.start;
+    let mut old = Machine::new(id..id + 1);
+    old.start("worker1", "data");
+    assert_eq!(old.account_of("ann", "a"), id);
+    Some((old, id))
+}
+
+#[test]
+fn a_used_up_range_serves_a_new_cluster_once_nothing_is_left_of_the_old() {
+    let Some((mut old, id)) = used_up() else { return };
+    let secrets = ["/tmp", "/var/tmp", "$PWD"].map(|place| format!("{place}/pactfs-test-{id}")).join(" ");
+    let leave = format!("umask 77; echo secret | tee {secrets}; echo {secrets} > $LOCAL/secrets");
+    let held = format!("duplicates = false\nmap.command = '''({leave}); {WAYPOINT}; waypoint held'''");
+    old.rig.arm("held");
+    old.rig.sh(&format!("pactfs --cluster ann.toml job submit {}", old.rig.spec("leaver", "/in", &held)));
+    old.rig.reach("held");
+    let secrets = std::fs::read_to_string(old.rig.local.join("secrets")).unwrap();
+    old.stop();
+    eventually("its task has gone", || !has_process(id));
+
+    let mut new = Machine::new(id..id + 1);
+    new.start("worker1", "data");
+    let pry = new.rig.spec("pry", "/in", &format!("map.command = 'id -u; cat {} || true'", secrets.trim()));
+    new.rig.sh(&format!("timeout 200 pactfs --cluster bob.toml job run {pry}"));
+    assert_eq!(new.rig.output("pry"), format!("{id}\n"));
+}
+
+#[test]
+fn no_account_passes_on_while_its_cluster_has_a_worker_or_it_has_a_process() {
+    let Some((mut old, id)) = used_up() else { return };
+    let mut new = Machine::new(id..id + 1);
+    let mut is_refused = |job: &str| {
+        new.start("worker1", "data");
+        new.rig.sh(&format!("pactfs --cluster ann.toml job submit {}", new.rig.spec(job, "/in", "map.command = 'id'")));
+        let has_run = |new: &Machine| new.rig.exists(&format!("/out/{job}"));
+        let why = |new: &Machine| new.rig.json(&format!("--cluster ann.toml job logs {job}")).to_string();
+        eventually("it runs or not", || has_run(&new) || why(&new).contains("out of task accounts"));
+        new.stop();
+        new.rig.try_sh(&format!("pactfs --cluster ann.toml job cancel {job}"));
+        !has_run(&new)
+    };
+    assert!(is_refused("worker"));
+    old.stop();
+    let mut stray = Command::new("cat").stdin(Stdio::piped()).uid(id).spawn().unwrap();
+    assert!(is_refused("process"));
+    stray.kill().and_then(|()| stray.wait()).unwrap();
+    assert!(!is_refused("neither"));
+}
+
+fn has_process(id: u32) -> bool {
+    rustix::process::getpriority_user(rustix::process::Uid::from_raw(id)).is_ok()
+}
+
+/// Programs keep caches under fixed names in `/tmp`, in a folder that the first to come opens to all.
+#[test]
+fn anothers_folder_within_an_accounts_is_left_alone() {
+    let Some(mut machine) = unused_accounts().map(Machine::new) else { return };
+    machine.start("worker1", "data");
+    let count_left = leave_things(&machine);
+    let shared = format!("/tmp/pactfs-test-{}", machine.accounts.start);
+    machine.rig.sh(&format!("mkdir -m 700 {shared}/others; echo x > {shared}/others/result"));
+    let others = Path::new(&shared).join("others/result");
+    machine.rig.release("held");
+    // System V's objects go last.
+    eventually("the rest has gone", || count_left() <= 1);
+    assert!(others.exists());
+    assert_eq!(machine.rig.sh(&format!("ls {shared}; rm -r {shared}")), "others\n");
+}
+
+#[test]
+fn a_mount_that_never_answers_does_not_keep_leftovers_from_going() {
+    let Some(mut machine) = unused_accounts().map(Machine::new) else { return };
+    let wrapper = "unshare --mount sh -ec 'mount -n -t tmpfs none /run; mkdir -p /run/lock/hung; exec 9<> /dev/fuse
+        mount -nic -t fuse -o fd=9,rootmode=40000,user_id=0,group_id=0 none /run/lock/hung; exec \"$@\"' -";
+    if machine.rig.try_sh(&format!("{wrapper} true")).code != Some(0) {
+        return eprintln!("not checked: it takes /dev/fuse, and the right to mount");
+    }
+    machine.start_under(wrapper, "worker1", "data");
+    let count_left = leave_things(&machine);
+    machine.rig.release("held");
+    eventually("nothing is left", || count_left() == 0);
+}
+
 /// Submits a job of ann's that leaves something of each kind, and returns once its task is held.
 fn leave_things(machine: &Machine) -> impl Fn() -> usize + use<> {
     let (rig, account) = (&machine.rig, machine.accounts.start.to_string());
@@ -171,6 +257,26 @@ fn workers_that_cannot_hide_processes_run_one_users_tasks_at_a_time() {
     rig.sh("pactfs --cluster ann.toml job wait anns; pactfs --cluster bob.toml job wait pry");
     let seen = rig.output("pry");
     assert!(seen.contains("own-sample") && !seen.contains(&format!("anns-{bobs}")));
+}
+
+/// The first kind takes no turns, so the second kind's tasks would see its commands.
+#[test]
+fn a_worker_that_hides_processes_and_one_that_cannot_do_not_share_a_machine() {
+    let Some(mut machine) = unused_accounts().map(Machine::new) else { return };
+    if machine.rig.try_sh("unshare --mount --propagation slave mount -t proc proc /proc").code != Some(0) {
+        return eprintln!("not checked: it takes the right to mount");
+    }
+    let confined = "setpriv --bounding-set -sys_admin";
+    for [first, second] in [["", confined], [confined, ""]] {
+        machine.rig.sh(": > worker1.log; : > worker2.log");
+        machine.start_under(first, "worker1", "first");
+        eventually("the first works", || machine.rig.sh("cat worker1.log").contains("enrolled"));
+        machine.start_under(second, "worker2", "second");
+        let log = || machine.rig.sh("cat worker2.log");
+        eventually("the second works or not", || log().contains("enrolled") || log().contains("pactfs: "));
+        assert!(log().contains("or neither"), "{}", log());
+        machine.stop();
+    }
 }
 
 #[test]
