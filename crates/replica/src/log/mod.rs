@@ -64,6 +64,8 @@ struct Contents {
     segments: BTreeMap<u64, (Arc<dyn File>, u64)>,
     holds: Vec<Weak<Position>>,
     is_full: bool,
+    /// At the last trim, the disk had room for less than one more segment.
+    is_tight: bool,
     /// The newest segment in which a scrub has found damage. It is trimmed as soon as the store allows.
     damaged_segment: u64,
 }
@@ -200,8 +202,10 @@ impl DiskLog {
     }
 
     fn segment_with_room<'a>(&self, appender: &'a mut Appender) -> io::Result<&'a mut OpenSegment> {
-        let damaged = self.contents.lock().damaged_segment;
-        let is_usable = |segment: &OpenSegment| segment.used_bytes < self.segment_bytes && segment.number > damaged;
+        let Contents { damaged_segment: damaged, is_tight, .. } = *self.contents.lock();
+        // Only whole segments are trimmed, so a long one would take the last of the room that removals need.
+        let bytes_max = if is_tight { self.segment_bytes.min(self.reserve_bytes / 2) } else { self.segment_bytes };
+        let is_usable = |segment: &OpenSegment| segment.used_bytes < bytes_max && segment.number > damaged;
         let segment = match appender.segment.take().filter(is_usable) {
             Some(segment) => segment,
             None => {
@@ -347,6 +351,7 @@ impl DiskLog {
         let absence_bytes_max = self.absence_bytes_max.min(free_bytes);
         let retained_bytes = self.retained_bytes.min(free_bytes / 4);
         let mut contents = self.contents.lock();
+        contents.is_tight = free_bytes < self.segment_bytes;
         let is_short = contents.is_full || is_store_full || contents.is_damaged();
         let held = contents.holds.iter().filter_map(Weak::upgrade).map(|hold| *hold);
         let awaited = others.iter().copied().filter(|other| contents.can_keep(*other, absence_bytes_max));

@@ -158,3 +158,15 @@ fn a_torn_promise_leaves_the_one_before() {
     fs::write(folder.path("log/promise"), content).unwrap();
     assert_eq!(promise(), epoch(2));
 }
+
+#[test]
+fn a_disk_without_room_for_a_whole_segment_gets_short_ones_that_can_be_trimmed() {
+    let folder = Folder::new();
+    let log = folder.open(0, u64::MAX);
+    for (length, word) in (0..).zip(["a", "b", "c"]) {
+        log.write(&[splice(7, mark(length, if length == 0 { 0 } else { 7 }), &[word], length)]).unwrap();
+        log.set_decided(Position(length + 1));
+        log.trim(|| Position(length + 1), &[], false).unwrap();
+    }
+    assert_eq!(log.first_position(), Position(2));
+}
