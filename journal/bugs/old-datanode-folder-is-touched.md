@@ -13,4 +13,5 @@ its `owner`, were all changed before the fix, and were refused and unchanged aft
 
 **Cost.** The datanode's folder has a new format, 2, and every earlier one is refused.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review started datanodes and namenodes on real folders of e9bd3a6 and 4b73d99, some without `owner` or `filesystem`. All were refused and
+unchanged, but for [4b73d99's namenodes'](young-namenode-folder-is-misread.md).

@@ -14,4 +14,5 @@ accounts as it starts. A private `/dev/shm` for each task would have hidden a si
 **Cost.** A job can no longer leave anything in `/tmp` for a later one. Those folders are listed at the end of each job. Nothing is removed without accounts, nor
 within a folder that a site has opened to all, nor while the user has any job on the machine.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, which passed. It left links, bind mounts and a very deep tree, and had a process of the account swap folders with links
+through 60 jobs. Nothing outside was touched. It found that [others' folders within the account's were removed](tidying-removes-others-folders.md), and that [a hung mount stopped all removal](hung-mount-stops-tidying.md).

@@ -20,4 +20,6 @@ replacement. The keeper's test of a block with no good chunk demanded that two c
 made up for more slowly. The coordinator keeps every corrupt copy in memory, about 60 bytes each, with no bound but the number of copies. Mending on a holder takes room for one more
 copy there. A crash in the middle can leave the old copy's space in use until the block leaves that datanode.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, which passed. Six times it damaged both copies of three 64 MiB blocks on a cluster of two datanodes, and killed datanodes and the
+coordinator at random during the mending. It also damaged every large copy under load, with a failover. Nothing was lost, and no space stayed in use. 3,200 corrupt copies on one datanode were made again in 6 s, against 8 s before.
+It found that [a second `fsck` now failed too](second-fsck-finds-the-same-copy.md).

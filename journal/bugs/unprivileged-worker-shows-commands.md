@@ -14,4 +14,5 @@ needs both users' tasks to run at once, so it then exited 2, with the second one
 **Cost.** On such a machine a user waits for another's running tasks, however long they take, and slots stay idle meanwhile. The scheduler does not know why, and offers the
 task again about twice a second. The tasks of a worker that may mount take no turns, and can be seen from one that may not, if both are in one namespace of processes.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran three users' jobs of 33 tasks at once on two such workers. All ended within a second of each other, and no task saw another account's process.
+It showed and closed [the gap with workers that may mount](mixed-workers-show-commands.md).

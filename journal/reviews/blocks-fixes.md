@@ -37,3 +37,45 @@ intact copy on a datanode that was read counts as missing.
 ## What was not tried
 
 Real disks that hang in reads, the speed of fast links with the smaller kernel queue, and a run of the simulator against each mutant.
+
+# A second independent review: rot, old folders and task accounts
+
+## What was tried
+
+All 21 reproductions for blocks, four for task accounts, and the two that had been open for rot and shared memory were rerun, and passed. Each fix's own file says how it was attacked.
+
+The datanode runbooks were followed once more, with three racks of two datanodes, 2 copies and 64 MiB blocks, under the same kinds of load. The steps were: replace a disk, with and without a
+drain; drain a datanode whose large copies were all damaged; restart each rack, one for 36 s; put back a disk that was not mounted; damage every large copy on every datanode, and kill the coordinator;
+wipe a rack; rebalance; retire a datanode; and forget a wiped one. No write or read failed, all 258 files that were kept read back whole, and the last `fsck` was clean. No datanode was added.
+
+## What was found, and fixed
+
+| bug | |
+|---|---|
+| [tidying-removes-others-folders](../bugs/tidying-removes-others-folders.md) | new, from the fix for shared memory |
+| [hung-mount-stops-tidying](../bugs/hung-mount-stops-tidying.md) | the same |
+| [task-accounts-are-used-up](../bugs/task-accounts-are-used-up.md) | new, from the fix for namesakes |
+| [second-fsck-finds-the-same-copy](../bugs/second-fsck-finds-the-same-copy.md) | new, from the fix for rot |
+| [young-namenode-folder-is-misread](../bugs/young-namenode-folder-is-misread.md) | new, from a change of the rows' format |
+| [mixed-workers-show-commands](../bugs/mixed-workers-show-commands.md) | left over |
+
+That `fsck` may exit 0 with a datanode not read is sound. It promises to fail if anything is lost, and it counts no copy that it did not read. With one of two holders paused it exited 0, named
+that one and called every block under-replicated. With the other's copies damaged too, it exited 1. Whether a disk may be taken is for `wait-safe` to say.
+
+## Tests that had changed
+
+| test | verdict |
+|---|---|
+| the keeper's `a_corrupt_copy_is_replaced_but…` | As strict. It demands exact figures, and that all three copies stay. |
+| the keeper's scripted datanode | Stricter. It has chunks, and a fetch succeeds only if its sources have all of them. |
+| `tickets.rs` | As strict. It flips the same bit of the same 15 lines, which are now longer. |
+| the ranges in `jobs/rights.rs` | As strict. Only the numbers differ. |
+| the range in `mount/transaction.rs` | As strict, by reading. It could not be run: it skips itself where, as here, only root may open `/dev/fuse`. |
+| the ranges in `faults/outside/rig.py` | As strict, and nothing is drawn from the seed. A short run started 95 jobs under them. It gave no verdict, since it was cut short and had a Python package of another commit. |
+| two slots in `jobs/accounts.rs` | As strict. No older test there runs two tasks at once, and the new ones need a free slot to mean anything. |
+| the mutant `missing_copies_stay_listed` | The same mistake, and it applies. The simulator was not run against it. |
+| the test in place of `unprivileged-worker-shows-commands` | As strict. The prying task gets its chance while the other is held, on two workers, and must prove that it read `/proc`. |
+
+## What was not tried
+
+More than 3,200 corrupt copies, POSIX queues, and the whole suite as a root that may not mount, where all its workers would take turns.

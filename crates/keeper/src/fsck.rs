@@ -4,6 +4,7 @@
 //! filesystem, not of one snapshot.
 
 use std::collections::BTreeSet;
+use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use futures::channel::oneshot;
 use pactfs_host::{Instant, Task};
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::keeper::Fsck;
-use pactfs_types::{BlockId, NodeName};
+use pactfs_types::{BlockId, CopyId, NodeName};
 use tokio::sync::watch;
 
 use crate::inventory::Tally;
@@ -81,13 +82,14 @@ impl Shared {
 
     async fn run_fsck(self: Arc<Self>, progress: watch::Sender<Fsck>) {
         let read = self.read_every_copy(&progress).await;
-        self.count_copies(read, &progress).await;
+        self.count_copies(&read, &progress).await;
         self.audit_extents(&progress).await;
+        self.await_discards(&read).await;
         progress.send_modify(|figures| (figures.files, figures.finished) = (self.view().counters().files, true));
     }
 
     /// Counts the intact copies that each block has on the datanodes that were `read`.
-    async fn count_copies(self: &Arc<Self>, read: BTreeSet<NodeName>, progress: &watch::Sender<Fsck>) {
+    async fn count_copies(self: &Arc<Self>, read: &BTreeSet<NodeName>, progress: &watch::Sender<Fsck>) {
         let (page, mut after) = (self.config.page, None);
         loop {
             let shared = self.clone();
@@ -107,6 +109,28 @@ impl Shared {
             });
             let Some(&(last, _)) = blocks.get(page - 1) else { return };
             after = Some(last);
+        }
+    }
+
+    /// Waits for the corrupt copies to go whose blocks have better ones, so that the next run does not find them again.
+    /// It gives up once one of them takes too long.
+    async fn await_discards(&self, read: &BTreeSet<NodeName>) {
+        let mut next = self.bad_copies.lock().rotten.first().copied();
+        while let Some(rotten @ (CopyId { block, .. }, _)) = next {
+            let is_due_to_go = || {
+                let copies = self.view().block(block).map(|row| row.copies).unwrap_or_default();
+                let bad_copies = self.bad_copies.lock();
+                bad_copies.rotten.contains(&rotten)
+                    && bad_copies.intact(block, &copies).iter().any(|it| read.contains(it))
+            };
+            let deadline = self.host.now() + READ_TIME_MAX;
+            while is_due_to_go() {
+                if self.host.now() >= deadline {
+                    return;
+                }
+                self.host.sleep(self.config.tick / LOOKS_PER_TICK).await;
+            }
+            next = self.bad_copies.lock().rotten.range((Bound::Excluded(rotten), Bound::Unbounded)).next().copied();
         }
     }
 

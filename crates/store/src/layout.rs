@@ -24,7 +24,8 @@ const CURRENT: u8 = 1;
 const HISTORY: u8 = 2;
 const INDEX: u8 = 3;
 
-const FORMAT: u32 = 6;
+/// It covers what the rows hold, too.
+pub const FORMAT: u32 = 6;
 const POSITION_BYTES: usize = 8;
 /// Ends an escaped key. A zero byte within the key is followed by `0xff` instead.
 const TERMINATOR: [u8; 2] = [0, 0];

@@ -36,5 +36,6 @@ mod version;
 mod view;
 
 pub use checkpoint::{Checkpoint, Digest, Import, Page, PageCursor};
+pub use layout::FORMAT;
 pub use store::{Origin, Store};
 pub use version::{KEY_BYTES_MAX, Row, Superseded};
