@@ -84,7 +84,11 @@ impl Shared {
         let read = self.read_every_copy(&progress).await;
         self.count_copies(&read, &progress).await;
         self.audit_extents(&progress).await;
-        self.await_discards(&read).await;
+        if progress.borrow().corrupt_copies > 0 {
+            self.await_discards(&read).await;
+            // The last of them may not be decided yet.
+            _ = self.sequence(|_, _| ()).await;
+        }
         progress.send_modify(|figures| (figures.files, figures.finished) = (self.view().counters().files, true));
     }
 
