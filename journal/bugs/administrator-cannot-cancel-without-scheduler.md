@@ -14,4 +14,4 @@ administrator to change one user's things through another's link.
 **Attempt to break it.** An independent review tried nine jobs on real processes with every scheduler dead. It worked for one that waited for another, one with
 `keep_going`, one with a name of 250 letters, and a second time. No task committed afterwards. A stranger was refused, and links to another user's folder that the
 submitter had planted among the records led nowhere. But the submitter could [undo or forestall it](submitter-undoes-administrators-cancel.md), which is now fixed.
-A submitter who forges the mark of publication makes the command exit 1 and say that the job is published, as a scheduler would.
+So is [forging the mark of publication](forged-publication-defeats-cancel.md).

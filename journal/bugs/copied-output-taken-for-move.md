@@ -11,4 +11,5 @@ be lost. So did one that removed one of two hard links, and one that removed ano
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** [An independent review](../reviews/jobs-fixes.md#keeping-what-tasks-remove) ran the reproduction again, and a job that rewrote files with `sed -i` and `gzip`. That one
+published, was up to date, and left nothing behind.

@@ -16,9 +16,10 @@ job, cancelling, `--again` and resuming. All failed without the fix. `namespace/
 reproduction asked for the file in its old folder, and so still exited 1. Made to search for the bytes in `/` and `/.pactfs/removed`, it exits 0, and 1 on `4b73d99`.
 
 **Cost.** One more operation in the protocol. Space that tasks free comes back only when their job publishes, or when its user removes what was kept.
-Each name that a task removes adds a row to its commit, so one task can remove fewer files one by one; a tree
+Each name that a task removes adds a row to its commit, so one task can remove 120,000 files one by one but not 160,000, where `4b73d99` managed 240,000; a tree
 still takes one. Moving a kept folder back lists all folders in it.
 
-**Attempt to break it.** None yet by another hand. Its author tried, on real processes, a tree of 140,000 files, 100,000 files removed one by one, a path of 4,000 bytes,
+**Attempt to break it.** [An independent review](../reviews/jobs-fixes.md#keeping-what-tasks-remove) lost no file and read none that was closed. It found that [a later job hid what was kept](later-job-hides-kept-files.md), and that
+[clearing it out stopped jobs](clearing-kept-files-stops-jobs.md). Both are fixed. Earlier, its author had tried, on real processes, a tree of 140,000 files, 100,000 files removed one by one, a path of 4,000 bytes,
 another user's private file, a coordinator that was killed between the removal and the commit, and a cancellation with no scheduler. Each was kept, and the private file stayed closed. But a job that had read a
 kept file stayed up to date when that changed, since looks into `/.pactfs` were not recorded. Now those below `removed` are, and a test that failed before shows it.

@@ -11,4 +11,4 @@ The reproduction exits 0.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** [An independent review](../reviews/jobs-fixes.md#keeping-what-tasks-remove) ran the reproduction again, and attacked [what has replaced the bar](file-moved-in-two-steps-is-lost.md).

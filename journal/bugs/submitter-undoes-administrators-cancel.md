@@ -5,11 +5,12 @@ task then committed, and the next scheduler published the job. If she made the m
 
 **Cause.** The mark lay in `work`, which is the submitter's.
 
-**Fix.** An administrator's cancellation renames `work`, which the submitter cannot, and leaves the mark in a new folder of that name which is the administrator's.
+**Fix.** An administrator's cancellation renames `work`, which the submitter cannot, and leaves the mark in a new folder of that name which the submitter cannot write to.
 
 **Test.** `a_submitter_cannot_undo_or_forestall_an_administrators_cancellation` failed without the fix. The steps that had shown the bug then left both jobs cancelled, with
 nothing committed.
 
 **Cost.** One more request.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** [An independent review](../reviews/jobs-fixes.md#keeping-what-tasks-remove) found that [a forged mark of publication](forged-publication-defeats-cancel.md) still defeated the cancellation, and that a stranger's `job cancel` exited 0
+afterwards, since anybody could list the new folder. Both are fixed: that folder is now the submitter's, with mode 500, which only an administrator can change. The test asks for both refusals.

@@ -41,3 +41,31 @@ and a half every resumed job was then up to date, and afterwards stale for the i
 ## Not tried
 
 Faults during the new checks, beyond that one run. Variants of the fixes to pipes, spills, gzip, leases and full disks.
+
+## Keeping what tasks remove
+
+A later review, by one who wrote neither [that fix](../bugs/file-moved-in-two-steps-is-lost.md) nor [the one to cancelling](../bugs/submitter-undoes-administrators-cancel.md).
+
+**Tried on real processes.** Six jobs moved 24 samples each off the mount, aligned them with `bwa` and `samtools`, and compressed them. Half failed in the reduce. Each had a
+duplicate attempt, and in four the schedulers, or two namenodes and a worker, were killed. Every read was afterwards in exactly one place. Neither they nor 60 tasks that
+removed files from one folder had a conflict, and jobs that published left nothing. Another user's private file was kept, and could not be read, copied or linked. Nobody could make
+another's folder, or a link in its place. With the namenodes in their reserve, jobs failed and were cancelled with their files kept, and one that was removing a file published once
+there was room. A mount whose working folder a task had removed did not follow it to where it was kept. That holds only because listings hide `/.pactfs`, so a test now asks for it.
+
+| found | |
+|---|---|
+| [A later job hid what was kept](../bugs/later-job-hides-kept-files.md) | fixed |
+| [Clearing it out stopped jobs](../bugs/clearing-kept-files-stops-jobs.md) | fixed |
+| [A forged mark of publication defeated a cancellation](../bugs/forged-publication-defeats-cancel.md) | fixed |
+| [A stranger's cancellation exited 0 after an administrator's](../bugs/submitter-undoes-administrators-cancel.md) | fixed |
+
+Some rough edges stay. `get -r /` and `du /` leave out what is kept. `ls -R` of it stops at another user's closed empty folder. Each task's files are in a folder of their own, so bringing
+many back takes a loop.
+
+| test | change | verdict |
+|---|---|---|
+| The reproductions `file-moved-in-two-steps-is-lost` and `file-moved-through-link-is-lost` | They asked for the file in its old folder. Now any place that its owner can reach will do. | Sound. A finished task's changes are promised to stay, so the old form could pass only by a refusal. The new one compares the bytes, which the old did not. |
+| `a_task_cannot_remove_what_it_was_not_allowed_to_move_into_its_output`, `a_task_cannot_move_an_older_file_into_its_outputs_by_way_of_its_working_folder` | Replaced by `a_job_that_fails_keeps_what_its_task_moved_by_any_route`. | As strict. It has each kind of their routes, as an ordinary user, and reads the bytes at the place that the failure names. |
+| `what_is_kept_outlasts_a_jobs_work_and_goes_only_if_resuming_publishes_it` | By the reviewer. The published job had to name no kept folder, and must now name exactly those of the two earlier jobs. | Its own folder is still ruled out. Nobody else has checked this change. |
+
+**Only read.** `KeepRemoved` sent by hand, which gives its user no more than `mv` would, but for another's empty folder. Named snapshots, beyond the tests that there are.

@@ -5,12 +5,13 @@
 //!
 //! The submitter could undo that. So an administrator sets all of `work` aside, and leaves the mark in a new one.
 
-use pactfs_client::Client;
-use pactfs_types::op::{Detail, Op};
+use pactfs_client::{Client, Transaction};
+use pactfs_types::op::{AttributeChange, Detail, Op};
 use pactfs_types::{Error, ErrorKind, FsPath, Result};
 
 use crate::JobState;
-use crate::job::{CANCELLED, JobName, PUBLISHED, WINS_PREFIX};
+use crate::job::{CANCELLED, Job, JobName, PUBLISHED_PREFIX, WINS_PREFIX};
+use crate::scheduler::decode;
 
 /// Returns `Cancelled`, or `Published` if that came first. `client` is the job's `user`, or an administrator.
 pub async fn cancel_without_scheduler(client: &Client, user: &str, name: &str) -> Result<JobState> {
@@ -19,29 +20,23 @@ pub async fn cancel_without_scheduler(client: &Client, user: &str, name: &str) -
         ErrorKind::NotFound => Error::not_found(format!("{user} has no job called {name:?} that has not ended")),
         _ => error,
     };
-    let cancel = |txn: pactfs_client::Transaction| async move {
+    let cancel = |txn: Transaction| async move {
         // An administrator may not change a user's folder through the schedulers' link.
         let work: FsPath = txn.lstat(link).await.map_err(explain)?.target.unwrap_or_default().parse()?;
+        match txn.read_note(&work.parent().ok_or_else(|| Error::corrupt(format!("{link} leads to no job")))?).await {
+            Ok(note) => return take_over(txn, &decode(&note)?).await,
+            Err(error) if error.kind == ErrorKind::Denied => {}
+            Err(error) => return Err(explain(error)),
+        }
         let entries = txn.list(&work, Detail::Names).await.map_err(explain)?;
-        let has = |mark| entries.iter().any(|entry| entry.name == mark);
-        if has(PUBLISHED) {
+        // A submitter who forges a mark misleads nobody else.
+        if entries.iter().any(|entry| entry.name.starts_with(PUBLISHED_PREFIX)) {
             return Ok(JobState::Published);
         }
-        let mark = work.join(CANCELLED)?;
-        let takeover = vec![
-            Op::Rename { from: work.clone(), to: format!("{work}-{CANCELLED}").parse()?, replace: false },
-            // Publication looks for the mark with the submitter's rights.
-            Op::Mkdir { path: work.clone(), parents: false, mode: Some(0o755) },
-            Op::Mkdir { path: mark.clone(), parents: false, mode: Some(0o700) },
-        ];
-        match txn.run(takeover).await {
-            Ok(_) => return txn.commit().await.map(|()| JobState::Cancelled),
-            Err(error) if error.kind == ErrorKind::Denied && !has(CANCELLED) => {}
-            Err(error) if matches!(error.kind, ErrorKind::Denied | ErrorKind::Exists) => {
-                return Ok(JobState::Cancelled);
-            }
-            Err(error) => return Err(error),
+        if entries.iter().any(|entry| entry.name == CANCELLED) {
+            return Ok(JobState::Cancelled);
         }
+        let mark = work.join(CANCELLED)?;
         let mut step = vec![Op::Mkdir { path: mark.clone(), parents: false, mode: Some(0o700) }];
         for wins in entries.iter().filter(|entry| entry.name.starts_with(WINS_PREFIX)) {
             step.push(Op::Rename { from: work.join(&wins.name)?, to: mark.join(&wins.name)?, replace: false });
@@ -49,4 +44,24 @@ pub async fn cancel_without_scheduler(client: &Client, user: &str, name: &str) -
         txn.commit_with(step).await.map(|()| JobState::Cancelled)
     };
     client.transact(cancel).await
+}
+
+/// For an administrator, who alone can read the job. It looks at nothing else that the submitter could make.
+async fn take_over(txn: Transaction, job: &Job) -> Result<JobState> {
+    let aside: FsPath = format!("{}-{CANCELLED}", job.id.work()).parse()?;
+    if txn.exists(&job.published()).await? {
+        return Ok(JobState::Published);
+    }
+    if txn.exists(&aside).await? {
+        return Ok(JobState::Cancelled);
+    }
+    let owner = Some(job.user.name.clone());
+    let step = vec![
+        Op::Rename { from: job.id.work(), to: aside, replace: false },
+        // The submitter must be able to see the mark, and may not change the mode of this folder.
+        Op::Mkdir { path: job.id.work(), parents: false, mode: Some(0o500) },
+        Op::SetAttributes { path: job.id.work(), change: AttributeChange { owner, ..Default::default() } },
+        Op::Mkdir { path: job.id.cancelled(), parents: false, mode: Some(0o700) },
+    ];
+    txn.commit_with(step).await.map(|()| JobState::Cancelled)
 }

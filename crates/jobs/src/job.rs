@@ -20,7 +20,7 @@
 //!                               (the number is the job's generation; a map that changed nothing needs none: see `shuffle`)
 //!             by-TXID           if the job has `outputs`: a link whose text is the task that committed that transaction
 //!             reads-TXID        what the task that committed that transaction has read, if it is too much for a note
-//!             published/        made by the transaction that renames `out`
+//!             published-SECRET/ made by the transaction that renames `out`
 //!             cancelled/        made by a user who cancels the job with no scheduler
 //!         work-cancelled/       what was `work`, if an administrator has done so. The new one holds only that mark
 //! /.pactfs/removed/USER/        the submitter's, and closed to other users
@@ -48,7 +48,7 @@ use crate::spec::Spec;
 const WIN_FORMAT: &[u8] = b"win 5";
 
 /// Names within a job's `work`.
-pub const PUBLISHED: &str = "published";
+pub const PUBLISHED_PREFIX: &str = "published";
 pub const CANCELLED: &str = "cancelled";
 pub const WINS_PREFIX: &str = "won";
 
@@ -79,6 +79,8 @@ pub struct Job {
     /// The named snapshot that holds its input, which is made once nothing is `awaited`.
     pub pin: String,
     pub pinned_at: Option<Position>,
+    /// Publication has only the submitter's rights. So its mark is named by this, which the submitter cannot read.
+    pub secret: u64,
     /// Those of its `after` that have not published.
     pub awaited: Vec<Awaited>,
     /// If it has been resumed: no attempt from before that has a later id.
@@ -222,10 +224,6 @@ impl JobId {
         path(format_args!("active/{self}/work/reads-{txn}"))
     }
 
-    pub fn published(self) -> FsPath {
-        path(format_args!("active/{self}/work/{PUBLISHED}"))
-    }
-
     pub fn cancelled(self) -> FsPath {
         path(format_args!("active/{self}/work/{CANCELLED}"))
     }
@@ -294,6 +292,7 @@ impl Job {
             user,
             pin: String::new(),
             pinned_at: None,
+            secret: 0,
             awaited: Vec::new(),
             resumed_after: None,
             ships_files: false,
@@ -307,6 +306,10 @@ impl Job {
         JobName { user: self.user.name.clone(), name: self.spec.name.clone() }
     }
 
+    pub fn published(&self) -> FsPath {
+        path(format_args!("active/{}/work/{PUBLISHED_PREFIX}-{:x}", self.id, self.secret))
+    }
+
     /// Holds [`Self::removed`] of all the user's jobs.
     pub fn users_removed(&self) -> Result<FsPath> {
         check_name(&self.user.name)?;
@@ -315,8 +318,13 @@ impl Job {
 
     /// It is the same after the job has been resumed, and is there only if some task has removed something.
     pub fn removed(&self) -> Result<FsPath> {
+        self.users_removed()?.join(&format!("{}{}", self.removed_prefix(), self.origin))
+    }
+
+    /// How the name of [`Self::removed`] begins, as it did for the earlier jobs of this name.
+    pub fn removed_prefix(&self) -> String {
         let name = String::from_iter(self.spec.name.chars().filter(|it| it.is_alphanumeric() || "-_".contains(*it)));
-        self.users_removed()?.join(&format!("{name:.40}.{}", self.origin))
+        format!("{name:.40}.")
     }
 
     pub fn removed_by(&self, TaskId { stage, index }: TaskId) -> Result<FsPath> {

@@ -57,8 +57,9 @@ impl JobClient {
         if job.state == JobState::Published
             && let Ok(Some(why)) = self.staleness(&job, false).await
         {
+            let rest = job.warning.map(|warning| format!("; {warning}")).unwrap_or_default();
             job.warning =
-                Some(format!("job {name} was published earlier, and is stale: {why}; --again runs it afresh"));
+                Some(format!("job {name} was published earlier, and is stale: {why}; --again runs it afresh{rest}"));
         }
         self.follow(job, progress).await
     }

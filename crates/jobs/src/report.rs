@@ -71,8 +71,8 @@ pub struct JobStatus {
     pub queued_for: Option<String>,
     /// Processes that keep an attempt from ending, though its command has exited. Only `status` tells of them.
     pub waiting_for: Option<String>,
-    /// Of a published job that has probably not done what was meant. Of any other that has ended, where what its tasks
-    /// removed is kept.
+    /// Of a published job that has probably not done what was meant. Of any that has ended, also where what its tasks,
+    /// or those of earlier jobs of its name, removed is kept.
     pub warning: Option<String>,
     /// Until when a failed job can be resumed.
     pub kept_until_ms: Option<u64>,

@@ -101,7 +101,8 @@ impl Active {
             }
             let (id, pin) = self.new_job_id();
             let (ships_files, submitted_ms) = (!it.bundle.is_empty(), now(&self.host).wall_ms);
-            let job = Job { pin, awaited, ships_files, submitted_ms, ..Job::new(id, spec.clone(), user.clone()) };
+            let (job, secret) = (Job::new(id, spec.clone(), user.clone()), self.host.random());
+            let job = Job { pin, secret, awaited, ships_files, submitted_ms, ..job };
             let status = JobProgress::new(Arc::new(job.clone()), false, self.host.now()).status();
             let named = Named::new(id, digest, it.nonce, predecessors, status, holder);
             let contents = Contents { bundle: it.bundle.clone(), inherited };
@@ -153,7 +154,7 @@ impl Active {
     /// Does nothing if the job's folder is no longer kept.
     pub async fn revive(self: &Arc<Self>, client: &Client, failed: &Named, job: Job, nonce: u64) -> Result<()> {
         let (id, pin) = self.new_job_id();
-        let job = job.resumed_as(id, pin, self.read(|board| board.last_attempt_id()));
+        let job = job.resumed_as(id, pin, self.host.random(), self.read(|board| board.last_attempt_id()));
         let _place = self.take_place(&job.user.name)?;
         self.ledger.resume(client, failed, &job, nonce).await?.into_iter().for_each(|job| self.admit(job));
         Ok(())
@@ -185,7 +186,7 @@ impl Active {
             let Some(named) = self.ledger.named(name).await? else { return Ok(None) };
             let admitted = self.read(|board| Some(board.jobs.get(&named.id)?.job.clone()));
             waypoint("settling").await;
-            let ending = if admitted.is_some() { self.ledger.marked_ending(named.id).await? } else { None };
+            let ending = if let Some(job) = &admitted { self.ledger.marked_ending(job).await? } else { None };
             match (admitted, named.status.state.is_final(), ending) {
                 (None, true, _) => return Ok(Some(named)),
                 // Retiring takes the marks away with the folder.

@@ -10,7 +10,7 @@
 //! | `resume` | a kept job under a new id, with a new pin | checks what has changed, resumes its dependents, runs the rest |
 //! | `seal` | which run counts for each map, and each reduce's keys | learns from workers where the runs are, and runs the reduces |
 //! | `fall_back` | the job in a new generation, unsealed, and wins that no longer count | revokes those, and runs the rest |
-//! | `publish` | the output, and `work/published` | retires it as published |
+//! | `publish` | the output, and its mark in `work` | retires it as published |
 //! | `retire` | the final status, the timeline, and any work that is kept | never sees it |
 //! | `prune` | nothing of it but its output | |
 
@@ -80,7 +80,7 @@ impl Ledger {
             let looks = [
                 read_note(name.record()),
                 read_note(id.folder()),
-                stat(id.published()),
+                stat(job.published()),
                 stat(id.work()),
                 stat(id.cancelled()),
                 stat(name.manifest()),
@@ -93,9 +93,9 @@ impl Ledger {
 
             let (state, remains) = match (published, status.state) {
                 (Some(Answer::Stat(mark)), _) if mark.kind == Kind::Dir => {
-                    (JobState::Published, provenance(&job, &txn.read_note(&id.published()).await?, work))
+                    (JobState::Published, provenance(&job, &txn.read_note(&job.published()).await?, work))
                 }
-                // The submitter has made it, and it may be a link to anything.
+                // The submitter has replaced it, and it may be a link to anything.
                 (Some(_), _) => (JobState::Published, Remains::Nothing),
                 _ if cancelled.is_some() => (JobState::Cancelled, Remains::Nothing),
                 (_, JobState::Failed) if !job.awaited.is_empty() => (JobState::Failed, Remains::Unstarted),
@@ -104,16 +104,13 @@ impl Ledger {
             };
             named.end(JobStatus { state, ..status.clone() }, remains, self.resumable_for);
             let mut step = pages(&name.timeline(), unsaved)?;
+            let mut warning = None;
             match removed.map(|_| job.removed()).transpose()? {
                 Some(path) if state == JobState::Published => step.push(Op::Remove { path, what: Removal::Tree }),
-                Some(path) => {
-                    named.status.warning = Some(format!(
-                        "what the job's finished tasks removed or replaced is kept in {path} until you remove that; \
-                         `pactfs ls -R` lists it, and `pactfs mv` brings it back"
-                    ));
-                }
+                Some(path) => warning = Some(tell_of_removed(&path, named.keeps_folder())),
                 None => {}
             }
+            named.status.warning = both(warning, status.warning.clone());
             // It may have had no pin yet, or an administrator may have deleted that.
             _ = txn.run_steps(vec![vec![Op::DeleteSnapshot { name: job.pin }]]).await?;
             step.push(Op::WriteNote { path: name.record(), note: encode(&named) });
@@ -231,8 +228,8 @@ impl Ledger {
     }
 
     /// How the job has ended, if it has though it is not retired.
-    pub async fn marked_ending(&self, id: JobId) -> Result<Option<JobState>> {
-        let marks = self.client.run_steps(vec![vec![stat(id.published())], vec![stat(id.cancelled())]]).await?;
+    pub async fn marked_ending(&self, job: &Job) -> Result<Option<JobState>> {
+        let marks = self.client.run_steps(vec![vec![stat(job.published())], vec![stat(job.id.cancelled())]]).await?;
         let mut endings = [JobState::Published, JobState::Cancelled].into_iter().zip(marks);
         Ok(endings.find(|(_, mark)| mark.is_ok()).map(|(state, _)| state))
     }
@@ -277,6 +274,21 @@ impl Ledger {
             _ => Err(Error::unavailable("an answer is missing")),
         }
     }
+}
+
+fn tell_of_removed(path: &FsPath, may_resume: bool) -> String {
+    let (until, proviso) = match may_resume {
+        true => (", or the job is resumed and publishes", " if you will not resume"),
+        false => ("", ""),
+    };
+    format!(
+        "what the job's finished tasks removed or replaced is kept in {path} until you remove that{until}; \
+         `pactfs ls -R` lists it, and `pactfs mv` brings it back{proviso}"
+    )
+}
+
+pub(super) fn both(warning: Option<String>, another: Option<String>) -> Option<String> {
+    warning.into_iter().chain(another).reduce(|first, second| format!("{first}; {second}"))
 }
 
 /// Publication is the last change to the names in `work`, so that folder's version is the position of its commit.
@@ -353,7 +365,7 @@ pub(super) fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
     [RECORD_FORMAT, &wire::encode(value)].concat().into()
 }
 
-pub(super) fn decode<T: DeserializeOwned>(note: &[u8]) -> Result<T> {
+pub(crate) fn decode<T: DeserializeOwned>(note: &[u8]) -> Result<T> {
     note.strip_prefix(RECORD_FORMAT).and_then(|value| wire::decode(value).ok()).ok_or_else(|| {
         Error::corrupt("a record of the job system is unreadable, as when another version of pactfs wrote it")
     })

@@ -13,7 +13,7 @@ use super::active::{Active, now};
 use super::board::{Board, TICK};
 use super::budget::Reservation;
 use super::inputs::Found;
-use super::ledger::{ROOM_LOOK_GAP, persist};
+use super::ledger::{ROOM_LOOK_GAP, both, persist};
 use super::plan::{MapTask, Planner};
 use super::progress::{Chore, JobProgress};
 use super::provenance::{self, InputDigest, Manifest};
@@ -24,6 +24,8 @@ use crate::waypoint::waypoint;
 use crate::{JobState, JobStatus, Stage};
 
 const WAIT_FOR_LINES_MAX: Duration = Duration::from_secs(2);
+/// Of those that keep what earlier jobs removed.
+const FOLDERS_NAMED_MAX: usize = 5;
 
 /// What is held for a job from its planning to its end.
 pub(super) struct Planned {
@@ -52,7 +54,7 @@ impl Active {
     fn start_preparing(self: &Arc<Self>, job: Arc<Job>, has_past: bool) {
         self.spawn(|active| async move {
             let prepared = async {
-                let ending = async || if has_past { active.ledger.marked_ending(job.id).await } else { Ok(None) };
+                let ending = async || if has_past { active.ledger.marked_ending(&job).await } else { Ok(None) };
                 if persist(&active.host, ending).await? == Some(JobState::Cancelled) {
                     return active.retire(&job, JobState::Cancelled, None).await;
                 }
@@ -215,7 +217,7 @@ impl Active {
         let maps = |job: &JobProgress| job.has_read_data.then(|| job.tasks_done_of(Stage::Map).1);
         let Some(maps) = self.read(|board| maps(board.jobs.get(&job.id)?)) else { return Ok(()) };
         // The scheduler before this one may have published it.
-        if self.ledger.marked_ending(job.id).await?.is_some() {
+        if self.ledger.marked_ending(job).await?.is_some() {
             return Ok(());
         }
         let submitter = self.submitter(&job.user);
@@ -240,6 +242,20 @@ impl Active {
         listing.entries.is_empty().then(|| warning.to_owned())
     }
 
+    /// This job has taken the place of the status that told of them, and may have run without the files that they hold.
+    async fn warn_of_earlier_removals(&self, job: &Job) -> Option<String> {
+        let (folder, prefix, own) = (job.users_removed().ok()?, job.removed_prefix(), job.removed().ok()?);
+        let listing = self.submitter(&job.user).list_page(&folder, Some(prefix.clone()), Detail::Names).await.ok()?;
+        let entries = listing.entries.iter().take_while(|entry| entry.name.starts_with(&prefix));
+        let paths = entries.filter_map(|entry| folder.join(&entry.name).ok()).filter(|path| *path != own);
+        let mut paths = Vec::from_iter(paths.map(|path| path.to_string()));
+        if paths.len() > FOLDERS_NAMED_MAX {
+            paths.splice(FOLDERS_NAMED_MAX.., ["and more beside them".to_owned()]);
+        }
+        let warning = "earlier jobs of this name did not publish, and what they removed or replaced was left in";
+        (!paths.is_empty()).then(|| format!("{warning} {}", paths.join(", ")))
+    }
+
     async fn fall_back(self: &Arc<Self>, job: &Job, map: u32) -> Result<()> {
         tracing::warn!(job = job.spec.name, map, "a lost run cannot be recomputed; redoing the reduces that read it");
         let Some(unsaved) = self.step(|board| board.halt(job.id).map(|job| job.unsaved.clone())) else { return Ok(()) };
@@ -257,7 +273,7 @@ impl Active {
         let Some((status, unsaved)) = halted else { return Ok(()) };
         let status = JobStatus { state, error, ended_ms: Some(now(&self.host).wall_ms), queued_for: None, ..status };
         let warning = if state == JobState::Published { self.warn_of_lost_files(job).await } else { None };
-        let status = JobStatus { warning, ..status };
+        let status = JobStatus { warning: both(warning, self.warn_of_earlier_removals(job).await), ..status };
         let announce = |board: &Board, status: JobStatus| board.jobs.get(&job.id)?.verdict.send_replace(Some(status));
         if state == JobState::Published {
             // That is durable already, and the rest is tidying up.

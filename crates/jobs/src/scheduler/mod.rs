@@ -61,6 +61,7 @@ use crate::SchedulerStatus;
 use crate::protocol::{Refusal, Scheduling};
 use active::Active;
 use lease::Candidate;
+pub(crate) use ledger::decode;
 
 pub struct SchedulerConfig {
     /// As in the roster.

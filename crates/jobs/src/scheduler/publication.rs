@@ -39,7 +39,7 @@ impl Ledger {
     ) -> Result<JobState> {
         self.transact(submitter, |txn| async move {
             let (id, output) = (job.id, &job.spec.output);
-            let looks = [id.work(), id.published(), id.cancelled(), id.out(), output.clone()].map(stat);
+            let looks = [id.work(), job.published(), id.cancelled(), id.out(), output.clone()].map(stat);
             let (out, is_occupied) = match self.look(&txn, looks).await? {
                 [_, Some(_), ..] => return Ok(JobState::Published),
                 [None, ..] | [_, _, Some(_), ..] => return Ok(JobState::Cancelled),
@@ -53,10 +53,10 @@ impl Ledger {
                 let change = AttributeChange { mode, group, ..Default::default() };
                 step.push(Op::SetAttributes { path: output.clone(), change });
             }
-            step.push(folder(id.published(), 0o700));
+            step.push(folder(job.published(), 0o700));
             let note =
                 encode(&Publication { input: job.spec.input.clone(), digest: inputs, read_data, output: out.inode });
-            step.push(Op::WriteNote { path: id.published(), note });
+            step.push(Op::WriteNote { path: job.published(), note });
             waypoint("publishing").await;
             txn.commit_with(step).await?;
             waypoint("published").await;

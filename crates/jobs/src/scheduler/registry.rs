@@ -313,8 +313,8 @@ impl Ledger {
 
 impl Job {
     /// This job as it goes on after a failure. `last_attempt` is the latest id that any attempt can have had.
-    pub(super) fn resumed_as(self, id: JobId, pin: String, last_attempt: AttemptId) -> Self {
-        Self { id, pin, pinned_at: None, resumed_after: Some(last_attempt), ..self }
+    pub(super) fn resumed_as(self, id: JobId, pin: String, secret: u64, last_attempt: AttemptId) -> Self {
+        Self { id, pin, secret, pinned_at: None, resumed_after: Some(last_attempt), ..self }
     }
 }
 

@@ -59,7 +59,7 @@ impl Ledger {
         let unsaved = self.save_excess(job, unsaved).await;
         let name = &job.name().timeline();
         self.transact(&self.client, |txn| async move {
-            let looks = [read_note(job.id.folder()), stat(job.win(TaskId::map(map))), stat(job.id.published())];
+            let looks = [read_note(job.id.folder()), stat(job.win(TaskId::map(map))), stat(job.published())];
             let [Some(current), saved, published] = self.look(&txn, looks).await? else { return Ok(None) };
             let (mut current, mut step) = (note_in::<Job>(current)?, pages(name, unsaved)?);
             if current.generation == job.generation && saved.is_none() && published.is_none() {

@@ -103,6 +103,20 @@ impl Transaction {
         self.check_size()
     }
 
+    /// Tasks have their user's rights, and so could make neither [`REMOVED_FOLDER`] nor that user's folder in it again.
+    pub(super) fn check_not_a_keep(&self, place: &Place<'_>) -> Result<()> {
+        let is_keep = match (place.entry, place.ancestors.len()) {
+            (Some(_), 2) => place.name.as_deref() == Some(REMOVED_FOLDER) && self.is_below_system_folder(place),
+            (Some(entry), 3) => entry.kind == Kind::Dir && self.is_in_system(REMOVED_FOLDER, place),
+            _ => false,
+        };
+        if is_keep {
+            let path = place.path;
+            return Err(Error::denied(format!("jobs need {path}; move or remove each job's folder below it instead")));
+        }
+        Ok(())
+    }
+
     /// For a folder that is moved out again. What is put in it from now on must not pass for having been removed with it.
     pub(super) fn revive(&mut self, top: InodeId) -> Result<()> {
         let mut folders = vec![top];

@@ -305,6 +305,7 @@ impl Transaction {
         if is_system_folder(place.folder_id(), name) && !self.user.superuser {
             return Err(Error::denied(format!("/{SYSTEM_FOLDER} belongs to pactfs itself; choose another name")));
         }
+        self.check_not_a_keep(place)?;
         if let Some(entry) = place.entry.filter(|_| place.folder.mode & STICKY != 0 && !self.owns(&place.folder)) {
             self.require_owner_in_sticky(entry.inode, place.path)?;
         }

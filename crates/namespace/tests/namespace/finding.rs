@@ -48,3 +48,10 @@ fn a_number_tells_nothing_that_a_user_could_not_list() {
     check("rmdir /a/b/c; mkdir /a/b/c", None);
     check("rm-r /a", None);
 }
+
+/// A mount would follow it there, and what was then written in it would go when the job published.
+#[test]
+fn what_is_kept_of_a_tasks_removals_is_not_found() {
+    let making = "mkdir /a/b/c; mkdirs /.pactfs/removed/ann/job";
+    check_after(making, "rm-r /a; keep /.pactfs/removed/ann/job", None);
+}

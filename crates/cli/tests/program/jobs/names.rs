@@ -153,6 +153,7 @@ fn a_job_can_be_cancelled_while_no_scheduler_runs() {
     schedulers.iter().for_each(|scheduler| rig.kill(scheduler).unwrap());
 
     rig.refused(&format!("{BOB} --timeout 1s job cancel --user ann job"));
+    check_says(&rig.refused("pactfs --timeout 5s job cancel --user ann done"), &["too late"]);
     check_says(&rig.refused(&format!("{ANN} --timeout 1s job cancel done")), &["too late"]);
     rig.sh(&format!("{ANN} --timeout 1s job cancel job"));
     rig.release("running");
@@ -197,11 +198,39 @@ fn a_submitter_cannot_undo_or_forestall_an_administrators_cancellation() {
     for user in ["pactfs", "pactfs", ANN] {
         rig.sh(&format!("{user} --timeout 5s job cancel --user ann job"));
     }
+    rig.refused(&format!("{BOB} --timeout 1s job cancel --user ann job"));
+    rig.refused(&format!("{ANN} chmod 700 {work}"));
     rig.refused(&format!("{ANN} mv {work}/cancelled {work}/aside"));
     rig.refused(&format!("{ANN} mkdir -p {work}/won-0"));
     rig.release("running");
     rig.restart(&schedulers[0]);
     rig.await_tidiness();
     assert_eq!(rig.status("--user ann job").state, JobState::Cancelled);
+    assert!(!rig.exists("/late"));
+}
+
+#[test]
+fn a_submitter_cannot_pass_a_job_off_as_published_to_escape_its_cancellation() {
+    let rig = rig_with_users();
+    let submit_and_forge = |name: &str| {
+        let command = format!("{WAYPOINT}; waypoint {name}; echo late | pactfs put - /late");
+        let stages = format!("duplicates = false\nmap.command = '''{command}'''");
+        rig.arm(name);
+        rig.sh(&format!("{ANN} job submit {}", rig.spec(name, "/in", &stages)));
+        rig.reach(name);
+        let work = format!("/.pactfs/jobs/named/ann:{name}/work");
+        rig.sh(&format!("{ANN} mkdir {work}/published; {ANN} mkdir {work}/published-0; {ANN} rm -r {work}/out"));
+    };
+    submit_and_forge("attended");
+    rig.sh("pactfs job cancel --user ann attended");
+    submit_and_forge("unattended");
+    let schedulers = rig.nodes(Role::Scheduler);
+    schedulers.iter().for_each(|scheduler| rig.kill(scheduler).unwrap());
+
+    rig.sh("pactfs --timeout 5s job cancel --user ann unattended");
+    rig.release("unattended");
+    rig.restart(&schedulers[0]);
+    rig.await_tidiness();
+    assert_eq!(rig.status("--user ann unattended").state, JobState::Cancelled);
     assert!(!rig.exists("/late"));
 }

@@ -17,8 +17,12 @@ fn rig() -> Rig {
 /// The folder that a message about a job's end names.
 #[track_caller]
 fn folder_in(said: &str) -> String {
-    let folder = said.split([' ', ';', '`']).find(|word| word.starts_with("/.pactfs/removed/"));
-    folder.unwrap_or_else(|| panic!("nothing is said to be kept: {said}")).to_owned()
+    folders_in(said).into_iter().next().unwrap_or_else(|| panic!("nothing is said to be kept: {said}"))
+}
+
+fn folders_in(said: &str) -> Vec<String> {
+    let words = said.split([' ', ',', ';', '`', '\n']);
+    words.filter(|word| word.starts_with("/.pactfs/removed/")).map(str::to_owned).collect()
 }
 
 #[test]
@@ -114,7 +118,9 @@ fn what_is_kept_outlasts_a_jobs_work_and_goes_only_if_resuming_publishes_it() {
     let said = rig.sh(&format!("echo late | {ANN} put - /new/b; {ANN} job resume job 2>&1"));
     assert_eq!(rig.output("job"), "precious\nlate\n");
     eventually("what the published job had kept was gone", || !rig.exists(&resumed));
-    assert!(!(said + &rig.sh(&format!("{ANN} job status job"))).contains("/.pactfs/removed"));
+    for said in [said, rig.sh(&format!("{ANN} job status job"))] {
+        assert_eq!(folders_in(&said), [overtaken.as_str(), cancelled.as_str()]);
+    }
     for folder in [overtaken, cancelled] {
         assert_eq!(rig.cat(&format!("{folder}/map-00000/new/a")), b"precious\n");
     }
@@ -129,4 +135,35 @@ fn a_job_that_has_read_what_is_kept_is_stale_once_that_has_changed() {
     let run = format!("{ANN} job run {}", rig.spec("job", "/in", &format!("map.command = 'pactfs cat {kept}'")));
     check_says(&rig.sh(&format!("{run}; {run}")), &["up to date"]);
     check_says(&rig.refused(&format!("echo new | {ANN} put - {kept}; {run}")), &["has changed"]);
+}
+
+/// The new job takes the old one's status away, and may well publish without the samples that it had moved.
+#[test]
+fn a_job_tells_of_what_earlier_jobs_of_its_name_have_left() {
+    let rig = rig();
+    let stages = "max_attempts = 1\nsetup.command = 'pactfs rm /a || true'\nmap.command = 'pactfs cat /b'";
+    let run = format!("{ANN} job run --again {} 2>&1", rig.spec("job", "/in", stages));
+    let kept = folder_in(&rig.refused(&format!("echo precious | {ANN} put - /a; ({run}) >&2")));
+    assert_eq!(folders_in(&rig.refused(&format!("({run}) >&2"))), [kept.as_str()]);
+    assert_eq!(folders_in(&rig.sh(&format!("echo x | {ANN} put - /b; {run}"))), [kept.as_str()]);
+    let other = rig.sh(&format!("{ANN} job run {} 2>&1", rig.spec("jo", "/in", "map.command = 'cat'")));
+    let tidied = rig.sh(&format!("{ANN} rm -r {kept} /out/job; {run}"));
+    assert!(folders_in(&(other + &tidied)).is_empty());
+}
+
+/// Tasks act with their submitter's rights, and so could not make that user's folder again.
+#[test]
+fn an_administrator_who_clears_out_what_is_kept_does_not_stop_jobs() {
+    let rig = rig();
+    rig.sh(&format!("printf 'a\\nb\\n' | {ANN} put - /samples; echo x | {ANN} put - /new/a"));
+    let stages =
+        "format = 'each-line'\nkeep_going = true\nmax_attempts = 1\nmap.command = 'pactfs rm /new/$PACTFS_LINE'";
+    let said = rig.refused(&format!("{ANN} job run {}", rig.spec("job", "/samples", stages)));
+    check_says(&said, &["is resumed and publishes"]);
+    for folder in ["/.pactfs/removed", "/.pactfs/removed/ann"] {
+        for command in [format!("pactfs rm -r {folder}"), format!("pactfs mv {folder} /aside")] {
+            check_says(&rig.refused(&command), &["each job's folder"]);
+        }
+    }
+    rig.sh(&format!("pactfs rm -r {}; echo x | {ANN} put - /new/b; {ANN} job resume job", folder_in(&said)));
 }

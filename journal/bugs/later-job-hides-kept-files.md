@@ -1,0 +1,15 @@
+# Running a job again hid where the files that it had removed were kept
+
+**Showed.** A submitted job removed a file and failed. Its user had waited only for the job after it, and ran the first again. That complained of the missing file, and no
+command named the folder that kept it any more. Over a glob, the new job would have published without that sample, and said nothing.
+
+**Cause.** Only the failed job's status named the folder, and a new job of that name replaces the status.
+
+**Fix.** When a job ends, its warning names the folders of earlier jobs of its name that are still there. The warning of a job that can be resumed also said that
+its folder stays until it is removed. It now says that publication ends that, and to bring files back only if the job will not be resumed, which is refused afterwards.
+
+**Test.** `a_job_tells_of_what_earlier_jobs_of_its_name_have_left` failed without the fix.
+
+**Cost.** One listing as each job ends. If the namenodes do not answer it, that job leaves the warning out.
+
+**Attempt to break it.** None yet.
