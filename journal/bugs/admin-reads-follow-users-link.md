@@ -18,4 +18,7 @@ Two older tests read a closed file through such a link. They now demand a refusa
 **Cost.** The coordinator does not know the groups of a link's owner. So an administrator, and an administrator's job, must use the real
 path of what only a group may read. The refusal says so.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran `cat`, `ls`, `du`, `get -r /`, jobs with reduces and `data`, and `tar` on a mount, over
+links to a file that only a group may read. The user's own jobs, the backup and the mount worked. The administrator's job over such a link
+failed, with the refusal that is described here. But [`ls -l` of the link was refused](admin-cannot-list-users-link.md). By reading, the
+link of an administrator with another name counts as any user's.

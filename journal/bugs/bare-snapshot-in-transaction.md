@@ -13,4 +13,4 @@ simulator insists, by an option, so that its workload stays as it was.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read it, and found no way round in the client: every step passes one of the two checks.

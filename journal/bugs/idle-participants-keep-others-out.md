@@ -12,4 +12,5 @@ again for its next request. It also waits if the socket's backlog is full, which
 
 **Cost.** Each answer to a participant has one more byte. Beyond 512 participants, each request costs a connection.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read it, and ran two builds against each other. [The changed reply had no new
+version](joined-build-mismatch.md).

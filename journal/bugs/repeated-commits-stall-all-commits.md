@@ -9,8 +9,8 @@ through all the edits. Only the user's 1 GiB of open transactions bounded that. 
 **Fix.** When a transaction of more than 256 KiB asks to commit again, it counts as [a long commit](refused-truncates-stall-all-commits.md).
 A user's long commits enter the sequencer's queue one at a time.
 
-**Test.** `others_commits_pass_a_users_repeats_of_commits_that_lack_receipts` was seen to fail without the fix.
+**Test.** `repeats_of_commits_that_lack_receipts_do_not_fill_the_sequencers_queue` was seen to fail without the fix.
 
 **Cost.** One user's large commits that are repeated no longer share a batch. Others still wait for one of them at a time.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read it, and found no repeat that avoids the queue of long commits.

@@ -4,7 +4,7 @@
 
 **Cause.** A copy wrote the row of every piece in its own commit, whose size is limited. A file can outgrow that over several.
 
-**Fix.** The coordinator writes the extents of a copy that has more than 4,096 ahead of the commit, 4,096 in a batch, into [an
+**Fix.** The coordinator writes the extents of a copy that is too large ahead of the commit, 4,096 in a batch, into [an
 era](scattered-file-cannot-be-truncated.md) of the file that does not exist yet. The commit adopts them with one row. If it fails, or the
 coordinator does, a chore drops them. The transaction still holds each piece in memory, so it may copy 1,048,576 of them this way, and
 beyond that is refused with a message that says so. To have no limit, files would have to share their maps of extents, which was not tried.
@@ -17,4 +17,9 @@ truncation beginning an era. None failed, and none left anything staged.
 **Cost.** A new table in the store. Such a commit takes a round of commit for each 4,096 extents, and counts as one of its user's long ones.
 A step that copies may hold up to 256 MiB before it is charged to its user.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review copied 150,000 pieces on a real cluster, and during the staging killed the coordinator twice,
+killed the client, aborted the transaction and removed the original. Each copy was whole or absent, `fsck` was healthy, and every block was
+freed in the end. A random workload that stages among other commits, chores, compaction and failovers, and a mode of the simulator, are now
+in the suite. No count of references went wrong in them. But [a copy of a busy file starved](copy-of-busy-file-starves.md), so now only what
+does not fit is staged. [The limit that is left](million-pieces-cannot-be-copied.md) is an open bug. Nearly full namenodes were only read
+about.

@@ -20,4 +20,7 @@ little later, and one that leaves the size as it was still conflicts with whoeve
 takes 64 such truncations, each further out than the last. One still further out then works as before. To overwrite more than 200,000 pieces
 in one transaction, without truncating, is still refused.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review cut a file of 150,000 pieces twice in a row on a real cluster, killed the coordinator,
+lengthened the file, and read it and a snapshot from before. All was right, and all was freed. The random workload and the simulator's mode
+for [copies](scattered-file-cannot-be-copied.md) begin an era at every truncation too. It saw the two tests of the namespace fail without
+the fix. By reading, it found that [the search for long cuts had no bound](truncations-scan-without-bound.md).

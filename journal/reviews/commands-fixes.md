@@ -44,3 +44,32 @@ The starved crowd, trees near the limit of one request, a pipeline of over 1,000
 
 Those of files, joining, keys and snapshots passed twice on two cores of a very busy machine, and those of the client, the link, the datanode and the namespace three times. None waits for a
 fixed time. The three in `python/tests/test_refusals.py` fail with their fixes taken out, and pass with them. Closing idle connections now has a test.
+
+## A second review: eras, staged copies, deep trees and final dots
+
+The four reproductions exit 0. Each bug's page says what was tried against it. Most of the time went to the counts of blocks' references, and none was found wrong: not on real
+clusters with kills and aborts during staging, not in 1,500 seeds of `scripts/simulate --scattered`, and not in 4,000 seeds of a new random workload, which recounts them after every batch. The
+suite runs 60 of each. That workload was seen to catch two mistakes that were planted in the staging. Older seeds deal what they did.
+
+| bug | |
+|---|---|
+| [A process of another build could join, and fail after its change](../bugs/joined-build-mismatch.md), which a fix had caused | fixed |
+| [A copy of a busy file starved](../bugs/copy-of-busy-file-starves.md), which a fix had caused | fixed |
+| [One commit's truncations could scan without bound](../bugs/truncations-scan-without-bound.md), which a fix had caused | fixed |
+| [An administrator's `ls -l` of a link was refused](../bugs/admin-cannot-list-users-link.md), which a fix had caused | fixed |
+| [A failover could leave fates behind](../bugs/failover-leaves-fates-behind.md) | fixed |
+| [A file of over a million pieces cannot be copied](../bugs/million-pieces-cannot-be-copied.md) | open |
+
+Two other limits were judged to break no promise. To overwrite more than 200,000 pieces is a transaction that is too large: it is refused whole, it can be split, and `put` replaces such a file.
+A job, Python and a mount name files by paths, and give an error beyond the longest.
+
+| changed test | verdict |
+|---|---|
+| `others_commits_pass_a_users_queue_of_long_ones` | As strict. Each of the 1,000 commits makes the same scan of 200,000 extents, the bound is the same, and it now checks why they are refused. It was seen to fail with that queue taken out. |
+| `a_file_too_fragmented_to_overwrite_in_one_commit_can_still_be_truncated_and_removed` | As strict about the bound, which it meets by overwriting. The old refusal was the bug. But it removed the file only after emptying it, which was weaker. It now does each to a file of its own. |
+| `a_users_link_cannot_lead_an_administrator_to_give_away_what_is_anothers`, and `..._to_destroy_or_copy_what_is_closed_to_him` | Stricter. The read that showed the file unharmed now goes by its real path, and the one through the link must be refused. |
+
+This review changed four tests that speak the protocol of joining raw, to name its new version. The case of an unknown version moved to a test of its own, since it is now answered.
+The two tests of staging lower the threshold, since their copies now fit in a commit.
+
+On two cores of a busy machine the new tests of real processes took from 1 to 19 s each, and none waits for a fixed time. Not tried: staging on nearly full namenodes, and a failover during a deep walk.

@@ -70,7 +70,7 @@ pub use config::{
 };
 pub use files::{FileRange, Files, TO_THE_END};
 pub use footprint::{Aspect, Footprint, Look, Origin, Write};
-pub use join::{Commands, Courier, Settler, Sharing};
+pub use join::{Commands, Courier, JOIN_VERSION, Settler, Sharing};
 pub use pinned::PinnedFile;
 pub use reader::Reader;
 pub use transaction::Transaction;

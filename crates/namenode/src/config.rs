@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use pactfs_namespace::Thresholds;
 use pactfs_types::config::{Layout, Roster};
 use pactfs_types::coordinator::LEASE_MS;
 use pactfs_types::ticket::Key;
@@ -35,6 +36,7 @@ pub struct Config {
     pub upkeep_pause: Duration,
     /// How many rows one round of upkeep may put in a batch, and so how long it can delay a commit.
     pub upkeep_rows: usize,
+    pub thresholds: Thresholds,
 }
 
 impl Config {
@@ -57,6 +59,7 @@ impl Config {
             read_permits_max: 4096,
             upkeep_pause: Duration::from_millis(100),
             upkeep_rows: 1024,
+            thresholds: Thresholds::USUAL,
         }
     }
 }

@@ -70,6 +70,7 @@ impl Pipeline {
             figures: figures.clone(),
             counted_until: host.now(),
         };
+        batcher.sequencer.draft(0).thresholds = batcher.config.thresholds;
         let lookout = batcher.sequencer.lookout();
         (Self { lookout, changes, backlog, figures }, host.spawn(async move { _ = batcher.run(queue).await }))
     }

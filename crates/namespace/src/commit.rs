@@ -74,11 +74,13 @@ impl Draft {
         let blocks: NewBlocks<'_> = blocks.iter().map(|block| (block.index, block)).collect();
         self.check_unheard_of(transaction.id(), &blocks)?;
         let mut files = BTreeMap::new();
-        let mut allowance = EXTENTS_REPLACED_MAX;
+        let (mut allowance, mut cut_allowance) = (EXTENTS_REPLACED_MAX, self.thresholds.cut_extents_max);
         for (file, content) in transaction.contents() {
-            let change = self.prepare_file(transaction, file, content, allowance)?;
+            let change = self.prepare_file(transaction, file, content, allowance, cut_allowance)?;
             self.check_blocks(transaction, &change, &blocks)?;
             allowance -= change.replaced.len();
+            // Finding a cut too long has taken all of it.
+            cut_allowance = change.era_from.map_or(cut_allowance.saturating_sub(change.replaced.len()), |_| 0);
             files.insert(file, change);
         }
         let pins = self.pin_changes(transaction)?;
@@ -107,7 +109,7 @@ impl Draft {
             content.patch_over(size).into_iter().flat_map(move |patch| patch.hides(size)).map(move |hole| (file, hole))
         });
         let replaced = holes.flat_map(|(file, hole)| self.newest_extents(file, hole));
-        transaction.large_copies().next().is_some()
+        self.large_copies(transaction).next().is_some()
             || transaction.extents_to_check(self).chain(replaced).nth(BRIEF_EXTENTS_MAX).is_some()
     }
 
@@ -152,6 +154,7 @@ impl Draft {
         file: InodeId,
         content: &'t Content,
         allowance: usize,
+        cut_allowance: usize,
     ) -> Result<FileChange<'t>> {
         let id = transaction.id();
         // What has been abandoned is written again, if it fits.
@@ -164,7 +167,6 @@ impl Draft {
         })?;
         let holes = patch.hides(old_size);
         let mut replaced: Vec<StoredExtent> = Vec::new();
-        let cut_allowance = self.cut_extents_max.saturating_sub(EXTENTS_REPLACED_MAX - allowance);
         let is_long = |cut| self.newest_extents(file, cut..old_size).nth(cut_allowance).is_some();
         let era_from = patch.cut().filter(|&cut| old.has_room_for_era(cut) && is_long(cut));
         let met = holes.iter().flat_map(|hole| self.newest_extents(file, hole.clone()));

@@ -111,7 +111,9 @@ pub(crate) struct Audience {
 /// Whether a chore is looking for fates to forget. One at a time is enough, however many snapshots are deleted.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Sweep {
+    /// An earlier reign may have left one that had to run again.
     #[default]
+    Unknown,
     Idle,
     Running,
     MustRunAgain,
@@ -152,7 +154,7 @@ impl Draft {
     pub(crate) fn dismiss(&mut self, pin: NamedSnapshot) {
         let was_listed = self.audience.snapshots.remove(&(pin.position, pin.name));
         if was_listed && self.view().rows(Key::new(Table::Fate).all()).next().is_some() {
-            if self.audience.sweep == Sweep::Idle {
+            if matches!(self.audience.sweep, Sweep::Idle | Sweep::Unknown) {
                 self.queue_chore(&Chore::ForgetFates { after: None });
                 self.audience.sweep = Sweep::Running;
             } else {
@@ -191,7 +193,10 @@ impl Draft {
         }
         let after = fates.get(budget - 1).map(|(last, _)| last.parts().take());
         if after.is_none() {
-            self.audience.sweep = if self.audience.sweep == Sweep::MustRunAgain { Sweep::Running } else { Sweep::Idle };
+            self.audience.sweep = match self.audience.sweep {
+                Sweep::MustRunAgain | Sweep::Unknown => Sweep::Running,
+                Sweep::Running | Sweep::Idle => Sweep::Idle,
+            };
         }
         (
             fates.len(),

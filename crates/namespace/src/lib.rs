@@ -39,7 +39,7 @@ pub use garbage::Garbage;
 pub use key::{Key, KeyPart, Parts, Table};
 pub use latest::Lookout;
 pub use rows::Counters;
-pub use sequencer::{Draft, Sequencer};
+pub use sequencer::{Draft, Sequencer, Thresholds};
 pub use snapshot::Snapshot;
 pub use transaction::{Contested, NamedBlock, Transaction, answer_bytes};
 pub use view::{Rows, View};

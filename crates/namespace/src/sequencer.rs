@@ -10,11 +10,12 @@ use std::collections::BTreeSet;
 use pactfs_store::Store;
 use pactfs_types::batch::RowValue;
 use pactfs_types::batch::{Batch, Mutation};
-use pactfs_types::op::Kind;
+use pactfs_types::op::{Kind, PAGE_MAX};
 use pactfs_types::{FilesystemId, InodeId, Position};
 use serde::Serialize;
 
 use crate::authors::Authors;
+use crate::commit::COMMIT_BYTES_MAX;
 use crate::extent_cache::ExtentCache;
 use crate::fates::Audience;
 use crate::key::{Key, Table};
@@ -28,7 +29,24 @@ const ROOT_OWNER: &str = "admin";
 pub(crate) const MUTATION_OVERHEAD_BYTES: usize = 8;
 /// Of one commit.
 const USUAL_WRITES_MAX: usize = 160;
-const CUT_EXTENTS_MAX: usize = 8192;
+
+/// Where a commit stops dealing with extents itself.
+#[derive(Clone, Copy, Debug)]
+pub struct Thresholds {
+    /// The most extents that one commit's truncations go through. They leave any more to a chore.
+    pub cut_extents_max: usize,
+    /// A transaction that writes more than this has its large copies staged.
+    pub unstaged_bytes_max: usize,
+    /// Of one round of staging, for which every other commit waits. A copy that has more is large.
+    pub round_extents_max: usize,
+}
+
+impl Thresholds {
+    pub const USUAL: Self =
+        Self { cut_extents_max: 8192, unstaged_bytes_max: COMMIT_BYTES_MAX, round_extents_max: PAGE_MAX as usize };
+    /// Lets tests take the paths of huge files with small ones.
+    pub const LEAST: Self = Self { cut_extents_max: 0, unstaged_bytes_max: 0, round_extents_max: 1 };
+}
 
 pub struct Sequencer {
     draft: Draft,
@@ -54,7 +72,7 @@ impl Sequencer {
             audience,
             counters,
             now_ns: 0,
-            cut_extents_max: CUT_EXTENTS_MAX,
+            thresholds: Thresholds::USUAL,
             changed_named_pins: BTreeSet::new(),
         };
         Self { draft, sealed_counters: counters }
@@ -125,8 +143,7 @@ pub struct Draft {
     pub(crate) audience: Audience,
     pub(crate) counters: Counters,
     pub(crate) now_ns: i64,
-    /// The most extents that one commit's truncations remove themselves. They leave any more to a chore.
-    pub cut_extents_max: usize,
+    pub thresholds: Thresholds,
     pub(crate) changed_named_pins: BTreeSet<String>,
 }
 

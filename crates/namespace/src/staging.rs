@@ -14,10 +14,7 @@ use crate::eras::Shape;
 use crate::extents::ExtentRow;
 use crate::key::{Key, Table};
 use crate::sequencer::Draft;
-use crate::transaction::Transaction;
-
-/// Of one call, for which every other commit waits.
-const ROUND_EXTENTS_MAX: usize = 4096;
+use crate::transaction::{Patch, Transaction};
 
 /// What a transaction has staged, by file.
 pub(crate) type Staging = BTreeMap<InodeId, Staged>;
@@ -34,19 +31,27 @@ pub(crate) fn staged_key(file: InodeId, era: u64) -> Key {
 }
 
 impl Draft {
-    /// Stages some more of a transaction's large copies, and returns whether there was any. If so, call it again in a
-    /// later batch. The transaction must run no step between the first call and [`Self::unstage`].
+    /// None, if the commit has room for them. Staging takes many batches, and a change to the original in any is a conflict.
+    pub(crate) fn large_copies<'t>(&self, transaction: &'t Transaction) -> impl Iterator<Item = (InodeId, &'t Patch)> {
+        let is_too_large = transaction.written_bytes() > self.thresholds.unstaged_bytes_max;
+        let patches = transaction.contents().take_while(move |_| is_too_large).map(|(file, it)| (file, it.patch()));
+        patches
+            .filter(|(file, patch)| transaction.made(*file) && patch.extent_count() > self.thresholds.round_extents_max)
+    }
+
+    /// Stages some more of a transaction's large copies, unless it would conflict, and returns whether it did. If so, call it
+    /// again in a later batch. The transaction must run no step between the first call and [`Self::unstage`].
     pub fn stage(&mut self, transaction: &mut Transaction) -> bool {
-        let next = transaction.large_copies().find_map(|(file, patch)| {
+        let next = self.large_copies(transaction).find_map(|(file, patch)| {
             let Position(era) = self.position();
             let staged = transaction.staging.get(&file).copied().unwrap_or(Staged { era, until: 0 });
             let shared = patch.meeting(staged.until..u64::MAX).filter(|extent| extent.block.txn != transaction.id());
             // The commit will refuse one whose block is gone.
-            let kept = shared.take(ROUND_EXTENTS_MAX).take_while(|extent| self.view().block(extent.block).is_some());
-            let extents = Vec::from_iter(kept);
+            let kept = shared.take_while(|extent| self.view().block(extent.block).is_some());
+            let extents = Vec::from_iter(kept.take(self.thresholds.round_extents_max));
             Some((file, Staged { until: extents.last()?.end(), ..staged }, extents))
         });
-        let Some((file, staged, extents)) = next else { return false };
+        let Some((file, staged, extents)) = next.filter(|_| transaction.conflict(self).is_none()) else { return false };
         let key = staged_key(file, staged.era);
         if !transaction.staging.contains_key(&file) {
             self.set(key, &());

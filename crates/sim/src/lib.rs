@@ -7,6 +7,7 @@
 //! ```text
 //! scripts/simulate 0 --seeds 10000
 //! scripts/simulate 0 --seeds 10000 --jobs
+//! scripts/simulate 0 --seeds 10000 --scattered
 //! scripts/simulate 4711 --log debug
 //! ```
 //!
@@ -66,6 +67,13 @@ pub struct Run {
 
 pub fn run(seed: u64) -> Run {
     let world = World::new(seed);
+    tracing::debug!("{:?}", world.knobs);
+    world.run(story::tell(world.clone()))
+}
+
+/// As [`run`], but its small files are truncated and copied in the ways that only huge ones otherwise are.
+pub fn run_scattered(seed: u64) -> Run {
+    let world = World::adjusted(seed, |knobs| knobs.namenode.thresholds = pactfs_namespace::Thresholds::LEAST);
     tracing::debug!("{:?}", world.knobs);
     world.run(story::tell(world.clone()))
 }

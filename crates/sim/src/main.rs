@@ -22,6 +22,9 @@ struct Arguments {
     /// Run jobs, in place of clients' own transactions.
     #[arg(long)]
     jobs: bool,
+    /// Begin an era at every truncation, and stage every copy, as if all files had very many pieces.
+    #[arg(long, conflicts_with = "jobs")]
+    scattered: bool,
     /// One for each core, unless this says otherwise.
     #[arg(long)]
     threads: Option<usize>,
@@ -42,7 +45,11 @@ fn main() -> ExitCode {
     let threads = arguments.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     let (started, mut tally) = (Instant::now(), Tally::new());
     let (mut runs, mut failures, mut steps, mut simulated) = (0, 0, 0, Duration::ZERO);
-    let run = if arguments.jobs { pactfs_sim::run_jobs } else { pactfs_sim::run };
+    let run = match arguments {
+        Arguments { jobs: true, .. } => pactfs_sim::run_jobs,
+        Arguments { scattered: true, .. } => pactfs_sim::run_scattered,
+        _ => pactfs_sim::run,
+    };
     pactfs_sim::run_all(run, arguments.first..arguments.first + arguments.seeds, threads, |run| {
         (runs, steps, simulated) = (runs + 1, steps + run.steps, simulated + run.simulated);
         run.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);

@@ -2,11 +2,12 @@
 
 use std::ops::ControlFlow;
 
-use pactfs_sim::{Tally, run, run_all, run_jobs};
+use pactfs_sim::{Tally, run, run_all, run_jobs, run_scattered};
 
 /// About a third of them go on to a spell of maintenance, which leaves 300 that are judged straight after their faults.
 const SEEDS: u64 = 450;
 const JOB_SEEDS: u64 = 60;
+const SCATTERED_SEEDS: u64 = 60;
 
 #[test]
 fn every_promise_holds_under_every_kind_of_fault() {
@@ -35,6 +36,17 @@ fn every_promise_holds_under_every_kind_of_fault() {
     ]) {
         assert!(tally.get(what).is_some_and(|count| *count >= 5), "too few {what}: {tally:#?}");
     }
+}
+
+#[test]
+fn and_if_every_truncation_begins_an_era_and_every_copy_is_staged() {
+    let mut failures = Vec::new();
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    run_all(run_scattered, 0..SCATTERED_SEEDS, threads, |run| {
+        failures.extend(run.verdict.err().map(|why| format!("seed {}: {why}", run.seed)));
+        ControlFlow::Continue(())
+    });
+    assert!(failures.is_empty(), "{failures:#?}");
 }
 
 #[test]

@@ -20,5 +20,6 @@ mod unfinished;
 
 pub use courier::{Commands, Courier};
 pub use participant::Participant;
+pub use protocol::JOIN_VERSION;
 pub use settlers::Settler;
 pub use sharing::Sharing;

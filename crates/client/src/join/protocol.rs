@@ -22,7 +22,9 @@ use tokio::io::unix::AsyncFd;
 use super::descriptors;
 use crate::FileRange;
 
-const VERSION: u32 = 1;
+/// It changes with the encoding of any message, operations and their answers included: a library that was installed
+/// long ago may join a new program's transaction.
+pub const JOIN_VERSION: u32 = 2;
 const PREFIX_BYTES: usize = 12;
 const MESSAGE_BYTES_MAX: usize = 64 << 20;
 /// Most frames arrive in one read of this size.
@@ -125,7 +127,7 @@ impl Connection {
     pub async fn send(&mut self, message: &impl Serialize, body: &[Bytes]) -> io::Result<()> {
         let message = wire::encode(message);
         let mut prefix = Vec::with_capacity(PREFIX_BYTES);
-        for word in [VERSION as usize, message.len(), body.iter().map(Bytes::len).sum()] {
+        for word in [JOIN_VERSION as usize, message.len(), body.iter().map(Bytes::len).sum()] {
             prefix.put_u32_le(u32::try_from(word).map_err(io::Error::other)?);
         }
         let parts = [&prefix[..], &message].into_iter().chain(body.iter().map(|part| &part[..]));
@@ -151,7 +153,11 @@ impl Connection {
 
     pub async fn receive_prefix(&mut self, body_bytes_max: usize) -> io::Result<FrameSize> {
         let mut prefix = self.read(PREFIX_BYTES).await?;
-        if prefix.get_u32_le() != VERSION {
+        if prefix.get_u32_le() != JOIN_VERSION {
+            // Any frame of ours tells the participant so too.
+            if self.is_wary {
+                self.send(&(), &[]).await?;
+            }
             return Err(io::Error::other("the other process runs another version of pactfs"));
         }
         let (message_bytes, body_bytes) = (prefix.get_u32_le() as usize, prefix.get_u32_le() as usize);

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use pactfs_client::{Files, Sharing, Transaction};
+use pactfs_client::{Files, JOIN_VERSION, Sharing, Transaction};
 use pactfs_types::ErrorKind;
 use pactfs_types::op::{Answer, Op, Piece, WriteAt};
 use tempfile::TempDir;
@@ -52,9 +52,9 @@ async fn a_hostile_participant_gets_no_ticket_and_cannot_spoil_the_commit() {
     let stage = Stage::new("aaa", patient());
     stage.client.put(&path("/old"), noise(10)).await.unwrap();
     let (txn, sharing, _folder) = shared(&stage).await;
-    for words in [[1, u32::MAX, 0], [1, 0, u32::MAX], [1, 0, 0], [9, 0, 0]] {
+    for [message, body] in [[u32::MAX, 0], [0, u32::MAX], [0, 0]] {
         let mut socket = UnixStream::connect(sharing.socket()).await.unwrap();
-        socket.write_all(words.map(u32::to_le_bytes).as_flattened()).await.unwrap();
+        socket.write_all([JOIN_VERSION, message, body].map(u32::to_le_bytes).as_flattened()).await.unwrap();
         assert!(socket.read_u8().await.is_err());
     }
 
@@ -71,12 +71,32 @@ async fn a_hostile_participant_gets_no_ticket_and_cannot_spoil_the_commit() {
 }
 
 #[tokio::test]
+async fn a_participant_of_another_version_is_told_so_and_changes_nothing() {
+    let stage = Stage::new("aaa", patient());
+    let (txn, sharing, _folder) = shared(&stage).await;
+    let (no_snapshot, run) = (None::<String>, 1_u8);
+    let mkdir = Op::Mkdir { path: path("/a"), parents: false, mode: None };
+    let request = pactfs_types::wire::encode(&(no_snapshot, run, vec![vec![mkdir]]));
+    for version in [1, 9] {
+        let mut socket = UnixStream::connect(sharing.socket()).await.unwrap();
+        let prefix = [version, request.len() as u32, 0].map(u32::to_le_bytes);
+        socket.write_all(&[prefix.as_flattened(), &request].concat()).await.unwrap();
+        for word in [JOIN_VERSION, 0, 0] {
+            assert_eq!(socket.read_u32_le().await.unwrap(), word);
+        }
+        assert!(socket.read_u8().await.is_err());
+    }
+    txn.commit().await.unwrap();
+    assert!(matches!(&stage.world().executed[..], [only] if only.steps.is_empty()));
+}
+
+#[tokio::test]
 async fn all_of_a_transactions_participants_share_one_budget_of_memory() {
     let stage = Stage::new("aaa", patient());
     let (txn, sharing, _folder) = shared(&stage).await;
     let send_part_of_a_huge_frame = async |_| {
         let mut socket = UnixStream::connect(sharing.socket()).await.unwrap();
-        socket.write_all([1, 64 << 20, 0].map(u32::to_le_bytes).as_flattened()).await.unwrap();
+        socket.write_all([JOIN_VERSION, 64 << 20, 0].map(u32::to_le_bytes).as_flattened()).await.unwrap();
         let is_read = tokio::time::timeout(Duration::from_secs(1), socket.write_all(&vec![0; 4 << 20])).await.is_ok();
         (socket, is_read)
     };

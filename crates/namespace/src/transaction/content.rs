@@ -91,6 +91,10 @@ impl Patch {
         self.extents.values().copied()
     }
 
+    pub fn extent_count(&self) -> usize {
+        self.extents.len()
+    }
+
     /// The extents that meet `range`, uncut.
     pub fn meeting(&self, range: Range<u64>) -> impl Iterator<Item = Extent> {
         let later = self.extents.range((Excluded(range.start), Unbounded)).map(|(_, &extent)| extent);
@@ -164,16 +168,14 @@ impl Patch {
 pub(crate) struct Content {
     edits: Vec<Edit>,
     patch: Patch,
-    /// Whether it is a new copy with so many extents that they are [staged](crate::staging).
-    pub(super) is_large_copy: bool,
 }
 
 impl Content {
     pub(super) fn new(snapshot_size: u64) -> Self {
-        Self { edits: Vec::new(), patch: Patch::new(snapshot_size), is_large_copy: false }
+        Self { edits: Vec::new(), patch: Patch::new(snapshot_size) }
     }
 
-    pub(super) fn patch(&self) -> &Patch {
+    pub fn patch(&self) -> &Patch {
         &self.patch
     }
 

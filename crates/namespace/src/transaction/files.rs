@@ -85,7 +85,7 @@ impl Transaction {
             for extent in page.extents {
                 self.edit(copy, Edit::Write(extent), from)?;
                 // Most files have only one page of extents, which goes with the commit.
-                if offset > 0 && extent.block.txn != self.id && !self.writes.stage_last_edit(copy) {
+                if offset > 0 && extent.block.txn != self.id && !self.writes.stage_last_edit() {
                     return Err(Error::invalid(format!(
                         "{from} brings what this transaction copies to more than {STAGED_EDITS_MAX} separate pieces; \
                          copy less at a time, or use `pactfs cat` and `pactfs put`"

@@ -68,10 +68,12 @@ impl Transaction {
         if limit == 0 || after.is_some_and(|name| name.len() > NAME_BYTES_MAX) {
             return Err(Error::invalid(format!("a listing of {path} asks for no names, or for those after no name")));
         }
-        let (folder, inode) = self.open(path)?;
-        if inode.kind != Kind::Dir {
+        let place = self.reach_to_read(path)?;
+        let Entry { inode: folder, kind: Kind::Dir } = place.found()? else {
             return Err(not_a_folder(path));
-        }
+        };
+        self.check_not_misled(&place, folder, Some(READ))?;
+        let inode = self.read_inode(folder)?;
         let access = if detail == Detail::Names { READ } else { READ | SEARCH };
         self.require(&inode, access, path)?;
         self.require_still(folder, access, path)?;

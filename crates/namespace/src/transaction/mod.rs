@@ -378,10 +378,6 @@ impl Transaction {
         self.writes.contents.iter().map(|(&file, content)| (file, content)).filter(|&(file, _)| !self.discarded(file))
     }
 
-    pub(crate) fn large_copies(&self) -> impl Iterator<Item = (InodeId, &Patch)> {
-        self.contents().filter(|(_, content)| content.is_large_copy).map(|(file, content)| (file, content.patch()))
-    }
-
     pub(crate) fn copies_of(&self, file: InodeId) -> u8 {
         self.view().get::<Inode>(&Inode::key(file)).map_or(0, |inode| inode.copies)
     }

@@ -239,7 +239,7 @@ impl Transaction {
         Ok(())
     }
 
-    /// What exists at a path, for reading its names or its note.
+    /// What exists at a path, for reading its note.
     pub(super) fn open(&mut self, path: &FsPath) -> Result<(InodeId, Inode)> {
         let place = self.reach_to_read(path)?;
         let id = place.found()?.inode;

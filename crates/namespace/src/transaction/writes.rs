@@ -67,7 +67,7 @@ pub(crate) struct Writes {
     /// It is kept here because any change to `rows` may cut it.
     pub(super) trail: Trail,
     bytes: usize,
-    /// Those that are written ahead of the commit, and so are left out of `bytes`.
+    /// Those that can be written ahead of the commit, and so are left out of `bytes`.
     staged_edits: usize,
     step: StepUndo,
 }
@@ -220,9 +220,8 @@ impl Writes {
         content.edit(edit)
     }
 
-    /// The last edit, which was of a new copy, will be written ahead of the commit. False if too many would be.
-    pub(super) fn stage_last_edit(&mut self, copy: InodeId) -> bool {
-        self.contents.get_mut(&copy).expect("it has been edited").is_large_copy = true;
+    /// The last edit, which was of a new copy, can be written ahead of the commit. False if too many would be.
+    pub(super) fn stage_last_edit(&mut self) -> bool {
         self.bytes -= EDIT_BYTES;
         self.staged_edits += 1;
         self.staged_edits <= STAGED_EDITS_MAX

@@ -149,6 +149,11 @@ fn a_transaction_that_has_read_too_much_reads_on_but_cannot_write() {
 
 #[test]
 fn a_file_too_fragmented_to_overwrite_in_one_commit_can_still_be_truncated_and_removed() {
+    too_fragmented().play("now rm /f");
+    too_fragmented().play("now truncate /f 0");
+}
+
+fn too_fragmented() -> Script {
     let mut script = Script::new();
     let fs = &mut script.play("now create /f").fs;
     for _ in 0..3 {
@@ -160,7 +165,8 @@ fn a_file_too_fragmented_to_overwrite_in_one_commit_can_still_be_truncated_and_r
             .unwrap();
     }
     let overwrite = format!("now write /f 0 {} => no_space", "x".repeat(210_000));
-    script.play(&overwrite).play("now truncate /f 0 \n now rm /f");
+    script.play(&overwrite);
+    script
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use pactfs_namespace::{
-    Copies, Draft, Garbage, Lookout, NewBlock, Run, Sequencer, Snapshot, Transaction, View, recount,
+    Copies, Draft, Garbage, Lookout, NewBlock, Run, Sequencer, Snapshot, Thresholds, Transaction, View, recount,
 };
 use pactfs_store::{Store, Superseded};
 use pactfs_types::batch::Batch;
@@ -65,8 +65,7 @@ pub struct Filesystem {
     stored: BTreeMap<BlockId, Vec<u8>>,
     transactions: u64,
     now_ns: i64,
-    /// Whether every truncation leaves its extents to a chore, as only a huge one otherwise does.
-    pub puts_off_cuts: bool,
+    pub thresholds: Thresholds,
 }
 
 impl Filesystem {
@@ -80,7 +79,7 @@ impl Filesystem {
             stored: BTreeMap::new(),
             transactions: 0,
             now_ns: 0,
-            puts_off_cuts: false,
+            thresholds: Thresholds::USUAL,
         };
         fs.draft().format(FilesystemId(1), 3);
         fs.decide_all();
@@ -94,9 +93,7 @@ impl Filesystem {
     pub fn draft(&mut self) -> &mut Draft {
         self.now_ns += 1;
         let draft = self.sequencer.draft(self.now_ns);
-        if self.puts_off_cuts {
-            draft.cut_extents_max = 0;
-        }
+        draft.thresholds = self.thresholds;
         draft
     }
 

@@ -318,6 +318,7 @@ fn a_users_link_cannot_lead_an_administrator_to_read_what_is_closed_to_him() {
         now cat /eve/in/secret  => denied
         now note /eve/report    => denied
         now ls /eve/in          => denied
+        now ls /eve/report      => not_a_directory
         now cat /eve/out/shut   => denied
         now cat /eve/out/f      => y
         now ls /eve/out         => f shut

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use pactfs_namespace::{Counters, Garbage, Holes, Key, Run, Table, Transaction};
+use pactfs_namespace::{Counters, Garbage, Holes, Key, Run, Table, Thresholds, Transaction};
 use pactfs_store::Superseded;
 use pactfs_types::op::{Detail, Kind, Op, WriteAt};
 use pactfs_types::{ErrorKind, Position};
@@ -22,6 +22,8 @@ enum Workload {
     Everything,
     /// Reads and edits of two files, where most pairs of transactions must not conflict.
     Bytes,
+    /// As `Bytes`, but the files are often copied, moved and removed.
+    Copies,
     /// As `Everything`, by several users. The model knows no permissions, so only the twin judges these.
     Users,
     /// As `Users`, but most steps begin by making their missing parents, and folders are often removed.
@@ -30,7 +32,7 @@ enum Workload {
 
 impl Workload {
     fn has_model(self) -> bool {
-        matches!(self, Self::Everything | Self::Bytes)
+        matches!(self, Self::Everything | Self::Bytes | Self::Copies)
     }
 }
 
@@ -39,6 +41,7 @@ struct Open {
     user: &'static str,
     model: Model,
     history: Vec<(Vec<Action>, Outcome)>,
+    is_staging: bool,
 }
 
 struct World {
@@ -63,6 +66,9 @@ struct Tally {
     commits: u32,
     conflicts: u32,
     compactions: u32,
+    /// Of the transactions that have staged something.
+    adopted: u32,
+    abandoned: u32,
 }
 
 impl World {
@@ -81,6 +87,9 @@ impl World {
         if self.workload == Workload::Bytes {
             return self.pick(&["/a", "/a", "/a", "/b"]).into();
         }
+        if self.workload == Workload::Copies {
+            return self.pick(&["/a", "/a", "/b", "/c"]).into();
+        }
         (0..self.pick(&[1, 1, 1, 2, 2, 3])).map(|_| self.pick(&["/a", "/b", "/c"])).collect()
     }
 
@@ -89,7 +98,12 @@ impl World {
         let (offset, length) = (self.rng.random_range(0..40), self.rng.random_range(0..12));
         let data: String = (0..self.rng.random_range(1..9)).map(|_| self.rng.random_range('a'..='z')).collect();
         let choices = if self.workload == Workload::Bytes { 20 } else { 46 };
-        parse(&match self.rng.random_range(0..choices) {
+        let choice = match self.workload {
+            Workload::Copies => self.pick(&[0, 0, 0, 0, 6, 9, 11, 18, 19, 19, 19, 23, 26, 30, 38, 42]),
+            _ => self.rng.random_range(0..choices),
+        };
+        parse(&match choice {
+            23 if self.workload == Workload::Copies => format!("create {path}"),
             0..6 => format!("write {path} {offset} {data}"),
             6..9 => format!("append {path} {data}"),
             9..11 => format!("truncate {path} {offset}"),
@@ -134,10 +148,14 @@ impl World {
     fn begin(&mut self) {
         let user = if self.workload.has_model() { "admin" } else { self.pick(&["admin", "ann", "amy", "bob"]) };
         let txn = self.fs.begin(user);
-        self.open.push(Open { model: self.models[&txn.snapshot()].clone(), txn, user, history: vec![] });
+        let model = self.models[&txn.snapshot()].clone();
+        self.open.push(Open { model, txn, user, history: vec![], is_staging: false });
     }
 
     fn step(&mut self, index: usize) {
+        if self.open[index].is_staging {
+            return if self.rng.random_ratio(1, 8) { self.unstage(index) } else { self.commit(index) };
+        }
         let step: Vec<Action> = match self.workload {
             Workload::Parents => self.actions_with_parents(),
             _ => (0..self.pick(&[1, 1, 1, 2, 3])).flat_map(|_| self.actions()).collect(),
@@ -150,10 +168,23 @@ impl World {
         open.history.push((step, outcome));
     }
 
+    /// As when its commit lacks receipts, and it stays open.
+    fn unstage(&mut self, index: usize) {
+        self.fs.draft().unstage(&mut self.open[index].txn);
+        self.tally.abandoned += u32::from(std::mem::take(&mut self.open[index].is_staging));
+    }
+
     fn commit(&mut self, index: usize) {
-        let Open { txn, user, history, .. } = self.open.swap_remove(index);
+        if self.fs.draft().stage(&mut self.open[index].txn) {
+            self.open[index].is_staging = true;
+            return self.seal();
+        }
+        let Open { mut txn, user, history, is_staging, .. } = self.open.swap_remove(index);
         let padding = self.pick(&[0, 0, 0, 100_000]);
-        if let Err(error) = self.fs.commit_padded(&txn, padding) {
+        let committed = self.fs.commit_padded(&txn, padding);
+        self.fs.draft().unstage(&mut txn);
+        *(if committed.is_ok() { &mut self.tally.adopted } else { &mut self.tally.abandoned }) += u32::from(is_staging);
+        if let Err(error) = committed {
             assert!(error.kind == ErrorKind::Conflict && txn.has_writes(), "{error}");
             self.tally.conflicts += 1;
         } else if txn.has_writes() {
@@ -219,6 +250,7 @@ impl World {
                 self.seal();
                 self.fs.decide_all();
                 self.fs.fail_over();
+                self.fs.draft().unstage_all();
             }
         }
     }
@@ -238,6 +270,7 @@ impl World {
     }
 
     fn check_everything_is_freed(&mut self) {
+        (0..self.open.len()).for_each(|index| self.unstage(index));
         let mut txn = self.fs.begin("admin");
         for removal in
             ["rm-r /a", "rm-r /b", "rm-r /c", "rm-r /d", "rm-r /e", "rm-r /f", "unsnapshot x", "unsnapshot y"]
@@ -275,15 +308,15 @@ fn walk(folder: &str, run: &mut impl FnMut(&[Action]) -> Outcome) -> Vec<Outcome
 }
 
 fn check(workload: Workload) {
-    check_with(workload, false);
+    check_with(workload, Thresholds::USUAL);
 }
 
-fn check_with(workload: Workload, puts_off_cuts: bool) {
+fn check_with(workload: Workload, thresholds: Thresholds) -> Tally {
     let mut tally = Tally::default();
     for seed in 0..std::env::var("SEEDS").map_or(60, |seeds| seeds.parse().unwrap()) {
         println!("{workload:?}, seed {seed}");
         let mut world = World::new(workload, seed, tally);
-        world.fs.puts_off_cuts = puts_off_cuts;
+        world.fs.thresholds = thresholds;
         for _ in 0..4 {
             (0..250).for_each(|_| world.act());
             world.check_contents();
@@ -293,6 +326,7 @@ fn check_with(workload: Workload, puts_off_cuts: bool) {
     }
     println!("{workload:?}: {tally:?}");
     assert!(tally.commits > 0 && tally.conflicts > 0 && (tally.compactions > 0 || workload == Workload::Parents));
+    tally
 }
 
 #[test]
@@ -307,8 +341,15 @@ fn edits_of_shared_files_are_serializable_in_commit_order() {
 
 #[test]
 fn so_are_both_if_every_truncation_begins_an_era() {
-    check_with(Workload::Everything, true);
-    check_with(Workload::Bytes, true);
+    let thresholds = Thresholds { cut_extents_max: 0, ..Thresholds::USUAL };
+    check_with(Workload::Everything, thresholds);
+    check_with(Workload::Bytes, thresholds);
+}
+
+#[test]
+fn so_are_copies_that_are_staged_while_all_else_goes_on() {
+    let Tally { adopted, abandoned, .. } = check_with(Workload::Copies, Thresholds::LEAST);
+    assert!(adopted > 50 && abandoned > 50, "{adopted} were adopted, and {abandoned} abandoned");
 }
 
 #[test]

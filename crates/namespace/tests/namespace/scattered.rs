@@ -28,6 +28,7 @@ fn begin(fs: &mut Filesystem, step: &str) -> Transaction {
 }
 
 fn stage_all(fs: &mut Filesystem, txn: &mut Transaction) {
+    fs.thresholds.unstaged_bytes_max = 0;
     while fs.draft().stage(txn) {
         fs.seal();
     }
@@ -96,5 +97,32 @@ fn what_is_staged_and_abandoned_is_freed_and_harms_no_later_try() {
         now read /robbed 19996 5 => x...x
         now rm /twice; rm /robbed",
     );
+    assert_all_is_freed(&mut script);
+}
+
+/// Its original would have to stay as it is for many batches, which a file that is being appended to does not.
+#[test]
+fn a_copy_that_fits_in_its_commit_is_not_staged() {
+    let fs = &mut with_pieces(10_000).fs;
+    let mut txn = begin(fs, "cp /f /g");
+    assert!(!fs.draft().stage(&mut txn));
+    fs.commit(&txn).unwrap();
+}
+
+#[test]
+fn a_copy_that_can_no_longer_commit_is_staged_no_further() {
+    let mut script = with_pieces(10_000);
+    script.fs.thresholds.unstaged_bytes_max = 0;
+    let mut txn = begin(&mut script.fs, "cp /f /g");
+    assert!(script.fs.draft().stage(&mut txn));
+    assert!(!script.play("now append /f y").fs.draft().stage(&mut txn));
+}
+
+/// Or a commit of a few bytes for each could have the sequencer count the extents of any number of files.
+#[test]
+fn all_of_a_commits_truncations_share_one_allowance() {
+    let mut script = with_pieces(10_000);
+    script.play("now put /small x").tidy().play("now truncate /f 0; truncate /small 0");
+    assert_eq!(script.fs.view().blocks_in_use().count(), 10_001, "none has been gone through");
     assert_all_is_freed(&mut script);
 }

@@ -146,3 +146,12 @@ fn a_tree_can_be_read_while_its_removal_is_being_applied() {
         is_done.store(true, Ordering::Relaxed);
     });
 }
+
+#[test]
+fn fates_are_forgotten_though_a_failover_follows_a_deletion_during_their_sweep() {
+    let mut script = Script::new();
+    script.play("now put /a x; put /b x; put /c x \n now snapshot one \n now snapshot two \n now rm /a; rm /b; rm /c");
+    script.tidy().play("now unsnapshot one").fs.draft().do_chores(1);
+    script.play("now unsnapshot two").fs.fail_over();
+    assert_eq!(script.tidy().fs.view().rows(Key::new(Table::Fate).all()).count(), 0);
+}

@@ -17,6 +17,9 @@ impl World {
         if counters.has_chores() || doomed_bytes > 0 {
             return Err(format!("work is left: {counters:?}"));
         }
+        if let Some((file, _)) = view.staged().next() {
+            return Err(format!("the extents of {file} are still staged"));
+        }
         let pins: Vec<_> = view.named_pins().map(|named| named.position).collect();
         let old = rows.superseded(None, Position::NEWEST, usize::MAX);
         if let Some(old) = old.iter().find(|old| !pins.iter().any(|pin| (old.from..old.until).contains(pin))) {

@@ -168,7 +168,7 @@ async fn a_socket_that_a_participant_passes_does_not_hold_up_the_owner() {
     let sharing = client.begin().await.unwrap().share(&socket).unwrap();
     let _accepted = pass_lingering(&socket, &deaf);
     let mut honest = tokio::net::UnixStream::connect(&socket).await.unwrap();
-    let describe = [[1, 2, 0].map(u32::to_le_bytes).as_flattened(), &[0, 0]].concat();
+    let describe = [[pactfs_client::JOIN_VERSION, 2, 0].map(u32::to_le_bytes).as_flattened(), &[0, 0]].concat();
     for _ in 0..2 {
         honest.write_all(&describe).await.unwrap();
         assert_ne!(honest.read(&mut [0; 1024]).await.unwrap(), 0);

@@ -227,7 +227,7 @@ async fn the_owner_of_a_transaction_takes_any_request_from_a_participant() {
         for _ in 0..100 {
             let (at, action) = (fuzzer.one_in(20).then_some("a"), fuzzer.invent::<Action>());
             let (message, body) = (pactfs_types::wire::encode(&(at, &action)), vec![7; fuzzer.pick(&[0, 3, 70_000])]);
-            let prefix = [1, message.len() as u32, body.len() as u32].map(u32::to_le_bytes);
+            let prefix = [pactfs_client::JOIN_VERSION, message.len() as u32, body.len() as u32].map(u32::to_le_bytes);
             stream.write_all(&[prefix.as_flattened(), &message, &body].concat()).await.unwrap();
             stream.read_u32_le().await.unwrap_or_else(|error| panic!("{error}: {action:?}"));
             let rest = u64::from(stream.read_u32_le().await.unwrap() + stream.read_u32_le().await.unwrap());

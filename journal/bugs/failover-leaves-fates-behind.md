@@ -1,0 +1,15 @@
+# A failover could leave the records of removed files behind
+
+**Showed.** A new random workload, at seed 917, ended with three [fates](../../crates/namespace/src/fates.rs) that no snapshot needed. They
+would have stayed until another snapshot was deleted. No block was held by them.
+
+**Cause.** If a snapshot was deleted while a sweep for fates was under way, only the coordinator's memory said that the sweep must run
+again.
+
+**Fix.** A new coordinator runs a sweep that it has inherited once more.
+
+**Test.** `fates_are_forgotten_though_a_failover_follows_a_deletion_during_their_sweep` was seen to fail without the fix.
+
+**Cost.** At most one more sweep after a failover.
+
+**Attempt to break it.** None yet.

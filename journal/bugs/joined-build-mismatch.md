@@ -1,0 +1,16 @@
+# A process of another build could join a transaction, and fail after it had changed something
+
+**Showed.** Under the `run` of `4b73d99`, a newer `pactfs mkdir` exited 1, and its folder was committed. The other way round, listings were
+decoded with the wrong layout; those that were tried ended in errors. A Python package that was installed earlier than the program would
+meet this.
+
+**Cause.** Replies and stats had gained fields, and the version in each frame was still 1.
+
+**Fix.** It is 2, so the owner refuses before it acts. It also sends a frame of its own, from which the participant reports another version.
+
+**Test.** `a_participant_of_another_version_is_told_so_and_changes_nothing` was seen to fail with version 1 let in. The same `mkdir` now
+changes nothing.
+
+**Cost.** The version of that protocol changes. The tests that speak it raw name the new one.
+
+**Attempt to break it.** None yet.
