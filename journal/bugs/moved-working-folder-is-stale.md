@@ -15,4 +15,6 @@ lookup is stale on the kernel's second try, and when a listing, `stat` or `chmod
 **Cost.** One more operation and answer in the protocol. Finding a new name takes the coordinator as long as listing its folder, and in a transaction counts
 as that listing. The kernel resolves `..` and `getcwd` itself, by the old place, until the folder is reached by its new path.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, and ran [random calls](../reviews/mount-fixes.md) relative to folders that kept moving. It found
+[lookups answered from an old snapshot](lookup-answered-from-earlier-call.md). It only read `Find` for what a guessed number gives, and found no path that `stat` and listings would not.
+The `data` folder, which all users can enter, never sends it. A long search goes to a thread of its own under its user's limit on long requests, but one request can ask for thousands.

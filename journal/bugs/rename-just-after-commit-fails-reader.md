@@ -14,7 +14,8 @@ has been renamed or removed. It failed without the fix, and passes now. `readers
 form of the fix. The reproduction exits 0.
 
 **Cost.** Up to 64 MiB of memory for each file that is being written. One that is also open for reading on that mount commits after 64 MiB, not 1 GiB,
-and asks for a stat before it commits appends. The readers of a removed file lack what others committed since they last looked, as before, so their own
+and asks for a stat before it commits. The readers of a removed file lack what others committed since they last looked, as before, so their own
 append can lie earlier in their bytes than it did in the file.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, and saw readers shown [a hole that the file never had](removed-file-shows-a-hole.md). By reading, the repeated
+writes cannot commit: the only handle that could commit that transaction is dropped as it begins. No document promised that more than 64 MiB commit together on an everyday mount.

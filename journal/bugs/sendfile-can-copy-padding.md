@@ -22,7 +22,21 @@ second. Each run had the script's loops and about 180 truncations. Neither form 
 The first form never lets the size fall. The second still pads, as far as we can tell because nothing says when the kernel has taken in the answer to a
 write, which raises the size to the old end and voids any read in flight. Dropping pages or notifying in another order cannot help with that: no
 notification lowers a size, and the kernel chooses an append's offset before it asks us. To fail the append would break the promise that appends all land.
-Not tried: having the mount `stat` its own file while it holds the read, which risks a deadlock.
+
+An independent review then had the mount `stat` its own file, by an `O_PATH` descriptor and from another thread, while it held a short read. It watched the kernel's size with
+`AT_STATX_DONT_SYNC`, and answered only once that had fallen. An append that would raise the size too far was answered only after the last page had been dropped with no fill since, and
+fills then waited until its size had shown. Four loops ran at once, sending to a pipe or a file, with an append every 5 ms or without pause.
+
+| the mount | truncations | those that led to zeros | appends a second | what else |
+|---|---|---|---|---|
+| as it is | 638 | 330 | 950 | |
+| lowers the size, for one read at a time | 690 | 3 | 830 | 16 reads gave up after 3 s |
+| lowers it for several at once | 2,062 | 7 | 200 | 94 waits of a second |
+
+So it helps greatly, but was not kept, since it is not sound. The seven were all sent to a pipe, and may be the kind that a disk gives too. But 94 times the mount could not see that the
+kernel had taken in an append, and went on after a second by guessing. It cannot get the descriptor while it holds a file's first read, since that lookup can wait for the same page, nor
+once the file has been moved or the folder lazily unmounted. The descriptor would also keep the mount busy after the last close. No form of it can be complete: an appender that never pauses
+keeps the kernel's size too large, and each of its appends raises that under a `sendfile` that already has the page. Only refusing such appends would end that.
 
 **Test.** `bugs/open/sendfile-can-copy-padding`. We also tried to provoke the stall with a real-time process, and saw no zeros in 271,859 copies and
 731 growths. With only another mount truncating and appending, no zeros showed either before or after the partial fix, so that has no test.

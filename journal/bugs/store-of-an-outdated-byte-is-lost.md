@@ -18,10 +18,18 @@ broke the race in five runs of five. A cure would have every writer, on a mount 
 wait until all mounts that map the file have dropped their pages, and so for 20 s if one is paused. That takes leases in the coordinator, and we have
 not built them. A program that calls `fstat` after taking its lock, and before storing, is safe.
 
+Leases are possible within the design, as far as reasoning shows, since they change neither the election, the commit nor tickets. A mount would take one, under its session, before it
+serves a page of a file that may be mapped for writing. Another's commit to that file would wait until the mount had written back and dropped those pages, and the mount would hold
+new faults until the commit was done and the size raised. A mount that is paused or cut off cannot stop stores, but need not. Once its session has expired the commit goes ahead, and
+every page that was served under the lost lease is refused when it is written back, with an error from `msync`, as that mount's uncommitted writes are today. Its stores' commits must
+name the lease, so that the coordinator does the refusing. A new coordinator must know the leases, so they would be rows, or all writes would wait 20 s after a failover. And one
+paused mount, or any user who may write a file, could stall that file's other writers for 20 s. We know of no simpler cure: without the wait, the two cases above stay the same request.
+
 **Test.** `mount::outdated_pages::a_store_that_may_have_been_missed_is_reported` failed without the fix, and passes now. The first reproduction then got
 `ESTALE` from `msync`. `bugs/open/store-of-an-outdated-byte-is-lost` now shows what is left. `paint_beside` met no error in 50 runs.
 
 **Cost.** Each commit of stores reads their pages once more, and each such page takes 4 KiB more until then. Two mounts that write the same bytes at
 about the same time can get `ESTALE` though nothing was lost.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review found that it [refuses sound programs](idle-store-is-refused.md). The error comes although the rest has committed, and goes to every
+descriptor of that mount that can both read and write the file. With one mount alone it saw none in 652 syncs among writes and truncations.

@@ -90,10 +90,6 @@ impl Draft {
         self.kept.take().map(|(stream, _)| Transcript { edits: self.edits.clone(), stream, mtime_ns: self.mtime_ns })
     }
 
-    pub fn appends(&self) -> bool {
-        self.edits.iter().any(|edit| matches!(edit, Edit::Write { at: WriteAt::End, .. }))
-    }
-
     /// The size that it would give a file of this size. Others may change that for as long as the draft lasts.
     pub fn size_over(&self, committed: u64) -> u64 {
         self.edits.iter().fold(committed, |size, edit| match *edit {

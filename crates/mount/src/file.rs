@@ -29,7 +29,7 @@ use crate::fault::{Fault, Result};
 use crate::nodes::Node;
 use crate::read_ahead::{ReadAhead, Source};
 use crate::spill::Spill;
-use crate::stores::Stores;
+use crate::stores::{Doubts, Stores};
 use crate::tree::{Pinned, Tree, last_stat, stat_op};
 
 /// How long a file that is already open may go without noticing another's commit. At zero, every read(2) would cost
@@ -70,8 +70,7 @@ pub struct State {
     loss: Option<(u64, Fault)>,
     /// The authors of lost writes.
     losers: Vec<Arc<AtomicBool>>,
-    /// When stores were last found to be in doubt.
-    doubted_at: u64,
+    doubts: Doubts,
 }
 
 impl State {
@@ -91,7 +90,7 @@ impl State {
             authors: Vec::new(),
             loss: None,
             losers: Vec::new(),
-            doubted_at: 0,
+            doubts: Doubts::default(),
         }
     }
 
@@ -204,13 +203,13 @@ impl OpenFile {
 
     /// Fails if a mapping's store may have been missed, and this handle has yet to be told. All that was found has committed.
     pub fn check_no_doubt(&self, state: &State) -> Result<()> {
-        let is_news = self.access.may_store() && state.doubted_at > self.reassured_at.load(Ordering::SeqCst);
+        let is_news = self.access.may_store() && state.doubts.last() > self.reassured_at.load(Ordering::SeqCst);
         if is_news { Err(Fault::STALE) } else { Ok(()) }
     }
 
     /// As [`Self::tell_of_loss`]. Once is enough, since the program can store again.
     pub fn tell_of_doubt(&self, state: &State) -> Result<()> {
-        self.check_no_doubt(state).inspect_err(|_| self.reassured_at.store(state.doubted_at, Ordering::SeqCst))
+        self.check_no_doubt(state).inspect_err(|_| self.reassured_at.store(state.doubts.last(), Ordering::SeqCst))
     }
 
     pub fn note_closed(&self) {
@@ -310,6 +309,9 @@ impl Tree {
             spill.truncate(size).await;
             node.pages.note_truncate(size);
             return Ok(());
+        }
+        if size.is_some_and(|size| size > 0) {
+            self.take_last_look(node, state).await;
         }
         self.count_edits(state, 1);
         let step = |path: &FsPath| {
@@ -619,6 +621,13 @@ impl Tree {
         state.readers > 0 && !state.is_private && !self.is_transaction()
     }
 
+    /// Call this before changing the file's bytes. If that must be done again, it should be on top of what others have written.
+    async fn take_last_look(&self, node: &Node, state: &mut State) {
+        if self.may_need_redoing(state) {
+            _ = tokio::time::timeout(LAST_LOOK_TIME_MAX, self.refresh(node, state)).await;
+        }
+    }
+
     fn count_edits(&self, state: &mut State, edits: usize) {
         state.private_edits += if state.is_private && !self.is_transaction() { edits } else { 0 };
     }
@@ -639,6 +648,7 @@ impl Tree {
         if state.stores.is_empty() {
             self.settle_later(&file.node, state);
         }
+        state.doubts.note_stored(&stores);
         state.stores.add(stores);
         state.add_author(file);
         if state.stores.is_full() { self.settle(&file.node, state).await } else { Ok(()) }
@@ -672,14 +682,13 @@ impl Tree {
     }
 
     pub async fn settle(&self, node: &Node, state: &mut State) -> Result<()> {
+        if !state.stores.is_empty() || state.draft.is_some() {
+            self.take_last_look(node, state).await;
+        }
         if !state.stores.is_empty() {
             let stores = std::mem::take(&mut state.stores);
             let applied = self.apply_stores(node, state, &stores).await;
             return self.note_settled(node, state, applied.map(|()| Done::Stores(stores))).await;
-        }
-        if self.may_need_redoing(state) && state.draft.as_ref().is_some_and(Draft::appends) {
-            // If they must be made again, that should be after what others have appended.
-            _ = tokio::time::timeout(LAST_LOOK_TIME_MAX, self.refresh(node, state)).await;
         }
         let Some(mut draft) = state.draft.take() else { return Ok(()) };
         let done = Done::Writes(draft.take_transcript());
@@ -700,12 +709,16 @@ impl Tree {
         let Some((spill, beneath)) = state.spill.as_mut().zip(state.version.as_deref()) else {
             self.count_edits(state, stores.runs().len());
             let site = self.site(node, state).await?;
-            if !state.is_private && stores.are_in_doubt(&site.files, &site.path).await.map_err(Fault::of_known_file)? {
+            let doubted = match state.is_private {
+                true => Vec::new(),
+                false => stores.pages_in_doubt(&site.files, &site.path).await.map_err(Fault::of_known_file)?,
+            };
+            if !doubted.is_empty() {
                 tracing::warn!(
                     "a mapping of {} was stored to while another wrote there; a store may be lost",
                     site.path
                 );
-                state.doubted_at = self.tick();
+                state.doubts.add(stores, doubted, self.tick());
             }
             return stores.apply(&site.files, &site.path, node.inode).await.map_err(Fault::of_known_file);
         };
@@ -751,6 +764,7 @@ impl Tree {
         }
         (state.version, state.is_private, state.private_edits, state.spill) = (None, false, 0, None);
         (state.draft, state.stores, state.authors) = (None, Stores::default(), Vec::new());
+        state.doubts = Doubts::default();
         node.pages.note_closed();
     }
 }

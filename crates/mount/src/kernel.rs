@@ -394,7 +394,8 @@ impl AsyncFilesystem for Kernel {
         Ok(())
     }
 
-    async fn statfs(&self, _: &RequestContext, _: INodeNo) -> Result<StatfsResponse> {
+    async fn statfs(&self, request: &RequestContext, _: INodeNo) -> Result<StatfsResponse> {
+        self.reservations.end(request.pid());
         let (used_bytes, free_bytes, files) = match &self.tree.scope {
             Scope::Transaction(_) => (0, NOMINAL_BYTES, 0),
             Scope::Everyday(client) => {

@@ -27,10 +27,13 @@ const RETRY_TIME_MAX: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub struct Reservations(Mutex<FxHashMap<u32, Retry>>);
 
+#[derive(Default)]
 struct Retry {
     begun_at: u64,
     /// Those that it has passed through.
     folders: FxHashMap<INodeNo, Pinned>,
+    /// Its last lookup, if that failed. The kernel repeats it if it had remembered the name, and otherwise the call is over.
+    failure: Option<(Name, Fault)>,
     reservation: Option<Reservation>,
 }
 
@@ -45,7 +48,7 @@ impl Reservations {
     pub fn note<T>(self: &Arc<Self>, tree: &Tree, thread: u32, result: Result<T>) -> Result<T> {
         if matches!(result, Err(Fault::STALE)) {
             let (reservations, begun_at) = (Arc::downgrade(self), tree.tick());
-            self.0.lock().insert(thread, Retry { begun_at, folders: FxHashMap::default(), reservation: None });
+            self.0.lock().insert(thread, Retry { begun_at, ..Retry::default() });
             tokio::spawn(async move {
                 tokio::time::sleep(RETRY_TIME_MAX).await;
                 reservations.upgrade().inspect(|all| all.0.lock().retain(|_, retry| retry.begun_at != begun_at))
@@ -64,13 +67,19 @@ impl Reservations {
                 found => return found,
             }
         }
-        let passed = self.0.lock().get(&thread).and_then(|retry| retry.folders.get(&name.folder).cloned());
-        let (node, mut stat, pinned) = match (tree.pin(name, None).await, passed) {
-            (Err(Fault::STALE), Some(folder)) => tree.pin(name, Some(&folder)).await?,
-            (Err(Fault::STALE), None) if is_second_try => pin_in_moved_folder(tree, name).await?,
-            (found, _) => found?,
+        let recall = |retry: &mut Retry| (retry.folders.get(&name.folder).cloned(), retry.failure.take());
+        let (passed, failure) = self.0.lock().get_mut(&thread).map(recall).unwrap_or_default();
+        let found = match (tree.pin(name, None).await, passed) {
+            (Err(Fault::STALE), Some(folder)) => tree.pin(name, Some(&folder)).await,
+            (Err(Fault::STALE), None) if is_second_try => pin_in_moved_folder(tree, name).await,
+            (found, _) => found,
         };
-        if stat.kind == Kind::Dir {
+        let (node, mut stat, pinned) = found.map_err(|fault| match failure {
+            Some((failed, earlier)) if failed == *name && fault == Fault::STALE => earlier,
+            _ => self.note_failure(thread, name, fault),
+        })?;
+        // A transaction has no snapshot but its own, in which folders move.
+        if stat.kind == Kind::Dir && !tree.is_transaction() {
             self.0.lock().entry(thread).and_modify(|retry| _ = retry.folders.insert(node.number, pinned));
         } else if stat.kind == Kind::File {
             let file;
@@ -79,6 +88,14 @@ impl Reservations {
             self.0.lock().entry(thread).and_modify(|retry| retry.reservation = reservation);
         }
         Ok((node, stat))
+    }
+
+    /// The thread's next lookup may belong to a later call, which must not be answered from this one's snapshots.
+    fn note_failure(&self, thread: u32, name: &Name, fault: Fault) -> Fault {
+        if let Some(retry) = self.0.lock().get_mut(&thread) {
+            (retry.folders, retry.failure) = (FxHashMap::default(), Some((name.clone(), fault)));
+        }
+        fault
     }
 
     /// For a request that comes only at the end of a path.

@@ -99,12 +99,42 @@ impl Page {
         }
     }
 
+    fn has_changed(&self) -> bool {
+        self.stored.iter().any(Option::is_some)
+    }
+
     /// Whether another has changed a byte that shows no store, and the program seems to have aimed at the other's bytes:
     /// it has changed some of them, or has stored to the page and changed nothing.
     fn is_in_doubt(&self, committed: &[u8]) -> bool {
         let overtaken = || (0..self.seen.len().min(committed.len())).filter(|&at| self.seen[at] != committed[at]);
         let is_stored = |at: usize| self.stored.get(at).is_some_and(Option::is_some);
-        overtaken().any(|at| !is_stored(at)) && (overtaken().any(is_stored) || self.stored.iter().all(Option::is_none))
+        overtaken().any(|at| !is_stored(at)) && (overtaken().any(is_stored) || !self.has_changed())
+    }
+}
+
+/// When stores were found to be in doubt.
+#[derive(Default)]
+pub struct Doubts {
+    /// The last time, among pages that had changed.
+    firm_at: u64,
+    /// For each page that had not. The kernel may have written it back between a store's fault and the store, which
+    /// then follows.
+    unchanged: BTreeMap<u64, u64>,
+}
+
+impl Doubts {
+    pub fn last(&self) -> u64 {
+        self.unchanged.values().copied().fold(self.firm_at, u64::max)
+    }
+
+    pub fn add(&mut self, stores: &Stores, pages: Vec<u64>, now: u64) {
+        for offset in pages {
+            if stores.changes(offset) { self.firm_at = now } else { _ = self.unchanged.insert(offset, now) }
+        }
+    }
+
+    pub fn note_stored(&mut self, later: &Stores) {
+        self.unchanged.retain(|&offset, _| !later.changes(offset));
     }
 }
 
@@ -128,6 +158,10 @@ impl Stores {
                 None => _ = self.0.insert(offset, later),
             }
         }
+    }
+
+    fn changes(&self, page: u64) -> bool {
+        self.0.get(&page).is_some_and(Page::has_changed)
     }
 
     /// Those in the pages that `bytes` touches.
@@ -164,7 +198,7 @@ impl Stores {
     }
 
     /// Call this before they are applied. It is no part of their transaction, which would then conflict with appends.
-    pub async fn are_in_doubt(&self, files: &Files, path: &FsPath) -> Result<bool> {
+    pub async fn pages_in_doubt(&self, files: &Files, path: &FsPath) -> Result<Vec<u64>> {
         let mut rows: Vec<FileRange> = Vec::new();
         for &offset in self.0.keys() {
             match rows.last_mut() {
@@ -172,13 +206,14 @@ impl Stores {
                 _ => rows.push(FileRange { path: path.clone(), offset, length: page_size() as u64 }),
             }
         }
+        let mut doubted = Vec::new();
         for (row, committed) in rows.iter().zip(files.read_many(&rows).await?) {
             let (pages, committed) = (self.0.range(row.offset..), committed?);
-            if pages.zip(committed.chunks(page_size())).any(|((_, page), committed)| page.is_in_doubt(committed)) {
-                return Ok(true);
-            }
+            let pages = pages.zip(committed.chunks(page_size()));
+            doubted
+                .extend(pages.filter_map(|((&offset, page), committed)| page.is_in_doubt(committed).then_some(offset)));
         }
-        Ok(false)
+        Ok(doubted)
     }
 
     /// Commits, or adds to the transaction that `files` is.

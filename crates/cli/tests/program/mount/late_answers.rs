@@ -18,19 +18,28 @@ use crate::support::Cluster;
 
 struct Rival {
     client: Client,
-    /// It runs the operation as soon as `/f` has changed since the position.
-    plan: Mutex<Option<(Position, Op)>>,
+    /// It runs the operation as soon as that is due.
+    plan: Mutex<Option<(Due, Op)>>,
     /// Whether it appends a byte at each chance until then.
     appends: bool,
+}
+
+/// When `/f` is so.
+#[derive(Clone)]
+enum Due {
+    ChangedSince(Position),
+    Holds(u8),
+    IsAsLongAs(u64),
 }
 
 impl Rival {
     async fn strike_if_due(&self) {
         let mut plan = self.plan.lock().await;
-        let Some((since, op)) = plan.clone() else { return };
-        let is_due = match self.appends {
-            true => self.client.read_range(&path("/f"), 0, TO_THE_END).await.unwrap().contains(&b'!'),
-            false => self.client.stat(&path("/f")).await.unwrap().changed > since,
+        let Some((due, op)) = plan.clone() else { return };
+        let is_due = match due {
+            Due::ChangedSince(since) => self.client.stat(&path("/f")).await.unwrap().changed > since,
+            Due::Holds(byte) => self.client.read_range(&path("/f"), 0, TO_THE_END).await.unwrap().contains(&byte),
+            Due::IsAsLongAs(size) => self.client.stat(&path("/f")).await.unwrap().size >= size,
         };
         if is_due {
             self.client.run(vec![op]).await.unwrap();
@@ -96,7 +105,7 @@ async fn readers_of_a_renamed_file_find_an_append_where_it_has_landed() {
     let Some(cluster) = block_in_place(|| cluster(&["python3"])) else { return };
     let (_mount, rival) = mount_with_rival(&cluster, true).await;
     block_in_place(|| cluster.put("/f", b"old"));
-    *rival.plan.lock().await = Some((Position(0), Op::Rename { from: path("/f"), to: path("/g"), replace: true }));
+    *rival.plan.lock().await = Some((Due::Holds(b'!'), Op::Rename { from: path("/f"), to: path("/g"), replace: true }));
     let program = "
         file = os.open('mount/f', os.O_RDWR | os.O_APPEND)
         os.write(file, b'!')
@@ -120,7 +129,8 @@ async fn readers_keep_what_their_mount_has_committed_just_before_the_file_goes()
     for op in [rename, Op::Remove { path: path("/f"), what: Removal::File }] {
         for (change, expected) in changes {
             block_in_place(|| cluster.put("/f", b"old"));
-            *rival.plan.lock().await = Some((rival.client.stat(&path("/f")).await.unwrap().changed, op.clone()));
+            let since = rival.client.stat(&path("/f")).await.unwrap().changed;
+            *rival.plan.lock().await = Some((Due::ChangedSince(since), op.clone()));
             let program = format!(
                 "
         file, reader = os.open('mount/f', os.O_RDWR), os.open('mount/f', os.O_RDONLY)
@@ -132,5 +142,25 @@ async fn readers_keep_what_their_mount_has_committed_just_before_the_file_goes()
             let said = block_in_place(|| cluster.sh(&python(&cluster, &program)));
             assert_eq!(said, format!("{expected} {}\n", expected.len()), "{change}");
         }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn readers_of_a_removed_file_find_no_hole_where_another_had_written() {
+    let Some(cluster) = block_in_place(|| cluster(&["python3"])) else { return };
+    let (_mount, rival) = mount_with_rival(&cluster, false).await;
+    for (change, expected) in [("os.pwrite(file, b'!', 6)", "oldnew!"), ("os.ftruncate(file, 7)", "oldnew\0")] {
+        block_in_place(|| cluster.put("/f", b"old"));
+        *rival.plan.lock().await = Some((Due::IsAsLongAs(7), Op::Remove { path: path("/f"), what: Removal::File }));
+        let program = format!(
+            "
+        file = os.open('mount/f', os.O_RDWR)
+        subprocess.run(['pactfs', 'write', '--append', '/f'], input=b'new', check=True)
+        {change}
+        os.fsync(file)
+        assert not os.path.exists('mount/f')
+        print(os.pread(file, 9, 0).decode(), end='')"
+        );
+        assert_eq!(block_in_place(|| cluster.sh(&python(&cluster, &program))), expected);
     }
 }

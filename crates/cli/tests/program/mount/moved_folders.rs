@@ -44,3 +44,31 @@ fn a_folder_is_not_followed_to_where_its_user_may_not_go() {
     let script = "exec 3< mount/work; pactfs mv /work /closed/work; cat /dev/fd/3/f";
     cluster.try_sh(script).failed(1, "Stale file handle");
 }
+
+#[test]
+fn a_call_is_not_answered_from_what_an_earlier_one_saw_of_a_moved_folder() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = Mounted::new(&cluster, "mount");
+    let program = r#"
+        top = "/" + sys.argv[1]
+        outer = os.open(os.environ.get("PACTFS_MOUNT", "mount") + top + "/0", os.O_RDONLY)
+        inner = os.open("in", os.O_RDONLY, dir_fd=outer)
+
+        def change(script):
+            # By another thread, since whatever this one asks of the mount may make it forget.
+            thread = threading.Thread(target=subprocess.check_call, args=[["sh", "-ec", script, top]])
+            thread.start()
+            thread.join()
+
+        change("pactfs mv $0/0 $0/1")
+        print(os.access("in/new", os.F_OK, dir_fd=outer))
+        change("pactfs mv $0/1 $0/2; pactfs mv $0/2/in/old $0/2/in/new; echo other | pactfs put - $0/1/in/old")
+        print(os.access(sys.argv[2], os.F_OK, dir_fd=inner))"#;
+    for (kind, prefix) in [("everyday", ""), ("txn", "pactfs run --mount --")] {
+        for (name, expected) in [("new", "False\nTrue\n"), ("old", "False\nFalse\n")] {
+            cluster.put(&format!("/{kind}-{name}/0/in/old"), b"ok");
+            let said = cluster.sh(&format!("{prefix} {} {kind}-{name} {name}", python(&cluster, program)));
+            assert_eq!(said, expected, "{kind}, {name}");
+        }
+    }
+}

@@ -41,3 +41,21 @@ fn a_store_that_may_have_been_missed_is_reported() {
         "ESTALE BCBC DONE\nESTALE BCBC DONE\nESTALE BAAA DONE\nsaved\nsaved\n"
     );
 }
+
+/// The kernel can write a page back between a store's fault and the store itself. An idle store stands for that here.
+#[test]
+fn a_page_that_comes_back_unchanged_before_its_store_is_not_in_doubt() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = [Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there")];
+    cluster.put("/f", b"AAAA");
+    let program = r#"
+        file = os.open("here/f", os.O_RDWR)
+        pages = mmap.mmap(file, 4)
+        pages[3:] = b"A"
+        os.pwrite(os.open("there/f", os.O_WRONLY | os.O_SYNC), b"B", 0)
+        os.pwrite(os.open("here/f", os.O_WRONLY | os.O_SYNC), b"C", 1)
+        pages[3:] = b"D"
+        pages.flush()
+        print(open("there/f").read())"#;
+    assert_eq!(cluster.sh(&python(&cluster, program)), "BCAD\n");
+}

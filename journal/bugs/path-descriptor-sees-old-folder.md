@@ -1,0 +1,18 @@
+# After `O_PATH`, a thread can see a twice-moved folder as it was (open)
+
+**Showed.** A thread opened a folder with `O_PATH`, on the kernel's second try. Another mount then moved it and made a file there, which the thread's next call
+did not find by that descriptor. An independent review found it. It takes two moves within a minute, and no `stat` or `open` on that mount by that thread in between.
+
+**Cause.** The second try keeps [a snapshot of each folder](lookup-answered-from-earlier-call.md) until its call ends. `O_PATH` ends with no request, and
+`readlink` with one that also comes in the middle of paths.
+
+**Fix.** None for these two; every other call now drops its snapshots. The kernel sends the same requests for `O_PATH` and a later call as for one slow call
+along the whole path. If the name has since been removed from the moved folder, the first must not find it. The second must, or
+[a path that exists in every commit](folder-swap-gives-enoent.md) would be missing again, which needs only one move. So no rule about requests can serve both. Not tried:
+a shorter life for the snapshots, which would narrow this and widen that, and reading the thread's call from `/proc`, which takes the right to trace it.
+
+**Test.** `bugs/open/path-descriptor-sees-old-folder`.
+
+**Cost.** None.
+
+**Attempt to break it.** Nothing to break.

@@ -1,0 +1,16 @@
+# The reader of a removed file saw zeros where another had written
+
+**Showed.** A file held `old`, another client appended `new`, and a descriptor that had been idle wrote `!` after that. If the file was removed just after
+that commit, its readers saw `old`, three zeros and `!`, which it never held. An independent review found it.
+
+**Cause.** The mount [repeats its own writes](rename-just-after-commit-fails-reader.md) in its readers' snapshot. It renewed that first only for appends,
+so for other writes and for truncations it could be of any age.
+
+**Fix.** It asks for a stat before every commit that may have to be repeated, but for a truncation to nothing.
+
+**Test.** `mount::late_answers::readers_of_a_removed_file_find_no_hole_where_another_had_written` failed without the fix, and passes now.
+
+**Cost.** One more request for each commit to a file that is open for reading on that mount. What others commit between that request and the commit is
+still missing for such readers, as `docs/mount.md` says. That gap is a round trip and the upload of the last block, or an outage if one falls there.
+
+**Attempt to break it.** None yet.
