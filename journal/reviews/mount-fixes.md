@@ -41,3 +41,30 @@ The other changes add a field to a request, an operation to a script's parser, o
 
 The new tests were read for timing, and for descriptors that another test's child could flush; none depends on either. All the mount's tests passed twice
 on two cores of a busy machine, and those that look for zeros over 40 times.
+
+## A second review: moved folders, late answers and doubted stores
+
+All 23 reproductions exit 0 again, and so do those of the moved working folder and of the rename after a commit. The first one of the outdated byte now gets `ESTALE`.
+
+**Random calls**, as above. In the last two runs every path was relative to a descriptor of a folder that either mount moved about every 80 calls, half the time with a decoy in its place.
+
+| run | calls in turn | free calls | differences |
+|---|---|---|---|
+| before this review's fixes | 64,000 | 38,000 | 7 false `ESTALE`s, each to all three processes of a mount |
+| before them, while nodes were killed or paused 12 times | 27,000 | 19,000 | 4 such |
+| after them | 30,000 | 18,000 | 1, to one process |
+| after them, while nodes were killed or paused 14 times | 35,000 | 20,000 | 3, each to one process |
+
+No byte, size or name differed. The errors are a difference that the documents did not list before, and are [open](../bugs/idle-store-is-refused.md).
+
+- Fixed: [a hole in a removed file](../bugs/removed-file-shows-a-hole.md), and [lookups answered from an earlier call](../bugs/lookup-answered-from-earlier-call.md), but for
+  [`O_PATH` and `readlink`](../bugs/path-descriptor-sees-old-folder.md).
+- Tried and not kept: [lowering the kernel's size by a `stat` of the mount's own](../bugs/sendfile-can-copy-padding.md).
+- **Only read:** what `Find` gives for a guessed number, and what it costs the coordinator. **Not tried:** cut links, full disks, and random calls under `run --mount`.
+
+| changed test | verdict |
+|---|---|
+| `bugs/open/store-of-an-outdated-byte-is-lost` | Sound. It shows the part that is left, and exits 1. Its old case is in `outdated_pages.rs`. It takes an error from `msync` for a cure, which breaks no promise, but `paint_beside` would then fail. |
+| planted bugs 8 and 11 | As strict. Only a line of context changed, and both apply. They were not run. |
+
+This review changed how the rival in `late_answers.rs` is told when to strike, to add a third condition. The two older tests use the same conditions as before.
