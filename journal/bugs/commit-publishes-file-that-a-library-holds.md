@@ -15,4 +15,5 @@ and running functions account for, since C holds the rest. A writer other than p
 **Cost.** A commit scans the heap once more for each binary file that is left open. A reference that the interpreter holds in the middle of an
 expression looks like one of C's, and the commit is then refused too.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review left files open under pdb and IPython, and in tracebacks, lists, thread-locals and pools, and none was refused.
+It found [two misses](commit-misses-writer-on-text-or-in-generator.md), now fixed, and [some needless refusals](commit-refuses-finished-file.md).

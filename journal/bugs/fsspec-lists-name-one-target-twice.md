@@ -14,4 +14,4 @@ spelling, which was refused already.
 **Cost.** A call on several files first makes a `stat` for each name along each path, and in a transaction those count as reads. Different files cannot
 be copied onto two hard links to one file in one call.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review found [two ways in which `mv` still lost a file](fsspec-moves-replace-what-others-move.md), now fixed. It only read `copy`, `get` and `put`.

@@ -16,4 +16,6 @@ it also checks the other ways of staying outside, after a commit as well as an a
 **Cost.** An unrelated thread that writes through fsspec fails while another thread's transaction is open, unless it has a transaction of its own or
 passes `join=False`. `pactfs.connect()` is unaffected.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review wrote by URL with dask's threads, zarr and pyarrow's datasets, and none was refused. Work still escaped
+[after an abort](pool-tasks-outlive-failed-transaction.md) and [in spawned processes](fsspec-url-in-child-process-escapes-transaction.md), which is now refused, and
+[from a queue](queued-work-outlives-failed-transaction.md).

@@ -19,11 +19,12 @@ A `with` block or a transaction that the exception leaves is safe.
 **Test.** In `python/tests/test_whole_files.py`: `test_a_destructor_of_pyarrows_publishes_nothing`, `test_an_exit_stack_that_fails_publishes_nothing`
 and `test_a_close_at_exit_publishes_nothing_after_a_crash`, and the two `test_a_close_on_another_thread_heeds_…`. They failed without the fix. The
 reproduction then exited 0. What remains is `test_a_close_after_a_failure_that_was_swallowed_publishes_nothing`, which is expected to fail. The test
-before it is the sound caller's.
+before it is the sound caller's. `test_a_file_whose_writer_was_dropped_unclosed_is_not_published`, in `test_lent_files.py`, is expected to fail too.
 
 **Cost.** A compressed or buffered stream of pyarrow's that is never closed is now discarded, as a plain one was. With pyarrow loaded, opening and
 closing a file for writing each read the stack. That needs glibc's `backtrace`. A whole file that is handed to another thread to close is refused too, if its
 opener has meanwhile begun to handle some other exception, just as it would be on the opener's own thread.
 
 **Attempt to break it.** An independent review wrote Parquet, ORC, Feather, IPC and CSV with pyarrow, and no sound `close` was taken for a
-destructor's. While nodes failed, every dataset was whole or absent. The part for other threads came later, and has had no review.
+destructor's. While nodes failed, every dataset was whole or absent. A second one only read the part for other threads, and ran its tests on Python 3.10 to 3.13.
+It agrees that the swallowed failure has no fix, nor has a dropped writer in general. A dropped IPC writer might be told by its format, which nobody has tried.

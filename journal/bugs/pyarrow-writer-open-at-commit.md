@@ -16,4 +16,5 @@ seven sound ways of writing.
 **Cost.** A file that is left for the commit to close is refused if a `CSVWriter` wrote it, whose `close` makes no call on the file. In a transaction,
 each write by Arrow reads the stack. That needs glibc's `backtrace`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review left files open after pandas' and pyarrow's writers, on Python 3.10 to 3.13. It found
+[three needless refusals](commit-refuses-finished-file.md), of which one is fixed. While nodes failed, every IPC file was whole or absent.

@@ -66,6 +66,6 @@ many back takes a loop.
 |---|---|---|
 | The reproductions `file-moved-in-two-steps-is-lost` and `file-moved-through-link-is-lost` | They asked for the file in its old folder. Now any place that its owner can reach will do. | Sound. A finished task's changes are promised to stay, so the old form could pass only by a refusal. The new one compares the bytes, which the old did not. |
 | `a_task_cannot_remove_what_it_was_not_allowed_to_move_into_its_output`, `a_task_cannot_move_an_older_file_into_its_outputs_by_way_of_its_working_folder` | Replaced by `a_job_that_fails_keeps_what_its_task_moved_by_any_route`. | As strict. It has each kind of their routes, as an ordinary user, and reads the bytes at the place that the failure names. |
-| `what_is_kept_outlasts_a_jobs_work_and_goes_only_if_resuming_publishes_it` | By the reviewer. The published job had to name no kept folder, and must now name exactly those of the two earlier jobs. | Its own folder is still ruled out. Nobody else has checked this change. |
+| `what_is_kept_outlasts_a_jobs_work_and_goes_only_if_resuming_publishes_it` | By the reviewer. The published job had to name no kept folder, and must now name exactly those of the two earlier jobs. | As strict, by a third reviewer's reading. Both messages must equal a list that lacks the job's own folder, and the earlier folders' bytes are still read. The old form required the bug. Only a mention of `/.pactfs/removed` with no folder after it would now pass. |
 
 **Only read.** `KeepRemoved` sent by hand, which gives its user no more than `mv` would, but for another's empty folder. Named snapshots, beyond the tests that there are.

@@ -23,3 +23,30 @@ open](../bugs/pyarrow-writer-open-at-commit.md). Each has a test that is expecte
 it saved, and publishing it could publish half a file.
 
 **Not tried.** Any Python but 3.11, any fsspec but 2026.9, dask, xarray, zstd, lz4, and cuts in the network.
+
+## A second review, of the later fixes
+
+The reviewer wrote none of them. All 13 reproductions exit 0. The suite, less its tests of monitoring, also passed on Python 3.10, 3.12 and 3.13.
+
+**Tried.** About 50 small programs with pandas 2 and 3, pyarrow, zarr, dask, h5py, pdb and IPython. Then four processes wrote Parquet, zarr, IPC and files from a thread
+pool for 70 seconds, while one or two namenodes and a datanode were killed 20 times. The 1,415 transactions that returned were whole, the 33 that raised
+`Unavailable` left nothing, and the 17 of unknown outcome were whole or absent. That ran after the fixes below.
+
+| found | |
+|---|---|
+| [Moves replaced what others were moving](../bugs/fsspec-moves-replace-what-others-move.md) | fixed |
+| [pandas 2 wrote to the local disk](../bugs/pandas-2-writes-parquet-to-local-disk.md) | fixed |
+| [A commit missed two kinds of open writer](../bugs/commit-misses-writer-on-text-or-in-generator.md) | fixed |
+| [A pool's tasks outlived an abort](../bugs/pool-tasks-outlive-failed-transaction.md) | fixed, but for [other queues](../bugs/queued-work-outlives-failed-transaction.md) |
+| [A URL escaped in a spawned process](../bugs/fsspec-url-in-child-process-escapes-transaction.md) | fixed |
+| [A commit refuses some finished files](../bugs/commit-refuses-finished-file.md) | open |
+
+| test | change | verdict |
+|---|---|---|
+| `test_a_thread_that_minds_its_own_business_is_left_alone` | Its thread passes `join=False`. | Sound. The old form made the very calls of the bug, so both could not pass, and no guide promised it. It asks less of that one call, which is the fix's recorded cost, and more of three other ways. |
+| `test_a_url_that_is_handed_to_a_thread_is_in_the_transaction` | Now `…_never_escapes_the_transaction`. | Stricter. The old one accepted a refusal too. This demands it, for ten kinds of change. |
+| `test_a_library_that_hides_its_failure_while_it_closes_publishes_nothing` | Now `test_a_close_on_another_thread_heeds_the_openers_failure`. | Stricter. The same steps, and the closer must be told, and a sound close must save. |
+| `test_a_commit_refuses_a_file_whose_end_pyarrows_cpp_holds` | Moved, and no longer expected to fail. | Stricter. Its case is one of sixteen, and the error is now demanded. |
+| `test_a_close_after_a_failure_that_was_swallowed_publishes_nothing` | New, and expected to fail. | Sound. It reads the same input as the test before it until `close`, so no fix can pass both. |
+
+**Not tried.** dask's distributed scheduler, xarray, other versions of pyarrow or fsspec, and cuts in the network.

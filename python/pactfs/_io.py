@@ -335,7 +335,8 @@ class Writers:
         binary = [file for file, _, _ in left if file.loan]
         is_lent = any(lent for _, _, lent in left) or any(file.loan.is_unfinished for file in binary)
         # Arrow's writers keep their file after they have completed it.
-        if is_lent or _signs.wrapped(binary) or _signs.held_by_c([file for file in binary if not file.loan.is_lent]):
+        unlent = [file for file in binary if not file.loan.is_lent]
+        if is_lent or _signs.wrapped([file for file, _, _ in left]) or _signs.held_by_c(unlent):
             names = ", ".join(raw.name for _, raw, _ in left)
             raise errors._of("invalid", f"a library has not finished with one of {names}; close it before the commit")
         for file, _, _ in left:
@@ -402,6 +403,13 @@ class _Reader(io.BufferedReader):
 
 class _Writer(_AllOrNothing, io.BufferedWriter):
     under_our_text = False
+
+    @property
+    def name(self) -> str:
+        """Before version 3, pandas takes a `BufferedWriter` that has one for a local file, and writes there instead."""
+        if sys._getframe(1).f_globals.get("__name__") == "pandas.io.parquet":
+            raise AttributeError("name")
+        return raw_of(self).name
 
     def seekable(self) -> bool:
         """A text layer asks this as it is made, and pandas and `fsspec.open` make their own."""

@@ -19,14 +19,14 @@ import tarfile
 import threading
 import weakref
 from collections.abc import Iterator
-from types import FrameType, TracebackType
+from types import AsyncGeneratorType, CoroutineType, FrameType, GeneratorType, TracebackType
 from typing import Any
 
 # Between a destructor and us lie a few layers of streams, and a few calls in Python.
 _NATIVE_FRAMES_MAX = 128
 _LIBC = ctypes.PyDLL(None)
 # Of Arrow's C++, as the linker names them: the functions that complete a file, and the streams that hold bytes back.
-_COMPLETES = re.compile(rb"3csv8WriteCSV|7feather10WriteTable|(Parquet|ORC)FileWriter5Close")
+_COMPLETES = re.compile(rb"3csv8WriteCSV|7feather10WriteTable|(Parquet|ORC)FileWriter5Close|17WriteMetaDataFile")
 _HOLDS_BACK = re.compile(rb"(Compressed|Buffered)OutputStream")
 # The function that completes an IPC file or stream has no name there. These are its last writes.
 _IPC_ENDS = (b"ARROW1", bytes(4))
@@ -38,7 +38,7 @@ class Opener:
     def __init__(self) -> None:
         self._thread = threading.get_ident()
         # The frames themselves would keep the file alive. A pool's own catch the failures of unrelated work.
-        ours = (frame for frame in _frames() if frame.f_globals.get("__name__") != "concurrent.futures.thread")
+        ours = (frame for frame in frames() if frame.f_globals.get("__name__") != "concurrent.futures.thread")
         self._frames = {(id(frame), frame.f_code) for frame in ours}
         self._task: weakref.ref[asyncio.Task[Any]] | None = None
         with contextlib.suppress(RuntimeError):
@@ -101,7 +101,7 @@ def failures() -> list[BaseException]:
     """The exceptions that this thread is cleaning up after."""
     found: list[object] = [sys.exc_info()[1]]
     # ExitStack hands an exception on from outside any `except` block.
-    for frame in _frames():
+    for frame in frames():
         if frame.f_code.co_name in ("__exit__", "__aexit__"):
             names, rest, _, values = inspect.getargvalues(frame)
             given = [*map(values.get, names), *values.get(rest or "", ())]
@@ -115,13 +115,13 @@ def failures() -> list[BaseException]:
 
 def in_finalizer() -> bool:
     """pyarrow's writers, for one, complete their file when they are collected, whatever they were left holding."""
-    in_python = any(frame.f_code.co_name == "__del__" for frame in _frames())
+    in_python = any(frame.f_code.co_name == "__del__" for frame in frames())
     return in_python or any(b"CloseFromDestructor" in name for name in _arrow_calls())
 
 
 def called_by_pyarrow() -> bool:
     """It closes the files that it opens itself, once it has completed them."""
-    return any(str(frame.f_globals.get("__name__")).startswith("pyarrow.") for frame in _frames())
+    return any(str(frame.f_globals.get("__name__")).startswith("pyarrow.") for frame in frames())
 
 
 def wrapped(files: list[object]) -> bool:
@@ -135,12 +135,18 @@ def held_by_c(files: list[object]) -> bool:
     """Whether one of `files` has a reference that no object or running function accounts for, as h5py's is."""
 
     def unexplained(index: int) -> int:
-        held = gc.get_referents(*gc.get_referrers(files[index]))
+        holders = gc.get_referrers(files[index])
+        # A generator or a coroutine may show its variables even while it runs, and they must count only once.
+        kinds = (GeneratorType, "gi_frame"), (CoroutineType, "cr_frame"), (AsyncGeneratorType, "ag_frame")
+        shown = [getattr(each, name) for each in holders for kind, name in kinds if type(each) is kind]
+        counted.update((id(files[index]), id(each)) for each in holders + shown)
+        held = gc.get_referents(*holders)
         # Each that is seen is in `held` as well, and the argument is one more.
         return sys.getrefcount(files[index]) - 2 * sum(each is files[index] for each in held) - 1
 
+    counted: set[tuple[int, int]] = set()
     counts = {id(files[index]): unexplained(index) for index in range(len(files))}
-    for frame in (frame for top in sys._current_frames().values() for frame in _frames(top)):
+    for frame in (frame for top in sys._current_frames().values() for frame in frames(top)):
         # Reading a function's variables can keep them alive for longer, so no more are read than need be.
         if not any(count > 0 for count in counts.values()):
             break
@@ -152,7 +158,7 @@ def held_by_c(files: list[object]) -> bool:
                 # The caller still holds the arguments too.
                 names += code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
             for name in names:
-                if (key := id(values.get(name))) in counts:
+                if (key := id(values.get(name))) in counts and (key, id(frame)) not in counted:
                     counts[key] -= 1
     return any(count > 0 for count in counts.values())
 
@@ -169,7 +175,7 @@ def _is_open_writer(holder: object) -> bool:
     return False
 
 
-def _frames(top: FrameType | None = None) -> Iterator[FrameType]:
+def frames(top: FrameType | None = None) -> Iterator[FrameType]:
     frame = top or sys._getframe().f_back
     while frame:
         yield frame

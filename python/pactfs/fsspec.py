@@ -14,6 +14,7 @@ import re
 import shutil
 import uuid
 from collections.abc import Callable, Iterable, Iterator
+from pathlib import PurePosixPath
 from typing import IO, Any, cast
 
 import fsspec.transaction
@@ -25,7 +26,7 @@ from fsspec.core import get_compression
 from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import isfilelike, stringify_path
 
-from . import _io, _native, errors
+from . import _io, _native, _workers, errors
 from ._client import Transaction, cluster_file, connect
 from ._files import Files
 from ._records import Stat
@@ -35,8 +36,6 @@ _MISSING = (errors.NotFound, errors.NotADirectory, errors.IsADirectory)
 
 # Libraries that are given a URL make instances of their own, as zarr does on its own threads. Those must take part too.
 _begun_here: contextvars.ContextVar[tuple[_RealTransaction, ...]] = contextvars.ContextVar("begun_here", default=())
-_open_anywhere: set[_RealTransaction] = set()
-os.register_at_fork(after_in_child=_open_anywhere.clear)
 
 
 def _compress(compressor: Callable[..., Any], file: Any, *args: Any, **options: Any) -> Any:
@@ -65,19 +64,23 @@ class _RealTransaction(fsspec.transaction.Transaction):
             raise errors._of("invalid", "transactions do not nest")
         self.identity: str = self.fs._identity
         self.txn: Transaction = self.fs.client.transaction()
+        self.watch = _workers.Watch(self.identity)
         self.is_open = True
-        _open_anywhere.add(self)
         _begun_here.set((self, *_begun_here.get()))
         super().start()
 
     def complete(self, commit: bool = True) -> None:
         if not self.is_open:
             raise errors._of("invalid", "no transaction is open")
-        self.failed, self.is_open = True, False
-        _open_anywhere.discard(self)
-        _begun_here.set(tuple(each for each in _begun_here.get() if each is not self))
-        self.fs._transaction = None
-        super().complete(commit)
+        try:
+            if not commit:
+                self.watch.strand()
+        finally:
+            self.failed, self.is_open = True, False
+            self.watch.end()
+            _begun_here.set(tuple(each for each in _begun_here.get() if each is not self))
+            self.fs._transaction = None
+            super().complete(commit)
         self.txn.commit() if commit else self.txn.abort()
         self.failed = not commit
 
@@ -177,12 +180,17 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
 
         To commit it would break that transaction, and to join would lose a bystander's saved files at an abort.
         """
-        is_open = any(each.identity == self._identity for each in _open_anywhere.copy())
+        is_open = not self._current_transaction() and _workers.is_open(self._identity)
         files = self._files
-        if files is self.client and is_open and not self._stands_apart:
+        if self._stands_apart:
+            return files
+        if _workers.is_stranded(self._identity) and not _begun_for(self._identity):
+            message = "this work began within an fsspec transaction that has failed; if it is unrelated, use join=False"
+            raise errors._of("invalid", message)
+        if files is self.client and is_open:
             message = (
-                "another thread has an fsspec transaction open, and this change may or may not be meant for it; "
-                "use that thread's filesystem to take part, or the option join=False to stay outside"
+                "another thread or the parent process has an fsspec transaction open, which this may be meant for; "
+                "give threads its filesystem, run processes under `pactfs run`, or use join=False to stay outside"
             )
             raise errors._of("invalid", message)
         return files
@@ -416,13 +424,25 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
 
         reached = {source: merges(source) for source in _stopping_at(lambda source: not merges(source), targets)}
         moved = [source for source, is_merged in reached.items() if not is_merged]
-        if len({*targets, *(targets[source] for source in moved)}) < len(targets) + len(moved):
+        if self._collide(targets, moved):
             raise errors._of("invalid", "one of these moves would replace the source or the target of another")
         for source in moved:
             self._rename(source, targets[source])
         for source in reversed(reached):
             if reached[source]:
                 self.rm_file(source)
+
+    def _collide(self, targets: dict[str, str], moved: list[str]) -> bool:
+        """Whether one would land on another's source or target, or on a name that another brings in its folder."""
+        taken = {self._place(source, False) for source in targets}
+        filled = {self._place(targets[source], False): source for source in moved}
+        brought = (
+            filled[str(folder)] + place[len(str(folder)) :]
+            for place in filled
+            for folder in PurePosixPath(place).parents
+            if str(folder) in filled
+        )
+        return len(filled) < len(moved) or not taken.isdisjoint(filled) or any(map(self.exists, brought))
 
     def _rename(self, source: str, target: str) -> None:
         self.makedirs(self._parent(target), exist_ok=True)

@@ -8,13 +8,14 @@ import types
 from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
+import numpy
 import pyarrow.csv
 import pyarrow.feather
 import pyarrow.ipc
 import pyarrow.orc
 import pyarrow.parquet
 import pytest
-from conftest import PATIENCE_S
+from conftest import PATIENCE_S, StillThere
 
 from pactfs import errors
 
@@ -157,3 +158,60 @@ def test_a_commit_closes_files_that_the_program_itself_holds(client, home):
         finally:
             together.wait(PATIENCE_S)
     assert len(client.listdir(home)) == 5
+
+
+def test_a_commit_refuses_a_text_file_beneath_a_writer(client, home):
+    with pytest.raises(errors.Invalid, match="close it"), client.transaction() as txn:
+        _kept = Blocks(txn.open(f"{home}/f", "w"))
+    assert client.listdir(home) == []
+
+
+@pytest.mark.parametrize("is_held", [True, False])
+def test_a_running_generators_variable_does_not_hide_what_c_holds(client, home, is_held):
+    def steps():
+        txn = client.transaction()
+        file = txn.open(f"{home}/f", "w+b")
+        if is_held:
+            ctypes.pythonapi.Py_IncRef(ctypes.py_object(file))
+        txn.commit()
+        yield
+
+    with pytest.raises(errors.Invalid) if is_held else contextlib.nullcontext():
+        next(steps())
+    assert client.exists(f"{home}/f") != is_held
+
+
+def test_a_commit_closes_a_file_of_parquet_metadata(client, home):
+    collected = []
+    pyarrow.parquet.write_table(TABLE, pyarrow.BufferOutputStream(), metadata_collector=collected)
+    with client.transaction() as txn:
+        collected[0].write_metadata_file(txn.open(f"{home}/f", "wb"))
+    assert pyarrow.parquet.read_metadata(pyarrow.BufferReader(client.read(f"{home}/f"))).num_rows == len(TABLE)
+
+
+def test_pandas_2_does_not_take_a_file_for_a_local_one(client, home):
+    """Given a `BufferedWriter` with a name, its `to_parquet` writes to that name on the local disk."""
+    with client.open(f"{home}/f", "wb") as file:
+        assert not eval("hasattr(file, 'name')", {"__name__": "pandas.io.parquet", "file": file})
+        assert file.name == f"{home}/f"
+
+
+@pytest.mark.xfail(strict=True, raises=StillThere, reason="it looks just as if the writer were still open")
+@pytest.mark.parametrize(
+    "keep",
+    [lambda file: closed(pyarrow.csv.CSVWriter(file, TABLE.schema)), lambda file: numpy.array([file], object)],
+)
+def test_a_commit_closes_a_finished_file_whatever_holds_it(client, home, keep):
+    with contextlib.suppress(errors.Invalid), client.transaction() as txn:
+        _kept = keep(txn.open(f"{home}/f", "wb"))
+    if not client.exists(f"{home}/f"):
+        raise StillThere
+
+
+@pytest.mark.xfail(strict=True, raises=StillThere, reason="the file sees only the calls of a sound program")
+def test_a_file_whose_writer_was_dropped_unclosed_is_not_published(client, home):
+    with contextlib.suppress(errors.Invalid), client.open(f"{home}/f", "wb") as file:
+        file.write(b"header")
+        Blocks(file).write(b"held back")
+    if client.exists(f"{home}/f"):
+        raise StillThere

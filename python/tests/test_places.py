@@ -111,3 +111,19 @@ def test_two_lists_never_lose_a_source_before_its_turn(spec, home, tree, call, s
 def test_two_lists_may_copy_a_file_twice_and_then_replace_it(spec, home, tree):
     spec.copy([f"{home}/f", f"{home}/f", f"{home}/run/f"], [f"{home}/a", f"{home}/b", f"{home}/f"])
     assert found(spec, home) == {name: name for name in NAMES} | {"a": "f", "b": "f", "f": "run/f"}
+
+
+@pytest.mark.parametrize(
+    "sources, targets",
+    [(["link/f", "f"], ["new", "run/f"]), (["done", "f"], ["new", "new/f"]), (["link", "f"], ["new", "new/f"])],
+)
+def test_moves_never_replace_what_another_of_them_moves(client, spec, home, tree, sources, targets):
+    client.symlink("run", f"{home}/link")
+    with pytest.raises(errors.Invalid, match="would replace"):
+        spec.mv([f"{home}/{name}" for name in sources], [f"{home}/{name}" for name in targets])
+    assert found(spec, home) == {name: name for name in NAMES}
+
+
+def test_a_move_may_add_to_a_folder_that_another_moves(client, spec, home, tree):
+    spec.mv([f"{home}/done", f"{home}/f"], [f"{home}/new", f"{home}/new/added"])
+    assert (client.read(f"{home}/new/f"), client.read(f"{home}/new/added")) == (b"done/f", b"f")
