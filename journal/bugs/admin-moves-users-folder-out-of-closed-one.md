@@ -13,4 +13,5 @@ and one beside it for what must still be allowed. The reproduction now exits 0.
 **Cost.** The coordinator does not know the groups of a link's owner. So an administrator must spell out the real path if a user's link leads
 from outside into a folder that only its group may pass, even to what that user owns.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction. Otherwise it only read: it followed chains of several users' links, `..` in targets, held folders and
+copies of trees, and found no way round the check.

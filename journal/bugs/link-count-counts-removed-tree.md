@@ -19,6 +19,7 @@ either, but its Python package was replaced by another build's near the end, and
 **Cost.** The store's format goes from 5 to 6, with two more tables. A link, a move and the removal of a folder write up to three more rows.
 A stat of a file with several names reads a row for each of its folders and two for each folder above those. With more than eight names it
 does so only while some tree waits for upkeep, or some task's removals are kept. That is paid from the step's budget, so a long count runs on a thread of its own, and a listing's page ends
-early after one. The commit's check gives up after 4,096 folders, and then takes the file to have another link.
+early after one. The commit's check gave up after 4,096 rows, which [has been mended](last-link-of-many-is-not-seen.md).
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review raced links, moves and removals that merge in one batch, in 1,500 random histories and on a real cluster through failovers,
+and found no wrong count. It found [a panic](count-on-lost-snapshot-panics.md), which is fixed. [More](../reviews/commands-fixes.md#links-and-names).

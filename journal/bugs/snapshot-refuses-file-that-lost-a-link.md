@@ -20,6 +20,8 @@ reproduction now exits 0, and two runs of `faults/outside` with seed 8303 read 5
 
 **Cost.** Fates move to a versioned table, in format 6. A file that had several names at the snapshot is now refused if those that remain
 have been closed since; it used to be judged by the one that was removed. If a file goes with one tree, in which its names were closed in
-more than eight different ways, only eight of those count.
+more than eight different ways, only eight of those counted, which [has been mended](snapshot-forgets-ninth-way-to-file.md).
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review held what snapshots give under random, overlapping changes against walks of the tree. Outside what is kept of a task's removals it
+found nothing wrong. But [removing part of a kept tree gave a closed file away](tidying-kept-tree-changes-snapshot.md), and [a file that never was left a fate](unwritten-file-leaves-fate.md).
+Both are fixed.

@@ -73,3 +73,30 @@ This review changed four tests that speak the protocol of joining raw, to name i
 The two tests of staging lower the threshold, since their copies now fit in a commit.
 
 On two cores of a busy machine the new tests of real processes took from 1 to 19 s each, and none waits for a fixed time. Not tried: staging on nearly full namenodes, and a failover during a deep walk.
+
+## Links and names
+
+A later independent review, of the rows that lead from a file to its names, and of what snapshots make of them.
+
+Both reproductions exit 0, and so do the older ones about links and snapshots. `namespace/racing_links.rs` is new: transactions that overlap and share batches link, move, remove, keep and
+bring back, among upkeep and failovers. It holds counts against walks, and a snapshot's answers against a serial twin and against bounds that follow from walks. After the fixes below it passed 1,500 seeds.
+On a real cluster, six programs made 5,409 such changes, without keeping, while namenodes were killed ten times. All 291 names in 35 snapshots and the present had the right count, and a colleague could read each.
+With one file in 6,000 folders and in another 52,000 levels deep, a count during their removal took about 0.4 s and a read in a snapshot 0.7 s, in a debug build on a very busy machine. Another user's commits took
+25 to 64 ms before, and 98 to 232 ms while four programs asked for such counts.
+
+| bug | |
+|---|---|
+| [Removing part of a kept tree gave a closed file away](../bugs/tidying-kept-tree-changes-snapshot.md) | fixed |
+| [A count could stop a deposed namenode](../bugs/count-on-lost-snapshot-panics.md) | fixed |
+| [Only eight ways to a file counted](../bugs/snapshot-forgets-ninth-way-to-file.md) | fixed |
+| [The check for a last link gave up](../bugs/last-link-of-many-is-not-seen.md) | fixed |
+| [A file that never was left a fate](../bugs/unwritten-file-leaves-fate.md) | fixed |
+
+That a snapshot refuses a file whose remaining names have been closed since is what permissions.md promises. So is the refusal to follow another administrator's link, or one into a group's folder: it changes nothing, and says what to type.
+
+| test | verdict |
+|---|---|
+| `a_tree_can_be_read_while_its_removal_is_being_applied` | As strict. Its reader is given what a namenode gives, and the batches are applied meanwhile as before. Given the newest rows instead, it failed three times in three, with the old refusal. |
+| The reader of a named snapshot in `script.rs` | As strict. It is judged by the last batch that was applied, whose rows it read before too. No expected answer changed. |
+
+`fsck` compares the new tables between name-replicas as it does all rows, but checks no names against each other. Only the tests' recount does. The reserve and the limit on a commit's size were only read.

@@ -41,7 +41,7 @@ pub(crate) enum Chore {
     },
     /// Drops the fates of what no named snapshot shows any more.
     ForgetFates {
-        after: Option<InodeId>,
+        after: Option<(InodeId, InodeId)>,
     },
 }
 
@@ -107,7 +107,7 @@ impl Draft {
                 self.shift_home(entry.inode, folder, Shift { names: -1, is_origin: true });
             }
             if let Some(loss) = &loss {
-                self.meet_fate(entry.inode, loss.clone(), self.view().activity(entry.inode).links > 1);
+                self.meet_fate(entry.inode, loss.clone(), Some(folder), self.view().activity(entry.inode).links > 1);
             }
             self.authors.forget(key);
             match self.view().activity(entry.inode) {

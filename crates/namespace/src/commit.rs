@@ -28,8 +28,8 @@ const EXTENTS_REPLACED_MAX: usize = 200_000;
 
 /// Scanning this many takes about a millisecond.
 const BRIEF_EXTENTS_MAX: usize = 2048;
-/// A file whose other names take more work than this to rule out is taken to have some.
-const CENSUS_WORK_MAX: usize = 4096;
+/// If a file's other names take more work than this to rule out, the count that its transaction made is relied on.
+const CENSUS_WORK_MAX: usize = 512;
 
 /// A transaction's own blocks, by index.
 type NewBlocks<'b> = BTreeMap<u32, &'b NewBlock>;
@@ -87,10 +87,7 @@ impl Draft {
         let keeps_fates = !self.audience.is_empty() || !pins.made.is_empty();
 
         let apply = |draft: &mut Self| {
-            for (inode, way) in transaction.writes.losses.iter().take_while(|_| keeps_fates) {
-                let loss = draft.loss_by(way.clone());
-                draft.meet_fate(*inode, loss, draft.keeps_a_name(transaction, *inode));
-            }
+            draft.turn_fates(transaction, keeps_fates);
             draft.apply(transaction, &merge, &files, &blocks);
         };
         if !self.change_within(COMMIT_BYTES_MAX, apply) {
@@ -185,7 +182,7 @@ impl Draft {
     }
 
     /// Whether a file still has a name once `transaction` has been applied, which it has not been yet.
-    fn keeps_a_name(&self, transaction: &Transaction, inode: InodeId) -> bool {
+    pub(crate) fn keeps_a_name(&self, transaction: &Transaction, inode: InodeId) -> bool {
         let touch = transaction.writes.touches.get(&inode).filter(|touch| touch.kind != Kind::Dir);
         touch.is_some_and(|touch| add(self.view().activity(inode).links, touch.links) > touch.is_kept.into())
     }
@@ -193,7 +190,15 @@ impl Draft {
     fn check_last_links(&self, transaction: &Transaction) -> Result<()> {
         let mut doomed = transaction.writes.touches.iter().filter(|(_, touch)| touch.expects_no_links);
         let mut census = Census::default();
-        if doomed.any(|(&file, _)| census.links(transaction, self.view(), file, CENSUS_WORK_MAX) != Some(0)) {
+        let lives_on = |(&file, touch): (_, &Touch)| match census.links(transaction, self.view(), file, CENSUS_WORK_MAX)
+        {
+            Some(links) => links > 0,
+            None => {
+                let is_linked = self.view().activity(file).linked > transaction.snapshot();
+                is_linked || !touch.had_no_other_link || touch.links >= 0 || transaction.writes.gives_name(file)
+            }
+        };
+        if doomed.any(lives_on) {
             let id = transaction.id();
             return Err(Error::exists(format!("a file that transaction {id} removes has another link")));
         }
@@ -275,6 +280,9 @@ impl Draft {
         // But a file with a note is a record, such as a task's, whose readers must know when it was committed.
         if touch.noted {
             activity.changed = self.position();
+        }
+        if transaction.writes.gives_name(inode) {
+            activity.linked = self.position();
         }
         activity.mtime_ns = touch.mtime_ns.or(activity.mtime_ns);
         activity.fragments += fragments;

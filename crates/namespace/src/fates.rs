@@ -5,7 +5,6 @@
 //! reach a name that is gone, so while any such snapshot exists, removing a name leaves a [`Fate`]. It is forgotten once
 //! no snapshot shows the file. The pins of jobs need none.
 
-use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use pactfs_types::op::{Kind, NamedSnapshot};
@@ -16,21 +15,30 @@ use crate::chores::Chore;
 use crate::key::{Key, Table};
 use crate::rows::Inode;
 use crate::sequencer::Draft;
+use crate::transaction::Transaction;
 use crate::view::View;
 
 /// More kinds of closed folder than this on one path count as one that is closed to all.
 const GATES_MAX: usize = 32;
-/// Of the names that a file loses with one tree, so many count that were each open to different users.
-const WAYS_MAX: usize = 8;
 
 /// When a name was removed: the batch, and a number that orders the removals in it.
 pub(crate) type Moment = (Position, u64);
 
-/// The removal of a name, or of those that went with one tree.
+/// The removal of a name, or of the tree that held it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Loss {
     pub at: Moment,
-    pub ways: Vec<Way>,
+    pub way: Way,
+}
+
+/// What a transaction does to the fate of an inode.
+pub(crate) enum Turn {
+    /// A name is removed, which this way led to from the root.
+    Removed(Way),
+    /// A name in `folder` is removed, which counted as removed already: `top` above it is only kept. The way is from there.
+    WentWith { top: InodeId, way: Way, folder: InodeId },
+    /// A folder that was kept is brought back.
+    Revived,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,33 +51,20 @@ pub(crate) struct Fate {
     pub remains: Option<Inode>,
 }
 
-impl View<'_> {
+impl<'a> View<'a> {
     pub(crate) fn fate(self, inode: InodeId) -> Option<Fate> {
         self.get(&Fate::key(inode))
     }
-}
 
-impl Loss {
-    fn or_later(mut self, other: Self) -> Self {
-        match self.at.cmp(&other.at) {
-            Ordering::Less => return other,
-            Ordering::Greater => return self,
-            Ordering::Equal => {}
-        }
-        for way in other.ways {
-            if !self.ways.iter().any(|known| known.is_as_open_as(&way)) {
-                self.ways.retain(|known| !way.is_as_open_as(known));
-                self.ways.push(way);
-            }
-        }
-        self.ways.truncate(WAYS_MAX);
-        self
+    /// If a file goes with one tree, those of its names there that were open to others than the one in its fate.
+    pub(crate) fn further_losses(self, file: InodeId) -> impl Iterator<Item = Loss> + 'a {
+        self.scan(Key::new(Table::Fate).with(file).all_after(Some(InodeId::ROOT))).map(|(_, loss)| loss)
     }
 }
 
 impl Fate {
     pub fn key(inode: InodeId) -> Key {
-        Key::new(Table::Fate).with(inode)
+        Key::new(Table::Fate).with((inode, InodeId::ROOT))
     }
 }
 
@@ -136,17 +131,42 @@ impl Audience {
 }
 
 impl Draft {
-    /// The loss of a name, by a commit that is being made.
-    pub(crate) fn loss_by(&mut self, way: Way) -> Loss {
-        self.audience.removals += 1;
-        Loss { at: (self.position(), self.audience.removals), ways: vec![way] }
+    /// Call this before the rest of `transaction` is applied. Losses count only if `are_witnessed`.
+    pub(crate) fn turn_fates(&mut self, transaction: &Transaction, are_witnessed: bool) {
+        for (inode, turn) in transaction.writes.turns.iter().filter(|(inode, _)| !transaction.discarded(*inode)) {
+            let (loss, folder) = match turn {
+                Turn::Revived => {
+                    if self.view().fate(*inode).is_some() {
+                        self.remove(Fate::key(*inode));
+                    }
+                    continue;
+                }
+                _ if !are_witnessed => continue,
+                Turn::Removed(way) => {
+                    self.audience.removals += 1;
+                    (Loss { at: (self.position(), self.audience.removals), way: way.clone() }, None)
+                }
+                Turn::WentWith { top, way, folder } => {
+                    let Some(Fate { mut loss, .. }) = self.view().fate(*top) else { continue };
+                    way.gates.iter().for_each(|gate| loss.way.pass(gate.clone()));
+                    (loss, Some(*folder))
+                }
+            };
+            self.meet_fate(*inode, loss, folder, self.keeps_a_name(transaction, *inode));
+        }
     }
 
-    /// `has_others` is whether any entry still names the inode.
-    pub(crate) fn meet_fate(&mut self, inode: InodeId, loss: Loss, has_others: bool) {
+    /// `folder` held the name, if it went with a tree. `has_others` is whether any entry still names the inode.
+    pub(crate) fn meet_fate(&mut self, inode: InodeId, mut loss: Loss, folder: Option<InodeId>, has_others: bool) {
         let old = self.view().fate(inode);
         let is_left_to_owner = has_others || old.is_some();
-        let loss = old.into_iter().map(|old| old.loss).fold(loss, |new, old| old.or_later(new));
+        if let Some(Fate { loss: old, .. }) = old.filter(|old| old.loss.at >= loss.at) {
+            let opens_more = old.at == loss.at && !old.way.is_as_open_as(&loss.way);
+            if let Some(folder) = folder.filter(|_| opens_more && self.is_shown(inode, self.position())) {
+                self.set(Key::new(Table::Fate).with((inode, folder)), &loss);
+            }
+            loss = old;
+        }
         self.set(Fate::key(inode), &Fate { loss, is_left_to_owner, remains: None });
     }
 
@@ -166,8 +186,7 @@ impl Draft {
     /// That of each name in a folder that is being taken apart.
     pub(crate) fn loss_of_contents(&self, folder: InodeId) -> Option<Loss> {
         let mut loss = self.view().fate(folder)?.loss;
-        let inode: Inode = self.view().get(&Inode::key(folder))?;
-        loss.ways.iter_mut().for_each(|way| way.pass(inode.clone()));
+        loss.way.pass(self.view().get(&Inode::key(folder))?);
         Some(loss)
     }
 
@@ -181,7 +200,7 @@ impl Draft {
         }
     }
 
-    pub(crate) fn forget_fates(&mut self, after: Option<InodeId>, budget: usize) -> (usize, Option<Chore>) {
+    pub(crate) fn forget_fates(&mut self, after: Option<(InodeId, InodeId)>, budget: usize) -> (usize, Option<Chore>) {
         let fates: Vec<_> = self.view().rows(Key::new(Table::Fate).all_after(after)).take(budget).collect();
         for (key, row) in &fates {
             let id = key.parts().take();

@@ -24,9 +24,9 @@ pub(crate) struct Shift {
 }
 
 impl Shift {
-    /// How many names it leaves there, given the row.
-    pub fn applied_to(self, row: Option<u64>) -> u64 {
-        add(row.unwrap_or(self.is_origin.into()), self.names)
+    /// How many names it leaves there, given the row. `None` if that is of a snapshot which has lost rows.
+    pub fn applied_to(self, row: Option<u64>) -> Option<u64> {
+        row.unwrap_or(self.is_origin.into()).checked_add_signed(self.names)
     }
 }
 
@@ -57,7 +57,7 @@ impl Draft {
     pub(crate) fn shift_home(&mut self, file: InodeId, folder: InodeId, shift: Shift) {
         let key = home_key(file, folder);
         let before = self.view().get(&key);
-        match shift.applied_to(before) {
+        match shift.applied_to(before).expect("validation found the names") {
             names if names == before.unwrap_or(0) => {}
             0 => self.remove(key),
             names => self.set(key, &names),

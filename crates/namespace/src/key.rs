@@ -30,7 +30,8 @@ pub enum Table {
     Home = 9,
     /// The one row that counts the removed folders which are not yet taken apart, if there are any.
     Removed = 10,
-    /// (inode): how it last lost a name, for the readers of named snapshots. Its tag was once 26.
+    /// (inode, root): how it last lost a name, for the readers of named snapshots. (file, folder): a further name that it
+    /// lost with the same tree. Its tag was once 26.
     Fate = 11,
 
     /// The one row that says which filesystem this is. This table and those below keep no history.

@@ -105,13 +105,23 @@ pub(crate) struct Activity {
     /// The entries that name it, those in removed trees that are not yet taken apart included. A folder has none
     /// while it waits to be taken apart.
     pub links: u64,
+    /// The last batch that gave it a further name, if any did.
+    pub linked: Position,
     /// Small or cut extents made since the file was last queued for compaction.
     pub fragments: u32,
 }
 
 impl Default for Activity {
     fn default() -> Self {
-        Self { changed: Position(0), changed_by: None, job: None, mtime_ns: None, links: 1, fragments: 0 }
+        Self {
+            changed: Position(0),
+            changed_by: None,
+            job: None,
+            mtime_ns: None,
+            links: 1,
+            linked: Position(0),
+            fragments: 0,
+        }
     }
 }
 

@@ -44,7 +44,8 @@ impl Census {
             return Some(entries);
         }
         let unshifted = view.homes(file).filter(|&(folder, _)| !writes.shifts.contains_key(&(file, folder)));
-        let shifted = shifts().map(|(folder, shift)| (folder, shift.applied_to(view.get(&home_key(file, folder)))));
+        let shifted =
+            shifts().map(|(folder, shift)| (folder, shift.applied_to(view.get(&home_key(file, folder))).unwrap_or(0)));
         let mut links = 0;
         for (folder, names) in unshifted.chain(shifted) {
             self.spend(work_max)?;

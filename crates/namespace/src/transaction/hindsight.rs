@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 
 use super::Transaction;
 use super::resolve::{READ, SEARCH};
-use crate::fates::{Loss, Moment, Way};
+use crate::fates::{Loss, Moment};
 use crate::homes::home_key;
 use crate::key::Key;
 use crate::rows::{Entry, Inode};
@@ -119,6 +119,10 @@ impl Transaction {
         let snapshot = self.snapshot.clone();
         let (mut today, mut that_day) = (Climber::new(now), Climber::new(snapshot.view()));
         let mut best = fate.as_ref().map_or(UNKNOWN, |fate| self.reach_until(&fate.loss));
+        for loss in now.further_losses(id) {
+            self.spend(1)?;
+            best = best.max(self.reach_until(&loss));
+        }
         if let Some(parent) = inode.and_then(|inode| inode.parent).filter(|_| fate.is_none() && entries > 0) {
             best = self.reach_within(&mut today, parent)?;
         }
@@ -162,10 +166,9 @@ impl Transaction {
         Ok(reach)
     }
 
-    fn reach_until(&self, Loss { at, ways }: &Loss) -> Reach {
-        let is_open = |way: &Way| way.gates.iter().all(|gate| self.may(gate, SEARCH));
+    fn reach_until(&self, Loss { at, way }: &Loss) -> Reach {
         if at.0 > self.snapshot() {
-            Reach { life: Life::Until(*at), is_open: ways.iter().any(is_open) }
+            Reach { life: Life::Until(*at), is_open: way.gates.iter().all(|gate| self.may(gate, SEARCH)) }
         } else {
             UNKNOWN
         }

@@ -25,7 +25,8 @@ impl Transaction {
         let Inode { kind, mode, owner, group, copies, target, .. } = inode;
         let size = if kind == Kind::File { self.read_size(id) } else { target.as_ref().map_or(0, String::len) as u64 };
         let may_be_linked = activity.links > 1 || self.writes.touches.get(&id).is_some_and(|touch| touch.links > 0);
-        let links = if may_be_linked { self.count_links(id, census)? } else { 1 };
+        // A held file may have none.
+        let links = if may_be_linked { self.count_links(id, census)?.clamp(1, u32::MAX.into()) as u32 } else { 1 };
         let changed_by = activity.changed_by.unwrap_or(id.txn);
         let changed_before_job = activity.job.map_or(changed, |(_, before)| before);
         Ok(Stat {
@@ -55,13 +56,12 @@ impl Transaction {
         own_mtime_ns.or(activity.mtime_ns).unwrap_or(inode.created_ns)
     }
 
-    fn count_links(&mut self, file: InodeId, census: &mut Census) -> Result<u32> {
+    pub(super) fn count_links(&mut self, file: InodeId, census: &mut Census) -> Result<u64> {
         let before = census.work;
         let links = census.links(self, self.snapshot.view(), file, before.saturating_add(self.work_left.unwrap_or(0)));
         // If the census gave up, this is more than was left.
         self.spend(census.work - before)?;
-        // A held file may have none.
-        Ok(links.unwrap_or(0).clamp(1, u32::MAX.into()) as u32)
+        Ok(links.unwrap_or(0))
     }
 
     pub(super) fn list(&mut self, path: &FsPath, after: Option<&str>, limit: u32, detail: Detail) -> Result<Listing> {

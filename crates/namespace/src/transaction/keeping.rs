@@ -4,15 +4,15 @@
 //! has taken a name from gets another, below [`REMOVED_FOLDER`], in the same commit. Whether it had a further name does not
 //! matter: that may be in the output, or be removed by another task at the same moment.
 //!
-//! To named snapshots, and to counts of links, it has been removed all the same. So names are given and taken there
-//! without leaving a [`Fate`].
+//! To named snapshots, and to counts of links, it has been removed all the same. So a name that is taken there is no new
+//! loss: what had it keeps its [fate](crate::fates), or shares that of the tree which it was removed with.
 
 use pactfs_types::op::{JOBS_FOLDER, Kind, REMOVED_FOLDER};
 use pactfs_types::{Error, FsPath, InodeId, PATH_BYTES_MAX, Result};
 
 use super::Transaction;
 use super::resolve::{Place, Walk};
-use crate::fates::Fate;
+use crate::fates::Turn;
 use crate::rows::{Entry, Inode};
 
 const CLOSED: Option<u16> = Some(0o700);
@@ -117,12 +117,17 @@ impl Transaction {
         Ok(())
     }
 
+    /// Whether a folder among what is kept has a fate of its own, or may get one at this commit.
+    pub(super) fn is_kept_tree(&self, folder: InodeId) -> bool {
+        self.view().fate(folder).is_some() || self.writes.touches.get(&folder).is_some_and(|touch| touch.is_kept)
+    }
+
     /// For a folder that is moved out again. What is put in it from now on must not pass for having been removed with it.
     pub(super) fn revive(&mut self, top: InodeId) -> Result<()> {
         let mut folders = vec![top];
         while let Some(folder) = folders.pop() {
-            if self.view().fate(folder).is_some() {
-                self.writes.put(Fate::key(folder), None);
+            if self.is_kept_tree(folder) {
+                self.writes.turn(Entry { inode: folder, kind: Kind::Dir }, Turn::Revived);
             }
             let entries = self.entries(folder, None, usize::MAX);
             self.spend(entries.len() + 1)?;

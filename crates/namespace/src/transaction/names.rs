@@ -6,8 +6,8 @@ use pactfs_types::{Error, ErrorKind, FsPath, InodeId, NAME_BYTES_MAX, PATH_BYTES
 use super::attributes::check_mode;
 use super::content::Edit;
 use super::resolve::{Place, READ, SEARCH, WRITE, Walk, is_a_folder, not_a_folder};
-use super::{FIRST_INODE_INDEX, Transaction};
-use crate::fates::Way;
+use super::{Census, FIRST_INODE_INDEX, Transaction};
+use crate::fates::{Turn, Way};
 use crate::removers::Removers;
 use crate::rows::{Entry, Inode, SET_GROUP_ID, note_key};
 
@@ -201,8 +201,11 @@ impl Transaction {
     }
 
     pub(super) fn expect_last_link(&mut self, path: &FsPath) -> Result<()> {
-        let entry = self.resolve(path, Walk::ToName)?.found()?;
-        self.writes.touch(entry).expects_no_links = true;
+        let place = self.resolve(path, Walk::ToName)?;
+        let (entry, is_a_link) = (place.found()?, !self.is_in_system(REMOVED_FOLDER, &place));
+        let links = self.count_links(entry.inode, &mut Census::default())?;
+        let touch = self.writes.touch(entry);
+        (touch.expects_no_links, touch.had_no_other_link) = (true, links == u64::from(is_a_link) && touch.links == 0);
         Ok(())
     }
 
@@ -382,15 +385,22 @@ impl Transaction {
             self.writes.withdraw(note_key(entry.inode));
             return Ok(());
         }
-        if self.is_in_system(REMOVED_FOLDER, place) {
-            return Ok(());
+        if !self.is_in_system(REMOVED_FOLDER, place) {
+            let way = self.way_through(&place.ancestors)?;
+            self.writes.turn(entry, Turn::Removed(way));
+        } else if let Some(depth) = place.ancestors.iter().rposition(|&folder| self.is_kept_tree(folder)) {
+            let (top, way) = (place.ancestors[depth], self.way_through(&place.ancestors[depth..])?);
+            self.writes.turn(entry, Turn::WentWith { top, way, folder: place.folder_id() });
         }
+        Ok(())
+    }
+
+    fn way_through(&mut self, folders: &[InodeId]) -> Result<Way> {
         let mut way = Way::default();
-        for &folder in &place.ancestors {
+        for &folder in folders {
             way.pass(self.read_folder(folder)?);
         }
-        self.writes.lose(entry, way);
-        Ok(())
+        Ok(way)
     }
 }
 

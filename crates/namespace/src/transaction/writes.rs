@@ -10,7 +10,7 @@ use pactfs_types::{FsPath, InodeId, Position, wire};
 use super::content::{Content, Edit, TooLarge};
 use super::trail::Trail;
 use crate::commit::COMMIT_BYTES_MAX;
-use crate::fates::Way;
+use crate::fates::Turn;
 use crate::homes::Shift;
 use crate::key::Key;
 use crate::removers::Removers;
@@ -34,6 +34,8 @@ pub(crate) struct Touch {
     pub links: i64,
     /// Whether the commit must fail rather than leave it any.
     pub expects_no_links: bool,
+    /// Whether, when that was asked for, the snapshot showed no link but the one that was meant.
+    pub had_no_other_link: bool,
     /// Whether its names or bytes changed.
     pub changed: bool,
     /// A time that was set outright, after any such change.
@@ -60,8 +62,8 @@ pub(crate) struct Writes {
     pub(super) removed_bytes: usize,
     /// By file and folder.
     pub shifts: BTreeMap<(InodeId, InodeId), Shift>,
-    /// What has lost a name, in order, with the way that led to it.
-    pub losses: Vec<(InodeId, Way)>,
+    /// What has lost a name or been brought back, in order.
+    pub turns: Vec<(InodeId, Turn)>,
     /// Whether it may have left names that are no links, in a removed tree or among what is kept.
     pub strands_names: bool,
     /// It is kept here because any change to `rows` may cut it.
@@ -81,7 +83,7 @@ struct StepUndo {
     regraded: Vec<(InodeId, Option<Option<Removers>>)>,
     removed: usize,
     shifts: Vec<((InodeId, InodeId), Option<Shift>)>,
-    losses: usize,
+    turns: usize,
     strands_names: bool,
     bytes: usize,
     staged_edits: usize,
@@ -97,7 +99,7 @@ impl Writes {
             removed: Vec::new(),
             removed_bytes: 0,
             shifts: BTreeMap::new(),
-            losses: Vec::new(),
+            turns: Vec::new(),
             strands_names: false,
             trail: Trail::default(),
             bytes: 0,
@@ -154,6 +156,7 @@ impl Writes {
             kind,
             links: 0,
             expects_no_links: false,
+            had_no_other_link: false,
             changed: false,
             mtime_ns: None,
             recopy: false,
@@ -196,10 +199,18 @@ impl Writes {
         from_first.map_while(move |(&(other, folder), &shift)| (other == file).then_some((folder, shift)))
     }
 
-    pub(super) fn lose(&mut self, Entry { inode, kind }: Entry, way: Way) {
-        self.bytes += wire::encode(&way).len() + TOUCH_BYTES;
-        self.losses.push((inode, way));
-        self.strands_names |= kind == Kind::Dir;
+    /// Whether some folder is left with more names of `file` than it had.
+    pub fn gives_name(&self, file: InodeId) -> bool {
+        self.shifts_of(file).any(|(_, shift)| shift.names > 0)
+    }
+
+    pub(super) fn turn(&mut self, Entry { inode, kind }: Entry, turn: Turn) {
+        if let Turn::Removed(way) | Turn::WentWith { way, .. } = &turn {
+            self.bytes += wire::encode(way).len();
+            self.strands_names |= kind == Kind::Dir;
+        }
+        self.bytes += TOUCH_BYTES;
+        self.turns.push((inode, turn));
     }
 
     pub(super) fn note_removed(&mut self, entry: Entry, path: &FsPath) {
@@ -230,7 +241,7 @@ impl Writes {
     pub(super) fn keep_step(&mut self) {
         self.step = StepUndo {
             bytes: self.bytes,
-            losses: self.losses.len(),
+            turns: self.turns.len(),
             strands_names: self.strands_names,
             removed: self.removed.len(),
             staged_edits: self.staged_edits,
@@ -260,7 +271,7 @@ impl Writes {
         for (home, before) in step.shifts.into_iter().rev() {
             set(&mut self.shifts, home, before);
         }
-        self.losses.truncate(step.losses);
+        self.turns.truncate(step.turns);
         (self.bytes, self.staged_edits, self.strands_names) = (step.bytes, step.staged_edits, step.strands_names);
         self.keep_step();
         replayed

@@ -93,3 +93,28 @@ fn a_tree_that_is_brought_back_is_judged_by_its_new_place() {
         @s/bob cat /d/g => denied",
     ));
 }
+
+#[test]
+fn what_is_removed_from_a_kept_tree_is_still_judged_as_when_that_tree_was_removed() {
+    let hide = "ln /d/e/f /g; rm /g; mkdir /d/e/h 700; mv /d/e/f /d/e/h/f";
+    for (before, file, bob_gets) in [(hide, "h/f", "denied"), ("stat /d", "f", "data")] {
+        for tidying in [format!("rm K/0/d/e/{file}"), "rm-r K/0/d/e".to_owned()] {
+            for between in ["\n now/ann", ";"] {
+                let (mut script, read) = (Script::new(), format!("@s/bob cat /d/e/f => {bob_gets}"));
+                let changes = format!("now snapshot s \n now/ann {before}; rm-r /d; keep K/0 {between} {tidying}");
+                script.play(&spelt_out(&changes)).play(&read).tidy().play(&read);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_tree_may_be_removed_and_brought_back_in_either_order_by_one_transaction() {
+    for (changes, bob_gets) in [
+        ("rm-r /d; keep K/0 \n now/ann mv K/0/d /d; rm-r /d", "data"),
+        ("rm-r /d; keep K/0; mv K/0/d /closed/d", "denied"),
+    ] {
+        let (mut script, read) = (Script::new(), format!("@s/bob cat /d/e/f => {bob_gets}"));
+        script.play(&spelt_out(&format!("now snapshot s \n now/ann {changes}"))).play(&read).tidy().play(&read);
+    }
+}

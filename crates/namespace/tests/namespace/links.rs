@@ -1,6 +1,6 @@
 //! Files with several names: how many they are said to have, and who may read them in a snapshot.
 
-use pactfs_namespace::{Snapshot, Transaction};
+use pactfs_namespace::{Key, Snapshot, Table, Transaction};
 use pactfs_types::op::{Answer, Detail, Op};
 use rand::prelude::*;
 
@@ -95,6 +95,32 @@ fn a_name_in_a_removed_tree_does_not_keep_a_link_from_being_the_last() {
     );
 }
 
+#[test]
+fn nor_do_more_such_names_than_a_commit_has_time_to_count() {
+    let spread = Vec::from_iter((0..3000).map(|nth| format!("mkdir /d/{nth}; ln /f /d/{nth}/f"))).join(";");
+    Script::new().play(&format!(
+        "now create /f; mkdir /d; {spread}
+         now rm-r /d
+         a last-link /f; unlink /f
+         now ln /f /g
+         a commit => exists
+         b last-link /f; unlink /f
+         b commit => exists
+         now unlink /g
+         c last-link /f; unlink /f
+         c commit"
+    ));
+}
+
+/// A coordinator that has just been deposed may still run a step, and its successor knows nothing of its pins.
+#[test]
+fn counting_survives_the_loss_of_its_snapshot() {
+    let mut script = Script::new();
+    script.play("now mkdir /d; mkdir /e; create /f; ln /f /g; ln /f /d/f; ln /f /e/f \n t rm /g; rm /d/f");
+    script.play("now mv /e/f /d/g").fs.tidy(&[]);
+    script.play("t stat /f");
+}
+
 /// The sequencer and the threads that serve everybody run a step only until it has spent its budget.
 #[test]
 fn counting_many_names_is_paid_for_and_only_while_a_tree_is_being_taken_apart() {
@@ -158,13 +184,42 @@ fn a_name_that_was_always_closed_closes_nothing_but_one_that_has_been_closed_sin
     }
 }
 
-const FOLDERS: [&str; 7] = ["", "/a", "/b", "/a/a", "/a/b", "/b/a", "/b/b"];
+fn fates(script: &Script) -> usize {
+    script.fs.view().rows(Key::new(Table::Fate).all()).count()
+}
 
-fn file_paths() -> impl Iterator<Item = String> {
+#[test]
+fn a_file_that_goes_with_one_tree_stays_open_to_everybody_who_had_a_name_for_it() {
+    let (mut script, users) = (Script::new(), Vec::from_iter((0..20).map(|nth| format!("u{nth}"))));
+    script.play("now mkdirs /d/all; put /d/all/f data");
+    for user in &users {
+        script.play(&format!("now mkdir /d/{user} 700; chown /d/{user} {user}; ln /d/all/f /d/{user}/f"));
+    }
+    script.play("now snapshot s \n now chmod /d/all 700; mv /d/all/f /d/u0/g; mv /d/u19/f /d/u0/h \n now rm-r /d");
+    for _ in 0..2 {
+        users[..19].iter().for_each(|user| _ = script.play(&format!("@s/{user} cat /d/{user}/f => data")));
+        script.play("@s/u19 cat /d/u19/f => denied").tidy().play("now snapshot t \n now unsnapshot t").tidy();
+    }
+    script.play("now unsnapshot s");
+    while script.fs.draft().has_chores() {
+        script.fs.draft().do_chores(1);
+    }
+    assert_eq!(fates(script.tidy()), 0);
+}
+
+#[test]
+fn a_file_that_never_was_leaves_no_fate() {
+    let mut script = Script::new();
+    assert_eq!(fates(script.play("now snapshot s \n now create /f; ln /f /g; rm /f; rm /g").tidy()), 0);
+}
+
+pub const FOLDERS: [&str; 7] = ["", "/a", "/b", "/a/a", "/a/b", "/b/a", "/b/b"];
+
+pub fn file_paths() -> impl Iterator<Item = String> {
     FOLDERS.iter().flat_map(|folder| ["f", "g"].map(|name| format!("{folder}/{name}")))
 }
 
-fn random_change(rng: &mut StdRng) -> String {
+pub fn random_change(rng: &mut StdRng) -> String {
     let [file, other_file] = [(); 2].map(|()| file_paths().choose(rng).unwrap());
     let [folder, other_folder] = [(); 2].map(|()| FOLDERS[1..].choose(rng).unwrap());
     match rng.random_range(0..20) {

@@ -14,6 +14,7 @@ mod merging;
 mod model;
 mod operations;
 mod permissions;
+mod racing_links;
 mod random;
 mod removal;
 mod scattered;
