@@ -71,7 +71,7 @@ impl Network for Late<TlsNetwork> {
         let (connecting, rival) = (self.sound.connect(addr), self.rival.clone());
         Box::pin(async {
             let Connection { peer, sender, receiver, detects_cuts } = connecting.await?;
-            Ok(Connection { peer, sender, receiver: Box::new(Late { sound: receiver, rival }), detects_cuts })
+            Ok(Connection { peer, sender, receiver: Box::new(Late { sound: (receiver, None), rival }), detects_cuts })
         })
     }
 
@@ -80,12 +80,16 @@ impl Network for Late<TlsNetwork> {
     }
 }
 
-impl FrameReceiver for Late<Box<dyn FrameReceiver>> {
+/// The caller may give up at any await. That must neither lose the frame that is held nor cut the rival's turn short.
+impl FrameReceiver for Late<(Box<dyn FrameReceiver>, Option<Frame>)> {
     fn receive(&mut self) -> BoxFuture<'_, Option<Frame>> {
         Box::pin(async {
-            let frame = self.sound.receive().await;
-            self.rival.strike_if_due().await;
-            frame
+            let ((receiver, held), rival) = (&mut self.sound, self.rival.clone());
+            if held.is_none() {
+                *held = receiver.receive().await;
+            }
+            tokio::spawn(async move { rival.strike_if_due().await }).await.ok()?;
+            held.take()
         })
     }
 }
