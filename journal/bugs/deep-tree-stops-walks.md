@@ -18,6 +18,7 @@ refusal now says where.
 **Cost.** A new operation, `HoldFolder`. Whatever names a file by its whole path still fails with an error on what lies deeper than 4,096
 bytes: a job's input, Python's walks, and a mount. The README's limits say so.
 
-**Attempt to break it.** An independent review reran the reproduction, and otherwise only read. Holding a folder takes the rights that
-`stat` does, each folder from there on must be searchable, holds are charged to their user's memory and replayed after a failover, and
-nothing can be changed through one. It found no hole. `ls -R` keeps whole paths, so its own memory grows with the square of the depth.
+**Attempt to break it.** An independent review reran the reproduction, and killed the coordinator during a `du` of 3,926 levels, which still
+gave the right answer. The rest it only read. Holding a folder takes the rights that `stat` does, each folder from there on must be
+searchable, holds are charged to their user's memory and replayed after a failover, and nothing can be changed through one. It found no
+hole. `ls -R` keeps whole paths, so its own memory grows with the square of the depth.

@@ -12,5 +12,7 @@ meet this.
 changes nothing.
 
 **Cost.** The version of that protocol changes. The tests that speak it raw name the new one.
+The reproductions `task-fills-workers-memory` and `long-snapshot-name-cuts-off-worker` send version 1, and so are now turned away early. Both
+also exit 0 when made to send 2.
 
 **Attempt to break it.** None yet.

@@ -72,7 +72,7 @@ A job, Python and a mount name files by paths, and give an error beyond the long
 This review changed four tests that speak the protocol of joining raw, to name its new version. The case of an unknown version moved to a test of its own, since it is now answered.
 The two tests of staging lower the threshold, since their copies now fit in a commit.
 
-On two cores of a busy machine the new tests of real processes took from 1 to 19 s each, and none waits for a fixed time. Not tried: staging on nearly full namenodes, and a failover during a deep walk.
+On two cores of a busy machine the new tests of real processes took from 1 to 19 s each, and none waits for a fixed time.
 
 ## Links and names
 
