@@ -93,3 +93,16 @@ It found no test weakened. It noted these gaps:
 - `b8706bc` and `1d91d16` fix bugs that existing tests found only sometimes, and add no test that finds them every time.
 - `7c92860` changes the order in which the scheduler wakes, so a simulated run of jobs may differ from that of the same seed before it. The 12,000 seeds with jobs ran before it.
 - A run of `faults/` with interludes alone passes without the check of stalls, which covers only episodes.
+
+## Changes since `e9bd3a6`
+
+An independent reader, who wrote none of them, compared these with `e9bd3a6` at `4b73d99`. **Each is as strict as before.**
+
+| change | verdict |
+|---|---|
+| `faults/rig/nemesis.py` takes `harsh`. | As strict. Without the flag the added lists are empty, so the faults, the interludes, both generators and the 60 s between interludes are what they were. With it, a seed deals another deck, and interludes come after 15 s, which leaves less time for ordinary faults. So a harsh run adds to a plain one, and cannot stand in for it. |
+| `faults/rig/interludes.py` makes two helpers public, and one yields its path. | As strict. No wait, draw or judgement changed. |
+| `faults/load/driver.py` starts more workloads under `--harsh`, and makes `administrator` public. | As strict. The new workloads start after all the old ones, and making `Harsh` draws nothing and sends nothing. The checker's three new excuses for a stop are set only in `rig/harsh.py`. |
+| The namespace's `bad_input.rs` gives blocks a default checksum in place of 0, and has a new test. | As strict. Sizes and assertions are the same. The wider checksum makes rows larger, but the two commits that must be taken back still pass `run`, and can get `NoSpace` only from the bound that they test. |
+| The namenode's `service.rs` sets `waits_for_room: false` in three requests, and has a new test. | As strict. False is the old behaviour, and no assertion changed. |
+| The simulator's mutant `abort_unrecorded` follows the code. | The same mistake. The old `abort` served both clients' aborts and refusals; it is now two functions, and the patch spoils both. We planted it in `178872c`, and seed 1 found it: "was open again after its end". |
