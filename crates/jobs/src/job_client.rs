@@ -9,7 +9,7 @@ use pactfs_host::{Host, Network};
 use pactfs_types::config::Roster;
 use pactfs_types::{Error, ErrorKind, Result};
 
-use crate::job::AttemptId;
+use crate::job::{AttemptId, JobId};
 use crate::link::SchedulerLink;
 use crate::log_follower::{LogFollower, LogNews};
 use crate::protocol::{Refusal, Request, Response, WhichJob};
@@ -36,8 +36,9 @@ impl JobClient {
 
     /// Returns once the job is durable. After `Unknown` it is safe to submit it again.
     pub async fn submit(&self, job: &Submission) -> Result<JobStatus> {
-        let request = Request::Submit { spec: job.text.clone(), nonce: self.host.random(), again: job.again };
-        match self.link.call(&request, job.bundle.clone(), self.timeout).await {
+        let nonce = self.host.random();
+        let request = |holder| Request::Submit { spec: job.text.clone(), nonce, again: job.again, holder };
+        match self.call_for_holder(request, job.bundle.clone()).await {
             Err(Refusal::Mistake(mistake)) => Err(job.explain(mistake)),
             answer => status_in(answer.map_err(error_in)?),
         }
@@ -46,7 +47,9 @@ impl JobClient {
     /// Has a failed job run its unfinished tasks, and returns once that is durable. If what its finished tasks read has
     /// changed, the job soon fails again, having run nothing.
     pub async fn resume(&self, name: &str) -> Result<JobStatus> {
-        status_in(self.call(Request::Resume { job: self.which(name), nonce: self.host.random() }).await?)
+        let nonce = self.host.random();
+        let request = |holder| Request::Resume { job: self.which(name), nonce, holder };
+        status_in(self.call_for_holder(request, Bytes::new()).await.map_err(error_in)?)
     }
 
     /// Waits for the job that has this name now, as [`Self::follow`] does. If that was published earlier and is stale,
@@ -176,7 +179,8 @@ impl JobClient {
     /// Returns the final status, which is not `Cancelled` if the job had ended otherwise. A failed job that could
     /// have been resumed is cancelled too, and its work discarded.
     pub async fn cancel(&self, name: &str) -> Result<JobStatus> {
-        status_in(self.call(Request::Cancel { job: self.which(name) }).await?)
+        let request = |holder| Request::Cancel { job: self.which(name), holder };
+        status_in(self.call_for_holder(request, Bytes::new()).await.map_err(error_in)?)
     }
 
     pub async fn scheduler_status(&self) -> Result<SchedulerStatus> {
@@ -194,6 +198,21 @@ impl JobClient {
     async fn ask(&self, request: Request) -> Result<Response> {
         let answer = self.call(request).await;
         answer.map_err(|error| if error.kind == ErrorKind::Unknown { Error::unavailable(error.message) } else { error })
+    }
+
+    /// Puts a request about whichever job has the name now.
+    async fn call_for_holder(
+        &self,
+        request: impl Fn(Option<JobId>) -> Request,
+        body: Bytes,
+    ) -> Result<Response, Refusal> {
+        let mut holder = None;
+        loop {
+            match self.link.call(&request(holder), body.clone(), self.timeout).await {
+                Err(Refusal::HeldBy(job)) => holder = Some(job),
+                answer => return answer,
+            }
+        }
     }
 
     async fn call(&self, request: Request) -> Result<Response> {

@@ -34,19 +34,21 @@ impl wire::Protocol for Scheduling {
     type Response = Result<Response, Refusal>;
 }
 
+/// A request may arrive when its sender has long had an answer, or given up. So one that would replace, resume or cancel a
+/// job must name that as the `holder` of the name, which it learns from [`Refusal::HeldBy`].
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
     /// The body is the job's bundle, and `nonce` tells a repeat from a new submission. Answered by `Job`.
-    Submit { spec: String, nonce: u64, again: bool },
+    Submit { spec: String, nonce: u64, again: bool, holder: Option<JobId> },
     /// Answered by `Job`.
-    Resume { job: WhichJob, nonce: u64 },
+    Resume { job: WhichJob, nonce: u64, holder: Option<JobId> },
     /// With an `id`, it is about that job even if the name has passed to another. Answered by `Job`; with `hold`, only
     /// once the job ends or [`HOLD_TIME`] has passed.
     Status { job: WhichJob, id: Option<String>, hold: bool },
     /// About a published job: in all respects, or only in what its tasks saw beside their input. Answered by `Staleness`.
     Check { job: WhichJob, id: String, only_reads: bool },
     /// Answered by `Job`, once it has ended.
-    Cancel { job: WhichJob },
+    Cancel { job: WhichJob, holder: Option<JobId> },
     /// Answered by `Jobs`.
     List { after: Option<String> },
     /// Answered by `Attempts`: those not yet saved, and the saved pages that follow `after`.
@@ -120,6 +122,8 @@ pub enum Refusal {
     NotEnrolled,
     Mistake(Mistake),
     Failed(Error),
+    /// Nothing was done. Ask again with this as the `holder`, if it is still wanted.
+    HeldBy(JobId),
 }
 
 impl From<Error> for Refusal {

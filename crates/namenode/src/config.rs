@@ -13,6 +13,9 @@ pub struct Config {
     pub replica: pactfs_replica::Config,
     pub keeper: pactfs_keeper::Config,
     pub lease: Duration,
+    /// A worker's lease is at least this. Its attempts must outlast any silence that the scheduler puts up with, and the
+    /// gaps between its renewals on either side.
+    pub worker_lease_min: Duration,
     /// How long an outcome is kept, at least, after its transaction has ended.
     pub outcome_retention: Duration,
     /// Applies to a user's sessions too.
@@ -47,6 +50,7 @@ impl Config {
             replica: pactfs_replica::Config { roster, ..Default::default() },
             keeper: pactfs_keeper::Config::default(),
             lease: Duration::from_millis(LEASE_MS),
+            worker_lease_min: Duration::from_secs(40),
             outcome_retention: Duration::from_secs(3600),
             user_transactions_max: 20_000,
             user_bytes_max: 1 << 30,

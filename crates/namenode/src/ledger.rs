@@ -8,7 +8,7 @@ use pactfs_host::Host;
 use pactfs_namespace::{Draft, Key, Table, View};
 use pactfs_types::coordinator::Outcome;
 use pactfs_types::ticket::Bearer;
-use pactfs_types::{SessionId, TxnId, User};
+use pactfs_types::{Role, SessionId, TxnId, User};
 use serde::{Deserialize, Serialize};
 
 const TXNS_PER_ROW: u64 = u64::BITS as u64;
@@ -36,6 +36,7 @@ pub(crate) struct ServedTime(pub u64);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SessionRow {
     pub opener: Bearer,
+    pub role: Role,
     pub user: User,
     pub marks: Marks,
 }
@@ -276,7 +277,8 @@ mod tests {
         let ada = Identity::new(Role::User, "ada");
         let session = new_session_id(draft, SessionId(1));
         let txn = |seq| TxnId { session, seq };
-        let row = SessionRow { opener: Bearer::of(&ada), user: ada.user().unwrap(), marks: Marks::default() };
+        let row =
+            SessionRow { opener: Bearer::of(&ada), role: ada.role, user: ada.user().unwrap(), marks: Marks::default() };
         put_session(draft, session, &row);
         record(draft, txn(1), true, ServedTime(1));
         let states = |draft: &Draft| [1, 2].map(|seq| outcome(draft.view(), txn(seq)));

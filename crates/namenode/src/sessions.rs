@@ -14,11 +14,12 @@ use pactfs_host::Instant;
 use pactfs_namespace::Draft;
 use pactfs_types::coordinator::{Grant, Held, OpenTransaction, Outcome, Refusal, Renewal, Response};
 use pactfs_types::ticket::{Bearer, Signed};
-use pactfs_types::{Error, Identity, Position, SessionId, TxnId, User};
+use pactfs_types::{Error, Identity, Position, Role, SessionId, TxnId, User};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::Config;
 use crate::coordinator::{Coordinator, rights_of};
 use crate::execute::Progress;
 use crate::ledger::{self, Marks, SessionRow};
@@ -55,6 +56,8 @@ pub(crate) struct Session {
     pub id: SessionId,
     pub user: Arc<User>,
     opener: Bearer,
+    /// Its opener's.
+    role: Role,
     usage: Arc<Usage>,
     state: Mutex<State>,
     /// Held during a renewal, since what one costs depends on the one before it.
@@ -104,7 +107,7 @@ impl Sessions {
             txns: FxHashMap::default(),
         };
         let (user, state, renewing) = (Arc::new(row.user), Mutex::new(state), Default::default());
-        let session = Arc::new(Session { id, user, opener: row.opener, usage, state, renewing });
+        let session = Arc::new(Session { id, user, opener: row.opener, role: row.role, usage, state, renewing });
         self.open.write().insert(id, session.clone());
         session
     }
@@ -206,11 +209,15 @@ impl Session {
         Some(open)
     }
 
-    /// Adds to the time for which the client has been silent, and returns the sum.
-    pub fn add_silence(&self, time: Duration, lease: Duration) -> Duration {
-        let mut state = self.state.lock();
+    fn lease(&self, config: &Config) -> Duration {
+        if self.role == Role::Worker { config.lease.max(config.worker_lease_min) } else { config.lease }
+    }
+
+    /// Adds to the time for which the client has been silent, and says whether that is now too long.
+    pub fn add_silence(&self, time: Duration, config: &Config) -> bool {
+        let (mut state, lease) = (self.state.lock(), self.lease(config));
         state.silence += time;
-        state.silence + lease / 4 * state.inherited_quarters
+        state.silence + lease / 4 * state.inherited_quarters > lease
     }
 
     fn end_silence(&self) {
@@ -219,14 +226,14 @@ impl Session {
     }
 
     /// What its row should say of its silence, if that is not what it says. A successor always allows the last quarter.
-    pub fn unrecorded_silence(&self, lease: Duration) -> Option<u32> {
-        let state = self.state.lock();
+    pub fn unrecorded_silence(&self, config: &Config) -> Option<u32> {
+        let (state, lease) = (self.state.lock(), self.lease(config));
         let quarters = (state.inherited_quarters + state.silence.div_duration_f64(lease / 4) as u32).min(3);
         (quarters != state.marks.silent_quarters && !state.ended).then_some(quarters)
     }
 
-    pub fn record_silence(&self, draft: &mut Draft, lease: Duration) {
-        if let Some(quarters) = self.unrecorded_silence(lease) {
+    pub fn record_silence(&self, draft: &mut Draft, config: &Config) {
+        if let Some(quarters) = self.unrecorded_silence(config) {
             let mut state = self.state.lock();
             state.marks.silent_quarters = quarters;
             self.write_row(draft, &state.marks);
@@ -250,7 +257,7 @@ impl Session {
     }
 
     fn write_row(&self, draft: &mut Draft, marks: &Marks) {
-        let row = SessionRow { opener: self.opener, user: (*self.user).clone(), marks: marks.clone() };
+        let row = SessionRow { opener: self.opener, role: self.role, user: (*self.user).clone(), marks: marks.clone() };
         ledger::put_session(draft, self.id, &row);
     }
 }
@@ -306,7 +313,12 @@ impl Coordinator {
         peer: &Identity,
         as_user: Option<User>,
     ) -> Result<Response, Refusal> {
-        let row = SessionRow { opener: Bearer::of(peer), user: rights_of(peer, as_user)?, marks: Marks::default() };
+        let row = SessionRow {
+            opener: Bearer::of(peer),
+            role: peer.role,
+            user: rights_of(peer, as_user)?,
+            marks: Marks::default(),
+        };
         if self.sessions.usage_of(&row.user).sessions.load(Ordering::Relaxed) >= self.config.user_transactions_max {
             return Err(Refusal::Busy(format!("{} has too many clients connected", row.user.name)));
         }

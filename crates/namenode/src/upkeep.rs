@@ -37,12 +37,13 @@ impl Coordinator {
             if self.check_writable().is_err() || self.keeper.are_reports_late() {
                 continue;
             }
-            let lease = self.config.lease;
             let (silent, mut others): (Vec<_>, Vec<_>) =
-                self.sessions.all().into_iter().partition(|session| session.add_silence(round, lease) > lease);
-            others.retain(|session| session.unrecorded_silence(lease).is_some());
+                self.sessions.all().into_iter().partition(|session| session.add_silence(round, &self.config));
+            others.retain(|session| session.unrecorded_silence(&self.config).is_some());
             join_all(
-                others.into_iter().map(|session| self.change(move |_, draft| session.record_silence(draft, lease))),
+                others
+                    .into_iter()
+                    .map(|session| self.change(move |this, draft| session.record_silence(draft, &this.config))),
             )
             .await;
             join_all(silent.into_iter().map(|session| {

@@ -99,6 +99,8 @@ fn namenode_config(roster: &Roster, dice: &Dice) -> pactfs_namenode::Config {
         replica: replica_config(roster, dice),
         keeper: keeper_config(dice),
         lease: dice.millis(2000..=6000),
+        // No fault lasts long enough to end a real one.
+        worker_lease_min: Duration::ZERO,
         // A short retention also brings a batch every few milliseconds, which is slow to simulate.
         outcome_retention: Duration::from_secs(if dice.percent(3) { 6 } else { 3600 }),
         turn_max: dice.millis(200..=2000),

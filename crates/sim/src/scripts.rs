@@ -4,6 +4,7 @@
 
 mod failovers;
 mod jobs;
+mod latecomers;
 mod repair;
 mod sick;
 

@@ -10,6 +10,7 @@ use crate::ticket::{Claim, ReadTicket, Receipt, Signed, WriteTicket};
 use crate::{Error, FsPath, NodeName, Position, Reign, SessionId, TxnId, User, keeper, wire};
 
 /// A session ends, and its transactions with it, when the coordinator has heard no renewal or other request of it for this long.
+/// A worker's lasts longer.
 pub const LEASE_MS: u64 = 20_000;
 /// The most write tickets in one answer.
 pub const ALLOCATION_MAX: u32 = 256;

@@ -22,7 +22,7 @@ use super::progress::JobProgress;
 use super::provenance::{self, Difference, compare_inputs};
 use super::publication::{self, Inherited};
 use super::registry::{Contents, Named, Remains};
-use crate::job::{Awaited, Job, JobName};
+use crate::job::{Awaited, Job, JobId, JobName};
 use crate::protocol::{HOLD_TIME, Refusal};
 use crate::reads::Settled;
 use crate::spec::{Lines, Mistake, Spec};
@@ -40,6 +40,7 @@ pub(super) struct Submitted<'a> {
     pub bundle: Bytes,
     pub nonce: u64,
     pub again: bool,
+    pub holder: Option<JobId>,
 }
 
 struct Checked {
@@ -87,6 +88,7 @@ impl Active {
                     _ if holder.remains == Remains::Work => return Err(keeps_work(&spec.name).into()),
                     (JobState::Failed | JobState::Cancelled, _) => {}
                 }
+                check_meant(holder, it.holder)?;
             }
             let holder_id = holder.as_ref().map(|holder| holder.id);
             let Checked { predecessors, awaited, inherited } = match self.check(&user, &spec, &lines).await {
@@ -115,19 +117,25 @@ impl Active {
     }
 
     /// `caller` is the job's submitter or an administrator.
-    pub async fn resume(self: &Arc<Self>, caller: &User, name: &JobName, nonce: u64) -> Result<JobStatus> {
+    pub async fn resume(
+        self: &Arc<Self>,
+        caller: &User,
+        name: &JobName,
+        nonce: u64,
+        holder: Option<JobId>,
+    ) -> Result<JobStatus, Refusal> {
         loop {
             let named = self.settled(name).await?.ok_or_else(|| name.not_found())?;
             if let Some(repeated) = self.answer_again(&named, nonce) {
                 return Ok(repeated);
             }
-            let refused = |why: &str| Err(Error::invalid(format!("job {} cannot be resumed: {why}", name.name)));
+            let refused = |why: &str| Err(Error::invalid(format!("job {} cannot be resumed: {why}", name.name)).into());
             match named.status.state {
                 JobState::Queued | JobState::Running => match self.join_unfinished(caller, &named).await? {
                     Some(joined) => return Ok(joined),
                     None => continue,
                 },
-                JobState::Published => return self.join_published(caller, &named).await,
+                JobState::Published => return Ok(self.join_published(caller, &named).await?),
                 JobState::Cancelled => return refused("it was cancelled; submit it again"),
                 JobState::Failed if !named.keeps_folder() => {
                     return refused(
@@ -143,6 +151,7 @@ impl Active {
             if let Some(why) = self.compare_predecessors(&named).await? {
                 return refused(&format!("{why}; submit it with --again"));
             }
+            check_meant(&named, holder)?;
             // Joining a group may be just what the submitter has done about the failure.
             if caller.name == job.user.name {
                 job.user = caller.clone();
@@ -161,11 +170,13 @@ impl Active {
     }
 
     /// Returns the final status, which is not `Cancelled` if it is too late.
-    pub async fn cancel(self: &Arc<Self>, name: &JobName) -> Result<JobStatus> {
-        let id = self.ledger.named(name).await?.ok_or_else(|| name.not_found())?.status.id;
+    pub async fn cancel(self: &Arc<Self>, name: &JobName, holder: Option<JobId>) -> Result<JobStatus, Refusal> {
+        let named = self.ledger.named(name).await?.ok_or_else(|| name.not_found())?;
+        check_meant(&named, holder)?;
+        let id = named.status.id;
         loop {
             let Some(named) = self.ledger.named(name).await?.filter(|named| named.status.id == id) else {
-                return self.status(name, Some(&id), false).await;
+                return Ok(self.status(name, Some(&id), false).await?);
             };
             if named.keeps_folder() {
                 self.ledger.discard_kept(&named, JobState::Cancelled).await?;
@@ -361,6 +372,10 @@ impl Active {
             }
         }
     }
+}
+
+fn check_meant(named: &Named, holder: Option<JobId>) -> Result<(), Refusal> {
+    if holder == Some(named.id) { Ok(()) } else { Err(Refusal::HeldBy(named.id)) }
 }
 
 fn keeps_work(name: &str) -> Error {

@@ -72,11 +72,12 @@ impl Active {
                 }
                 Ok(Response::Overview(overview))
             }
-            (_, Request::Submit { spec, nonce, again }) => {
-                self.submit(user()?, Submitted { text: &spec, bundle: body, nonce, again }).await.map(Response::Job)
-            }
-            (_, Request::Resume { job, nonce }) => {
-                Ok(Response::Job(self.resume(&user()?, &job.resolve(&user()?)?, nonce).await?))
+            (_, Request::Submit { spec, nonce, again, holder }) => self
+                .submit(user()?, Submitted { text: &spec, bundle: body, nonce, again, holder })
+                .await
+                .map(Response::Job),
+            (_, Request::Resume { job, nonce, holder }) => {
+                Ok(Response::Job(self.resume(&user()?, &job.resolve(&user()?)?, nonce, holder).await?))
             }
             (_, Request::Status { job, id, hold }) => {
                 Ok(Response::Job(self.status(&job.resolve(&user()?)?, id.as_deref(), hold).await?))
@@ -84,7 +85,9 @@ impl Active {
             (_, Request::Check { job, id, only_reads }) => {
                 Ok(Response::Staleness(self.staleness(&user()?, &job.resolve(&user()?)?, &id, only_reads).await?))
             }
-            (_, Request::Cancel { job }) => Ok(Response::Job(self.cancel(&job.resolve(&user()?)?).await?)),
+            (_, Request::Cancel { job, holder }) => {
+                Ok(Response::Job(self.cancel(&job.resolve(&user()?)?, holder).await?))
+            }
             (_, Request::Attempts { job, after }) => self.attempts(&job.resolve(&user()?)?, after).await,
             (_, Request::Logs { job, after }) => Ok(self.logs(&job.resolve(&user()?)?, after).await),
             (_, Request::List { after }) => {

@@ -164,7 +164,7 @@ async fn the_scheduler_takes_any_request_from_a_user_or_a_worker() {
         );
         let bundle = fuzzer.invent::<std::collections::BTreeMap<String, (bool, Bytes)>>();
         let bundle = if fuzzer.one_in(4) { pactfs_types::wire::encode(&bundle) } else { Bytes::new() };
-        call(&eve, jobs::Request::Submit { spec, nonce: round, again: false }, bundle).await.unwrap();
+        call(&eve, jobs::Request::Submit { spec, nonce: round, again: false, holder: None }, bundle).await.unwrap();
 
         let enrol = jobs::Enrol { worker: "rogue".parse().unwrap(), term_seen: Default::default(), ..fuzzer.invent() };
         let enrolled = call(&rogue, jobs::Request::Enrol(enrol), Bytes::new()).await;
@@ -188,12 +188,11 @@ async fn the_scheduler_takes_any_request_from_a_user_or_a_worker() {
             _ = call(&rogue, jobs::Request::Report { enrolment, sent: 0, updates }, Bytes::new()).await;
             _ = call(&eve, fuzzer.invent(), Bytes::new()).await;
         }
-        _ = call(
-            &eve,
-            jobs::Request::Cancel { job: jobs::WhichJob { user: None, name: format!("job{round}") } },
-            Bytes::new(),
-        )
-        .await;
+        let cancel =
+            |holder| jobs::Request::Cancel { job: jobs::WhichJob { user: None, name: format!("job{round}") }, holder };
+        if let Err(jobs::Refusal::HeldBy(job)) = call(&eve, cancel(None), Bytes::new()).await {
+            _ = call(&eve, cancel(Some(job)), Bytes::new()).await;
+        }
     }
     drop(rogue);
     tokio::task::yield_now().await;
