@@ -11,4 +11,4 @@ changed.
 
 **Cost.** Such a job can only be run afresh.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** [An independent review](../reviews/staleness-fixes.md) only read the code and ran the test.

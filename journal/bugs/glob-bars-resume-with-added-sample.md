@@ -19,4 +19,5 @@ the work of `--again`, which the refusal names.
 
 **Cost.** None.
 
-**Attempt to break it.** There is no fix to break.
+**Attempt to break it.** There is no fix to break. [An independent review](../reviews/staleness-fixes.md) 
+agrees with the argument.

@@ -14,4 +14,5 @@ none. It failed without the fix.
 
 **Cost.** `Stat` has one more field, and the row of a file that a task has changed, or made with a note, takes about 12 bytes more.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** [An independent review](../reviews/staleness-fixes.md) ran random changes between a job's stages, and found that [a removal was
+still hidden](later-append-hides-anothers-removal.md).

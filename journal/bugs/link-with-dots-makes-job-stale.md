@@ -13,4 +13,5 @@ Without the fix that test failed at an earlier route. The script now exits 0.
 
 **Cost.** That of [resolving paths](own-write-through-link-makes-job-stale.md).
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** [An independent review](../reviews/staleness-fixes.md) ran the script again, and random jobs whose links had `..` before and after
+a name. It found no fault in following those.

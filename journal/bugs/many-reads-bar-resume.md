@@ -14,4 +14,5 @@ different ones for a job.
 **Cost.** The format of tasks' records has changed. Such a task stores one more file, and its job reads all of those before it publishes. A task can
 make its worker hold some tens of MiB more.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** [An independent review](../reviews/staleness-fixes.md) removed the file, made it a terabyte long, and put a link and a folder in
+its place. Each job published, and was then called stale. The record outlived restarts of every scheduler and namenode, and went with its job.

@@ -15,4 +15,5 @@ as looks of their own. The scheduler resolves the output's path.
 **Cost.** An attempt that has used its transaction asks about each name on its paths once more before it commits, 256 to a request. A message names
 the real path, which may not be the one that the task used.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** [An independent review](../reviews/staleness-fixes.md) ran random jobs over hard and symbolic links, and found [three more
+routes](own-link-makes-job-stale.md). Thirty tasks that wrote through a link, in folders that another client kept changing, had no conflict.

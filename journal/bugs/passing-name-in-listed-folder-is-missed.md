@@ -18,4 +18,5 @@ each failed without the fix. The script now exits 0.
 **Cost.** The formats of tasks' and of the scheduler's records have changed. A worker lists twice what a task listed in its transaction. Removing what
 a job wrote in a folder that it listed now makes it stale.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** [An independent review](../reviews/staleness-fixes.md) ran the script again, and random jobs that listed and wrote while others
+did, also across `resume` and failovers. No name was missed. It found [a needless refusal](own-move-onto-listed-name-makes-job-stale.md).

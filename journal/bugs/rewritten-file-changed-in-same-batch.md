@@ -15,4 +15,5 @@ had shown the bug in two runs of three, now exits 0.
 **Cost.** The namenodes' store has format 6, and `Stat` has changed on the wire. The row of each file or folder that has changed since it was made is
 a few bytes longer.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** [An independent review](../reviews/staleness-fixes.md) ran the script again, which exited 0, and read the code. Its random jobs
+met no wrong answer of this kind, but did not aim at one batch.

@@ -226,7 +226,8 @@ impl<'a> Authorship<'a> {
         if self.meddled.contains(path) {
             return false;
         }
-        let (written, removed) = (self.last_over(path, Write::Name), self.last_over(path, Write::Removal));
+        let (placed, removed) = (self.last_over(path, Write::Name), self.last_over(path, Write::Removal));
+        let written = placed.max(self.last_over(path, Write::Bytes));
         let Some(stat) = found else { return now == Digest::NOTHING && removed.is_some() && removed >= written };
         let (digest, is_written) = (Digest::of(stat), written.is_some() && written >= removed);
         let has_made = self.transactions.contains(&stat.inode.txn);
@@ -237,6 +238,10 @@ impl<'a> Authorship<'a> {
             return is_parent
                 || (is_written && is_known)
                 || self.commits.get(&(path.as_str(), Write::Name)) > removed.as_ref();
+        }
+        // Writing to a file leaves it the same one, so somebody else has taken away what was seen.
+        if seen.version.is_some() && seen.what != digest.what && placed.or(removed).is_none() {
+            return false;
         }
         let first_seen = self.digests.range(digest.without_version()..).next().filter(|it| it.what == digest.what);
         if aspect == Aspect::Names {

@@ -86,13 +86,17 @@ impl Places {
                 Look::At(path, aspect) => Some((path, *aspect)),
                 Look::Snapshot(_) => None,
             });
-            let follows =
-                |path: &FsPath, aspect| path.must_be_folder() || !matches!(aspect, Aspect::Name | Aspect::Tree);
+            let follows = |path: &FsPath, aspect| path.must_be_folder() || aspect != Aspect::Name;
             let walks =
                 ways.walk_all(&Vec::from_iter(paths.clone().map(|(it, aspect)| (it, follows(it, aspect))))).await?;
             for ((_, aspect), Walk { sources, passed, .. }) in paths.zip(walks) {
+                // The links have been followed, and one that the job puts there later is not to be.
+                let aspect = if aspect == Aspect::Target { Aspect::Name } else { aspect };
                 let found = sources.iter().map(|it| (it, aspect)).chain(passed.iter().map(|it| (it, Aspect::Name)));
-                for (path, aspect) in found.filter(|(path, _)| !Footprint::is_internal(path)) {
+                for (path, aspect) in found {
+                    if Footprint::is_internal(path) || ways.is_beyond_link(path) {
+                        continue;
+                    }
                     let Some(path) = parse(path) else { return Ok(None) };
                     let bytes = weight(path.as_str());
                     ways.bytes += if places.looks.insert(Look::At(path, aspect)) { bytes } else { 0 };
@@ -157,11 +161,9 @@ impl<'a> Ways<'a> {
                 for path in walk.ends.iter().filter(|path| !Footprint::is_internal(path)).filter_map(|path| parse(path))
                 {
                     self.bytes += weight(path.as_str());
-                    let write = if *write == Write::Bytes { Write::Name } else { *write };
-                    if write == Write::Name {
-                        real.remove(&(path.clone(), Write::Removal));
-                    }
-                    real.insert((path, write));
+                    let is_replaced =
+                        matches!(write, Write::Name | Write::Bytes) && real.remove(&(path.clone(), Write::Removal));
+                    real.insert((path, if is_replaced { Write::Name } else { *write }));
                 }
             }
         }
@@ -170,6 +172,11 @@ impl<'a> Ways<'a> {
 
     async fn ends(&mut self, path: &FsPath) -> Result<BTreeSet<String>> {
         Ok(self.walk_all(&[(path, false)]).await?.pop().unwrap_or_default().ends)
+    }
+
+    /// Nothing that is committed has such a name, and another branch of the walk has followed the link.
+    fn is_beyond_link(&self, path: &str) -> bool {
+        path.match_indices('/').any(|(slash, _)| matches!(self.committed.get(&path[..slash]), Some(Committed::Link(_))))
     }
 
     fn is_full(&self) -> bool {

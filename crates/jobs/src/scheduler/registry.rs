@@ -79,7 +79,8 @@ impl Named {
         let JobStatus { state, ended_ms, .. } = status;
         let error = status.error.clone().filter(|_| state == JobState::Failed);
         // A job that ends before it is planned, as when resuming it is refused, is as far as it was.
-        let counts = if status.tasks == 0 { self.status.clone() } else { status };
+        let is_unplanned = status.tasks == 0 || (status.attempts == 0 && self.status.attempts > 0);
+        let counts = if is_unplanned { self.status.clone() } else { status };
         self.remains = remains;
         let until_ms = ended_ms.map(|ended_ms| ended_ms.saturating_add(resumable_for.as_millis() as u64));
         // A refusal to resume it does not prolong its time. A job that only waited gets as long as the one before it.

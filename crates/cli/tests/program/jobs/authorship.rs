@@ -93,6 +93,31 @@ fn a_job_that_reads_and_writes_through_links_is_stale_only_for_what_others_do() 
 }
 
 #[test]
+fn a_job_is_not_stale_for_links_that_it_copies_or_puts_in_place_of_what_it_read() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    let mut misjudged = Vec::new();
+    for (name, setup, map, file) in [
+        ("replaced", "pactfs cat $D/real/a", "pactfs rm $D/real/a; pactfs ln -s ../other/a $D/real/a", "real/a"),
+        ("filled", "! pactfs cat $D/real/b", "pactfs ln -s ../other/a $D/real/b", "real/b"),
+        ("looped", "! pactfs cat $D/real/b", "pactfs ln -s b $D/real/b", "real/b"),
+        ("moved", "pactfs mv $D/alias/a $D/old; pactfs cat $D/old", "pactfs put /dev/null $D/real/a", "real/a"),
+        ("copied", "pactfs cp -r $D/alias $D/copy", "pactfs put /dev/null $D/real/b", "alias"),
+    ] {
+        rig.sh(&format!(
+            "D=/{name}; echo old | pactfs put - $D/real/a; echo other | pactfs put - $D/other/a
+             pactfs ln -s real $D/alias"
+        ));
+        let stages = format!("env.D = '/{name}'\nsetup.command = 'set -e; {setup}'\nmap.command = 'set -e; {map}'");
+        let run = format!("pactfs job run {}", rig.spec(name, "/in", &stages));
+        rig.sh(&run);
+        misjudged.extend((rig.try_sh(&run).code != Some(0)).then_some(name));
+        check_says(&rig.refused(&format!("pactfs rm /{name}/{file}; {run}")), &["has changed"]);
+    }
+    assert!(misjudged.is_empty(), "{misjudged:?}");
+}
+
+#[test]
 fn a_job_may_list_the_folder_that_it_publishes_in_by_another_name() {
     let rig = Rig::new(1, 1);
     rig.put("/in", "x\n");
@@ -178,6 +203,41 @@ fn a_change_to_what_a_task_has_read_is_not_hidden_by_a_later_tasks_write() {
         }
     }
     assert!(missed.is_empty(), "misjudged: {missed:?}");
+}
+
+#[test]
+fn the_removal_of_what_a_task_has_read_is_not_hidden_by_a_later_task_that_appends_to_it() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    rig.put("/table", "old\n");
+    let stages = format!(
+        "duplicates = false\nsetup.command = 'pactfs cat /table'\n\
+         map.command = '''{WAYPOINT}; waypoint mapping; echo own | pactfs write --append /table'''"
+    );
+    let spec = rig.spec("job", "/in", &stages);
+    rig.arm("mapping");
+    rig.sh(&format!("pactfs job submit {spec}"));
+    rig.reach("mapping");
+    rig.sh("pactfs rm /table");
+    rig.release("mapping");
+    rig.sh("pactfs job wait job");
+    check_says(&rig.refused(&format!("pactfs job run {spec}")), &["/table has changed"]);
+    let anew = "setup.command = 'pactfs cat /table'\nmap.command = 'pactfs rm /table; pactfs put /dev/null /table'";
+    let run = format!("pactfs job run {}", rig.spec("anew", "/in", anew));
+    check_says(&rig.sh(&format!("{run}; {run}")), &["up to date"]);
+}
+
+#[test]
+fn a_refusal_to_resume_leaves_a_job_with_reduces_as_far_as_it_was() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    rig.put("/table", "");
+    let stages = "keep_going = true\nmax_attempts = 1\nmap.command = 'pactfs cat /table'\nreduce.command = 'false'";
+    rig.refused(&format!("pactfs job run {}", rig.spec("job", "/in", stages)));
+    let before = rig.status("job");
+    check_says(&rig.refused("pactfs rm /table; pactfs job resume job"), &["/table has changed", "job resume job"]);
+    let after = rig.status("job");
+    assert_eq!((after.tasks, after.tasks_done, after.kept_until_ms), (2, 1, before.kept_until_ms));
 }
 
 #[test]
