@@ -29,12 +29,17 @@ impl Namenode {
 
     /// Why no filesystem may be made yet, for the operator.
     pub(crate) fn objection_to_founding(&self) -> Option<String> {
-        let (heard, planned) = (&self.founding.0, self.cx.settings.datanodes as usize);
+        let (heard, planned) = (&self.founding.0, self.cx.settings.datanodes? as usize);
         if let Some((name, _)) = heard.iter().find(|(_, (has_filesystem, _))| *has_filesystem) {
             return Some(format!(
                 "Writes wait: every namenode's folder is empty, but {name} holds blocks of a filesystem. Stop the \
                  namenodes and put their folders back; see \"More than one disk is damaged\" in docs/runbooks.md."
             ));
+        }
+        if planned == 0 && self.cx.now < HEARING_TIME {
+            return Some(
+                "Writes wait a moment, for any datanode that has been added since this cluster was set up.".into(),
+            );
         }
         let needed = planned.min(WITNESSES_MIN);
         let settled = heard.values().filter(|(_, since)| self.cx.since(*since) >= HEARING_TIME).count();
@@ -44,5 +49,26 @@ impl Namenode {
                  of the datanodes, which can tell that it is. If not, stop the namenodes and put their folders back."
             )
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pactfs_types::Incarnation;
+
+    use super::*;
+    use crate::{Names, Process, Settings, Stored};
+
+    #[test]
+    fn namenodes_that_were_told_of_no_datanodes_give_any_that_run_time_to_speak() {
+        let namenodes: Vec<NodeName> = ["nn1", "nn2", "nn3"].map(|name| name.parse().unwrap()).into();
+        let me = Process { name: namenodes[0], incarnation: Incarnation(1) };
+        let settings = Settings { datanodes: Some(0), ..Settings::default() };
+        let mut node = Namenode::new(me, Names { namenodes, arbiters: Vec::new() }, settings, Stored::default());
+        assert!(node.objection_to_founding().is_some());
+        node.cx.now += HEARING_TIME;
+        assert!(node.objection_to_founding().is_none());
+        node.hear_datanode("dn1".parse().unwrap(), true);
+        assert!(node.objection_to_founding().is_some());
     }
 }

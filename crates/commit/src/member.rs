@@ -36,6 +36,8 @@ pub struct Member {
     /// Not yet durable, and when each was begun.
     writes: VecDeque<(Write, Duration)>,
     write_time: Peak,
+    /// When the last write ended, if it was slow.
+    slow_write_ended: Option<Duration>,
     tried_disk_at: Duration,
     /// The highest promise that is durable or among `writes`.
     promise_written: Epoch,
@@ -67,6 +69,7 @@ impl Member {
             log,
             writes: VecDeque::new(),
             write_time: Peak::default(),
+            slow_write_ended: None,
             tried_disk_at: Duration::ZERO,
             promise_written: stored.promise,
             seat: None,
@@ -111,6 +114,13 @@ impl Member {
         if self.writes.is_empty() && cx.since(self.tried_disk_at) >= cx.settings.lag_grace {
             self.tried_disk_at = cx.now;
             self.write(Write::Promise(self.promise_written), cx);
+        }
+    }
+
+    /// `write_time` fades while we write nothing, which does not show that a slow disk has recovered.
+    pub fn retry_slow_disk(&mut self, cx: &mut Context) {
+        if self.slow_write_ended.is_some_and(|ended| cx.since(ended) >= 2 * cx.settings.stall) {
+            self.try_disk(cx);
         }
     }
 
@@ -202,6 +212,7 @@ impl Member {
         for _ in 0..count {
             let (write, began) = self.writes.pop_front().expect("only a write that was begun can end");
             self.write_time.note(cx.since(began), cx);
+            self.slow_write_ended = (cx.since(began) > cx.settings.stall / 2).then_some(cx.now);
             if let Write::Splice(splice) = write {
                 self.stored.splice(splice.log_epoch, &splice.tail);
                 self.decide(splice.decided, cx);
@@ -232,9 +243,10 @@ impl Member {
         self.is_full = false;
     }
 
-    /// Catch-up takes one step at a time, each from a log that is at rest.
+    /// Catch-up takes one step at a time, each from a log that is at rest. A trial of the disk does not stir it.
     pub fn can_catch_up(&self) -> bool {
-        self.writes.is_empty() && self.fitness().can_write()
+        let is_trial = |(write, _): &(Write, _)| matches!(write, Write::Promise(_)) && self.owes_reply.is_none();
+        self.writes.iter().all(is_trial) && self.fitness().can_write()
     }
 
     /// Adds batches that are known to be decided.

@@ -95,8 +95,12 @@ impl Namenode {
         times[times.len().min(MEMBERS_MIN) - 1]
     }
 
-    /// Tries our own disk, if a fellow member might otherwise be evicted for a stall that we share.
+    /// Tries our own disk, if a fellow member might otherwise be evicted for a stall that we share, or we might be
+    /// admitted while it is still slow.
     pub(crate) fn compare_disks(&mut self) {
+        if !self.is_member() {
+            self.member.retry_slow_disk(&mut self.cx);
+        }
         let Some(view) = self.acceptor.history().active.as_ref().filter(|view| view.members.len() > MEMBERS_MIN) else {
             return;
         };

@@ -58,7 +58,8 @@ pub struct Settings {
     /// Decided batches kept in memory. A namenode that lacks no more than half of them can be admitted.
     pub recent_bytes: usize,
     /// How many the cluster was set up with. Blank namenodes hear from them before they make a filesystem.
-    pub datanodes: u32,
+    /// With `None` they do not listen for any.
+    pub datanodes: Option<u32>,
 }
 
 impl Default for Settings {
@@ -80,7 +81,7 @@ impl Default for Settings {
             yield_max: Duration::from_millis(500),
             in_flight_bytes: 16 << 20,
             recent_bytes: 8 << 20,
-            datanodes: 0,
+            datanodes: None,
         }
     }
 }

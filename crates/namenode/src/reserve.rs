@@ -201,6 +201,10 @@ impl Reserve {
         measured.began = self.host.now();
         let (charged, flushed) = (self.charged.load(Ordering::Relaxed), self.store.flushed());
         let ask = async |(name, other): &(NodeName, Channel<Coordinator>)| {
+            // Writes may be waiting for this, so it does not wait for one that is known to be silent.
+            if !leadership.hears(*name) {
+                return (*name, None);
+            }
             let answer = other.call(&Request::Room, MEASURE_EVERY).await;
             (*name, if let Ok(Ok(Response::Room(room))) = answer { room } else { None })
         };

@@ -12,6 +12,7 @@ use pactfs_store::{Digest, Page, PageCursor};
 use pactfs_types::{NodeName, Position, wire};
 use serde::{Deserialize, Serialize};
 
+use crate::lineage::Kinship;
 use crate::scrub::Condition;
 use crate::shared::Shared;
 
@@ -29,6 +30,8 @@ pub enum Request {
     Look,
     /// Freezes the store to replace one that ends with this batch. Answered by `Frozen`, if that loses nothing.
     FreezeToReplace(Mark),
+    /// Whether the answerer has decided this batch. Answered by `Kinship`.
+    Kinship(Mark),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -42,6 +45,7 @@ pub enum Response {
     Unable,
     /// The caller has decided batches that the answerer has not, and never will.
     Apart,
+    Kinship(Kinship),
 }
 
 pub struct Caller {

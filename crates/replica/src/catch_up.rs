@@ -94,7 +94,7 @@ async fn take_checkpoint(shared: &Arc<Shared>, caller: &mut Caller, ours: &Stand
     tracing::warn!("cannot store a checkpoint: {error}");
     if is_full(&error) && shared.with(|core| core.node.is_outlived()) {
         // Two stores do not fit on this disk, and ours is not the last copy of anything.
-        scrub::discard_damaged(shared).await;
+        scrub::give_up_damaged(shared).await;
         if ours.decided.position > Position(0) && shared.with(|core| core.node.begin_emptying(ours)) {
             tracing::warn!("giving up the old store, to make room for the checkpoint");
             _ = replace_store(shared, Mark::default(), |store| store.wipe()).await;

@@ -135,6 +135,11 @@ impl Leadership {
         self.shared.with(|core| core.node.status().members)
     }
 
+    /// Whether its heartbeats arrive.
+    pub fn hears(&self, name: NodeName) -> bool {
+        self.shared.with(|core| core.node.hears(name))
+    }
+
     /// Turns true before our store gets another coordinator's batch, or a checkpoint.
     pub fn is_deposed(&self) -> bool {
         self.tenure.ended.initialized()

@@ -8,6 +8,7 @@ use pactfs_commit::{Epoch, Mark};
 use pactfs_store::Store;
 use pactfs_types::batch::Mutation;
 use pactfs_types::{Position, wire};
+use serde::{Deserialize, Serialize};
 
 use crate::applier::past_of;
 use crate::shared::Shared;
@@ -40,7 +41,7 @@ pub fn recall(store: &Store, decided: Mark) -> Mark {
     (decided.born == Epoch::default()).then(|| mark_at(store, decided.position)).flatten().unwrap_or(decided)
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kinship {
     /// We hold that batch, and so all before it.
     Held,

@@ -63,6 +63,7 @@ impl Session {
                 };
                 Box::new(move |_| response)
             }
+            (Request::Kinship(theirs), _) => Box::new(move |shared| Response::Kinship(kinship(shared, theirs))),
             (Request::Page(cursor), Some(frozen)) => {
                 let frozen = frozen.clone();
                 Box::new(move |shared| Response::Page(frozen.page(&cursor, shared.config.fetch_bytes)))

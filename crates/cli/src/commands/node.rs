@@ -273,7 +273,8 @@ impl Node {
         let timeouts = self.config.timeouts.check()?;
         tracing::info!(?timeouts);
         (config.replica, config.lease) = (self.replica_config()?, timeouts.session_lease);
-        (config.replica.ballast_bytes_max, config.replica.settings.datanodes) = (BALLAST_BYTES, self.config.datanodes);
+        (config.replica.ballast_bytes_max, config.replica.settings.datanodes) =
+            (BALLAST_BYTES, Some(self.config.datanodes));
         (config.keeper.silence_max, config.keeper.grace) = (timeouts.datanode_silence, timeouts.repair_grace);
         config.keeper.fetch_bytes_per_second = timeouts.repair_bytes_per_second;
         Ok(config)

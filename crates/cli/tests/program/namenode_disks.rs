@@ -16,17 +16,24 @@ const PATIENCE: Duration = Duration::from_secs(120);
 pub struct SmallDisks(pub Cluster);
 
 impl SmallDisks {
-    /// Only this thread, and what it starts, sees the mounts.
     pub fn new(settings: Settings) -> Option<Self> {
+        let disks = Self::around(|| Cluster::stopped(settings))?;
+        disks.0.sh(
+            "for disk in cluster/nn{1,2,3}; do mkdir -p $disk; mount -t tmpfs -o size=128m,mode=700 small $disk; done",
+        );
+        disks.0.up().unwrap();
+        Some(disks)
+    }
+
+    /// For a test that mounts its own. Only this thread, and what it starts, sees them.
+    pub fn around(make: impl FnOnce() -> Cluster) -> Option<Self> {
         // SAFETY: it changes only which mounts this thread sees.
         if unsafe { libc::unshare(libc::CLONE_NEWNS) } != 0 {
             eprintln!("skipped: mounting small filesystems needs root");
             return None;
         }
-        let disks = Self(Cluster::stopped(settings));
-        disks.0.sh("mount --make-rprivate /
-            for disk in cluster/nn{1,2,3}; do mkdir -p $disk; mount -t tmpfs -o size=128m,mode=700 small $disk; done");
-        disks.0.up().unwrap();
+        let disks = Self(make());
+        disks.0.sh("mount --make-rprivate /");
         Some(disks)
     }
 }

@@ -1,6 +1,7 @@
 //! Namenodes never take one history, or none at all, for another.
 
 use crate::last_copy::{await_advice, genome, start_all_but, with_genome};
+use crate::namenode_disks::SmallDisks;
 use crate::support::{Cluster, eventually, small};
 
 fn holds(cluster: &Cluster, name: &str, words: &str) -> bool {
@@ -41,7 +42,7 @@ fn overtaken() -> Cluster {
 #[test]
 fn a_namenode_keeps_commits_that_older_backups_have_run_far_past() {
     let cluster = overtaken();
-    // Whole; without its log; and with rot, which it would mend by a checkpoint.
+    // Whole; without its log; and with rot. If that is in a live page the store is set aside, and `rows` is begun afresh.
     let rot =
         "printf X | dd of=store/rows bs=1 conv=notrunc seek=$(grep -abo genome-of store/rows | tail -1 | cut -d: -f1)";
     for harm in ["true", "rm -r log", rot] {
@@ -59,6 +60,28 @@ fn a_namenode_keeps_commits_that_older_backups_have_run_far_past() {
     cluster.sh("rm -r cluster/nn?; mv newer cluster/nn1");
     cluster.up().unwrap();
     cluster.sh("pactfs ls /the-newer-commit");
+}
+
+#[test]
+fn what_was_set_aside_outlasts_rejoining_and_a_full_disk_if_the_others_lack_its_commits() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::around(overtaken) else { return };
+    let start_and_see = |when: &str| {
+        cluster.sh(": > cluster/logs/nn1.log");
+        cluster.start("nn1").unwrap();
+        let has_chosen = "grep -q 'keeping what was set aside' cluster/logs/nn1.log || ! ls cluster/nn1/log/*.aside";
+        eventually("it has chosen", || {
+            cluster.try_sh("pactfs mkdir /$RANDOM$RANDOM");
+            cluster.try_sh(has_chosen).code == Some(0)
+        });
+        assert_eq!(cluster.try_sh("grep -q the-newer-commit cluster/nn1/log/*.aside").code, Some(0), "{when}");
+        cluster.kill("nn1").unwrap();
+    };
+    // With no store, and a log that does not reach back to the beginning, it can only start afresh.
+    cluster.sh("mount -t tmpfs -o size=128m,mode=700 small cluster/nn1
+        cp -r newer/. cluster/nn1; rm cluster/nn1/store/rows cluster/nn1/log/*01.segment");
+    start_and_see("after rejoining");
+    cluster.sh("cat /dev/zero > cluster/nn1/filler || true");
+    start_and_see("on a full disk");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use pactfs_cluster::Settings;
 use pactfs_types::op::{AttributeChange, Op, Removal, USER_NOTE_BYTES_MAX};
 use pactfs_types::{ErrorKind, FsPath};
 
-use crate::last_copy::{await_advice, await_flush, follower, rot};
+use crate::last_copy::{await_flush, follower, rot};
 use crate::namenode_disks::{SmallDisks, add_notes, connect};
 use crate::support::{Cluster, eventually, small};
 
@@ -152,7 +152,15 @@ async fn disks_that_something_else_has_filled_to_the_last_byte_still_take_remova
 
     // What they gave up is taken too, so the administrator gives up the rest.
     restart_on_full_disks();
-    await_advice(cluster, "remove the file `spare-room`");
+    eventually("the administrator is told", || {
+        let status = cluster.sh("pactfs status --json || true");
+        let is_told = status.contains("remove the file `spare-room`");
+        // If we were slow to look, they may all have made room by trimming their logs.
+        if !is_told && serde_json::from_str::<serde_json::Value>(&status).is_ok_and(|it| it["writable"] == true) {
+            restart_on_full_disks();
+        }
+        is_told
+    });
     cluster.sh("rm cluster/nn?/spare-room; pactfs rm -r /junk --timeout 100s");
     (1..=4).for_each(|nth| cluster.start(&format!("dn{nth}")).unwrap());
     eventually("the tree is taken apart", || {

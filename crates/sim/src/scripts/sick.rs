@@ -167,3 +167,22 @@ fn an_evicted_namenode_with_a_full_disk_lends_no_room() {
         client.remove(&path("/junk")).await.unwrap();
     });
 }
+
+#[test]
+fn a_silent_namenode_delays_no_write_once_the_others_have_room_again() {
+    play_adjusted(8, with_default_timeouts, |world| async move {
+        let client = world.client(Role::User);
+        longest_write(&world, &client, 3 * SECOND).await;
+        let coordinator = world.wiretap.lock().view.as_ref().unwrap().coordinator;
+        let silent = world.all(Role::Namenode).find(|it| it.name != coordinator).unwrap();
+        let to = world.machines.iter().map(|it| it.name).chain([world.director.name]).collect();
+        let _no_reset = world.fabric.sever(Cut { from: vec![silent.name], to, loses_frames: false });
+        silent.kill();
+        world.all(Role::Namenode).for_each(|it| it.disk().set_nearly_full(true));
+        world.host.sleep(5 * SECOND).await;
+        assert!(client.mkdir(&path("/more")).await.unwrap_err().is_namenodes_full());
+        world.all(Role::Namenode).for_each(|it| it.disk().set_nearly_full(false));
+        let longest = longest_write(&world, &client, SECOND).await;
+        assert!(longest < SECOND / 2, "a write took {longest:?}");
+    });
+}
