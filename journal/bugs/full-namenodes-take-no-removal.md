@@ -14,4 +14,5 @@ the tree was then still there, so additions were still refused, and that a rebui
 
 **Cost.** 32 MiB of each namenode's disk, or a sixteenth of a small one. A filesystem without `fallocate` gets none. The answer about a namenode's room has a new field.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review filled disks of 96 MiB with 150,000 folders, and removed them. Additions were still refused 25 s later. After each namenode was rebuilt as the runbook says, they
+had 40 MiB free instead of 28, and additions were taken; the tree was still being taken apart meanwhile. A sparse copy of a folder got its `spare-room` back. The test could have waited for ever if all three had trimmed their logs before it looked; it now fills them again.

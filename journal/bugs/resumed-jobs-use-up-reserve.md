@@ -12,4 +12,4 @@ But beyond 8 KiB their text is saved first, in a commit that can be refused, and
 **Cost.** A job that ends on full namenodes loses some of its attempts' stderr, but none of their lines. One that ends with much unsaved text takes one more commit. Each job that was
 already submitted can still put its manifest, its seal and 128 KiB of bare lines in the reserve.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read the change and ran its test. What submitted jobs can put in the reserve loses no data, and is bounded by their number.

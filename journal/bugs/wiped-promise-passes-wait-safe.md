@@ -11,4 +11,4 @@ Otherwise the namenode leaves the view and stops, as when any of its files is cu
 
 **Cost.** A read of 8 KiB each second.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read the change and ran its test. In its fault runs no namenode stopped without cause.

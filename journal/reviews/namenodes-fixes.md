@@ -38,3 +38,24 @@ Real loss of power, hung or full disks beyond the reproductions, stores larger t
 The last two have been tried since, on a local cluster, and not independently. Of five namenodes, one to four were stopped in turn, three at once, and one with the arbiter; one disk was
 emptied, and then four; and cold starts lacked one, and two, with and without a declaration. Three were then removed one after another, and one added. Every acknowledged file was read back, and `fsck`
 passed. No step failed, but two sentences of the runbook held only for three namenodes.
+
+## A second review, of the fixes that followed
+
+**Tried.** All 19 reproductions, which exited 0. `faults/run --harsh` from seed 2901 (43 faults) before this review's fixes, and from 2902 (36 faults, on namenodes) with most of them: every promise held.
+Namenodes that lagged, rotted or were rebuilt, first starts, and the runbook for a store that fills its disk; each fix's own file says how. The set-ups in the documents, the fault rigs and the
+reproductions were read, and each starts enough datanodes before it needs a view.
+
+**Found and fixed.** [full-disk-deletes-what-was-set-aside](../bugs/full-disk-deletes-what-was-set-aside.md), [namenodes-told-of-no-datanodes-ask-none](../bugs/namenodes-told-of-no-datanodes-ask-none.md),
+[slow-namenode-is-admitted-while-idle](../bugs/slow-namenode-is-admitted-while-idle.md) and [silent-namenode-delays-writes-after-full-disks](../bugs/silent-namenode-delays-writes-after-full-disks.md).
+The first start was not in the model. It now is, with two mutants and random runs; three exhaustive searches of it were stopped unfinished. Open: [undecided-commit-is-cut-after-restores](../bugs/undecided-commit-is-cut-after-restores.md).
+
+A draft of `a_namenode_keeps_commits_that_older_backups_have_run_far_past` once failed its last check. The likely cause was reproduced by hand. The store's file has two copies of the page that the test rots, and either may be the live
+one. If it is hit, the store is set aside at the start, and `rows` lacks the commit until the next flush. So the wider check is right. That case does not reach the mending of a running store by a checkpoint.
+
+| change | verdict |
+|---|---|
+| `status_says_when_the_datanodes_have_known_another_filesystem` empties two datanodes | As strict. It needs a second filesystem, which the bug used to make, and still demands the same advice. |
+| `corrupt` in `faults/rig/disk.py` skips `spare-room` | As strict. The other files keep their order and weights, so a seed draws as before. That file is all zeros, and would have taken most flips and wasted them. |
+| `disks_that_something_else_has_filled_to_the_last_byte_still_take_removals` fills the disks again if it has missed the advice | This review's own change, which nobody else has checked. It demands the same advice. |
+
+**Not tried.** Five namenodes on real processes, several machines, and filesystems without `fallocate`. The test of short segments was only read: without them there is one segment, and nothing is trimmed.
