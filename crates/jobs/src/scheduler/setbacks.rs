@@ -10,6 +10,8 @@
 //! | found the datanodes full, perhaps by its own doing | waits twice as long each time | 9, which takes over four minutes |
 //! | was interrupted in any way | waits ever longer | 100, which takes an hour or more |
 //!
+//! The last two limits stand for a length of time. Duplicates run beside other attempts, so theirs only lengthen the wait.
+//!
 //! All of it is worked out from the job's timeline, so a scheduler's successor knows it too.
 
 use std::time::Duration;
@@ -51,6 +53,7 @@ struct Setback {
     attempt: AttemptId,
     worker: NodeName,
     kind: Kind,
+    of_duplicate: bool,
     /// Kept only for the last of each kind. It reads on from "the attempt".
     reason: String,
 }
@@ -93,7 +96,7 @@ impl Setbacks {
             }
             _ => report.reason.clone(),
         };
-        self.list.push(Setback { attempt, worker: report.worker, kind, reason });
+        self.list.push(Setback { attempt, worker: report.worker, kind, of_duplicate: report.duplicate, reason });
     }
 
     /// For a task that has been given up, since a job may keep going through very many.
@@ -119,13 +122,15 @@ impl Setbacks {
                  results in its working folder, named in `outputs`"
             ));
         }
-        if let Some(Setback { reason, .. }) = reached(Kind::Shortage, SHORTAGES_MAX) {
+        let tries = || self.list.iter().filter(|setback| !setback.of_duplicate && setback.kind != Kind::Failure);
+        let shortages = tries().filter(|setback| setback.kind == Kind::Shortage).count();
+        if let Some(Setback { reason, .. }) = self.of(Kind::Shortage).last().filter(|_| shortages >= SHORTAGES_MAX) {
             return Some(format!("found no room {SHORTAGES_MAX} times; the last attempt {reason}"));
         }
         if reached(Kind::WorkerLost, LOSSES_MAX).is_some() {
             return Some(self.verdict_on_lost_workers());
         }
-        let last = self.list.last().filter(|_| self.interruptions() >= INTERRUPTIONS_MAX)?;
+        let last = self.list.last().filter(|_| tries().count() >= INTERRUPTIONS_MAX)?;
         Some(format!("was interrupted {INTERRUPTIONS_MAX} times; the last attempt {}", last.reason))
     }
 

@@ -55,6 +55,7 @@ impl Board {
         let (pace, task) = (job.pace(task_id.stage), job.known_task(task_id)?);
         let rivals = || task.live.iter().map(|rival| &self.live[rival]);
         if job.live_duplicates >= pace.duplicates_max(job.live_attempts)
+            || self.now.instant < task.due
             || task.live.len() >= pace.attempts_max()
             || task.setbacks.may_kill_workers()
             || task.setbacks.final_verdict(job.job.spec.max_attempts).is_some()

@@ -128,7 +128,7 @@ pub(super) struct Task {
     pub doubted: Vec<AttemptId>,
     pub setbacks: Setbacks,
     /// When its next attempt may start.
-    due: Instant,
+    pub due: Instant,
     conflicts: u32,
     attempts: u32,
 }

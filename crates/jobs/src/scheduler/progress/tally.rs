@@ -39,7 +39,8 @@ impl JobProgress {
         self.unsaved.push((id, report));
         self.last_ending = now;
         let task = self.task(task);
-        task.due = now + task.setbacks.backoff();
+        // The end of one attempt does not cut short the wait that another has called for.
+        task.due = if task.setbacks.is_empty() { now } else { task.due.max(now + task.setbacks.backoff()) };
     }
 
     pub fn note_start(&mut self, at_ms: u64) {

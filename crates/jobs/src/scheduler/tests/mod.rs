@@ -1,5 +1,6 @@
 //! The board's decisions, scripted with a clock that we turn by hand.
 
+mod backoff;
 mod crews;
 mod interleavings;
 mod lost_runs;

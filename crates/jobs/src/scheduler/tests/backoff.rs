@@ -1,0 +1,63 @@
+//! Duplicates neither cut a task's waits short nor use up its tries.
+
+use super::*;
+
+const ASLEEP: Progress = Progress::Running { asleep: true, moved_bytes: 0 };
+
+fn no_room() -> Verdict {
+    Verdict::NoRoom("full".into())
+}
+
+fn cut_short() -> Verdict {
+    Verdict::CutShort("expired".into())
+}
+
+/// A job of one task, whose first attempt is asleep.
+fn with_sleeper() -> (Script, Attempt) {
+    let mut script = Script::new(&[1; 3]);
+    script.submit(0, "ann", 1);
+    let sleeper = script.poll()[0];
+    script.report(sleeper, ASLEEP);
+    (script, sleeper)
+}
+
+impl Script {
+    fn await_attempt(&mut self) -> Attempt {
+        (0..100_000).find_map(|_| self.pass(50, true).pop()).expect("no attempt came")
+    }
+}
+
+#[test]
+fn duplicates_wait_out_the_backoff_and_a_short_outage_fails_no_job() {
+    for (verdict, duplicates_max) in [(no_room as fn() -> Verdict, 4), (cut_short, 20)] {
+        let (mut script, sleeper) = with_sleeper();
+        let tick = |_| script.pass(50, true).into_iter().map(|attempt| script.end(attempt, verdict())).count();
+        let duplicates = (0..200).map(tick).sum::<usize>();
+        script.end(sleeper, verdict());
+        assert_eq!(script.failure(), None);
+        assert!((1..=duplicates_max).contains(&duplicates), "{duplicates}");
+        let last = script.await_attempt();
+        script.commit(last);
+        assert!(matches!(script.chores[..], [Chore::Publish]));
+    }
+}
+
+#[test]
+fn attempts_that_end_together_take_one_try() {
+    let mixed = (no_room as fn() -> Verdict, cut_short as fn() -> Verdict, 9);
+    for (first, second, tries) in [mixed, (no_room, no_room, 9), (cut_short, cut_short, 100)] {
+        let (mut script, mut sleeper) = with_sleeper();
+        let began = script.now.instant;
+        for _ in 1..tries {
+            let duplicate = script.await_attempt();
+            script.end(sleeper, first());
+            script.end(duplicate, second());
+            assert_eq!(script.failure(), None);
+            sleeper = script.await_attempt();
+            script.report(sleeper, ASLEEP);
+        }
+        script.end(sleeper, first());
+        assert!(script.failure().is_some());
+        assert!(script.now.instant - began > Duration::from_secs(255));
+    }
+}
