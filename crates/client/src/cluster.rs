@@ -28,7 +28,9 @@ pub struct Cluster {
     pub datanodes: Arc<Datanodes>,
     pub side_reader: SideReader,
     pub budgets: Budgets,
-    pub upload_window: Window,
+    pub large_uploads: Window,
+    /// Small blocks have a lane of their own at the datanodes, and should not wait behind large ones here either.
+    pub small_uploads: Window,
     pub codec: Codec,
 }
 
@@ -39,8 +41,9 @@ impl Cluster {
         let datanodes = Datanodes::new(host.clone(), network, link.clone(), options.clone());
         let side_reader = SideReader::new(host.clone(), link.clone(), options.side_read_timeout);
         let codec = Codec::new(host.clone(), options.compress);
-        let (budgets, upload_window) = (Budgets::new(&options), Window::new());
-        Arc::new(Self { budgets, upload_window, codec, host, options, link, datanodes, side_reader })
+        let budgets = Budgets::new(&options);
+        let (large_uploads, small_uploads) = (Window::new(), Window::new());
+        Arc::new(Self { budgets, large_uploads, small_uploads, codec, host, options, link, datanodes, side_reader })
     }
 
     /// When to give up on something begun now.

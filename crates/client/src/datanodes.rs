@@ -170,6 +170,8 @@ pub struct Peer {
 struct Health {
     /// By [`Lane`]. Probes do not count, but word that a put is in a moving queue does.
     last_answer: [Instant; 2],
+    /// When the put that was answered last had been made.
+    last_answered_put: Instant,
     /// By [`Lane`], whether the last call to stall did so only for a slow link.
     is_slow: [bool; 2],
     last_sign_of_life: Instant,
@@ -246,6 +248,9 @@ impl Peer {
         {
             let (mut health, now) = (self.health.lock(), self.host.now());
             (health.last_answer[lane as usize], health.last_sign_of_life) = (now, now);
+            if lane == Lane::Write {
+                health.last_answered_put = started;
+            }
         }
         if answer.is_ok() {
             self.budget.note_answer();
@@ -272,8 +277,13 @@ impl Peer {
     async fn neglects(&self, ticket: &Signed<WriteTicket>) {
         let (host, options) = (&self.host, &self.options);
         let (mut give_up_at, latest) = (host.now() + options.datanode_timeout, host.now() + options.timeout);
+        let (made, mut answered) = (host.now(), self.health.lock().last_answered_put);
         while host.now() + options.stuck_after / 2 < give_up_at {
             host.sleep(options.stuck_after / 2).await;
+            // It may be in a buffer on the way, where we cannot see it move. But those ahead of it arrive.
+            if std::mem::replace(&mut answered, self.health.lock().last_answered_put) != answered && answered <= made {
+                give_up_at = give_up_at.max(host.now() + options.datanode_timeout);
+            }
             let question = Request::AskAfter(ticket.clone());
             let answer = self.channels[Lane::Read as usize].call(&question, options.stuck_after).await;
             if let Ok(Ok(Response::Queued { still_ms })) = answer

@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pactfs_compression::StoredChunks;
+use pactfs_host::Instant;
 use pactfs_types::datanode::{BlockRange, GET_BYTES_MAX, ReadPermit, Refusal, Request, Response};
 use pactfs_types::{BlockId, NodeName, Result, checksum};
 
@@ -58,6 +59,8 @@ pub enum Miss {
     NoGoodCopy,
     /// Some copy may be good, but could not be had, for the reason given.
     NotNow(String),
+    /// Its ticket grew old while other answers were crossing a slow link. That is no reason to give up.
+    Queued,
 }
 
 impl fmt::Display for Miss {
@@ -65,6 +68,7 @@ impl fmt::Display for Miss {
         match self {
             Self::NoGoodCopy => f.write_str("every copy is corrupt or missing"),
             Self::NotNow(why) => f.write_str(why),
+            Self::Queued => Refusal::OldTicket.fmt(f),
         }
     }
 }
@@ -90,7 +94,7 @@ pub async fn fetch(
             result: Err(Miss::NoGoodCopy),
         }
     });
-    let mut fetch = Fetch { spans: spans.collect(), gets: Vec::new(), calls: Race::new() };
+    let mut fetch = Fetch { cluster, spans: spans.collect(), gets: Vec::new(), calls: Race::new() };
     fetch.run().await;
     let spans = decompress(&cluster.codec, fetch.spans).await;
     Ok(wants.iter().map(|want| cut_out(&spans, want)).collect())
@@ -141,7 +145,8 @@ fn cover(sources: &BTreeMap<BlockId, Source>, wants: &[Want]) -> Vec<Want> {
     pieces
 }
 
-struct Fetch {
+struct Fetch<'a> {
+    cluster: &'a Cluster,
     spans: Vec<Span>,
     gets: Vec<Get>,
     /// Keyed by index into `gets`.
@@ -162,11 +167,12 @@ struct Get {
     spans: Vec<usize>,
     bytes: usize,
     tickets: usize,
+    asked_at: Instant,
     /// Whether its spans have already been asked for elsewhere.
     stalled: bool,
 }
 
-impl Fetch {
+impl Fetch<'_> {
     async fn run(&mut self) {
         self.ask_for(0..self.spans.len());
         while self.spans.iter().any(|span| span.result.is_err() && span.calls_running > 0) {
@@ -209,7 +215,8 @@ impl Fetch {
             };
             if !self.gets.get(*get).is_some_and(has_room) {
                 *get = self.gets.len();
-                self.gets.push(Get { peer, spans: Vec::new(), bytes: 0, tickets: 0, stalled: false });
+                let asked_at = self.cluster.host.now();
+                self.gets.push(Get { peer, spans: Vec::new(), bytes: 0, tickets: 0, asked_at, stalled: false });
             }
             self.gets[*get].spans.push(index);
             self.gets[*get].bytes += bytes;
@@ -232,7 +239,9 @@ impl Fetch {
     }
 
     fn take_answer(&mut self, get: usize, answer: Result<(Response, Bytes), CallFailure>) {
-        let Get { peer, spans, .. } = &self.gets[get];
+        let Get { peer, spans, asked_at, .. } = &self.gets[get];
+        // A call lasts this long only while bytes are crossing.
+        let has_queued = self.cluster.host.now() - *asked_at > self.cluster.options.datanode_timeout;
         let not_now = |why: &dyn fmt::Display| Err(Miss::NotNow(format!("datanode {}: {why}", peer.name)));
         let (ranges, mut body) = match answer {
             Ok((Response::Ranges { tables: ranges, .. }, body)) if ranges.len() == spans.len() => (Ok(ranges), body),
@@ -251,11 +260,13 @@ impl Fetch {
                     })
                 }
                 Ok(Err(Refusal::NoCopy | Refusal::Corrupt)) => Err(Miss::NoGoodCopy),
+                Ok(Err(Refusal::OldTicket)) if has_queued => Err(Miss::Queued),
                 Ok(Err(refusal)) => not_now(refusal),
                 Err(why) => not_now(why),
             };
             span.calls_running -= 1;
-            if result.is_ok() || matches!(span.result, Err(Miss::NoGoodCopy)) {
+            if matches!((&span.result, &result), (_, Ok(_)) | (Err(_), Err(Miss::Queued)) | (Err(Miss::NoGoodCopy), _))
+            {
                 span.result = result;
             }
         }

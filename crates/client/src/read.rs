@@ -91,7 +91,7 @@ pub async fn unpinned(
         return Ok(None);
     }
     let cluster = &outside.account.cluster;
-    let (patience, mut tries) = (cluster.patience(), 0);
+    let (mut patience, mut tries) = (cluster.patience(), 0);
     loop {
         let located = outside.query(ranges.iter().map(|range| locate(cut_to(range, bytes_max))).collect()).await?;
         let mut plan = Plan::new(bytes_max);
@@ -114,6 +114,7 @@ pub async fn unpinned(
                 return Ok(Some(read));
             }
             Err((Miss::NoGoodCopy, _)) => return Ok(None),
+            Err((Miss::Queued, _)) => (patience, tries) = (cluster.patience(), tries + 1),
             Err((miss, range)) if patience.has_run_out() => return Err(out_of_reach(range, &miss)),
             // A pin would not help, and under overload a session for every reader would only add to it.
             Err(_) => tries += 1,
@@ -139,7 +140,7 @@ pub async fn round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Vec<Res
     let cluster = &driver.account.cluster;
     let mut results: Vec<Result<Portion>> = ranges.iter().map(|_| Ok(Portion::default())).collect();
     let mut pending: Vec<usize> = (0..ranges.len()).collect();
-    let (patience, mut budget, mut tries) = (cluster.patience(), ROUND_BYTES_MAX, 0);
+    let (mut patience, mut budget, mut tries) = (cluster.patience(), ROUND_BYTES_MAX, 0);
     loop {
         let located = driver.locate(pending.iter().map(|&index| cut_to(&ranges[index], budget)).collect()).await?;
         let mut plan = Plan { is_retry: tries > 0, ..Plan::new(budget) };
@@ -162,6 +163,10 @@ pub async fn round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Vec<Res
                 }
                 Err(Unread::Missed(miss @ Miss::NotNow(_))) if patience.has_run_out() => {
                     return Err(driver.met(out_of_reach(&ranges[index], &miss)));
+                }
+                Err(Unread::Missed(Miss::Queued)) => {
+                    patience = cluster.patience();
+                    pending.push(index);
                 }
                 Err(Unread::Missed(_)) => pending.push(index),
             }

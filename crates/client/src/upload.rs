@@ -11,7 +11,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use pactfs_host::Instant;
 use pactfs_net::{CallError, backoff};
 use pactfs_types::config::{COPIES_MAX, COPIES_MIN};
@@ -99,18 +100,20 @@ impl Upload {
     pub async fn until_settled(&mut self) -> Result<()> {
         let cluster = self.tickets.cluster.clone();
         let (host, mut patience) = (&cluster.host, cluster.patience());
-        let rounds = self.content.parts.len().div_ceil(PARTS_AT_ONCE) as u32;
-        // Small blocks have a lane of their own at the datanodes, and should not wait behind large ones here either.
-        let flight = match self.content.bytes {
-            ..=SMALL_BLOCK_BYTES_MAX => None,
-            // If none lands for half its time it goes anyway, and so finds out for itself what is wrong.
-            bytes => tokio::select! {
+        // The first part goes alone.
+        let rounds = 1 + (self.content.parts.len() - 1).div_ceil(PARTS_AT_ONCE) as u32;
+        let bytes = self.content.bytes;
+        let window = if bytes <= SMALL_BLOCK_BYTES_MAX { &cluster.small_uploads } else { &cluster.large_uploads };
+        // If nothing moves for half its time it goes anyway, and so finds out for itself what is wrong.
+        let enter = async || {
+            tokio::select! {
                 biased;
-                flight = cluster.upload_window.enter((bytes / rounds).into()) => Some(flight),
-                () = cluster.upload_window.stands_still(host, cluster.options.timeout / 2) => None,
-            },
+                flight = window.enter((bytes / rounds).into()) => Some(flight),
+                () = window.stands_still(host, cluster.options.timeout / 2) => None,
+            }
         };
-        let (started, mut parts_taken) = (host.now(), 0);
+        let mut flight = enter().await;
+        let (mut started, mut parts_taken, mut moves) = (host.now(), 0, window.moves());
         if flight.is_some() {
             patience = cluster.patience();
         }
@@ -131,9 +134,18 @@ impl Upload {
                     progress = self.await_progress(), if !self.running.is_empty() => { progress?; continue }
                     () = pause => {}
                 }
+                // Sent again at once, it would meet the same queue. Time behind blocks that got through does not count.
+                let was_late = self.was_late() && host.now() - started >= cluster.options.datanode_timeout;
+                if let Some(late) = flight.take_if(|flight| was_late && flight.have_others_landed()) {
+                    late.turn_back();
+                    flight = enter().await;
+                    (started, patience) = (host.now(), cluster.patience());
+                }
                 // Time in which parts were taken does not count, unless they keep being thrown away.
                 let taken = self.parts_taken.load(Relaxed).min(self.content.parts.len() * usize::from(COPIES_MAX));
-                if std::mem::replace(&mut parts_taken, taken) < taken {
+                // Nor does time in which a put waits behind others that move.
+                let is_queued = std::mem::replace(&mut moves, window.moves()) < moves && !self.running.is_empty();
+                if std::mem::replace(&mut parts_taken, taken) < taken || is_queued {
                     patience = cluster.patience();
                 }
                 self.check_hope(patience.deadline)?;
@@ -193,6 +205,12 @@ impl Upload {
     /// Whether a copy on `name` and one that we have would make the block safe.
     fn is_apart(&self, name: NodeName) -> bool {
         self.holders().any(|holder| self.tickets.cluster.datanodes.are_apart(holder, name))
+    }
+
+    fn was_late(&self) -> bool {
+        use CallFailure::{Lost, Refused};
+        self.running.is_empty()
+            && matches!(self.last_failure, Some((_, Refused(Refusal::OldTicket) | Lost(CallError::TimedOut))))
     }
 
     /// How long to wait before the next ticket.
@@ -330,10 +348,17 @@ impl Sending {
     async fn put(self) -> Stored {
         let (host, content) = (&self.tickets.cluster.host, &self.content);
         let began = host.now();
-        // Only a datanode that has begun the copy takes a ticket that does not name it.
-        let put_part = |number| self.put_part(number, number >= PARTS_AT_ONCE && host.now() - began >= AGE_MAX);
-        let mut answers = stream::iter(0..content.parts.len()).map(put_part).buffer_unordered(PARTS_AT_ONCE);
-        while let Some(answer) = answers.next().await {
+        let put_part = async |number| {
+            let sent = host.now();
+            // Only a datanode that has begun the copy takes a ticket that does not name it.
+            (self.put_part(number, number > 0 && sent - began >= AGE_MAX).await, host.now() - sent)
+        };
+        let (mut unsent, mut answers, mut at_once) = (0..content.parts.len(), FuturesUnordered::new(), 1_usize);
+        loop {
+            answers.extend(unsent.by_ref().take(at_once.saturating_sub(answers.len())).map(&put_part));
+            let Some((answer, delay)) = answers.next().await else { break };
+            // No more go at once than can cross while their tickets are young.
+            at_once = ((at_once as f64 * AGE_MAX.div_duration_f64(delay)) as usize).clamp(1, PARTS_AT_ONCE);
             if let Response::Stored(receipt) = answer? {
                 let expected = (self.ticket.claim.block, self.peer.name, content.bytes, content.checksum);
                 let Receipt { copy, datanode, bytes, checksum, .. } = receipt.claim;
@@ -341,6 +366,7 @@ impl Sending {
                 return if fits { Ok(receipt) } else { Err(CallFailure::Lost(CallError::Malformed)) };
             }
             self.parts_taken.fetch_add(1, Relaxed);
+            self.tickets.cluster.large_uploads.note_part_taken();
         }
         // It took every part and yet lacks some: it restarted in between.
         Err(CallFailure::Lost(CallError::Closed))
@@ -358,7 +384,7 @@ impl Sending {
         };
         match send(renew).await {
             // It grew old behind the parts before it, which need not be sent again for that.
-            Err(CallFailure::Refused(Refusal::OldTicket)) if number >= PARTS_AT_ONCE => send(true).await,
+            Err(CallFailure::Refused(Refusal::OldTicket)) if number > 0 => send(true).await,
             answer => answer,
         }
     }
@@ -380,7 +406,7 @@ pub async fn restore(
 ) -> Result<Vec<Signed<Receipt>>> {
     let cluster = &tickets.cluster;
     let Receipt { bytes, checksum, .. } = old.first().ok_or_else(unexpected)?.claim;
-    let (deadline, mut tries) = (cluster.deadline(), 0);
+    let (mut deadline, mut tries) = (cluster.deadline(), 0);
     let mut holders: Vec<NodeName> = old.iter().map(|receipt| receipt.claim.datanode).collect();
     loop {
         cluster.datanodes.refresh(deadline).await?;
@@ -416,6 +442,7 @@ pub async fn restore(
                 upload.finish().await;
                 return Ok(upload.receipts);
             }
+            Err(Miss::Queued) => deadline = cluster.deadline(),
             Err(Miss::NotNow(_)) if !cluster.is_past(deadline) => tries += 1,
             Err(miss) => return Err(lost(id, &miss)),
         }

@@ -12,8 +12,11 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 const PART: u64 = PART_BYTES as u64;
-const BYTES_AT_FIRST: u64 = 8 * PART;
+/// It begins so small too, since the link may be slow, and what waits there for long finds its ticket expired.
+const BYTES_MIN: u64 = PART / 2;
 const BYTES_MAX: u64 = 256 * PART;
+/// However tiny a block is, its ticket and its receipt have to cross too.
+const FLIGHT_BYTES_MIN: u64 = 1 << 10;
 /// For a part to reach two disks. It is well short of the time after which a datanode is taken to be stuck.
 const DELAY_TARGET: Duration = Duration::from_millis(400);
 
@@ -28,26 +31,38 @@ struct State {
     bytes: u64,
     bytes_in_flight: u64,
     landings: u64,
+    other_moves: u64,
 }
 
 /// A block's share of the window.
 pub struct Flight<'a> {
     window: &'a Window,
     bytes: u64,
+    landings_before: u64,
 }
 
 impl Window {
     pub fn new() -> Self {
-        let state = Mutex::new(State { bytes: BYTES_AT_FIRST, bytes_in_flight: 0, landings: 0 });
+        let state = Mutex::new(State { bytes: BYTES_MIN, bytes_in_flight: 0, landings: 0, other_moves: 0 });
         Self { state, next: Default::default(), opened: Notify::new() }
     }
 
-    /// Resolves when no block has landed for `time`.
+    /// It grows for as long as the link is carrying something.
+    pub fn moves(&self) -> u64 {
+        let state = self.state.lock();
+        state.landings + state.other_moves
+    }
+
+    pub fn note_part_taken(&self) {
+        self.state.lock().other_moves += 1;
+    }
+
+    /// Resolves when no block has landed or been turned back, and no part of one has been taken, for `time`.
     pub async fn stands_still(&self, host: &Host, time: Duration) {
         loop {
-            let before = self.state.lock().landings;
+            let before = self.moves();
             host.sleep(time).await;
-            if self.state.lock().landings == before {
+            if self.moves() == before {
                 return;
             }
         }
@@ -55,13 +70,14 @@ impl Window {
 
     /// Waits until there is room for any bytes at all, so one block may always go.
     pub async fn enter(&self, bytes: u64) -> Flight<'_> {
+        let bytes = bytes.max(FLIGHT_BYTES_MIN);
         let _next = self.next.lock().await;
         loop {
             {
                 let mut state = self.state.lock();
                 if state.bytes_in_flight < state.bytes {
                     state.bytes_in_flight += bytes;
-                    return Flight { window: self, bytes };
+                    return Flight { window: self, bytes, landings_before: state.landings };
                 }
             }
             self.opened.notified().await;
@@ -70,6 +86,17 @@ impl Window {
 }
 
 impl Flight<'_> {
+    pub fn have_others_landed(&self) -> bool {
+        self.window.state.lock().landings > self.landings_before
+    }
+
+    /// The block was too long on its way, so the window is far too wide: the link has become slow.
+    pub fn turn_back(self) {
+        let mut state = self.window.state.lock();
+        state.bytes = BYTES_MIN;
+        state.other_moves += 1;
+    }
+
     /// The block is safe, and each of its parts took about this long.
     pub fn land(self, delay: Duration) {
         let mut state = self.window.state.lock();
@@ -84,7 +111,7 @@ impl Flight<'_> {
             state.bytes + self.bytes
         };
         state.landings += 1;
-        state.bytes = bytes.clamp(PART / 2, BYTES_MAX);
+        state.bytes = bytes.clamp(BYTES_MIN, BYTES_MAX);
     }
 }
 

@@ -24,6 +24,7 @@ struct Rig {
 struct Link {
     bytes_per_s: usize,
     is_slow: AtomicBool,
+    bytes: AtomicUsize,
     slow_bytes: AtomicUsize,
     turn: Mutex<()>,
 }
@@ -32,6 +33,7 @@ impl Link {
     fn carry(&self, mut from: &TcpStream, mut to: &TcpStream) {
         let mut buffer = [0; 16 << 10];
         while let Ok(bytes @ 1..) = from.read(&mut buffer) {
+            self.bytes.fetch_add(bytes, Relaxed);
             if self.is_slow.load(Relaxed) && bytes > 1000 {
                 let _turn = self.turn.lock().unwrap();
                 self.slow_bytes.fetch_add(bytes, Relaxed);
@@ -53,7 +55,13 @@ impl Rig {
     fn of(datanodes: u32, block_bytes: usize, bytes_per_s: usize) -> Self {
         let layout = Layout { block_bytes: block_bytes as u32, copies: 2 };
         let cluster = Cluster::with(Settings { datanodes, layout, ..small() });
-        let link = Arc::new(Link { bytes_per_s, is_slow: false.into(), slow_bytes: 0.into(), turn: Mutex::default() });
+        let link = Arc::new(Link {
+            bytes_per_s,
+            is_slow: false.into(),
+            bytes: 0.into(),
+            slow_bytes: 0.into(),
+            turn: Mutex::default(),
+        });
         let (node, listener) = (cluster.node("dn1").unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
         cluster.kill("dn1").unwrap();
         let mut dn1 = cluster.command(["datanode", "--config", "cluster/nodes/dn1.toml", "--listen", &node.addr]);
@@ -112,6 +120,54 @@ fn blocks_are_stored_though_each_takes_longer_than_a_call_may_be_silent() {
 #[test]
 fn a_block_is_stored_though_it_takes_longer_than_a_ticket_lives() {
     is_stored(64 * MIB, 3 * MIB / 2, 24 * MIB);
+}
+
+#[test]
+fn small_blocks_are_stored_though_together_they_take_longer_than_a_ticket_lives() {
+    is_stored(64 << 10, MIB / 3, 14 * MIB);
+}
+
+#[test]
+fn blocks_just_too_large_to_be_small_are_stored_though_together_they_take_longer_than_a_ticket_lives() {
+    is_stored(320 << 10, MIB / 3, 14 * MIB);
+}
+
+#[test]
+fn blocks_are_stored_though_the_link_becomes_slow_when_many_go_at_once() {
+    let rig = Rig::new(256 << 10, MIB / 3);
+    let mut put = rig.cluster.command(["put", "-", "/data"]).stdin(Stdio::piped()).spawn().unwrap();
+    let (mut stdin, data) = (put.stdin.take().unwrap(), random_bytes(114 * MIB));
+    stdin.write_all(&data[..100 * MIB]).unwrap();
+    eventually("the link is clear", || rig.link.bytes.load(Relaxed) >= 98 * MIB);
+    rig.link.is_slow.store(true, Relaxed);
+    stdin.write_all(&data[100 * MIB..]).unwrap();
+    drop(stdin);
+    assert!(put.wait().unwrap().success());
+    rig.link.is_slow.store(false, Relaxed);
+    assert!(rig.cluster.cat("/data") == data);
+}
+
+/// Their calls are too small to be seen crossing.
+#[test]
+fn tiny_files_are_stored_though_together_they_take_longer_than_a_call_may_be_silent() {
+    let rig = Rig::new(MIB, MIB / 6);
+    rig.cluster.sh("mkdir tree && head -c 4M /dev/urandom | split -a 4 -b 4K - tree/");
+    rig.link.is_slow.store(true, Relaxed);
+    rig.cluster.sh("pactfs put -r tree /tree");
+    rig.link.is_slow.store(false, Relaxed);
+    rig.cluster.sh("pactfs get -r /tree back && diff -r tree back");
+}
+
+#[test]
+fn a_block_is_stored_though_four_of_its_parts_take_longer_than_a_ticket_lives() {
+    is_stored(64 * MIB, MIB / 4, 8 * MIB);
+}
+
+#[test]
+fn a_file_is_read_though_tickets_expire_behind_what_is_read_ahead() {
+    let (rig, data) = (Rig::new(64 << 10, 400 << 10), random_bytes(30 * MIB));
+    rig.strand(&data);
+    assert!(rig.cluster.cat("/data") == data);
 }
 
 #[test]
