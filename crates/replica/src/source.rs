@@ -98,7 +98,11 @@ impl Session {
 fn fetch(shared: &Shared, theirs: &Standing) -> Response {
     match shared.log.fetch(theirs.decided, shared.config.fetch_bytes) {
         Lookup::Found(tail) => Response::Batches(tail),
-        Lookup::Gone => Response::NeedCheckpoint,
+        // A restart forgets that the last few batches were decided, and we may have trimmed on its word that they were.
+        Lookup::Gone => match shared.log.fetch(theirs.last, shared.config.fetch_bytes) {
+            Lookup::Found(tail) if !tail.entries.is_empty() => Response::Batches(tail),
+            _ => Response::NeedCheckpoint,
+        },
         // Their store has lost its log. Any other that we do not know holds commits that we lack, and must keep them.
         Lookup::Unknown { log_epoch } if log_epoch > theirs.log_epoch && theirs.decided.born == Epoch::default() => {
             Response::NeedCheckpoint
