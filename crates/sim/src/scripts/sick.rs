@@ -6,7 +6,7 @@ use std::time::Duration;
 use pactfs_client::Client;
 use pactfs_types::{NodeName, Role};
 
-use super::{SECOND, path, play_adjusted, replace_coordinator};
+use super::{SECOND, path, play_adjusted, replace_coordinator, until};
 use crate::knobs::{BLOCK_SERVICE, Knobs};
 use crate::machine::Cut;
 use crate::world::World;
@@ -46,6 +46,29 @@ fn one_namenode_with_a_hung_disk_or_no_power_stalls_writes_for_under_a_second() 
         }
         let longest = longest_write(&world, &client, 10 * SECOND).await;
         assert!(longest < SECOND, "{} stalled a write for {longest:?}", sick.name);
+    });
+}
+
+#[test]
+fn a_namenode_is_admitted_again_only_once_its_disk_is_quick() {
+    play_adjusted(8, with_default_timeouts, |world| async move {
+        let client = world.client(Role::User);
+        longest_write(&world, &client, 3 * SECOND).await;
+        let view = || world.wiretap.lock().view.clone().unwrap();
+        let sick = world.all(Role::Namenode).find(|it| it.name != view().coordinator).unwrap();
+        let is_member = || view().member_names().contains(&sick.name);
+        // Each write takes anything up to this, so a run of quick ones is very rare.
+        let usual_micros = sick.environment.disk_micros.swap(10_000_000, Relaxed);
+        longest_write(&world, &client, 2 * SECOND).await;
+        assert!(!is_member());
+        let epoch = view().epoch;
+        // While it fetches a checkpoint, and when all is quiet, it has nothing to log that would show its disk to be slow.
+        longest_write(&world, &client, 10 * SECOND).await;
+        drop(client);
+        world.host.sleep(90 * SECOND).await;
+        assert_eq!(view().epoch, epoch, "the view was changed for a slow disk");
+        sick.environment.disk_micros.store(usual_micros, Relaxed);
+        until(&world, is_member).await;
     });
 }
 
