@@ -13,4 +13,4 @@ count of references does not say who holds one. Without those checks half a file
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read the fix for `write_metadata_file`, and ran its test repeatedly.

@@ -12,4 +12,5 @@ among its parent's before each change. Programs started by `subprocess` are not 
 **Cost.** Such a child lists its parent's descriptors before each change. For unrelated work while its parent has a transaction open, it needs `join=False` or
 a transaction of its own. This needs Linux.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review tried forked and spawned pools, joblib and dask. Children were free once the block had ended, which
+let [waiting tasks commit](queued-work-outlives-failed-transaction.md), and the descriptor [could not be made on every Python](tracking-of-late-work-harms-sound-programs.md). Both are fixed.

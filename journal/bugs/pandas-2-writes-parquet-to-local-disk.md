@@ -12,4 +12,4 @@ pandas 2 does. By hand, pandas 2 itself failed with each of three ways of openin
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read it, and ran its test repeatedly. It did not run pandas 2.

@@ -5,13 +5,12 @@ file committed by itself.
 
 **Cause.** Only work that carried the block's `contextvars` remembered its failure.
 
-**Fix.** A transaction notes which threads and pool tasks exist as it begins. When it aborts, all newer ones are marked, and their changes through fsspec raise
+**Fix.** Threads and pool tasks are marked as a block hands them out. Once it has failed, their changes through fsspec raise
 `Invalid`, also during a retry. Later tasks on the same threads are free. Work that a block did not wait for, though it succeeded, is no part of it.
 [Other queues are not covered](queued-work-outlives-failed-transaction.md).
 
-**Test.** The two `test_…_commit…_nothing_once_…_has_failed` that pass, in `python/tests/test_workers.py`, failed without the fix. The program above then left nothing.
+**Test.** `test_a_pools_tasks_commit_nothing_…` and `test_a_thread_commits_nothing_…`, in `python/tests/test_workers.py`, failed without the fix. The program above then left nothing.
 
-**Cost.** In a process that has a thread pool, beginning and aborting each scan the heap. An unrelated thread or task that began while the failed block was
-open needs `join=False` or a transaction of its own, for as long as it lives.
+**Cost.** A thread or task that the failed block began for unrelated work needs `join=False` or a transaction of its own, for as long as it lives.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review found that the first form of this fix, a scan of the heap, [harmed sound programs](tracking-of-late-work-harms-sound-programs.md), and replaced it.

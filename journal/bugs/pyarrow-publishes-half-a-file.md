@@ -27,4 +27,5 @@ opener has meanwhile begun to handle some other exception, just as it would be o
 
 **Attempt to break it.** An independent review wrote Parquet, ORC, Feather, IPC and CSV with pyarrow, and no sound `close` was taken for a
 destructor's. While nodes failed, every dataset was whole or absent. A second one only read the part for other threads, and ran its tests on Python 3.10 to 3.13.
-It agrees that the swallowed failure has no fix, nor has a dropped writer in general. A dropped IPC writer might be told by its format, which nobody has tried.
+It agrees that the swallowed failure has no fix, nor has a dropped writer in general.
+A third told [a dropped IPC writer](ipc-file-published-without-footer.md) by its format, and fixed that case.

@@ -1,16 +1,20 @@
 # Work on a queue can commit after its transaction has failed
 
-**Showed.** A block put a name on a queue and failed. An older thread took the name afterwards, and its write through `spec` committed. By reading, so would the
-waiting tasks of a pool of processes.
+**Showed.** A block put a name on a queue and failed. An older thread took the name afterwards, and its write through `spec` committed. So did the waiting tasks
+of a `ProcessPoolExecutor`, a `multiprocessing.Pool` and a `ThreadPool`, and a `Process` that the block had started.
 
-**Cause.** Nothing shows when a piece of work was queued.
+**Cause.** Nothing showed which block a piece of work came of.
 
-**Fix.** **Open.** [Marking the work that is under way at the abort](pool-tasks-outlive-failed-transaction.md) covers threads and the tasks of thread pools, whose age
-can be seen. A thread that serves a queue makes the same calls for a name that was queued after the block, which is sound, so it cannot be refused. Marking the
-tasks of a pool of processes has not been tried.
+**Fix.** The standard library's pools, threads and processes are fixed. The calls that hand them work mark it with its block, and the mark travels with a pickled
+task. A process notes each commit in a file with no name, which its children read. Marked work may change nothing until its block has committed, unless it can join it.
 
-**Test.** `test_work_on_a_queue_of_ones_own_commits_nothing_once_its_block_has_failed`, in `python/tests/test_workers.py`, is expected to fail.
+**Other queues remain open, and have no fix.** A name may pass by a list, a socket or a flag, none of which can be marked. Nor does anything show which of the names that a
+thread has taken a write is for, and to refuse them all would stop every sound worker after one failure.
 
-**Cost.** None.
+**Test.** In `python/tests/test_workers.py`, `test_a_task_that_waits_in_any_pool_…`, `test_a_process_commits_only_if_…` and `test_what_late_work_hands_on_…` failed without the fix.
+`test_work_on_a_queue_of_ones_own_commits_nothing_once_its_block_has_failed` is expected to fail.
+
+**Cost.** Importing `pactfs.fsspec` wraps twelve methods of the standard library, which act as before outside a block and its work. A process keeps a byte for each
+transaction. A child that cannot read its parent's descriptors, or outlives it without having seen the commit, is refused. So is marked work while the commit is under way.
 
 **Attempt to break it.** None yet.

@@ -50,3 +50,20 @@ pool for 70 seconds, while one or two namenodes and a datanode were killed 20 ti
 | `test_a_close_after_a_failure_that_was_swallowed_publishes_nothing` | New, and expected to fail. | Sound. It reads the same input as the test before it until `close`, so no fix can pass both. |
 
 **Not tried.** dask's distributed scheduler, xarray, other versions of pyarrow or fsspec, and cuts in the network.
+
+## A third review, of the second's fixes
+
+The reviewer wrote none of them. Their tests passed six times of six on a loaded machine. No existing test was changed.
+
+**Tried.** A failed block followed by sound work, with dask, joblib, zarr, asyncio, anyio, and forked and spawned pools. A heap of 5 million objects. Random pairs of moves.
+After the fixes, three threads shared one pool through 45 commits and 78 conflicts, and left exactly the committed files. The tests of workers and lent files also passed on Python 3.10 and 3.13.
+
+| found | |
+|---|---|
+| [A move lost a file](../bugs/fsspec-move-lands-in-folder-that-is-moved.md) | fixed |
+| [Tracking late work harmed sound programs](../bugs/tracking-of-late-work-harms-sound-programs.md) | fixed |
+| [Tasks of process pools outlived an abort](../bugs/queued-work-outlives-failed-transaction.md) | fixed, but for other queues |
+| [An IPC file lacked its footer](../bugs/ipc-file-published-without-footer.md) | fixed |
+| A pool that forks its workers inside a block cannot use that filesystem afterwards | a clear refusal, now in the guide |
+
+**Not tried.** Failing nodes, pandas 2, dask's distributed scheduler, and a real web server.

@@ -165,6 +165,7 @@ class Files:
             raw.discard()
             raise
         if raw.writable():
+            _io.watch_loans(file)
             self._opened_for_writing(file)
         return file
 

@@ -44,6 +44,7 @@ class Raw(io.RawIOBase):
         self.writes_begun = 0
         # Whether the rest of its transaction must not commit: it was lost with nobody told, or a part has gone in.
         self.spoils = False
+        self.loan = _signs.Loan()
         # A file that is opened in an `except` block or a finalizer, as to write a report, may be closed there too.
         self.allow_closing_here()
 
@@ -102,6 +103,8 @@ class Raw(io.RawIOBase):
                     raise errors._of("invalid", f"{self.name} was discarded, or failed to close; write it again")
                 if self.writes_begun:
                     raise errors._of("invalid", f"a write to {self.name} did not finish; write the file again")
+                if self.loan.lacks_footer:
+                    raise errors._of("invalid", f"{self.name} lacks its footer; close pyarrow's writer before the file")
                 finish()
                 self._unsaved = self.spoils = self.failed_to_close = False
             finally:
@@ -298,9 +301,7 @@ class Transactional(Raw):
 
 
 class _Unbuffered(Raw):
-    """Handed out as it is, in a transaction. Beneath a buffer, a `closed` in Python would hide an interrupt."""
-
-    loan: _signs.Loan
+    """Handed out as it is, for writing. Beneath a buffer, a `closed` in Python would hide an interrupt."""
 
     @property
     def closed(self) -> bool:
@@ -323,10 +324,7 @@ class Writers:
         self._files: list[tuple[Any, Raw, bool]] = []
 
     def add(self, file: Any) -> None:
-        if not isinstance(file, _Text):
-            file.loan = _signs.Loan()
-        if isinstance(file, Raw):
-            file.__class__ = _UnbufferedBlind if isinstance(file, Blind) else _UnbufferedTransactional
+        raw_of(file).loan.may_be_left_open = True
         self._files.append((file, raw_of(file), _signs.called_by_pyarrow()))
 
     def publish(self) -> None:
@@ -350,6 +348,14 @@ class Writers:
             raw.discard(failure)
 
 
+def watch_loans(file: Any) -> None:
+    """`file` is the layer that is handed out for writing."""
+    if not isinstance(file, _Text):
+        file.loan = raw_of(file).loan
+    if isinstance(file, Raw):
+        file.__class__ = _UnbufferedBlind if isinstance(file, Blind) else _UnbufferedTransactional
+
+
 def publish(file: Any) -> None:
     """Closes a file that is known to be whole."""
     raw_of(file).allow_closing_here()
@@ -362,7 +368,7 @@ def raw_of(file: Any) -> Raw:
 
 
 class _AllOrNothing:
-    # A transaction gives one to each binary file that its commit may have to close.
+    # Only a binary file that has been handed out has one.
     loan: _signs.Loan | None = None
 
     @property

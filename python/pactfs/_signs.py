@@ -29,7 +29,10 @@ _LIBC = ctypes.PyDLL(None)
 _COMPLETES = re.compile(rb"3csv8WriteCSV|7feather10WriteTable|(Parquet|ORC)FileWriter5Close|17WriteMetaDataFile")
 _HOLDS_BACK = re.compile(rb"(Compressed|Buffered)OutputStream")
 # The function that completes an IPC file or stream has no name there. These are its last writes.
-_IPC_ENDS = (b"ARROW1", bytes(4))
+_IPC_MAGIC = b"ARROW1"
+_IPC_ENDS = (_IPC_MAGIC, bytes(4))
+# A copy of such a file, which may well be a damaged one, does not come in these pieces.
+_IPC_FIRST_WRITES = [_IPC_MAGIC, bytes(2)]
 
 
 class Opener:
@@ -74,7 +77,10 @@ class Loan:
     """
 
     def __init__(self) -> None:
-        self.is_unfinished = self.is_lent = False
+        self.is_unfinished = self.is_lent = self.may_be_left_open = False
+        # Unlike `is_unfinished` this is certain, so it holds even against the program's own `close`.
+        self.lacks_footer = False
+        self._first_writes: list[bytes | None] = []
         self._askers: set[object] = set()
 
     def note_asked(self, file: Any, asker: FrameType | None) -> None:
@@ -85,13 +91,20 @@ class Loan:
         if any(b"PyOutputStream6closed" in name for name in _arrow_calls()):
             self.is_unfinished = self.is_lent = True
             # Not for every file: a text layer loses what it holds if a `write` in Python is interrupted.
-            file.write = functools.partial(self._write, file)
+            file.write = functools.partial(self._write, weakref.ref(file))
         else:
             self._askers.add(key)
 
-    def _write(self, file: Any, data: object) -> Any:
-        if calls := _arrow_calls():
-            ends_ipc = len(calls) == 1 and isinstance(data, bytes) and data in _IPC_ENDS
+    def _write(self, lent: weakref.ref[Any], data: object) -> Any:
+        file: Any = lent()
+        mark = data if isinstance(data, bytes) and len(data) <= len(_IPC_MAGIC) else None
+        if len(self._first_writes) < len(_IPC_FIRST_WRITES):
+            self._first_writes.append(mark)
+            self.lacks_footer = self._first_writes == _IPC_FIRST_WRITES
+        elif mark == _IPC_MAGIC:
+            self.lacks_footer = False
+        if self.may_be_left_open and (calls := _arrow_calls()):
+            ends_ipc = len(calls) == 1 and mark in _IPC_ENDS
             ends = ends_ipc or (any(map(_COMPLETES.search, calls)) and not any(map(_HOLDS_BACK.search, calls)))
             self.is_unfinished = not ends or in_finalizer()
         return type(file).write(file, data)

@@ -1,42 +1,66 @@
-"""The threads and processes that may be working for an fsspec transaction. Python passes them no context."""
+"""The threads, processes and pools' tasks that an fsspec transaction's block has handed work to.
+
+Python passes them no context, so the standard library's calls that hand out work are wrapped here to note who made
+them. Outside such a block, and the work that comes of one, the wrappers change nothing.
+"""
 
 from __future__ import annotations
 
-import concurrent.futures.thread as pools
+import concurrent.futures
 import contextlib
-import gc
-import multiprocessing
+import contextvars
+import functools
+import inspect
+import itertools
+import multiprocessing.pool
+import multiprocessing.process
 import os
+import re
+import tempfile
 import threading
-import weakref
+from collections.abc import Callable
+from typing import Any
 
-from . import _signs
+# Their workers outlive a block, and serve others. joblib's pool is loky.
+_POOLS = re.compile(r"^concurrent\.futures\.|^multiprocessing\.pool$|\bloky\.")
 
 _open: set[Watch] = set()
-# Each thread or task of a pool, and the filesystems whose failed transactions it may have been working for.
-_stranded: weakref.WeakKeyDictionary[object, set[str]] = weakref.WeakKeyDictionary()
+# The blocks that this work is in or comes of. A thread that runs work in its sender's context, as zarr's and anyio's
+# do, thus answers for that work alone, whichever block happened to start it.
+_origins: contextvars.ContextVar[tuple[Watch, ...]] = contextvars.ContextVar("origins", default=())
+_numbers = itertools.count()
 
 
 class Watch:
-    """Lasts as long as one transaction's block."""
+    """One transaction's block. Other processes get copies."""
 
     def __init__(self, identity: str) -> None:
         self.identity = identity
-        self._older = weakref.WeakSet(_all_work())
+        self._process, self._ledger, self._number = os.getpid(), _ledger(os.getpid()), next(_numbers)
+        self._has_committed = False
         # Child processes can read its name, whenever and however they were started.
-        self._sign = os.memfd_create(f"pactfs-{identity}")
+        self._sign = _unlisted_file(f"pactfs-{identity}")
         _open.add(self)
-
-    def strand(self) -> None:
-        """Marks the work that was handed out within the block and has not ended."""
-        for work in _all_work():
-            if work not in self._older:
-                _stranded.setdefault(work, set()).add(self.identity)
+        _origins.set((*_origins.get(), self))
 
     def end(self) -> None:
+        _origins.set(tuple(each for each in _origins.get() if each is not self))
         if self in _open:
             _open.remove(self)
             os.close(self._sign)
+
+    def note_commit(self) -> None:
+        self._has_committed = True
+        # The commit stands all the same, and other processes then err towards refusing.
+        with contextlib.suppress(OSError):
+            os.pwrite(self._ledger, b"c", self._number)
+
+    @property
+    def has_committed(self) -> bool:
+        if self._process != os.getpid() and not self._has_committed:
+            with contextlib.suppress(OSError), open(f"/proc/{self._process}/fd/{self._ledger}", "rb", 0) as ledger:
+                self._has_committed = os.pread(ledger.fileno(), 1, self._number) == b"c"
+        return self._has_committed
 
 
 def is_open(identity: str) -> bool:
@@ -47,30 +71,88 @@ def is_open(identity: str) -> bool:
         with contextlib.suppress(OSError), os.scandir(f"/proc/{parent.pid}/fd") as descriptors:
             for descriptor in descriptors:
                 with contextlib.suppress(OSError):
-                    if os.readlink(descriptor).startswith(f"/memfd:pactfs-{identity}"):
+                    if f"pactfs-{identity}" in os.readlink(descriptor):
                         return True
     return False
 
 
 def is_stranded(identity: str) -> bool:
-    if not _stranded:
-        return False
-    tasks = (frame.f_locals["self"] for frame in _signs.frames() if frame.f_code is pools._WorkItem.run.__code__)
-    return identity in _stranded.get(next(tasks, threading.current_thread()), ())
+    """Whether this work comes of a block that it can no longer join, and that has not committed."""
+    watch = next((each for each in reversed(_origins.get()) if each.identity == identity), None)
+    return watch is not None and watch not in _open and not watch.has_committed
 
 
-def _all_work() -> list[object]:
-    """Threads, and the tasks that pools are running or have queued. If there is a pool, it scans the whole heap."""
-    # C's threads, as in pyarrow's pools, are listed from whenever they first happen to call us.
-    threads = [each for each in threading.enumerate() if not isinstance(each, threading._DummyThread)]
-    held = gc.get_referrers(pools._WorkItem) if pools._threads_queues else []
-    return [*threads, *(each for each in held if type(each) is pools._WorkItem)]
+def _origins_of_new_work() -> tuple[Watch, ...]:
+    return tuple(each for each in _origins.get() if not each.has_committed)
+
+
+def _run(origins: tuple[Watch, ...], function: Callable[..., Any], /, *args: Any, **options: Any) -> Any:
+    before = _origins.set(origins)
+    try:
+        return function(*args, **options)
+    finally:
+        _origins.reset(before)
+
+
+def _mark_tasks(theirs: Callable[..., Any]) -> Callable[..., Any]:
+    signature = inspect.signature(theirs)
+
+    @functools.wraps(theirs)
+    def ours(*args: Any, **options: Any) -> Any:
+        if not (origins := _origins_of_new_work()):
+            return theirs(*args, **options)
+        call = signature.bind(*args, **options)
+        for name in "fn", "func", "callback", "error_callback":
+            if call.arguments.get(name) is not None:
+                call.arguments[name] = functools.partial(_run, origins, call.arguments[name])
+        return theirs(*call.args, **call.kwargs)
+
+    return ours
+
+
+def _mark_workers(theirs: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(theirs)
+    def ours(worker: Any, *args: Any, **options: Any) -> Any:
+        if origins := _origins_of_new_work():
+            code = getattr(worker, "_target", None) or type(worker)
+            if not _POOLS.search(str(getattr(code, "__module__", ""))):
+                worker.run = functools.partial(_run, origins, worker.run)
+        return theirs(worker, *args, **options)
+
+    return ours
+
+
+@functools.cache
+def _ledger(process: int) -> int:
+    """A byte for each block of that process, by which others see that it has committed."""
+    return _unlisted_file(f"pactfs-commits-{process}")
+
+
+def _unlisted_file(name: str) -> int:
+    # A Python that was built for an old glibc lacks it.
+    if hasattr(os, "memfd_create"):
+        return os.memfd_create(name)
+    descriptor, path = tempfile.mkstemp(prefix=name)
+    os.remove(path)
+    return descriptor
 
 
 def _forget() -> None:
-    _stranded.clear()
     for each in _open.copy():
         each.end()
+    # This may be a pool's new worker. Any other process of `multiprocessing` is marked as it starts to run.
+    _origins.set(())
 
 
 os.register_at_fork(after_in_child=_forget)
+
+for _wrap, _owner, _names in (
+    (_mark_workers, threading.Thread, "start"),
+    (_mark_workers, multiprocessing.process.BaseProcess, "start"),
+    (_mark_tasks, concurrent.futures.ThreadPoolExecutor, "submit"),
+    (_mark_tasks, concurrent.futures.ProcessPoolExecutor, "submit"),
+    (_mark_tasks, concurrent.futures.Future, "add_done_callback"),
+    (_mark_tasks, multiprocessing.pool.Pool, "apply_async map map_async starmap starmap_async imap imap_unordered"),
+):
+    for _name in _names.split():
+        setattr(_owner, _name, _wrap(getattr(_owner, _name)))

@@ -72,17 +72,16 @@ class _RealTransaction(fsspec.transaction.Transaction):
     def complete(self, commit: bool = True) -> None:
         if not self.is_open:
             raise errors._of("invalid", "no transaction is open")
-        try:
-            if not commit:
-                self.watch.strand()
-        finally:
-            self.failed, self.is_open = True, False
-            self.watch.end()
-            _begun_here.set(tuple(each for each in _begun_here.get() if each is not self))
-            self.fs._transaction = None
-            super().complete(commit)
+        # The watch ends first, so that no late change finds the block over and its work still free.
+        self.watch.end()
+        self.failed, self.is_open = True, False
+        _begun_here.set(tuple(each for each in _begun_here.get() if each is not self))
+        self.fs._transaction = None
+        super().complete(commit)
         self.txn.commit() if commit else self.txn.abort()
         self.failed = not commit
+        if commit:
+            self.watch.note_commit()
 
 
 def _begun_for(identity: str) -> _RealTransaction | None:
@@ -184,14 +183,14 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
         files = self._files
         if self._stands_apart:
             return files
-        if _workers.is_stranded(self._identity) and not _begun_for(self._identity):
-            message = "this work began within an fsspec transaction that has failed; if it is unrelated, use join=False"
-            raise errors._of("invalid", message)
         if files is self.client and is_open:
             message = (
                 "another thread or the parent process has an fsspec transaction open, which this may be meant for; "
                 "give threads its filesystem, run processes under `pactfs run`, or use join=False to stay outside"
             )
+            raise errors._of("invalid", message)
+        if _workers.is_stranded(self._identity) and not _begun_for(self._identity):
+            message = "this work comes of an fsspec transaction that has not committed; if unrelated, use join=False"
             raise errors._of("invalid", message)
         return files
 
@@ -424,6 +423,10 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
 
         reached = {source: merges(source) for source in _stopping_at(lambda source: not merges(source), targets)}
         moved = [source for source, is_merged in reached.items() if not is_merged]
+        for source in targets.keys() - reached.keys():
+            folder = next(str(each) for each in PurePosixPath(source).parents if str(each) in reached)
+            if targets[source] != targets[folder] + source[len(folder) :]:
+                raise errors._of("invalid", f"{source} would go with {folder}, and one name cannot be moved to two")
         if self._collide(targets, moved):
             raise errors._of("invalid", "one of these moves would replace the source or the target of another")
         for source in moved:
@@ -433,9 +436,11 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
                 self.rm_file(source)
 
     def _collide(self, targets: dict[str, str], moved: list[str]) -> bool:
-        """Whether one would land on another's source or target, or on a name that another brings in its folder."""
+        """Whether one would land on or in another's source, on its target, or on a name that it brings along."""
         taken = {self._place(source, False) for source in targets}
         filled = {self._place(targets[source], False): source for source in moved}
+        if any(str(folder) in taken for place in filled for folder in PurePosixPath(place).parents):
+            return True
         brought = (
             filled[str(folder)] + place[len(str(folder)) :]
             for place in filled

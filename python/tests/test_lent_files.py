@@ -11,6 +11,7 @@ import fsspec
 import numpy
 import pyarrow.csv
 import pyarrow.feather
+import pyarrow.fs
 import pyarrow.ipc
 import pyarrow.orc
 import pyarrow.parquet
@@ -206,6 +207,31 @@ def test_a_commit_closes_a_finished_file_whatever_holds_it(client, home, keep):
         _kept = keep(txn.open(f"{home}/f", "wb"))
     if not client.exists(f"{home}/f"):
         raise StillThere
+
+
+@pytest.mark.parametrize("is_kept", [True, False])
+@pytest.mark.parametrize("options", [dict(mode="wb"), dict(mode="w+b"), dict(mode="wb", compression="gzip")])
+@pytest.mark.parametrize("is_in_transaction", [True, False])
+def test_an_ipc_file_with_no_footer_is_not_published(client, home, options, is_kept, is_in_transaction):
+    spec = fsspec.filesystem("pactfs")
+    with pytest.raises(errors.Invalid, match="footer"):
+        with spec.transaction if is_in_transaction else contextlib.nullcontext():
+            with spec.open(f"{home}/f", **options) as file:
+                kept = [UNFINISHED["ipc"](file)]
+                if not is_kept:
+                    kept.clear()
+    assert client.listdir(home) == []
+
+
+def test_what_only_looks_like_an_unfinished_ipc_file_is_published(client, home):
+    spec, magic = fsspec.filesystem("pactfs"), pyarrow.table({"name": ["ARROW1"]})
+    for name, new in ("file", pyarrow.ipc.new_file), ("stream", pyarrow.ipc.new_stream):
+        with spec.open(f"{home}/{name}", "wb") as file, new(file, magic.schema) as writer:
+            writer.write(magic)
+    client.put(f"{home}/damaged", client.read(f"{home}/file")[:-1])
+    arrows = pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(spec))
+    pyarrow.fs.copy_files(f"{home}/damaged", f"{home}/copy", arrows, arrows)
+    assert client.listdir(home) == ["copy", "damaged", "file", "stream"]
 
 
 @pytest.mark.xfail(strict=True, raises=StillThere, reason="the file sees only the calls of a sound program")

@@ -124,6 +124,20 @@ def test_moves_never_replace_what_another_of_them_moves(client, spec, home, tree
     assert found(spec, home) == {name: name for name in NAMES}
 
 
+@pytest.mark.parametrize("target", ["run/f", "link/f", "run/step/f", "run/added"])
+def test_a_move_never_lands_in_a_folder_that_another_takes_away(client, spec, home, tree, target):
+    client.symlink("run", f"{home}/link")
+    with pytest.raises(errors.Invalid, match="would replace"):
+        spec.mv([f"{home}/run", f"{home}/f"], [f"{home}/old", f"{home}/{target}"])
+    assert found(spec, home) == {name: name for name in NAMES}
+
+
+def test_a_file_is_not_moved_both_with_its_folder_and_apart(spec, home, tree):
+    with pytest.raises(errors.Invalid, match="moved to two"):
+        spec.mv([f"{home}/run/f", f"{home}/run"], [f"{home}/kept", f"{home}/old"])
+    assert found(spec, home) == {name: name for name in NAMES}
+
+
 def test_a_move_may_add_to_a_folder_that_another_moves(client, spec, home, tree):
     spec.mv([f"{home}/done", f"{home}/f"], [f"{home}/new", f"{home}/new/added"])
     assert (client.read(f"{home}/new/f"), client.read(f"{home}/new/added")) == (b"done/f", b"f")

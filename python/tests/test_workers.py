@@ -1,7 +1,11 @@
 """Work that `with spec.transaction` has handed out never commits by itself."""
 
+import asyncio
 import contextlib
+import gc
 import multiprocessing
+import multiprocessing.pool
+import os
 import queue
 import threading
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
@@ -78,6 +82,148 @@ def test_a_url_that_is_handed_to_a_process_never_escapes_the_transaction(client,
             pool.submit(FRAME.to_csv, f"pactfs://{home}/part").result()
         pool.submit(FRAME.to_csv, f"pactfs://{home}/afterwards").result()
     assert client.listdir(home) == ["afterwards", "log"]
+
+
+def write_once_told(gate, url):
+    """The gate is a named pipe."""
+    gate.read_bytes()
+    FRAME.to_csv(url)
+
+
+@pytest.fixture
+def gate(tmp_path):
+    os.mkfifo(tmp_path / "gate")
+    return tmp_path / "gate"
+
+
+SPAWN = multiprocessing.get_context("spawn")
+POOLS = {
+    "ThreadPoolExecutor": lambda: ThreadPoolExecutor(1),
+    "ProcessPoolExecutor": lambda: ProcessPoolExecutor(1, SPAWN),
+    "ThreadPool": lambda: multiprocessing.pool.ThreadPool(1),
+    "Pool": lambda: SPAWN.Pool(1),
+}
+
+
+def hand(pool, function, *args):
+    """Returns what waits for the result."""
+    return pool.submit(function, *args).result if hasattr(pool, "submit") else pool.apply_async(function, args).get
+
+
+@pytest.mark.parametrize("fails", [True, False])
+@pytest.mark.parametrize("kind", POOLS)
+def test_a_task_that_waits_in_any_pool_commits_only_if_its_block_did(client, spec, home, gate, kind, fails):
+    with POOLS[kind]() as pool:
+        with contextlib.suppress(ZeroDivisionError), spec.transaction:
+            late = hand(pool, write_once_told, gate, f"pactfs://{home}/late")
+            1 / (not fails)
+        afterwards = hand(pool, FRAME.to_csv, f"pactfs://{home}/afterwards")
+        gate.write_bytes(b"")
+        with pytest.raises(errors.Invalid) if fails else contextlib.nullcontext():
+            late(PATIENCE_S)
+        afterwards(PATIENCE_S)
+    assert client.listdir(home) == ["afterwards"] + ["late"] * (not fails)
+
+
+@pytest.mark.parametrize("fails", [True, False])
+def test_a_process_commits_only_if_the_block_that_started_it_did(client, spec, home, gate, fails):
+    process = SPAWN.Process(target=write_once_told, args=(gate, f"pactfs://{home}/late"))
+    with contextlib.suppress(ZeroDivisionError), spec.transaction:
+        process.start()
+        1 / (not fails)
+    gate.write_bytes(b"")
+    process.join(PATIENCE_S)
+    assert (process.exitcode, client.exists(f"{home}/late")) == (int(fails), not fails)
+
+
+def test_what_late_work_hands_on_commits_nothing_after_a_conflict(client, spec, home):
+    def work():
+        ended.wait(PATIENCE_S)
+        return pool.submit(spec.pipe, f"{home}/late", b"")
+
+    ended = threading.Event()
+    with ThreadPoolExecutor(1) as pool:
+        with pytest.raises(errors.Conflict), spec.transaction:
+            spec.exists(f"{home}/rival")
+            spec.pipe(f"{home}/early", b"")
+            client.put(f"{home}/rival", b"")
+            late = pool.submit(work)
+        ended.set()
+        assert isinstance(late.result().exception(), errors.Invalid)
+    assert client.listdir(home) == ["rival"]
+
+
+def test_a_callback_commits_nothing_once_its_block_has_failed(client, spec, home):
+    ended = threading.Event()
+    with ThreadPoolExecutor(1) as pool:
+        with contextlib.suppress(ZeroDivisionError), spec.transaction:
+            pool.submit(ended.wait, PATIENCE_S).add_done_callback(lambda _: spec.pipe(f"{home}/late", b""))
+            1 / 0
+        ended.set()
+    assert client.listdir(home) == []
+
+
+def test_a_pool_that_a_failed_block_started_serves_its_retry(client, spec, home):
+    with contextlib.suppress(ZeroDivisionError), spec.transaction:
+        pool = multiprocessing.pool.ThreadPool(1)
+        1 / 0
+    with pool, spec.transaction:
+        pool.map(spec.touch, [f"{home}/retried"])
+    assert client.listdir(home) == ["retried"]
+
+
+def test_a_thread_that_a_server_starts_is_not_barred_by_anothers_failure(client, spec, home):
+    ended = threading.Event()
+    worker = threading.Thread(target=lambda: ended.wait(PATIENCE_S) and spec.pipe(f"{home}/unrelated", b""))
+    begun = threading.Event()
+    server = threading.Thread(target=lambda: begun.wait(PATIENCE_S) and worker.start())
+    server.start()
+    with contextlib.suppress(ZeroDivisionError), spec.transaction:
+        begun.set()
+        server.join(PATIENCE_S)
+        1 / 0
+    ended.set()
+    worker.join(PATIENCE_S)
+    assert client.listdir(home) == ["unrelated"]
+
+
+def test_an_event_loop_that_a_failed_block_started_serves_later_work(client, spec, home):
+    """zarr starts one at its first use."""
+
+    async def write(name):
+        spec.pipe(f"{home}/{name}", b"")
+        await asyncio.to_thread(spec.pipe, f"{home}/{name}-on-a-thread", b"")
+
+    loop = asyncio.new_event_loop()
+    thread = threading.Thread(target=loop.run_forever)
+    try:
+        with contextlib.suppress(ZeroDivisionError), spec.transaction:
+            thread.start()
+            asyncio.run_coroutine_threadsafe(write("failed"), loop).result()
+            1 / 0
+        asyncio.run_coroutine_threadsafe(write("later"), loop).result()
+    finally:
+        loop.call_soon_threadsafe(loop.stop)
+        thread.join(PATIENCE_S)
+        loop.close()
+    assert client.listdir(home) == ["later", "later-on-a-thread"]
+
+
+def test_a_transaction_does_not_scan_the_heap_for_a_pools_sake(spec, home, monkeypatch):
+    monkeypatch.delattr(gc, "get_referrers")
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(int).result()
+        with contextlib.suppress(ZeroDivisionError), spec.transaction:
+            spec.pipe(f"{home}/f", b"")
+            1 / 0
+
+
+def test_a_python_that_was_built_without_memfd_has_transactions(client, spec, home, monkeypatch):
+    monkeypatch.delattr(os, "memfd_create", raising=False)
+    with ProcessPoolExecutor(1, SPAWN) as pool, spec.transaction:
+        spec.pipe(f"{home}/f", b"")
+        refusal = pool.submit(FRAME.to_csv, f"pactfs://{home}/part").exception()
+    assert "parent process" in str(refusal) and client.listdir(home) == ["f"]
 
 
 @pytest.mark.xfail(strict=True, raises=StillThere, reason="nothing shows when the name was put on the queue")
