@@ -15,4 +15,5 @@ without their half of the fix. The same `cp` now takes 0.5 s.
 **Cost.** A copy that fits holds up other commits for as long as it always did. One of more than about 98,000 pieces still needs its
 original to stay unchanged while it is staged, and can starve as any long transaction can.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review looked for a size that is too small to be staged and too large to commit. It copied files of 50,000, 90,000, 98,000, 98,290, 98,299, 98,304 and 102,500 pieces on a real cluster, and each copy
+succeeded. The largest read back the same, and `fsck` found nothing corrupt. It did not append meanwhile.

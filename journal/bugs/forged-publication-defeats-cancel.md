@@ -13,4 +13,6 @@ on the older program, with and without a scheduler, and passed on this one.
 
 **Cost.** One more field in a job's record, which workers are sent too. One or two more requests to cancel with no scheduler.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review had the submitter make `published`, `published-0`, a link `published-1` and a dangling link `cancelled`, and killed the schedulers. An administrator's cancellation held,
+also once a scheduler was back. She could not remove its mark, change the mode of the new `work` or move the old one. Nor could she list or copy the folder that has the job's record, by its path or by a link.
+By reading, the number comes from a cryptographic generator, is new when a job is resumed, and is first used with her rights once all tasks are done.

@@ -15,4 +15,4 @@ page for both. To accept both would lose the latter in silence, as before, which
 
 **Cost.** A missed store goes unreported if the program changes something else in that page before it syncs. That was so already unless the mount had committed in between.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review had four processes on two mounts raise a counter each in one page, with 600 calls of `msync`. Every counter was right, and one call was refused, as this page allows.

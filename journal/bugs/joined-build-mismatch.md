@@ -15,4 +15,5 @@ changes nothing.
 The reproductions `task-fills-workers-memory` and `long-snapshot-name-cuts-off-worker` send version 1, and so are now turned away early. Both
 also exit 0 when made to send 2.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review tried the other way round: `mkdir`, `put` and `ls` of 4b73d99 under this program's `run`. Each was told of another version, and nothing changed. It also
+reran both reproductions with version 2, and [judged what stands in for them](../reviews/second-fixes-workers.md).

@@ -7,10 +7,11 @@
 lookup fails sends none, so the snapshots served that thread for another minute.
 
 **Fix.** A failed lookup drops them, and so does `statfs`. If the kernel repeats that lookup and the folder has gone, it gets the same error. A mounted
-transaction keeps none, since folders move within its one snapshot, and it finds them by number. [Two calls are left](path-descriptor-sees-old-folder.md) that end unseen.
+transaction keeps none, since folders move within its one snapshot, and it finds them by number. [Some calls are left](path-descriptor-sees-old-folder.md) that end unseen.
 
 **Test.** `mount::moved_folders::a_call_is_not_answered_from_what_an_earlier_one_saw_of_a_moved_folder` failed without the fix, and passes now.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ended the first call in eleven ways. After `stat`, and after an `access`, `open` or `unlink` of a missing name, the next call was right. It was wrong after `readlink`,
+as was known, and also after six calls that the kernel refuses by itself. Those [belong to the open bug](path-descriptor-sees-old-folder.md).

@@ -12,4 +12,5 @@ showed the bug, the second worker was then refused.
 **Cost.** To give that right or take it away, all of a cluster's workers on the machine must stop. Workers that do not share `/var/lib/pactfs-accounts` know nothing of each other.
 Another cluster's tasks on a worker that may not mount can see commands, as can everyone who logs in to the machine.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review started one worker of each kind at the same moment, five times, with the same range or different ones, and killed the survivor each time. Just one ran every time,
+and either kind could follow the other.

@@ -4,9 +4,10 @@
 did not find by that descriptor. An independent review found it. It takes two moves within a minute, and no `stat` or `open` on that mount by that thread in between.
 
 **Cause.** The second try keeps [a snapshot of each folder](lookup-answered-from-earlier-call.md) until its call ends. `O_PATH` ends with no request, and
-`readlink` with one that also comes in the middle of paths.
+`readlink` with one that also comes in the middle of paths. A call that the kernel refuses by itself, after its lookups have succeeded, ends with none either: a later review saw the same after
+`mkdir` and `O_EXCL` of a name that is taken, after `rmdir`, `O_DIRECTORY` and a longer path that met a file, and after too long a name.
 
-**Fix.** None for these two; every other call now drops its snapshots. The kernel sends the same requests for `O_PATH` and a later call as for one slow call
+**Fix.** None for these; every other call now drops its snapshots. The kernel sends the same requests for `O_PATH` and a later call as for one slow call
 along the whole path. If the name has since been removed from the moved folder, the first must not find it. The second must, or
 [a path that exists in every commit](folder-swap-gives-enoent.md) would be missing again, which needs only one move. So no rule about requests can serve both. Not tried:
 a shorter life for the snapshots, which would narrow this and widen that, and reading the thread's call from `/proc`, which takes the right to trace it.

@@ -10,4 +10,5 @@
 
 **Cost.** An `fsck` that finds corrupt copies takes longer, by a read of one other copy of each.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review spoilt two copies each of three blocks. `fsck` took under a second, the next found no corrupt copy, and the files read back whole. With all three copies spoilt in one chunk,
+it did not wait, it reported them both times, and the rest of a file could still be read. A datanode that dies during the wait was not tried.

@@ -13,4 +13,7 @@ its workers' folders, and which they keep locked.
 
 **Cost.** What an id owns elsewhere, as in a site's own scratch space or within another's folder in `/tmp`, passes on with it. The machine's workers wait for the table while an id is cleared.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review killed a worker whose task had left closed files, a FIFO, links, a folder of mode 0, a name that is no text and a System V segment,
+and had opened its working folder to all. A user of a new cluster then got the id and could reach none of those, and what the links led to was unharmed. While something was mounted
+within the old folder, the id did not pass on. But the new user read [a key in the kernel's keyring](account-passes-on-with-keys.md), which is fixed, and
+[a file within another's folder](account-passes-on-with-files.md), which is open. A crash of the machine was not tried.

@@ -10,4 +10,6 @@
 
 **Cost.** The account's folder then stays, with anything of its own that lies within the other's, and its id does not pass on.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review had one user's running task keep a closed folder and a loose file in another's open folder in `/dev/shm`, and let the other's job end.
+The closed folder stayed whole. The loose file went, as the documents say, and as its folder's owner could have made it. Neither links nor a bind mount led the tidying out of an account's folder.
+Races with renames were only read.

@@ -12,4 +12,5 @@ then refused could be sent again and again.
 
 **Cost.** In such a commit small files begin eras too, so their space comes back a little later.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review cut three files of 50,000 to 98,000 pieces in one commit, two of them in the middle of a piece, and then wrote beyond each cut. No old byte came back.
+The bound itself was only read.

@@ -10,4 +10,5 @@
 
 **Cost.** The log's format is 4, and every earlier one is refused.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review killed the namenodes of a young cluster of 4b73d99, and started this program on two of their folders. Both were refused, no name or byte in them changed,
+and the old program then served its file again.

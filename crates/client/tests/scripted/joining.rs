@@ -91,6 +91,16 @@ async fn a_participant_of_another_version_is_told_so_and_changes_nothing() {
 }
 
 #[tokio::test]
+async fn a_participants_huge_name_of_a_snapshot_gets_no_further_than_the_owner() {
+    let stage = Stage::new("aaa", patient());
+    let (_txn, sharing, _folder) = shared(&stage).await;
+    let snapshot = Files::join(sharing.socket()).at(&"\u{1}".repeat(14 << 20));
+    let error = snapshot.stat(&path("/")).await.unwrap_err();
+    assert!(error.kind == ErrorKind::Invalid && error.message.len() < 100, "{:.100}", error.message);
+    assert!(stage.world().executed.is_empty());
+}
+
+#[tokio::test]
 async fn all_of_a_transactions_participants_share_one_budget_of_memory() {
     let stage = Stage::new("aaa", patient());
     let (txn, sharing, _folder) = shared(&stage).await;

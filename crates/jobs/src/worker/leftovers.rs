@@ -35,6 +35,9 @@ pub(super) fn remove(account: u32) {
 /// Readies an account that has no process for another owner, and says whether nothing is left. `jobs` are the folders in
 /// which workers may have been killed with jobs of its. Those jobs' folders are closed to it, and left to their workers.
 pub(super) fn erase(account: u32, jobs: &BTreeSet<OsString>) -> bool {
+    if has_keys(account) {
+        return false;
+    }
     let everything = || all().chain(names_in(LASTING_FOLDER));
     remove_among(everything(), account);
     let close = |job: &Path| {
@@ -48,6 +51,12 @@ pub(super) fn erase(account: u32, jobs: &BTreeSet<OsString>) -> bool {
     let mut jobs = jobs.iter().flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path());
     jobs.all(|job| close(&job).is_ok() || !job.symlink_metadata().is_ok_and(|it| it.is_dir()))
         && everything().all(|(owner, _)| owner != account)
+}
+
+/// In the kernel's keyrings, where Kerberos keeps tickets. They outlive its processes, and are closed even to root.
+fn has_keys(account: u32) -> bool {
+    let table = fs::read_to_string("/proc/key-users").unwrap_or_default();
+    table.lines().any(|line| line.trim_start().starts_with(&format!("{account}:")))
 }
 
 fn remove_among(leftovers: impl Iterator<Item = (u32, Leftover)>, account: u32) {

@@ -99,6 +99,10 @@ fn enter(folder: &OwnedFd, name: CString, visit: &mut impl FnMut(&OwnedFd, &CStr
     let mut unseen = Vec::new();
     for entry in Dir::read_from(folder)?.map_while(Result::ok) {
         let name = entry.file_name();
+        // What is mounted there is not even asked for its kind, since it may never answer.
+        if entry.file_type() == FileType::Directory && open_below(folder, name).is_err_and(|it| it == Errno::XDEV) {
+            continue;
+        }
         match rustix::fs::statat(folder, name, AtFlags::SYMLINK_NOFOLLOW) {
             Ok(_) if name == c"." || name == c".." => {}
             Ok(stat) if is_folder(&stat) => unseen.push((name.to_owned(), stat)),

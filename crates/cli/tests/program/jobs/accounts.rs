@@ -156,6 +156,25 @@ fn no_account_passes_on_while_its_cluster_has_a_worker_or_it_has_a_process() {
     assert!(!is_refused("neither"));
 }
 
+#[test]
+fn no_account_passes_on_while_the_kernel_keeps_a_key_of_its() {
+    let Some((mut old, id)) = used_up() else { return };
+    old.stop();
+    let add_key = format!(
+        "import ctypes, os; os.setuid({id}); call = {{'x86_64': 248, 'aarch64': 217}}[os.uname().machine]; \
+         exit(ctypes.CDLL(None).syscall(call, b'user', b'ticket', b'secret', 6, -4) < 0)"
+    );
+    if !Command::new("python3").args(["-c", &add_key]).status().is_ok_and(|it| it.success()) {
+        return eprintln!("not checked: it takes python3, and the kernel's keyrings");
+    }
+    let mut new = Machine::new(id..id + 1);
+    new.start("worker1", "data");
+    new.rig.sh(&format!("pactfs --cluster bob.toml job submit {}", new.rig.spec("pry", "/in", "map.command = 'id'")));
+    let why = || new.rig.json("--cluster bob.toml job logs pry").to_string();
+    eventually("it runs or not", || new.rig.exists("/out/pry") || why().contains("out of task accounts"));
+    assert!(!new.rig.exists("/out/pry"));
+}
+
 fn has_process(id: u32) -> bool {
     rustix::process::getpriority_user(rustix::process::Uid::from_raw(id)).is_ok()
 }
@@ -188,6 +207,26 @@ fn a_mount_that_never_answers_does_not_keep_leftovers_from_going() {
     let count_left = leave_things(&machine);
     machine.rig.release("held");
     eventually("nothing is left", || count_left() == 0);
+}
+
+#[test]
+fn nor_does_one_within_an_accounts_folder_keep_its_tasks_from_running() {
+    let Some(mut machine) = unused_accounts().map(Machine::new) else { return };
+    let id = machine.accounts.start;
+    // Only the worker's tidying removes `later`, and only once it has passed the mount.
+    let wrapper = format!(
+        "unshare --mount sh -ec 'mount -n -t tmpfs none /run; mkdir -p /run/lock/own/hung /run/lock/own/later
+        chown {id} /run/lock/own; exec 9<> /dev/fuse
+        mount -nic -t fuse -o fd=9,rootmode=40000,user_id=0,group_id=0 none /run/lock/own/hung; exec \"$@\"' -"
+    );
+    if machine.rig.try_sh(&format!("{wrapper} true")).code != Some(0) {
+        return eprintln!("not checked: it takes /dev/fuse, and the right to mount");
+    }
+    machine.start_under(&wrapper, "worker1", "data");
+    assert_eq!(machine.account_of("ann", "a"), id);
+    let later = format!("/proc/{}/root/run/lock/own/later", machine.workers[0].id());
+    eventually("the rest has gone", || !Path::new(&later).exists());
+    assert_eq!(machine.account_of("ann", "b"), id);
 }
 
 /// Submits a job of ann's that leaves something of each kind, and returns once its task is held.

@@ -11,7 +11,7 @@ use pactfs_net::TlsNetwork;
 use pactfs_types::op::{Op, Removal, WriteAt};
 use pactfs_types::{FsPath, Identity, Position};
 use tokio::sync::Mutex;
-use tokio::task::block_in_place;
+use tokio::task::{JoinHandle, block_in_place};
 
 use super::{cluster, python};
 use crate::support::Cluster;
@@ -80,16 +80,21 @@ impl Network for Late<TlsNetwork> {
     }
 }
 
-/// The caller may give up at any await. That must neither lose the frame that is held nor cut the rival's turn short.
-impl FrameReceiver for Late<(Box<dyn FrameReceiver>, Option<Frame>)> {
+/// The caller may give up at any await. That must not lose the frame, cut the rival's turn short, or give it another.
+impl FrameReceiver for Late<(Box<dyn FrameReceiver>, Option<JoinHandle<Option<Frame>>>)> {
     fn receive(&mut self) -> BoxFuture<'_, Option<Frame>> {
         Box::pin(async {
-            let ((receiver, held), rival) = (&mut self.sound, self.rival.clone());
-            if held.is_none() {
-                *held = receiver.receive().await;
+            let ((receiver, turn), rival) = (&mut self.sound, self.rival.clone());
+            if turn.is_none() {
+                let frame = receiver.receive().await;
+                *turn = Some(tokio::spawn(async move {
+                    rival.strike_if_due().await;
+                    frame
+                }));
             }
-            tokio::spawn(async move { rival.strike_if_due().await }).await.ok()?;
-            held.take()
+            let frame = turn.as_mut()?.await;
+            *turn = None;
+            frame.ok()?
         })
     }
 }
