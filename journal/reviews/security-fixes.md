@@ -45,3 +45,32 @@ And the fault check draws its task accounts at random, apart from its seed.
 
 The datanode's store, the shuffle, the dashboard and the planning of jobs were not read. Nothing ran under systemd. A user's commits that lack receipts were still checked
 in the sequencer as often as he asked, each at the cost of one transaction's size. [That is now bounded](../bugs/repeated-commits-stall-all-commits.md).
+
+
+## A later review: datanodes, the shuffle, the dashboard and jobs' records
+
+Another independent review read these parts, and then attacked a cluster on loopback with an ordinary user's key. It read and destroyed nothing of another's, and panicked no node.
+
+| found | |
+|---|---|
+| [One user's unfinished uploads barred everybody's large blocks](../bugs/unfinished-uploads-bar-large-writes.md) | fixed |
+| [A forged index filled a worker](../bugs/forged-index-fills-a-worker.md) | fixed |
+| [Copied samples filled the scheduler](../bugs/copied-samples-fill-the-scheduler.md) | fixed |
+| [So did the reads of many jobs](../bugs/reads-of-many-jobs-fill-the-scheduler.md) | fixed |
+| [Honest indexes can fill a worker](../bugs/indexes-of-runs-fill-a-worker.md) | open |
+
+| sent, and held | |
+|---|---|
+| datanodes | 300 reads and 90 puts with extreme offsets, lengths and tables. A ticket for half of a chunk gave zeros for the rest. |
+| `Find`, `HoldFolder` | Numbers of what lies in a closed folder gave no path. A held folder that may not be listed was not, and a path that was never held led nowhere. |
+| `KeepRemoved` | It refused six folders that were not the user's keep. In the namespace alone, 3,000 random histories mixed it with moves, links, copies, failed steps and rivals. None panicked or upset the recount. |
+| `Allegiance` | It is refused to a user. |
+| the dashboard | Twelve requests, each with her pass, a spoilt one and none. Another's paths and stderr appeared in no answer. |
+
+**Only read.** The shuffle's port, which answers workers alone; splits, globs and manifests; and staged copies. These looked costly, and were not measured:
+
+- One request may repeat `Find` or `KeepRemoved` over a large folder for a very long time. That is on a thread of its own, not the sequencer's.
+- Checking that a job's output is not in its input remembers each path on the way of its links, outside the budget of tasks.
+- Many records can name one file of reads, which the scheduler then reads again for each, within one of that user's turns.
+
+**Not tried.** Segments' recovery, a worker's handling of tasks' local files, the page's scripts in a browser, and crowds of connections to the dashboard.

@@ -33,6 +33,8 @@ pub struct Tunables {
     pub segment_copies_max: u32,
     /// Writes are refused as `Busy` while this much is queued for one lane of the disk.
     pub queue_bytes_max: u64,
+    /// With this many blocks half sent, only a writer who has few of them may begin another. Each takes up to 2 KiB of memory.
+    pub uploads_max: usize,
     /// The parts of a block are thrown away when no more have come for this long.
     pub upload_idle_max: Duration,
     /// How long to wait for another datanode to answer one read, once no bytes are coming from it.
@@ -49,6 +51,7 @@ impl Default for Tunables {
             reserved_bytes: 256 << 20,
             segment_copies_max: 1024,
             queue_bytes_max: 512 << 20,
+            uploads_max: 4096,
             upload_idle_max: Duration::from_secs(12),
             fetch_timeout: Duration::from_secs(5),
             // A pass over 18 TB takes four weeks.

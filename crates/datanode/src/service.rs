@@ -47,7 +47,7 @@ impl Service {
         let block = admit(&self.gate, &put.ticket, bearer, self.host.now())?;
         self.received_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
         let whole = Whole { block, bytes: put.block_bytes, checksum: Some(put.block_sum) };
-        let part = Part::new(whole, put.offset, put.chunks, body)?.sent_by(caller);
+        let part = Part::new(whole, put.offset, put.chunks, body)?.written_by(bearer).sent_by(caller);
         Ok(self.store.put(part).await?.map_or(Response::PartTaken, |stored| self.receipt(stored)))
     }
 

@@ -155,10 +155,12 @@ impl Win {
         Self { run: self.run.map(|run| RunSummary { saved: true, ..run }), ..self }
     }
 
-    /// For keeping in memory. What a recorded task read may be a long list, and its record has that.
+    /// For keeping in memory. What a recorded task read may be a long list, and its sample of keys large. Its record has both.
     pub fn abridged(&self) -> Self {
-        let reads = if self.is_recorded() { Reads::default() } else { self.reads.clone() };
-        Self { run: self.run.clone(), reads, ..*self }
+        match self.is_recorded() {
+            true => Self { run: self.run.clone(), reads: Reads::default(), ..*self }.without_sample(),
+            false => self.clone(),
+        }
     }
 
     pub fn without_sample(self) -> Self {

@@ -1,11 +1,12 @@
 //! The store's memory of which blocks it holds. Nothing here waits for the disk.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use pactfs_types::checksum::BlockSum;
 use pactfs_types::datanode::Refusal;
 use pactfs_types::keeper::StoredCopy;
+use pactfs_types::ticket::Bearer;
 use pactfs_types::{BlockId, CopyId};
 
 use super::record::{Place, Record, Size};
@@ -65,7 +66,7 @@ impl Record {
 #[derive(Default)]
 pub struct Index {
     copies: BTreeMap<BlockId, Entry>,
-    uploads: BTreeSet<BlockId>,
+    uploads: BTreeMap<BlockId, Option<Bearer>>,
     /// Doomed copies that no deletion has taken up yet.
     pub doomed: Vec<Record>,
     pub events: Events,
@@ -105,8 +106,12 @@ impl Index {
         self.uploads.len()
     }
 
+    pub fn uploads_of(&self, writer: Option<Bearer>) -> usize {
+        self.uploads.values().filter(|other| **other == writer).count()
+    }
+
     pub fn is_uploading(&self, block: BlockId) -> bool {
-        self.uploads.contains(&block)
+        self.uploads.contains_key(&block)
     }
 
     pub fn insert(&mut self, Record { copy, checksum, place }: Record) {
@@ -120,16 +125,17 @@ impl Index {
     }
 
     /// Claims a block of which the store holds no good copy.
-    pub fn begin_upload(&mut self, block: BlockId, size: Size) -> Result<(), Refusal> {
-        if !self.uploads.insert(block) {
+    pub fn begin_upload(&mut self, block: BlockId, size: Size, writer: Option<Bearer>) -> Result<(), Refusal> {
+        if self.is_uploading(block) {
             return Err(other_content(block));
         }
+        self.uploads.insert(block, writer);
         self.uploads_bytes += size.footprint();
         Ok(())
     }
 
     pub fn end_upload(&mut self, block: BlockId, size: Size) {
-        assert!(self.uploads.remove(&block), "block {block} was not being uploaded");
+        assert!(self.uploads.remove(&block).is_some(), "block {block} was not being uploaded");
         self.uploads_bytes -= size.footprint();
     }
 

@@ -26,8 +26,8 @@ use super::{BlockStore, warn_if_unfreed};
 /// One for small blocks, so that their fsync does not wait for megabytes, and two for the rest, so that one can fill
 /// the page cache while the other waits for the disk.
 pub const LANES: usize = 3;
-/// Each holds the sums of its parts in memory: 2 KiB at most.
-const UPLOADS_MAX: usize = 4096;
+/// Every writer may have this many, whatever the others have. One byte keeps an upload open.
+const UPLOADS_ASSURED: usize = 64;
 
 /// The copy, if the part's block is now whole and durable.
 pub type Outcome = Result<Option<StoredCopy>, Refusal>;
@@ -217,10 +217,11 @@ impl Writer<'_> {
         if size.footprint() > self.store.room(&index, disk_free_bytes) {
             return Err(Refusal::Full);
         }
-        if index.uploads() >= UPLOADS_MAX && bytes > PART_BYTES {
+        let is_crowded = index.uploads() >= self.store.tunables.uploads_max && bytes > PART_BYTES;
+        if is_crowded && index.uploads_of(part.writer) >= UPLOADS_ASSURED {
             return Err(Refusal::Busy);
         }
-        index.begin_upload(block, size)?;
+        index.begin_upload(block, size, part.writer)?;
         drop(index);
 
         let (place, file) = self.store.segments.reserve(self.lane, size).map_err(|error| {

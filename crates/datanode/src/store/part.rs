@@ -7,6 +7,7 @@ use pactfs_types::BlockId;
 use pactfs_types::checksum::{BlockSum, Chunk, PartSum};
 use pactfs_types::config::BLOCK_BYTES_MAX;
 use pactfs_types::datanode::{PART_BYTES, Refusal};
+use pactfs_types::ticket::Bearer;
 
 /// The block that a part belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +24,8 @@ pub struct Part {
     pub(super) chunks: StoredChunks,
     pub(super) sum: PartSum,
     pub(super) replaces_rot: bool,
+    /// None for a repair or a compaction.
+    pub(super) writer: Option<Bearer>,
     sender: Option<Caller>,
 }
 
@@ -45,12 +48,17 @@ impl Part {
         if bytes <= PART_BYTES && checksum.is_some_and(|checksum| checksum != BlockSum::of([sum])) {
             return Err(wrong_checksum(block));
         }
-        Ok(Self { whole, chunks, sum, replaces_rot: false, sender: None })
+        Ok(Self { whole, chunks, sum, replaces_rot: false, writer: None, sender: None })
     }
 
     /// As [`Part::new`], for chunks that are to be stored just as they are.
     pub fn of(whole: Whole, chunks: &StoredChunks) -> Result<Self, Refusal> {
         Self::new(whole, chunks.range().start, chunks.table().to_vec(), chunks.body().clone())
+    }
+
+    /// Its upload then counts against `writer`.
+    pub fn written_by(self, writer: Bearer) -> Self {
+        Self { writer: Some(writer), ..self }
     }
 
     /// The part is then left unwritten if `sender` withdraws it in time. A sender that only hangs up may have committed

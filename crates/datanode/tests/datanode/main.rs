@@ -3,6 +3,7 @@
 mod cluster;
 mod crashes;
 mod disk;
+mod hoarding;
 mod leftovers;
 mod orders;
 mod store;

@@ -48,6 +48,12 @@ pub struct Finding {
     since_pin: BTreeMap<String, Digest>,
 }
 
+impl Finding {
+    pub fn names(&self) -> usize {
+        self.since_pin.len()
+    }
+}
+
 impl Reads {
     pub fn partial() -> Self {
         Self { is_partial: true, ..Self::default() }

@@ -18,7 +18,7 @@ const HEAVY_USERS_TASKS_MAX: usize = ALL_TASKS_MAX / 4 * 3;
 const LIGHT_USER_TASKS_MAX: usize = 20_000;
 /// A task counts once more for each time that its path and its line fill this much.
 const TASK_BYTES: usize = 256;
-/// Each has a page of a listing or an input file in memory, which is not reserved.
+/// Each has a page of a listing, an input file or the records of a job's tasks in memory, which is not reserved.
 const PLANNERS_PER_USER: usize = 4;
 
 #[derive(Default)]

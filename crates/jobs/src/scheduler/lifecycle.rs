@@ -20,6 +20,7 @@ use super::provenance::{self, InputDigest, Manifest};
 use super::win_records::with_filed_reads;
 use crate::job::{Job, JobId, TaskId, Win};
 use crate::reads::Settled;
+use crate::shuffle::Seal;
 use crate::waypoint::waypoint;
 use crate::{JobState, JobStatus, Stage};
 
@@ -162,7 +163,7 @@ impl Active {
 
     pub async fn do_chore(self: Arc<Self>, job: Arc<Job>, chore: Chore) {
         let (state, error) = match chore {
-            Chore::Seal(wins) => match self.ledger.seal(&job, &wins).await {
+            Chore::Seal(wins) => match self.seal(&job, &wins).await {
                 Ok(Some(seal)) => return self.step(|board| board.change_job(job.id, |job| job.install_seal(seal))),
                 Ok(None) => (JobState::Cancelled, None),
                 Err(error) => (JobState::Failed, Some(format!("cannot record the maps' output: {error}"))),
@@ -184,6 +185,12 @@ impl Active {
         if let Err(error) = self.retire(&job, state, error).await {
             tracing::error!(job = job.spec.name, %error, "cannot retire a job");
         }
+    }
+
+    /// It reads the maps' records, which are not in the job's reservation either.
+    async fn seal(&self, job: &Job, wins: &[Arc<Win>]) -> Result<Option<Seal>> {
+        let _turn = self.budget.reserve(&job.user.name).await;
+        self.ledger.seal(job, wins).await
     }
 
     /// A job that is found finished at a takeover would otherwise end before workers could hand in its timeline.
@@ -220,7 +227,8 @@ impl Active {
         if self.ledger.marked_ending(job).await?.is_some() {
             return Ok(());
         }
-        let submitter = self.submitter(&job.user);
+        // As with a job's past, only a few of one user's are in memory at once.
+        let (_turn, submitter) = (self.budget.reserve(&job.user.name).await, self.submitter(&job.user));
         let wins = self.ledger.standing_wins(&submitter, job, maps).await?;
         let sealed = self.ledger.seal_of(job).await?.map(|seal| seal.wins).unwrap_or_default();
         let (finished, wins) = (wins.len(), wins.into_iter().map(|(_, win)| win).chain(sealed).collect());

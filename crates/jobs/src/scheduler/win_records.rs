@@ -17,6 +17,8 @@ use crate::reads::Reads;
 const PATHS_BYTES_MAX: usize = 64 << 20;
 /// What a path takes in memory beside its text.
 const PATH_OVERHEAD_BYTES: usize = 96;
+/// What a name in a listing counts for at least. A forged one can be encoded in a few bytes, and take far more in memory.
+const NAME_BYTES_MIN: usize = 32;
 /// Of one task's reads that are in a file. A forged one could take many times its size in memory.
 const FILED_BYTES_MAX: u64 = 32 << 20;
 const FILED_VALUES_MAX: usize = 6 << 20;
@@ -106,7 +108,7 @@ impl Kept {
         if self.is_full() {
             win.reads = Reads::partial();
         }
-        win.reads.seen.retain(|seen| self.is_new(&wire::encode(seen)));
+        win.reads.seen.retain(|seen| self.is_new(&wire::encode(seen), seen.1.names()));
         // Each task keeps its writes, since it matters which of them came last.
         self.path_bytes +=
             win.reads.writes.iter().map(|(path, _)| path.as_str().len() + PATH_OVERHEAD_BYTES).sum::<usize>();
@@ -118,9 +120,26 @@ impl Kept {
         self.path_bytes > PATHS_BYTES_MAX
     }
 
-    fn is_new(&mut self, entry: &[u8]) -> bool {
+    fn is_new(&mut self, entry: &[u8], names: usize) -> bool {
         let is_new = self.known.insert(xxhash_rust::xxh3::xxh3_128(entry));
-        self.path_bytes += if is_new { entry.len() + PATH_OVERHEAD_BYTES } else { 0 };
+        self.path_bytes += if is_new { entry.len().max(names * NAME_BYTES_MIN) + PATH_OVERHEAD_BYTES } else { 0 };
         is_new
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_that_are_encoded_in_a_few_bytes_still_fill_what_may_be_kept() {
+        let (mut kept, no_digest) = (Kept::default(), (0u64, None::<u8>, 0u64));
+        let names = Vec::from_iter((0..100_000).map(|name| (name.to_string(), no_digest)));
+        for task in 0..25 {
+            let seen = vec![((0u8, format!("/{task}"), 3u8), (no_digest, &names))];
+            let reads = wire::decode(&wire::encode(&(seen, 0u8, false, None::<u8>))).unwrap();
+            kept.trim(Win { reads, ..Win::default() });
+        }
+        assert!(kept.is_full());
     }
 }

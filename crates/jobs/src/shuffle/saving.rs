@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pactfs_client::{Client, FileRange, Files, Staged, Stager};
 use pactfs_host::Host;
-use pactfs_records::{RunIndex, Sorter};
+use pactfs_records::{Partitioning, RunIndex, Sorter};
 use pactfs_types::config::COPIES_MIN;
 use pactfs_types::op::{IfExists, Op, WriteAt};
 use pactfs_types::{Error, Result, wire};
@@ -102,12 +102,15 @@ pub(super) async fn save_run(
 pub(super) async fn load_indexes(files: &Files, job: &Job, runs: &[RunId]) -> Result<Vec<RunIndex>> {
     let footer =
         |run: &RunId| FileRange { path: job.win(TaskId::map(run.map)), offset: run.bytes, length: FOOTER_BYTES_MAX };
+    let partitioning = job.spec.reduce.as_ref().map_or(Partitioning::WHOLE, |reduce| reduce.partitioning());
     let mut indexes = Vec::with_capacity(runs.len());
     for runs in runs.chunks(FOOTERS_AT_ONCE) {
         for (run, footer) in runs.iter().zip(files.read_many(&Vec::from_iter(runs.iter().map(footer))).await?) {
             // The submitter can have changed it.
             match wire::decode_within::<(u64, RunIndex)>(&footer?, wire::USER_VALUES_MAX) {
-                Ok(((fingerprint, index), _)) if fingerprint == run.fingerprint => indexes.push(index),
+                Ok(((fingerprint, index), _)) if fingerprint == run.fingerprint && index.suits(partitioning) => {
+                    indexes.push(index)
+                }
                 _ => return Err(Error::corrupt(format!("the saved output of map {} is damaged", run.map))),
             }
         }

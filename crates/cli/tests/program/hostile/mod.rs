@@ -4,6 +4,7 @@ mod crowding;
 mod decoders;
 mod detours;
 mod exhaustion;
+mod forged_records;
 mod forgery;
 mod ledger;
 mod nonsense;

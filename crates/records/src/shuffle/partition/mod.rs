@@ -125,6 +125,15 @@ impl RunIndex {
         self.section_ends.last().copied().unwrap_or(0)
     }
 
+    /// Whether it is no larger than a map with this partitioning makes one.
+    pub fn suits(&self, partitioning: Partitioning) -> bool {
+        let samples_max = match partitioning {
+            Partitioning::Hash { .. } => 0,
+            Partitioning::Range { parts } => u64::from(parts) * SAMPLES_PER_PARTITION + 1,
+        };
+        self.section_ends.len() <= partitioning.sections() && self.samples.len() as u64 <= samples_max
+    }
+
     /// The bytes of the run to give to [`merge`](super::merge()) for `partition`. Often empty.
     pub fn locate(&self, partition: &Partition) -> Range<u64> {
         let samples_below = |key: &[u8]| self.samples.partition_point(|sample| *sample.key < *key);

@@ -1,6 +1,6 @@
 //! A run's index as it is sent and stored. Its offsets and keys ascend, so each is given by how it differs from the last.
 //!
-//! A submitter can forge one. Any values unpack to some index, and to none that is much larger than an honest one.
+//! A submitter can forge one. Any values unpack to some index, which may not [suit](RunIndex::suits) its job.
 
 use std::mem::replace;
 
