@@ -10,4 +10,5 @@
 
 **Cost.** One more request between namenodes. Such a namenode stays full until an operator makes room.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** [A second independent review](../reviews/late-fixes.md) only read it. No answer, a coordinator that is behind, and one of another filesystem all keep the files.
+Only the set-aside log is asked about, so a damaged store whose log was lost as well goes unasked. That matters only if the others were restored from backups too.

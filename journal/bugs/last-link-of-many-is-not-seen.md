@@ -12,4 +12,5 @@ relies on the step's count, unless the file has been linked since.
 
 **Cost.** One more number in an inode's row of activity, within format 6. The commit now gives up after 512 rows, so a user can hold it up less.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** [A second independent review](../reviews/late-fixes.md) found by reading that no file can be freed by it, since that goes by the count of entries. But
+[a name that came back with its tree was missed](revived-name-is-not-seen-as-link.md).

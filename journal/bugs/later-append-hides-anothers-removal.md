@@ -12,4 +12,4 @@ somebody else did.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** [A second independent review](../reviews/late-fixes.md) ran five such stories by hand, and found that [a move still hid a change](later-move-hides-anothers-change.md).

@@ -14,4 +14,4 @@ but for [those that remain](own-move-onto-listed-name-makes-job-stale.md).
 
 **Cost.** None. As before, `cp -r` of a link counts as reading the tree that it leads to.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** [A second independent review](../reviews/late-fixes.md) read it and reran the random jobs, and found nothing more about links.

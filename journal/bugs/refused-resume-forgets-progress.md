@@ -11,4 +11,4 @@ and its work was kept for a further 7 days. The work itself was safe.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** [A second independent review](../reviews/late-fixes.md) only read it, and found nothing.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** [A second independent review](../reviews/late-fixes.md) only read it, and found nothing: one that is skipped counts just as one that timed out.

@@ -13,4 +13,7 @@ When the commit was followed by another, as with a command that closes its sessi
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** [A second independent review](../reviews/late-fixes.md) only reasoned about it. In the script nn1 has served on the backup meanwhile, so its newer folder could be known for a former one. But so is
+any backup of nn1 that ends in an aborted batch, and that must rejoin unaided. So the two cannot be told apart.
+The tail could be set aside instead of cut, with no more fsyncs for a commit. That would save its bytes, and not the commit: the namenode would still have to rejoin without it, the blocks that it
+names would be collected, and ordinary failovers would leave such files, which nothing could ever show safe to delete. It has not been tried.

@@ -359,6 +359,13 @@ impl Stage {
     pub(crate) const ALL: [Self; 3] = [Self::Setup, Self::Map, Self::Reduce];
 }
 
+impl JobId {
+    pub(crate) fn parse(shown: &str) -> Option<Self> {
+        let (term, number) = shown.split_once('-')?;
+        Some(Self(Term(term.parse().ok()?), number.parse().ok()?))
+    }
+}
+
 impl fmt::Display for JobId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{}", self.0.0, self.1)

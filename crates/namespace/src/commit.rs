@@ -131,6 +131,9 @@ impl Draft {
                 files.get(&inode).map_or(0, |change| self.apply_file(transaction.id(), inode, change, &mut references));
             self.merge_activity(transaction, inode, &touch, fragments);
         }
+        if let Some(keep) = transaction.writes.revives().then(|| self.view().keep()).flatten() {
+            self.set(Activity::key(keep), &Activity { linked: self.position(), ..self.view().activity(keep) });
+        }
         for file in self.settle(references) {
             self.queue_fragmented(file);
         }
@@ -194,8 +197,11 @@ impl Draft {
         {
             Some(links) => links > 0,
             None => {
-                let is_linked = self.view().activity(file).linked > transaction.snapshot();
-                is_linked || !touch.had_no_other_link || touch.links >= 0 || transaction.writes.gives_name(file)
+                // A change to a folder's names replaces its `linked`.
+                let keep = self.view().keep().map(|keep| self.view().activity(keep)).unwrap_or_default();
+                let linked = self.view().activity(file).linked.max(keep.linked).max(keep.changed);
+                let is_linking = transaction.writes.gives_name(file) || transaction.writes.revives();
+                linked > transaction.snapshot() || is_linking || !touch.had_no_other_link || touch.links >= 0
             }
         };
         if doomed.any(lives_on) {

@@ -105,7 +105,7 @@ pub(crate) struct Activity {
     /// The entries that name it, those in removed trees that are not yet taken apart included. A folder has none
     /// while it waits to be taken apart.
     pub links: u64,
-    /// The last batch that gave it a further name, if any did.
+    /// The last batch that gave it a further name, if any did. Of the folder of what is kept: that brought a tree back.
     pub linked: Position,
     /// Small or cut extents made since the file was last queued for compaction.
     pub fragments: u32,

@@ -206,16 +206,31 @@ impl<'a> Authorship<'a> {
     }
 
     fn find_meddled(&self, tasks: &'a [Reads]) -> BTreeSet<&'a FsPath> {
-        let mut places = BTreeMap::<Digest, BTreeSet<&FsPath>>::new();
-        for (look, Finding { digest, .. }) in tasks.iter().flat_map(|task| &task.seen) {
-            if let (Look::At(path, _), Some((_, author))) = (look, digest.version)
-                && !self.transactions.contains(&author)
-            {
-                places.entry(*digest).or_default().insert(path);
+        let mut first_placed = BTreeMap::<&str, Position>::new();
+        for (task, (_, position)) in tasks.iter().filter_map(|task| Some((task, task.commit?))) {
+            for (path, _) in task.writes.iter().filter(|(_, write)| *write == Write::Name) {
+                let first = first_placed.entry(path.as_str()).or_insert(position);
+                *first = position.min(*first);
+            }
+        }
+        // Each path comes with whether it was seen there before any task had put anything there.
+        let mut places = BTreeMap::<Digest, BTreeMap<&FsPath, bool>>::new();
+        for task in tasks {
+            let committed = task.commit.map_or(Position::NEWEST, |(_, position)| position);
+            for (look, Finding { digest, .. }) in &task.seen {
+                if let (Look::At(path, _), Some((_, author))) = (look, digest.version)
+                    && !self.transactions.contains(&author)
+                {
+                    let is_untouched = first_placed.get(path.as_str()).is_none_or(|first| *first >= committed);
+                    *places.entry(*digest).or_default().entry(path).or_default() |= is_untouched;
+                }
             }
         }
         // The job may have brought what it has seen elsewhere too, or what is in a folder that it has put there.
-        let found = places.into_values().filter(|paths| paths.len() == 1).flatten();
+        let found = places.into_values().flat_map(|paths| {
+            let is_only = paths.len() == 1;
+            paths.into_iter().filter(move |(_, is_untouched)| is_only || *is_untouched).map(|(path, _)| path)
+        });
         let is_brought = |path: &FsPath| path.parent().is_some_and(|it| self.last_over(&it, Write::Name).is_some());
         let mut once = BTreeSet::new();
         found.filter(|path| !is_brought(path) && !once.insert(*path)).collect()

@@ -172,6 +172,12 @@ impl Active {
     /// Returns the final status, which is not `Cancelled` if it is too late.
     pub async fn cancel(self: &Arc<Self>, name: &JobName, holder: Option<JobId>) -> Result<JobStatus, Refusal> {
         let named = self.ledger.named(name).await?.ok_or_else(|| name.not_found())?;
+        // This very request may have ended the job, whose name has then passed to another.
+        if let Some(meant) = holder.filter(|meant| *meant < named.origin) {
+            let mut ids = named.jobs().map(|(_, status)| &status.id);
+            let id = ids.find(|id| JobId::parse(id).is_some_and(|origin| origin <= meant));
+            return Ok(self.status(name, Some(id.unwrap_or(&meant.to_string())), false).await?);
+        }
         check_meant(&named, holder)?;
         let id = named.status.id;
         loop {

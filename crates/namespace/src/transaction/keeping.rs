@@ -126,7 +126,7 @@ impl Transaction {
     pub(super) fn revive(&mut self, top: InodeId) -> Result<()> {
         let mut folders = vec![top];
         while let Some(folder) = folders.pop() {
-            if self.is_kept_tree(folder) {
+            if folder == top || self.is_kept_tree(folder) {
                 self.writes.turn(Entry { inode: folder, kind: Kind::Dir }, Turn::Revived);
             }
             let entries = self.entries(folder, None, usize::MAX);

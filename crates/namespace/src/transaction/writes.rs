@@ -204,6 +204,11 @@ impl Writes {
         self.shifts_of(file).any(|(_, shift)| shift.names > 0)
     }
 
+    /// Whether it brings a kept folder back, and so makes links of the names below that.
+    pub fn revives(&self) -> bool {
+        self.turns.iter().any(|(_, turn)| matches!(turn, Turn::Revived))
+    }
+
     pub(super) fn turn(&mut self, Entry { inode, kind }: Entry, turn: Turn) {
         if let Turn::Removed(way) | Turn::WentWith { way, .. } = &turn {
             self.bytes += wire::encode(way).len();

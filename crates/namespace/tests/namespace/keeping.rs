@@ -118,3 +118,20 @@ fn a_tree_may_be_removed_and_brought_back_in_either_order_by_one_transaction() {
         script.play(&spelt_out(&format!("now snapshot s \n now/ann {changes}"))).play(&read).tidy().play(&read);
     }
 }
+
+#[test]
+fn a_name_that_comes_back_with_its_tree_is_a_link_however_many_are_still_kept() {
+    let spread = Vec::from_iter((0..1000).map(|nth| format!("mkdir /many/{nth}; ln /d/g /many/{nth}/g"))).join(";");
+    check(&spelt_out(&format!(
+        "now/ann mkdir /many; {spread}
+        now/ann rm-r /many; keep K/0
+        a/ann last-link /d/g; unlink /d/g
+        now/ann mv K/0/many/7 /back
+        a commit => exists
+        now/ann rm /back/g
+        b/ann last-link /d/g; unlink /d/g; mv K/0/many/8 /again
+        b commit => exists
+        c/ann last-link /d/g; unlink /d/g
+        c commit"
+    )));
+}

@@ -8,6 +8,7 @@ mod forged_records;
 mod forgery;
 mod ledger;
 mod nonsense;
+mod repeats;
 mod side_reads;
 mod twins;
 

@@ -228,6 +228,36 @@ fn the_removal_of_what_a_task_has_read_is_not_hidden_by_a_later_task_that_append
 }
 
 #[test]
+fn a_change_to_what_a_task_has_read_is_not_hidden_by_a_later_task_that_moves_it() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    let changes = ["true", "echo other | pactfs put - $F", "echo other | pactfs put - $F.x; pactfs mv $F.x $F"];
+    let mut missed = Vec::new();
+    for (way, then) in ["true", "pactfs put /dev/null $F"].into_iter().enumerate() {
+        for (number, change) in changes.into_iter().enumerate() {
+            let name = format!("job-{way}-{number}");
+            rig.put(&format!("/{name}"), "old\n");
+            let stages = format!(
+                "duplicates = false\nenv.F = '/{name}'\nsetup.command = 'pactfs cat $F'\n\
+                 map.command = '''set -e; {WAYPOINT}; waypoint {name}; pactfs mv $F $F.moved; {then}'''\n\
+                 reduce.command = 'pactfs cat $F.moved'"
+            );
+            let spec = rig.spec(&name, "/in", &stages);
+            rig.arm(&name);
+            rig.sh(&format!("pactfs job submit {spec}"));
+            rig.reach(&name);
+            rig.sh(&format!("F=/{name}; {change}"));
+            rig.release(&name);
+            rig.sh(&format!("pactfs job wait {name}"));
+            let again = rig.try_sh(&format!("pactfs job run {spec}"));
+            let is_stale = again.code == Some(1) && again.stderr.contains(&format!("/{name} has changed"));
+            missed.extend((if number == 0 { again.code != Some(0) } else { !is_stale }).then_some(name));
+        }
+    }
+    assert!(missed.is_empty(), "misjudged: {missed:?}");
+}
+
+#[test]
 fn a_refusal_to_resume_leaves_a_job_with_reduces_as_far_as_it_was() {
     let rig = Rig::new(1, 1);
     rig.put("/in", "x\n");
