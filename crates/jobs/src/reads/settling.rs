@@ -255,7 +255,8 @@ impl<'a> Authorship<'a> {
                 || self.commits.get(&(path.as_str(), Write::Name)) > removed.as_ref();
         }
         // Writing to a file leaves it the same one, so somebody else has taken away what was seen.
-        if seen.version.is_some() && seen.what != digest.what && placed.or(removed).is_none() {
+        let was_there = seen.version.is_some() || (aspect == Aspect::Name && seen != Digest::NOTHING);
+        if was_there && seen.what != digest.what && placed.or(removed).is_none() {
             return false;
         }
         let first_seen = self.digests.range(digest.without_version()..).next().filter(|it| it.what == digest.what);

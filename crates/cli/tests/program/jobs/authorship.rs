@@ -258,6 +258,25 @@ fn a_change_to_what_a_task_has_read_is_not_hidden_by_a_later_task_that_moves_it(
 }
 
 #[test]
+fn nor_is_the_removal_of_a_link_that_a_task_has_read_through() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    rig.sh("echo old | pactfs put - /table; pactfs ln -s table /link");
+    let stages = format!(
+        "duplicates = false\nsetup.command = 'pactfs cat /link'\n\
+         map.command = '''{WAYPOINT}; waypoint mapping; echo own | pactfs write --append /link'''"
+    );
+    let spec = rig.spec("job", "/in", &stages);
+    rig.arm("mapping");
+    rig.sh(&format!("pactfs job submit {spec}"));
+    rig.reach("mapping");
+    rig.sh("pactfs rm /link");
+    rig.release("mapping");
+    rig.sh("pactfs job wait job");
+    check_says(&rig.refused(&format!("pactfs job run {spec}")), &["/link has changed"]);
+}
+
+#[test]
 fn a_refusal_to_resume_leaves_a_job_with_reduces_as_far_as_it_was() {
     let rig = Rig::new(1, 1);
     rig.put("/in", "x\n");
