@@ -9,6 +9,9 @@ The reviewer wrote none of them, and had half an hour on a very busy machine. Ea
 | [A repeated cancellation ended the next job](../bugs/repeated-cancellation-ends-next-job.md) | fixed |
 | [A name that came back with its tree was not counted](../bugs/revived-name-is-not-seen-as-link.md) | fixed |
 
+After these fixes 300 of [the random jobs](staleness-fixes.md) were run. Two were stale for [a link where a task had listed](../bugs/own-move-onto-listed-name-makes-job-stale.md), as they were before.
+Four differed from their twins: in three the other client had acted before the task concerned looked, and in one a task replaced the file without looking.
+
 `can_catch_up` ignores only trials of the disk: from a real promise's write until all writes have ended, a reply is owed, and that bars catching up. A trial rewrites
 the promise that is there, in a file that catching up does not touch.
 
