@@ -14,4 +14,4 @@ by chance, was not repeated.
 
 **Cost.** If the datanodes stay full, a task that had duplicates takes longer to fail: up to about 40 minutes, not four.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read it, and found that [a chain of duplicates never ended](chain-of-duplicates-never-ends.md). It ran no job on real processes.

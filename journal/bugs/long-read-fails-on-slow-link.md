@@ -13,4 +13,4 @@ steps failed without the fix.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review made one read of 24 MiB at 500 KB/s, and [it never ended](large-read-never-ends-on-slow-link.md).

@@ -21,4 +21,6 @@ take over 0.4 s to store a block, only 512 KiB of small blocks go at once. None 
 falls silent is given up 5 s after its last answer to an earlier one. A copy still needs about 140 KB/s, since
 1 MiB must cross within a ticket's life.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review sent twelve writes through one client with one of two datanodes paused or killed, and each failed after 30 or 31 s.
+With it cut off from the client alone, [most failed untried](waiting-block-has-no-time-left.md). On loopback, 200 MiB in blocks of 64 KiB or 4 MiB, and 3,072 tiny files, took about as long as before.
+The limit of 140 KB/s is [an open bug](put-fails-on-a-very-slow-link.md). The mount was not tried.

@@ -79,3 +79,17 @@ that one and called every block under-replicated. With the other's copies damage
 ## What was not tried
 
 More than 3,200 corrupt copies, POSIX queues, and the whole suite as a root that may not mount, where all its workers would take turns.
+
+# A third independent review: slow links, and duplicates on full datanodes
+
+The six new tests of slow links were read for assumptions about time, and passed in each of 14 runs on a very busy machine, six of them on 2 cores. No older test had changed.
+Each fix's own file says how it was attacked.
+
+| bug | |
+|---|---|
+| [large-read-never-ends-on-slow-link](../bugs/large-read-never-ends-on-slow-link.md) | new, from the fix for long reads; fixed |
+| [chain-of-duplicates-never-ends](../bugs/chain-of-duplicates-never-ends.md) | new, from the fix for duplicates; fixed |
+| [waiting-block-has-no-time-left](../bugs/waiting-block-has-no-time-left.md) | made likelier by the fix for small blocks; fixed |
+| [put-fails-on-a-very-slow-link](../bugs/put-fails-on-a-very-slow-link.md) | left over; open |
+
+Not tried: the mount, Python, links with a long round trip, and jobs on real processes.

@@ -121,16 +121,20 @@ fn cut_out(spans: &[Fetched], Want { block, range }: &Want) -> Result<Vec<Bytes>
     parts.collect()
 }
 
+/// A range of a block, cut wherever a span must end.
+pub fn spans_of(Range { mut start, end }: Range<u32>) -> impl Iterator<Item = Range<u32>> {
+    std::iter::from_fn(move || {
+        let cut = end.min((start / SPAN_BYTES_MAX + 1) * SPAN_BYTES_MAX);
+        (start < end).then(|| std::mem::replace(&mut start, cut)..cut)
+    })
+}
+
 /// The fewest spans of whole chunks that hold all the wants, in order.
 fn cover(sources: &BTreeMap<BlockId, Source>, wants: &[Want]) -> Vec<Want> {
     let mut pieces = Vec::with_capacity(wants.len());
     for &Want { block, ref range } in wants {
-        let Range { mut start, end } = checksum::whole_chunks(range.clone(), sources[&block].bytes);
-        while start < end {
-            let cut = end.min((start / SPAN_BYTES_MAX + 1) * SPAN_BYTES_MAX);
-            pieces.push(Want { block, range: start..cut });
-            start = cut;
-        }
+        let chunks = checksum::whole_chunks(range.clone(), sources[&block].bytes);
+        pieces.extend(spans_of(chunks).map(|range| Want { block, range }));
     }
     pieces.sort_unstable_by_key(|piece| (piece.block, piece.range.start));
     pieces.dedup_by(|next, span| {

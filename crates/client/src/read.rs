@@ -19,7 +19,7 @@ use crate::backend::{Backend, Outside};
 use crate::blocks::OwnBytes;
 use crate::cluster::{Cluster, unexpected};
 use crate::driver::Driver;
-use crate::fetch::{Miss, Source, Want, fetch};
+use crate::fetch::{Miss, Source, Want, fetch, spans_of};
 
 /// The most that one call returns.
 const READ_BYTES_MAX: u64 = 1 << 30;
@@ -81,7 +81,8 @@ pub async fn whole(backend: &Backend, ranges: &[FileRange]) -> Result<Vec<Result
     Ok(results)
 }
 
-/// All of each range, with no session; or `None` if they exceed `bytes_max` or a block seems to be gone.
+/// All of each range, with no session; or `None` if they exceed `bytes_max` or what the link carries in one go, or a block
+/// seems to be gone.
 pub async fn unpinned(
     outside: &Outside,
     ranges: &[FileRange],
@@ -104,7 +105,8 @@ pub async fn unpinned(
         let read = plan.carry_out(cluster).await?.into_iter().zip(ranges).map(|(read, range)| match read {
             Ok(portion) => Ok(Ok(portion.parts)),
             Err(Unread::Refused(error)) => Ok(Err(error)),
-            Err(Unread::Missed(miss)) => Err((miss, range)),
+            Err(Unread::Missed(miss)) => Err(Some((miss, range))),
+            Err(Unread::Cut(_)) => Err(None),
         });
         match read.collect() {
             Ok(read) => {
@@ -113,9 +115,9 @@ pub async fn unpinned(
                 }
                 return Ok(Some(read));
             }
-            Err((Miss::NoGoodCopy, _)) => return Ok(None),
-            Err((Miss::Queued, _)) => (patience, tries) = (cluster.patience(), tries + 1),
-            Err((miss, range)) if patience.has_run_out() => return Err(out_of_reach(range, &miss)),
+            Err(None | Some((Miss::NoGoodCopy, _))) => return Ok(None),
+            Err(Some((Miss::Queued, _))) => (patience, tries) = (cluster.patience(), tries + 1),
+            Err(Some((miss, range))) if patience.has_run_out() => return Err(out_of_reach(range, &miss)),
             // A pin would not help, and under overload a session for every reader would only add to it.
             Err(_) => tries += 1,
         }
@@ -155,6 +157,10 @@ pub async fn round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Vec<Res
                 Ok(portion) => {
                     budget -= portion.parts.iter().map(|part| part.len() as u64).sum::<u64>();
                     results[index] = Ok(portion);
+                }
+                Err(Unread::Cut(parts)) => {
+                    budget -= parts.iter().map(|part| part.len() as u64).sum::<u64>();
+                    results[index] = Ok(Portion { parts, finished: false });
                 }
                 Err(Unread::Refused(error)) => results[index] = Err(error),
                 Err(Unread::Missed(miss @ Miss::NoGoodCopy)) if tries >= LOCATIONS_MAX => {
@@ -211,6 +217,8 @@ fn within_limits(range: &FileRange) -> u64 {
 enum Unread {
     Refused(Error),
     Missed(Miss),
+    /// Only its start crossed a slow link before the tickets grew old. Asking for all of it again would end the same way.
+    Cut(Vec<Bytes>),
 }
 
 /// What to fetch for some ranges, and how to put it together.
@@ -285,8 +293,11 @@ impl Plan {
             }
             let piece_end =
                 piece.offset.checked_add(bytes).filter(|&end| end <= source.bytes).ok_or_else(unexpected)?;
-            self.wants.push(Want { block: block.id, range: piece.offset..piece_end });
-            parts.push(Part::Wanted);
+            // A want is had whole or not at all, so none is longer than a span.
+            for range in spans_of(piece.offset..piece_end) {
+                self.wants.push(Want { block: block.id, range });
+                parts.push(Part::Wanted);
+            }
         }
         push_zeros(&mut parts, end - at);
         Ok(Layout { parts, finished })
@@ -299,15 +310,20 @@ impl Plan {
             let (mut parts, mut worst) = (Vec::new(), None);
             for part in layout.parts {
                 match part {
-                    Part::Known(data) => parts.push(data),
+                    Part::Known(data) if worst.is_none() => parts.push(data),
+                    Part::Known(_) => {}
                     Part::Wanted => match fetched.next().expect("one result for each want") {
-                        Ok(data) => parts.extend(data),
+                        Ok(data) if worst.is_none() => parts.extend(data),
                         Err(miss) if !matches!(worst, Some(Miss::NoGoodCopy)) => worst = Some(miss),
-                        Err(_) => {}
+                        _ => {}
                     },
                 }
             }
-            worst.map_or(Ok(Portion { parts, finished: layout.finished }), |miss| Err(Unread::Missed(miss)))
+            match worst {
+                None => Ok(Portion { parts, finished: layout.finished }),
+                Some(Miss::Queued) if !parts.is_empty() => Err(Unread::Cut(parts)),
+                Some(miss) => Err(Unread::Missed(miss)),
+            }
         });
         Ok(read.collect())
     }

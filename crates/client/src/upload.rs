@@ -61,6 +61,8 @@ pub struct Upload {
     has_lost_a_put: bool,
     /// By all datanodes together, short of each copy's last.
     parts_taken: Arc<AtomicUsize>,
+    /// The most that any one copy has had taken.
+    furthest: Arc<AtomicUsize>,
 }
 
 impl Upload {
@@ -88,6 +90,7 @@ impl Upload {
             last_failure: None,
             has_lost_a_put: false,
             parts_taken: Arc::default(),
+            furthest: Arc::default(),
         }
     }
 
@@ -99,7 +102,7 @@ impl Upload {
     /// Returns when the block is safe and its other copies have had a short while to follow.
     pub async fn until_settled(&mut self) -> Result<()> {
         let cluster = self.tickets.cluster.clone();
-        let (host, mut patience) = (&cluster.host, cluster.patience());
+        let host = &cluster.host;
         // The first part goes alone.
         let rounds = 1 + (self.content.parts.len() - 1).div_ceil(PARTS_AT_ONCE) as u32;
         let bytes = self.content.bytes;
@@ -114,8 +117,9 @@ impl Upload {
         };
         let mut flight = enter().await;
         let (mut started, mut parts_taken, mut moves) = (host.now(), 0, window.moves());
-        if flight.is_some() {
-            patience = cluster.patience();
+        let mut patience = cluster.patience();
+        if flight.is_none() {
+            patience.deadline = host.now() + cluster.options.timeout / 2;
         }
         while self.ticket.is_none() || !self.is_safe() {
             self.start_puts();
@@ -300,6 +304,7 @@ impl Upload {
                 copies: self.copies,
                 content: self.content.clone(),
                 parts_taken: self.parts_taken.clone(),
+                furthest: self.furthest.clone(),
             };
             self.puts.start(peer.name, sending.put(), peer.stalled(Lane::Write));
         }
@@ -342,6 +347,7 @@ struct Sending {
     copies: u8,
     content: Arc<StoredBlock>,
     parts_taken: Arc<AtomicUsize>,
+    furthest: Arc<AtomicUsize>,
 }
 
 impl Sending {
@@ -354,7 +360,7 @@ impl Sending {
             (self.put_part(number, number > 0 && sent - began >= AGE_MAX).await, host.now() - sent)
         };
         let (mut unsent, mut answers, mut at_once) = (0..content.parts.len(), FuturesUnordered::new(), 1_usize);
-        loop {
+        for taken in 1.. {
             answers.extend(unsent.by_ref().take(at_once.saturating_sub(answers.len())).map(&put_part));
             let Some((answer, delay)) = answers.next().await else { break };
             // No more go at once than can cross while their tickets are young.
@@ -365,8 +371,11 @@ impl Sending {
                 let fits = (copy.block, datanode, bytes, checksum) == expected;
                 return if fits { Ok(receipt) } else { Err(CallFailure::Lost(CallError::Malformed)) };
             }
-            self.parts_taken.fetch_add(1, Relaxed);
-            self.tickets.cluster.large_uploads.note_part_taken();
+            // Other blocks wait on for this one only while it nears safety: not for a lone copy, nor one begun over and over.
+            let is_new = self.parts_taken.fetch_add(1, Relaxed) < content.parts.len() * usize::from(COPIES_MAX);
+            if self.furthest.fetch_max(taken, Relaxed) >= taken && is_new {
+                self.tickets.cluster.large_uploads.note_part_taken();
+            }
         }
         // It took every part and yet lacks some: it restarted in between.
         Err(CallFailure::Lost(CallError::Closed))

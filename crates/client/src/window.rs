@@ -57,7 +57,7 @@ impl Window {
         self.state.lock().other_moves += 1;
     }
 
-    /// Resolves when no block has landed or been turned back, and no part of one has been taken, for `time`.
+    /// Resolves when no block has landed or been turned back, and no part of a second copy has been taken, for `time`.
     pub async fn stands_still(&self, host: &Host, time: Duration) {
         loop {
             let before = self.moves();

@@ -7,8 +7,10 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use pactfs_cluster::Settings;
 use pactfs_types::config::Layout;
+use serde_json::Value;
 
 use crate::support::{Cluster, eventually, random_bytes, small};
 
@@ -168,6 +170,15 @@ fn a_file_is_read_though_tickets_expire_behind_what_is_read_ahead() {
     let (rig, data) = (Rig::new(64 << 10, 400 << 10), random_bytes(30 * MIB));
     rig.strand(&data);
     assert!(rig.cluster.cat("/data") == data);
+}
+
+#[test]
+fn one_read_ends_though_its_tickets_expire_behind_its_own_start() {
+    let (rig, data) = (Rig::new(64 * MIB, 500_000), random_bytes(24 * MIB));
+    rig.strand(&data);
+    let reply = rig.cluster.sh(r#"echo '{"op": "read", "path": "/data"}' | timeout 900 pactfs batch"#);
+    let reply: Value = serde_json::from_str(&reply).unwrap();
+    assert!(reply["data"] == BASE64_STANDARD.encode(data), "{}", reply["message"]);
 }
 
 #[test]

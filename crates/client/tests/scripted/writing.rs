@@ -206,3 +206,26 @@ async fn a_block_lost_everywhere_before_its_commit_fails_the_transaction() {
     assert_eq!(txn.commit().await.unwrap_err().kind, ErrorKind::Unavailable);
     assert!(stage.world().aborted.contains(&txn.id()));
 }
+
+/// The datanodes' pause is long enough for waiting blocks to go without their turn.
+#[tokio::test]
+async fn blocks_that_waited_long_for_their_turn_have_time_left_when_the_datanodes_pause() {
+    let second = Duration::from_secs(1);
+    let stage = Stage::new("aaa", Options { timeout: 12 * second, probe_timeout: NEVER, ..patient() });
+    let slow_down = |delay| stage.world().disks.iter_mut().for_each(|disk| disk.mood = Mood::Busy(delay));
+    slow_down(second);
+    let pause = async {
+        while stage.copies()[0] * BLOCK_BYTES < 7 << 20 {
+            tokio::time::sleep(second / 10).await;
+        }
+        slow_down(14 * second);
+        tokio::time::sleep(3 * second).await;
+        slow_down(Duration::ZERO);
+        std::future::pending().await
+    };
+    let file = path("/a");
+    tokio::select! {
+        put = stage.client.put(&file, noise(10 << 20)) => assert!(put.is_ok(), "{put:?}"),
+        () = pause => {}
+    }
+}

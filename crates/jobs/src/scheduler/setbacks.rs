@@ -11,6 +11,7 @@
 //! | was interrupted in any way | waits ever longer | 100, which takes an hour or more |
 //!
 //! The last two limits stand for a length of time. Duplicates run beside other attempts, so theirs only lengthen the wait.
+//! But duplicates can follow each other for ever, so twice the limit is the end, whoever met it.
 //!
 //! All of it is worked out from the job's timeline, so a scheduler's successor knows it too.
 
@@ -124,13 +125,14 @@ impl Setbacks {
         }
         let tries = || self.list.iter().filter(|setback| !setback.of_duplicate && setback.kind != Kind::Failure);
         let shortages = tries().filter(|setback| setback.kind == Kind::Shortage).count();
+        let shortages = shortages.max(self.of(Kind::Shortage).count() / 2);
         if let Some(Setback { reason, .. }) = self.of(Kind::Shortage).last().filter(|_| shortages >= SHORTAGES_MAX) {
             return Some(format!("found no room {SHORTAGES_MAX} times; the last attempt {reason}"));
         }
         if reached(Kind::WorkerLost, LOSSES_MAX).is_some() {
             return Some(self.verdict_on_lost_workers());
         }
-        let last = self.list.last().filter(|_| tries().count() >= INTERRUPTIONS_MAX)?;
+        let last = self.list.last().filter(|_| tries().count().max(self.interruptions() / 2) >= INTERRUPTIONS_MAX)?;
         Some(format!("was interrupted {INTERRUPTIONS_MAX} times; the last attempt {}", last.reason))
     }
 

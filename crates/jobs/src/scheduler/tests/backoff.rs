@@ -61,3 +61,17 @@ fn attempts_that_end_together_take_one_try() {
         assert!(script.now.instant - began > Duration::from_secs(255));
     }
 }
+
+/// Each attempt lasts until the next has begun, so all but the first are duplicates.
+#[test]
+fn a_chain_of_duplicates_that_find_no_room_ends() {
+    let (mut script, mut sleeper) = with_sleeper();
+    for _ in 0..17 {
+        let duplicate = script.await_attempt();
+        script.report(duplicate, ASLEEP);
+        script.end(std::mem::replace(&mut sleeper, duplicate), no_room());
+    }
+    assert_eq!(script.failure(), None);
+    script.end(sleeper, no_room());
+    assert!(script.failure().is_some());
+}
