@@ -106,3 +106,4 @@ An independent reader, who wrote none of them, compared these with `e9bd3a6` at 
 | The namespace's `bad_input.rs` gives blocks a default checksum in place of 0, and has a new test. | As strict. Sizes and assertions are the same. The wider checksum makes rows larger, but the two commits that must be taken back still pass `run`, and can get `NoSpace` only from the bound that they test. |
 | The namenode's `service.rs` sets `waits_for_room: false` in three requests, and has a new test. | As strict. False is the old behaviour, and no assertion changed. |
 | The simulator's mutant `abort_unrecorded` follows the code. | The same mistake. The old `abort` served both clients' aborts and refusals; it is now two functions, and the patch spoils both. We planted it in `178872c`, and seed 1 found it: "was open again after its end". |
+| Later: the rig of the mount's `late_answers.rs` holds an answer, and runs the rival's turn as a task of its own (`aab6213`). | As strict. No assertion changed. The plan's lock still keeps every answer back until the turn is over. A panic in the rival no longer ends the connection's own task, but the plan then stays undone, and each test looks for its effect. |

@@ -101,5 +101,5 @@ That a snapshot refuses a file whose remaining names have been closed since is w
 
 `fsck` compares the new tables between name-replicas as it does all rows, but checks no names against each other. Only the tests' recount does. The reserve and the limit on a commit's size were only read.
 
-This review changed one test's rig, which is yet to be checked independently. `readers_keep_what_their_mount_has_committed_just_before_the_file_goes` failed once on a very busy machine, because its rival
+This review changed one test's rig, which has been [checked independently](changed-fault-tests.md#changes-since-e9bd3a6). `readers_keep_what_their_mount_has_committed_just_before_the_file_goes` failed once on a very busy machine, because its rival
 looked for a file that it had removed already. By reading, the connection's check for idleness, every 15 s, had cancelled the rival's turn after its commit. That turn now runs to its end, and the answer is held until then. No assertion changed.

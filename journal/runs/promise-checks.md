@@ -10,8 +10,12 @@ Unless a note says so, no breach below was one that starvation explains.
 |---|---|
 | `178872c` | Refuse a final dot for every caller, walk trees of any depth, and close four smaller holes |
 | `cfd4b16` | Follow the move of reads.rs in its planted bug |
+| `8531f87` | Name what earlier jobs have kept, guard its folders, and put the mark of publication beyond forging |
+| `eff0845` | Keep small blocks and long reads from failing in their own queue on a slow link |
+| `b83e6fe` | Bound what one user's uploads and forged task records cost the nodes |
 
-Every `faults/run` had the Python client, but for those of the slow link alone.
+Every `faults/run` had the Python client, but for the last and the four of seeds 9211 and 9212 that failed. *Full disks* is as in the next section.
+Each reproduction with a fixed range of task accounts had an empty table of accounts, in a mount namespace of its own.
 
 | commit | check | seed | length | load | result |
 |---|---|---|---|---|---|
@@ -24,6 +28,27 @@ Every `faults/run` had the Python client, but for those of the slow link alone.
 | `cfd4b16` | `faults/run --racks --harsh` | 9201 | 13 min, 59 faults, 8 harsh interludes | 48–125 | **Broke `progress`** (5) |
 | `cfd4b16`, `de16e07` | `faults/run --racks --harsh --only "slow link"` | 9211 and 9212, on each | one interlude | up to 256 | **Broke `progress`** (5), all four times |
 | `cfd4b16` | the 145 reproductions, once each | | | about 100 | 143 no longer showed their bug. `last-transaction-number-commits-twice` and `copies-of-a-block-can-differ` could not tell, since they speak the old wire |
+| `8531f87` | `faults/run --minutes 30 --racks` | 7101 | 28 min of faults, 156 faults, 167,484 transactions | 123–263 | held (6) |
+| `8531f87` | `outside` | 9302 | 1,907 s, 465 faults, 427,808 operations | 123–263 | **The judge failed O2, T2 and T7**, once each. None is a breach by the program (7) |
+| `8531f87` | `outside` | 8303 | 546 s, 183 faults | 123–242 | held |
+| `8531f87` | `faults/run`, full disks | 6003 | 2 min, 28 faults | 163–207 | held |
+| `8531f87` | `faults/run` | 9305 | 8.7 min, 54 faults | 146–263 | held |
+| `8531f87` | `faults/run --harsh` | 9306 | 18 min, 77 faults, 14 harsh interludes | 123–263 | **Broke `progress`** (5), once |
+| `8531f87` | the simulator | 3,000 from 9310000; with jobs, 2,000 from 9320000 | | 159–228 | held |
+| `8531f87` | the 7 acceptance checks and 23 older reproductions | | | 131–263 | all passed |
+| `8531f87` | the 145 reproductions, once each | | | 131–263 | 143 no longer showed their bug, and the same two could not tell |
+| `eff0845` | `faults/run --racks` | 9401 | 11 min, 84 faults | 87–227 | held |
+| `eff0845` | `faults/run --harsh` | 9404 | 8 min, 32 faults, 5 harsh interludes | 119–227 | held |
+| `eff0845` | `faults/run --racks --harsh --only "slow link"` | 9211 | one interlude, of 52 s | 137–203 | held |
+| `eff0845` | `outside` | 9202 | 441 s, 127 faults | 137–227 | held |
+| `eff0845` | `faults/outside/probe` | | | about 190 | all eight held |
+| `eff0845` | the simulator | 1,000 from 9410000; with jobs, 700 from 9420000 | | 87–185 | held |
+| `eff0845` | the 7 acceptance checks and 23 older reproductions | | | 76–223 | all passed |
+| `eff0845` | 142 reproductions: all but the three longest | | | 76–223 | 139 no longer showed their bug. The same two could not tell, and nor could `burst-of-submissions-blocks-all-jobs`, which speaks a `Submit` that has changed |
+| `eff0845` | the tests of the known issues: 8 scripts in `bugs/open`, and 5 of Python | | | about 210 | **Each showed its bug** |
+| `b83e6fe` | `faults/run --racks` | 9501 | 2.6 min, 29 faults | 111 at the start, 42 at the end | held |
+| `b83e6fe` | the 7 acceptance checks | | | 86–111 | all passed |
+| `b83e6fe` | 4 scripts that have since joined `bugs/open` | | | 40–100 | **Each showed its bug** |
 
 1. **A worker that is paused for 26 s loses its attempts**, though the runbook gave it 30 s: its session expires after 20. The tasks run again. Pauses of 10 and 15 s, and three kills of schedulers, cost nothing.
 2. The probe first required that a pass with any one character altered is refused, and failed. A certificate has a few bytes that nothing signs: 5 of 482 altered passes were honoured.
@@ -32,6 +57,18 @@ Every `faults/run` had the Python client, but for those of the slow link alone.
 4. **One paused coordinator stalled writes for 2.6 s.** Its successor served after 0.6 s, but had had a full disk when it last held office. By our reading it measured the room twice before it would commit, and each time waited a second for the paused namenode.
 5. **With blocks of 64 KiB, a `put` of 64 MiB over 45 Mbit/s fails** after 80 s or more, where 36 s would do. Small blocks were all queued at once, and their tickets expired in the queue.
    The earlier fix for slow links had been checked here only with blocks of 64 MiB. The load of the four short runs was high, but that of the first was not much above the usual.
+6. A worker had once died of an unexplained `SIGKILL` on this seed. No process did this time, but the machine was far from quiet, and the cause is still not shown.
+7. Each was traced in the record, and the run was not repeated.
+   - **T2.** A `run --retries` exited 3 and named its fourth try, which had committed. The recorder asked for the outcome of the first id in the message, which was that of an aborted try.
+     It now looks after the last "retrying". That change has had no independent check, and no run.
+   - **T7.** `link` was given a symbolic link that led nowhere, and said `NotFound`. It follows such a link, as it did at `e9bd3a6`, and the model does not know that. The workload means to link only files, and met this by accident. The model is unchanged.
+   - **O2.** A drain had not ended after 150 s. By then the disks of 900 MiB were over half full, and the only other datanode of that rack filled. The runbook says that a drain waits then, and the command said why. `fsck` found all well afterwards.
+
+(1), (3), (4) and (5) were mended before `eff0845`: see [paused-worker-loses-its-attempts](../bugs/paused-worker-loses-its-attempts.md), [duplicates-use-up-retries](../bugs/duplicates-use-up-retries.md),
+[silent-namenode-delays-writes-after-full-disks](../bugs/silent-namenode-delays-writes-after-full-disks.md) and [small-blocks-fail-on-slow-link](../bugs/small-blocks-fail-on-slow-link.md).
+(1) and (5) had shown every time. (3) and (4) had shown once, so one pass of seed 9202 proves little. Since the fix of (1), a worker's session outlasts the 20 s of T15.
+
+Not yet done: 30 minutes of each recorder on a commit after `8531f87`, seed 7101 on a quiet machine, and any run on a commit after `b83e6fe`.
 
 ## While the bugs of `e9bd3a6` were being fixed
 
