@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read it. Sealing replaces each recorded map's abridged entry with its record, and a map with no record keeps its sample, so a sort's parts are cut as before.

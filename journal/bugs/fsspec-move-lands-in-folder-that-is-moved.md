@@ -10,4 +10,4 @@
 
 **Cost.** Such moves need two calls.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read it, and ran its tests.

@@ -17,4 +17,4 @@ thread has taken a write is for, and to refuse them all would stop every sound w
 **Cost.** Importing `pactfs.fsspec` wraps twelve methods of the standard library, which act as before outside a block and its work. A process keeps a byte for each
 transaction. A child that cannot read its parent's descriptors, or outlives it without having seen the commit, is refused. So is marked work while the commit is under way.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review found that [a thread whose target is a pool's `map` went unmarked](marks-break-threads-and-processes.md), which is fixed.

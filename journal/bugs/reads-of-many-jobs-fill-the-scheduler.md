@@ -10,4 +10,5 @@
 
 **Cost.** A job can wait to be sealed or published while four others of its user are being planned, sealed or settled, and the other way about. A job whose tasks' listings differ from its pin by over two million names in all now has no record of its reads.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read every place that takes a turn. No holder takes a second, waits for room, or waits for a job that needs one, so it found no deadlock.
+It ran 16 jobs of one user at once, each with reduces and `data`, and all published the right lines. It did not resume any, or fail a scheduler.

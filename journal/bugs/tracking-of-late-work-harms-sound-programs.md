@@ -14,4 +14,5 @@ stand in for the descriptor.
 **Cost.** That of [the marks](queued-work-outlives-failed-transaction.md). What an older thread hands to a pool is no longer barred, even if the block had asked for it by a
 queue of its own. A thread that the failed block started, and that serves such a queue, is still refused for as long as it lives.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review used the wrapped calls inside and outside a block, on Python 3.10, 3.11 and 3.13: keyword arguments, subclasses, `spawn`, pickling, asyncio's executors and a reload.
+Nothing differed outside one. Inside, [the marks on threads and processes broke sound programs](marks-break-threads-and-processes.md), which is fixed. Python 3.14 was not tried.

@@ -22,7 +22,10 @@ It did not run the whole suite, the simulator or a fault run.
 | `Late::receive` | As strict: no answer passes before the rival has had its turn. The file's three tests passed 255 runs of 255 on a machine with a load of about 150, half of the lanes sharing two cores. |
 
 A connection gives up on `receive` only every 15 s, so those runs seldom met that. In a build where it did so every 50 ms, one test failed 19 runs of 34: each new `receive` began another turn
-of the rival's, and the answer never got through. At 15 s that would take an append as slow. This review made it wait for the turn that is under way, and that build then passed 40 runs of 40. Nobody else has judged that change yet.
+of the rival's, and the answer never got through. At 15 s that would take an append as slow. This review made it wait for the turn that is under way, and that build then passed 40 runs of 40.
+
+Another independent review judged that change by reading, and ran nothing: **as strict**. Each frame still starts a turn after it has arrived, and is handed over only once that turn has ended. No await lies between
+its arrival and keeping the turn, so none is lost or reordered. All that has gone is a further turn for the same frame after the caller gave up, which no test could count on. No assertion, limit or workload changed.
 
 ## Reproductions that speak the protocol of joining
 

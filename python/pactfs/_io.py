@@ -215,6 +215,7 @@ class Blind(Raw):
             self._check_open()
             size = self._position if size is None else size
             self._writer.truncate(size)
+            self.loan.note_truncated(size)
             self._size = size
             return size
 
@@ -282,6 +283,7 @@ class Transactional(Raw):
             size = self._position if size is None else size
             self.spoils |= self._shared
             self._files.truncate_open(self._path, self._inode, size)
+            self.loan.note_truncated(size)
             return size
 
     def _expect(self) -> None:

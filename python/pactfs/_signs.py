@@ -95,6 +95,10 @@ class Loan:
         else:
             self._askers.add(key)
 
+    def note_truncated(self, size: int) -> None:
+        if size == 0:
+            self.lacks_footer, self._first_writes = False, []
+
     def _write(self, lent: weakref.ref[Any], data: object) -> Any:
         file: Any = lent()
         mark = data if isinstance(data, bytes) and len(data) <= len(_IPC_MAGIC) else None

@@ -113,13 +113,39 @@ def _mark_tasks(theirs: Callable[..., Any]) -> Callable[..., Any]:
 def _mark_workers(theirs: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(theirs)
     def ours(worker: Any, *args: Any, **options: Any) -> Any:
-        if origins := _origins_of_new_work():
-            code = getattr(worker, "_target", None) or type(worker)
-            if not _POOLS.search(str(getattr(code, "__module__", ""))):
-                worker.run = functools.partial(_run, origins, worker.run)
-        return theirs(worker, *args, **options)
+        if not (origins := _origins_of_new_work()) or _serves_a_pool(worker):
+            return theirs(worker, *args, **options)
+        # The class's `run` is not named here: it is pickled by its function's name, which a decorator can change.
+        own = vars(worker).get("run")
+        worker.run = functools.partial(_run_worker, origins, worker, own)
+        try:
+            return theirs(worker, *args, **options)
+        finally:
+            # A process has its own copy by now.
+            if not isinstance(worker, threading.Thread):
+                _unmark(worker, own)
 
     return ours
+
+
+def _serves_a_pool(worker: Any) -> bool:
+    code = getattr(worker, "_target", None) or type(worker)
+    is_its_user = isinstance(getattr(code, "__self__", None), (multiprocessing.pool.Pool, concurrent.futures.Executor))
+    return not is_its_user and bool(_POOLS.search(str(getattr(code, "__module__", ""))))
+
+
+def _run_worker(origins: tuple[Watch, ...], worker: Any, own: object, *_: object) -> Any:
+    """Sentry's tracing takes it for a method's function, and passes the worker again."""
+    _unmark(worker, own)
+    return _run(origins, worker.run)
+
+
+def _unmark(worker: Any, own: object) -> None:
+    """The mark refers to its worker, which would keep that, and a process's descriptors, until the next collection."""
+    if own is None:
+        vars(worker).pop("run", None)
+    else:
+        worker.run = own
 
 
 @functools.cache

@@ -241,3 +241,12 @@ def test_a_file_whose_writer_was_dropped_unclosed_is_not_published(client, home)
         Blocks(file).write(b"held back")
     if client.exists(f"{home}/f"):
         raise StillThere
+
+
+def test_a_file_may_be_emptied_of_an_unfinished_ipc_file_and_used_for_another_format(client, home):
+    with client.open(f"{home}/f", "w+b") as file:
+        UNFINISHED["ipc"](file)
+        file.seek(0)
+        file.truncate()
+        file.write(b"depth\n")
+    assert client.read(f"{home}/f") == b"depth\n"

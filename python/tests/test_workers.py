@@ -8,6 +8,7 @@ import multiprocessing.pool
 import os
 import queue
 import threading
+import weakref
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 import fsspec
@@ -15,7 +16,7 @@ import pandas
 import pytest
 from conftest import PATIENCE_S, StillThere
 
-from pactfs import errors
+from pactfs import _workers, errors
 
 FRAME = pandas.DataFrame({"depth": [30, 31]})
 
@@ -224,6 +225,67 @@ def test_a_python_that_was_built_without_memfd_has_transactions(client, spec, ho
         spec.pipe(f"{home}/f", b"")
         refusal = pool.submit(FRAME.to_csv, f"pactfs://{home}/part").exception()
     assert "parent process" in str(refusal) and client.listdir(home) == ["f"]
+
+
+def test_a_thread_that_only_calls_a_pool_commits_nothing_once_its_block_has_failed(client, spec, home):
+    def write(name):
+        ended.wait(PATIENCE_S)
+        with contextlib.suppress(errors.Invalid):
+            spec.pipe(name, b"")
+
+    ended = threading.Event()
+    with multiprocessing.pool.ThreadPool(1) as pool:
+        thread = threading.Thread(target=pool.map, args=(write, [f"{home}/late"]))
+        with contextlib.suppress(ZeroDivisionError), spec.transaction:
+            thread.start()
+            1 / 0
+        ended.set()
+        thread.join(PATIENCE_S)
+    assert client.listdir(home) == []
+
+
+def decorated(method):
+    return lambda self: method(self)
+
+
+class Decorated(SPAWN.Process):
+    @decorated
+    def run(self):
+        pass
+
+
+def test_a_process_whose_run_is_decorated_can_be_spawned_in_a_block(spec):
+    process = Decorated()
+    with spec.transaction:
+        process.start()
+        process.join(PATIENCE_S)
+    assert process.exitcode == 0
+
+
+@pytest.mark.parametrize("kind", [threading.Thread, SPAWN.Process])
+def test_a_worker_that_has_ended_is_freed_without_the_collector(spec, kind):
+    """A process holds two descriptors until then."""
+    with spec.transaction:
+        worker = kind(target=int)
+        worker.start()
+        worker.join(PATIENCE_S)
+        left = weakref.ref(worker)
+        del worker
+        assert left() is None
+
+
+def test_a_thread_runs_under_a_tracer_that_was_installed_first(spec):
+    def traced_start(thread):
+        run = getattr(thread.run, "__func__", thread.run)
+        thread.run = lambda: run(thread)
+        threading.Thread.start.__wrapped__(thread)
+
+    ran = threading.Event()
+    thread = threading.Thread(target=ran.set)
+    with spec.transaction:
+        _workers._mark_workers(traced_start)(thread)
+        thread.join(PATIENCE_S)
+    assert ran.is_set()
 
 
 @pytest.mark.xfail(strict=True, raises=StillThere, reason="nothing shows when the name was put on the queue")
