@@ -1,9 +1,33 @@
 # What the fixes to `e9bd3a6` cost
 
-The troubled night takes as long as before. Creates are about 12% slower and renames 17%, and large writes perhaps 5%. We did not
-look for which fixes are the cause. Data folders of `e9bd3a6` are refused, and nothing converts them.
+The troubled night takes as long as before. Renames are about 30% slower, creates and large reads 13%, and large writes 6%. We did not
+look for which fixes are the cause, though a move now writes more rows. Data folders of `e9bd3a6` and `4b73d99` are refused, and nothing converts them.
 
 ## Speed
+
+### At `c3b83b6`
+
+`e9bd3a6` (before) and `c3b83b6` (after) were timed alternately, on the kind of machine and with the commands that are given below. These are all the runs.
+
+| | before | after | before | after | before | after | median before | median after |
+|---|---|---|---|---|---|---|---|---|
+| **troubled night, s** | 13.1 | 13.1 | 10.5 | 10.6 | 10.1 | 9.9 | **10.5** | **10.6** |
+| its longest write stall, s | 0.64 | 0.63 | 0.62 | 0.60 | 0.61 | 0.61 | 0.62 | 0.61 |
+| its commit p99, ms | 502 | 498 | 524 | 501 | 507 | 517 | 507 | 501 |
+| its analysts' p99, ms | 27 | 31 | 29 | 28 | 24 | 32 | 27 | 31 |
+| its small jobs' p99, s | 0.31 | 0.28 | 0.25 | 0.32 | 0.24 | 0.20 | 0.25 | 0.28 |
+| writing, MB/s | 996 | 984 | 1,046 | 996 | 1,052 | 965 | 1,046 | 984 |
+| reading, MB/s | 6,088 | 5,627 | 6,460 | 4,967 | 6,643 | 6,048 | 6,460 | 5,627 |
+| random writes, thousands a second | 13.9 | 15.9 | 19.4 | 17.8 | 20.2 | 17.1 | 19.4 | 17.1 |
+| creates, thousands a second | 72.0 | 67.7 | 79.7 | 68.3 | 78.3 | 66.9 | 78.3 | 67.7 |
+| renames, thousands a second | 68.6 | 58.1 | 80.2 | 54.7 | 78.4 | 54.8 | 78.4 | 54.8 |
+| stats, thousands a second | 242 | 295 | 350 | 304 | 298 | 274 | 298 | 295 |
+| processors' wait for the host, s in all | 57 | 54 | 0 | 1 | 0 | 1 | 0 | 1 |
+
+The nights' seeds were 1249424482, 3068978175, 2885367426, 2846287715, 359433808 and 3288454839. For reading, creates and renames every run after is slower than every run before.
+The quiet and bare nights, the mount, Python and later fixes were not timed.
+
+### At `5f6bbe9`
 
 `e9bd3a6` (before) and `5f6bbe9` (after) were timed alternately, in this order, on a 32-core machine that ran nothing else. It was
 virtual, and its host had other tenants. These are all the runs: there was no warm-up, and every command exited 0.
@@ -28,11 +52,13 @@ virtual, and its host had other tenants. These are all the runs: there was no wa
 
 The nights' seeds were 4045486327, 1020484908, 2384676388, 1949607623, 3809770601 and 645957323. Three runs each show only large
 differences. Only for renames is every run after slower than every run before. `e9bd3a6` once took 10.4 s on another machine, so
-compare within this table alone. The quiet and bare nights, the mount, Python and fixes later than `5f6bbe9` were not timed.
+compare within this table alone.
 
 ## Formats, protocols and availability
 
 These come from the Cost paragraphs in [bugs/](bugs), which also give the smaller costs and the requests that are now refused as unsound.
+
+### Up to `4b73d99`
 
 | what | the change | for |
 |---|---|---|
@@ -61,3 +87,26 @@ These come from the Cost paragraphs in [bugs/](bugs), which also give the smalle
 | jobs | one whose task looks at over about 2,000 paths can only be run afresh; at most 20,000 entries are shipped; a dependent that meets its user's limit must be resumed by hand | [up-to-date-ignores-listings-and-transaction](bugs/up-to-date-ignores-listings-and-transaction.md), [shipped-folders-spin-worker-after-cancel](bugs/shipped-folders-spin-worker-after-cancel.md), [burst-of-submissions-blocks-all-jobs](bugs/burst-of-submissions-blocks-all-jobs.md) |
 | mounts | a transaction fails if an outsider keeps its file open to read and write for 30 s after the command; after lost writes an idle writer keeps the file from being read; a `stat` may wait 1 s | [run-mount-commits-without-mapped-writes](bugs/run-mount-commits-without-mapped-writes.md), [reader-discards-unclosed-writes](bugs/reader-discards-unclosed-writes.md), [write-at-end-overwrites-append](bugs/write-at-end-overwrites-append.md) |
 | snapshots | a colleague may be refused a removed name of a file that is open to him under another | [hard-link-reopens-file-in-snapshot](bugs/hard-link-reopens-file-in-snapshot.md) |
+
+### Since `4b73d99`
+
+Jobs whose tasks look at over 2,000 paths can be resumed again, and snapshots no longer refuse a file that is open under another name.
+
+| what | the change | for |
+|---|---|---|
+| wire | `pactfs/5` to `pactfs/6`: new requests of clients and datanodes, two more fields in `Stat`, messages between namenodes, datanodes' reports, and requests to the scheduler | [moved-working-folder-is-stale](bugs/moved-working-folder-is-stale.md), [file-moved-in-two-steps-is-lost](bugs/file-moved-in-two-steps-is-lost.md), [deep-tree-stops-walks](bugs/deep-tree-stops-walks.md), [empty-restart-makes-new-filesystem](bugs/empty-restart-makes-new-filesystem.md), [late-submission-revives-cancelled-job](bugs/late-submission-revives-cancelled-job.md) and others |
+| namenodes' store | format 5 to 6: rows from a file to its folders, fates, eras of extents, staged copies, who changed a file, and a row for each epoch that is never dropped | [link-count-counts-removed-tree](bugs/link-count-counts-removed-tree.md), [scattered-file-cannot-be-truncated](bugs/scattered-file-cannot-be-truncated.md), [scattered-file-cannot-be-copied](bugs/scattered-file-cannot-be-copied.md), [rewritten-file-changed-in-same-batch](bugs/rewritten-file-changed-in-same-batch.md), [older-backups-overtake-newer-namenode](bugs/older-backups-overtake-newer-namenode.md) |
+| namenodes' log | format 3 to 4 | [young-namenode-folder-is-misread](bugs/young-namenode-folder-is-misread.md) |
+| namenodes' disks | 32 MiB are held back | [full-namenodes-take-no-removal](bugs/full-namenodes-take-no-removal.md) |
+| datanodes' folders | format 2 | [old-datanode-folder-is-touched](bugs/old-datanode-folder-is-touched.md) |
+| jobs' records | `jobs 3` to `jobs 4`, and `win 4` to `win 5` | [passing-name-in-listed-folder-is-missed](bugs/passing-name-in-listed-folder-is-missed.md), [many-reads-bar-resume](bugs/many-reads-bar-resume.md), [forged-publication-defeats-cancel](bugs/forged-publication-defeats-cancel.md) |
+| participants' protocol | version 1 to 2 | [joined-build-mismatch](bugs/joined-build-mismatch.md) |
+| a first start | waits for two datanodes, and nodes' files have the key `datanodes` | [empty-restart-makes-new-filesystem](bugs/empty-restart-makes-new-filesystem.md) |
+| repair | reads another copy before a corrupt one goes, and `fsck` waits for that | [three-rotten-copies-lose-a-good-chunk](bugs/three-rotten-copies-lose-a-good-chunk.md), [second-fsck-finds-the-same-copy](bugs/second-fsck-finds-the-same-copy.md) |
+| what tasks remove | keeps its space until the job publishes, or its user removes it; one task can remove 120,000 files one by one, where it could 240,000 | [file-moved-in-two-steps-is-lost](bugs/file-moved-in-two-steps-is-lost.md) |
+| a dead worker | holds its pins for 40 s, not 20 | [paused-worker-loses-its-attempts](bugs/paused-worker-loses-its-attempts.md) |
+| a worker that may not mount | runs one user's tasks at a time | [unprivileged-worker-shows-commands](bugs/unprivileged-worker-shows-commands.md) |
+| a job's leftovers in `/tmp` and `/dev/shm` | are removed, so a later job cannot use them | [task-leaves-shared-memory](bugs/task-leaves-shared-memory.md) |
+| an administrator | must give the real path where a user's link leads to what only a group may read | [admin-reads-follow-users-link](bugs/admin-reads-follow-users-link.md) |
+| mounts | keep up to 64 MiB for each file being written, and can give `ESTALE` when two write the same mapped bytes | [rename-just-after-commit-fails-reader](bugs/rename-just-after-commit-fails-reader.md), [store-of-an-outdated-byte-is-lost](bugs/store-of-an-outdated-byte-is-lost.md) |
+| Python | importing `pactfs.fsspec` wraps the standard library's ways to start threads, processes and pools' tasks; an unrelated thread's write by URL needs `join=False` while a transaction is open | [tracking-of-late-work-harms-sound-programs](bugs/tracking-of-late-work-harms-sound-programs.md), [fsspec-url-on-own-thread-escapes-transaction](bugs/fsspec-url-on-own-thread-escapes-transaction.md) |
