@@ -104,6 +104,7 @@ Jobs whose tasks look at over 2,000 paths can be resumed again, and snapshots no
 | a first start | waits for two datanodes, and nodes' files have the key `datanodes` | [empty-restart-makes-new-filesystem](bugs/empty-restart-makes-new-filesystem.md) |
 | repair | reads another copy before a corrupt one goes, and `fsck` waits for that | [three-rotten-copies-lose-a-good-chunk](bugs/three-rotten-copies-lose-a-good-chunk.md), [second-fsck-finds-the-same-copy](bugs/second-fsck-finds-the-same-copy.md) |
 | what tasks remove | keeps its space until the job publishes, or its user removes it; one task can remove 120,000 files one by one, where it could 240,000 | [file-moved-in-two-steps-is-lost](bugs/file-moved-in-two-steps-is-lost.md) |
+| a job on datanodes that stay full | may take 45 minutes to fail, not four, if a task had duplicates | [duplicates-use-up-retries](bugs/duplicates-use-up-retries.md) |
 | a dead worker | holds its pins for 40 s, not 20 | [paused-worker-loses-its-attempts](bugs/paused-worker-loses-its-attempts.md) |
 | a worker that may not mount | runs one user's tasks at a time | [unprivileged-worker-shows-commands](bugs/unprivileged-worker-shows-commands.md) |
 | a job's leftovers in `/tmp` and `/dev/shm` | are removed, so a later job cannot use them | [task-leaves-shared-memory](bugs/task-leaves-shared-memory.md) |

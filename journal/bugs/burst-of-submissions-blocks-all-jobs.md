@@ -7,8 +7,8 @@ after the scheduler was replaced.
 
 **Fix.** A job takes a place just before it is recorded, and counts from then on. Resuming takes one too.
 
-**Test.** `submissions_that_arrive_together_do_not_pass_the_limit_on_a_users_jobs` was seen to fail without the fix. The reproduction now
-exits 0.
+**Test.** `submissions_that_arrive_together_do_not_pass_the_limit_on_a_users_jobs` was seen to fail without the fix. The reproduction then
+exited 0. Since [a submission has one more field](late-submission-revives-cancelled-job.md) it cannot tell, and exits 2. A copy that sends one more zero byte had 1,000 of its 20,500 accepted, and exits 0.
 
 **Cost.** A dependent that finds its user at the limit stays failed, and must be resumed by hand.
 

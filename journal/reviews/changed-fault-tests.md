@@ -107,3 +107,5 @@ An independent reader, who wrote none of them, compared these with `e9bd3a6` at 
 | The namenode's `service.rs` sets `waits_for_room: false` in three requests, and has a new test. | As strict. False is the old behaviour, and no assertion changed. |
 | The simulator's mutant `abort_unrecorded` follows the code. | The same mistake. The old `abort` served both clients' aborts and refusals; it is now two functions, and the patch spoils both. We planted it in `178872c`, and seed 1 found it: "was open again after its end". |
 | Later: the rig of the mount's `late_answers.rs` holds an answer, and runs the rival's turn as a task of its own (`aab6213`). | As strict. No assertion changed. The plan's lock still keeps every answer back until the turn is over. A panic in the rival no longer ends the connection's own task, but the plan then stays undone, and each test looks for its effect. |
+| Later: the second recorder asks for the outcome of the id that follows the last "retrying" in a message. | As strict, by another reader. With no retry it reads the whole message, as before. An earlier try has been aborted, so its id says nothing of the command's end. |
+| Later: the new probe of S7 lets up to nine altered passes be honoured, after its first form had failed. | Sound, by another reader. Each must still be its maker's, and the promise does not say that every byte of a pass matters. It does not check when an altered pass ends. |

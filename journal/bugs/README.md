@@ -1,0 +1,333 @@
+# Bugs
+
+One file for each bug that was found in `e9bd3a6` or in its fixes. Those that are still open are under the README's [known issues](../../README.md#known-issues).
+
+| name | what went wrong |
+|---|---|
+| [account-passes-on-with-files](account-passes-on-with-files.md) | An account passes on with the files that it has left elsewhere |
+| [account-passes-on-with-keys](account-passes-on-with-keys.md) | An account passed on with its keys |
+| [admin-cannot-list-users-link](admin-cannot-list-users-link.md) | An administrator's `ls -l` of a user's link was refused |
+| [admin-chown-follows-users-link](admin-chown-follows-users-link.md) | An administrator's `chown` gave a user whatever he had linked his folder to |
+| [admin-copies-closed-file-in-open-tree](admin-copies-closed-file-in-open-tree.md) | A user's link led an administrator to copy a closed file inside an open tree |
+| [admin-copies-file-closed-to-a-group](admin-copies-file-closed-to-a-group.md) | A user's link led an administrator to copy a file that was closed to that user's group |
+| [admin-moves-users-folder-out-of-closed-one](admin-moves-users-folder-out-of-closed-one.md) | A user's link led an administrator to move that user's folder out of another's closed one |
+| [admin-reads-follow-users-link](admin-reads-follow-users-link.md) | A user's link led an administrator to read another's closed file |
+| [admin-writes-follow-users-link](admin-writes-follow-users-link.md) | A user's link led an administrator to overwrite, remove or copy another's files |
+| [administrator-cannot-cancel-without-scheduler](administrator-cannot-cancel-without-scheduler.md) | An administrator could not cancel a user's job while no scheduler ran |
+| [answered-put-still-queued](answered-put-still-queued.md) | A datanode said that a put which it had answered was still queued |
+| [bare-snapshot-in-transaction](bare-snapshot-in-transaction.md) | The Rust library could make a snapshot inside a transaction |
+| [batch-takes-a-final-dot](batch-takes-a-final-dot.md) | `batch` removed, and `mv` moved, a folder by a path that ends in a dot |
+| [block-ids-repeat-with-the-clock](block-ids-repeat-with-the-clock.md) | Block ids could come again if the clock was rolled back with the namenodes |
+| [brief-disk-error-erases-filesystem](brief-disk-error-erases-filesystem.md) | Two seconds of read errors under all three namenodes erased the filesystem |
+| [brief-full-datanodes-fail-job](brief-full-datanodes-fail-job.md) | Datanodes that were full for five seconds failed a job |
+| [brief-full-namenodes-fail-mount-writes](brief-full-namenodes-fail-mount-writes.md) | A mount dropped its writes when the namenodes were full for a moment |
+| [burst-of-submissions-blocks-all-jobs](burst-of-submissions-blocks-all-jobs.md) | One user's burst of submissions passed the limit on his jobs, and nobody else could submit |
+| [capital-m-means-months](capital-m-means-months.md) | `2M` was two months in a flag, and two minutes in a job's spec |
+| [chain-of-duplicates-never-ends](chain-of-duplicates-never-ends.md) | On full datanodes a job could go on for ever |
+| [chain-up-to-date-while-predecessor-reruns](chain-up-to-date-while-predecessor-reruns.md) | A job was called up to date while the job before it ran again, or had failed |
+| [changed-block-size-drops-records](changed-block-size-drops-records.md) | A job lost or repeated records if the block size changed while it ran |
+| [checkpoint-fills-its-source](checkpoint-fills-its-source.md) | A namenode that was paused while it fetched a checkpoint filled the disk of its source |
+| [checkpoint-passes-for-removed-store](checkpoint-passes-for-removed-store.md) | A namenode that had just stored a checkpoint could stop, saying that its files were removed |
+| [chmod-takes-a-sign](chmod-takes-a-sign.md) | `chmod +111` set mode 0111 |
+| [clearing-kept-files-stops-jobs](clearing-kept-files-stops-jobs.md) | An administrator who cleared out what failed jobs had kept stopped other jobs |
+| [closed-stdin-empties-file](closed-stdin-empties-file.md) | `put -` with stdin closed emptied the file |
+| [closed-stream-reopened-by-name](closed-stream-reopened-by-name.md) | `put /dev/stdin` with stdin closed emptied the file |
+| [cluster-up-obeys-planted-folder](cluster-up-obeys-planted-folder.md) | `cluster up` ran a cluster that another account had planted |
+| [commit-misses-writer-on-text-or-in-generator](commit-misses-writer-on-text-or-in-generator.md) | A commit missed an open writer on a text file, and h5py's in a generator |
+| [commit-publishes-file-that-a-library-holds](commit-publishes-file-that-a-library-holds.md) | A commit published a file that h5py had not finished |
+| [commit-refuses-finished-file](commit-refuses-finished-file.md) | A commit can refuse a finished file that was left open |
+| [copied-cluster-folder-drives-original](copied-cluster-folder-drives-original.md) | A copy of a local cluster's folder drove the original |
+| [copied-output-taken-for-move](copied-output-taken-for-move.md) | A task failed for a move that it had not made, or that could lose nothing |
+| [copied-samples-fill-the-scheduler](copied-samples-fill-the-scheduler.md) | Copies of one task's record filled the scheduler with samples of keys |
+| [copies-of-a-block-can-differ](copies-of-a-block-can-differ.md) | A user could commit a block whose copies held different bytes |
+| [copy-of-busy-file-starves](copy-of-busy-file-starves.md) | A copy of a file that was being appended to took thirty times as long as before |
+| [count-on-lost-snapshot-panics](count-on-lost-snapshot-panics.md) | Counting a file's links could stop a namenode that had just been deposed |
+| [cp-ignores-folders-copies](cp-ignores-folders-copies.md) | `cp` ignored the number of copies of the folder that it copied into |
+| [cp-of-link-destroys-its-target](cp-of-link-destroys-its-target.md) | `cp` of a link onto its own target destroyed that file |
+| [damaged-namenode-is-admitted](damaged-namenode-is-admitted.md) | A namenode that knew its store to be damaged was admitted to a view that did not need it |
+| [damaged-sort-spill-is-published](damaged-sort-spill-is-published.md) | A byte that changed on a worker's scratch disk was published |
+| [deep-tree-is-missed-by-job](deep-tree-is-missed-by-job.md) | A job was called up to date though the depths of a tree that it had listed had changed |
+| [deep-tree-stops-walks](deep-tree-stops-walks.md) | `mv` could nest a tree so deep that no walk reached its bottom |
+| [dependent-expires-before-resumed-job](dependent-expires-before-resumed-job.md) | A waiting job was discarded while the job before it could still be resumed |
+| [deposed-sequencer-reads-successors-batches](deposed-sequencer-reads-successors-batches.md) | A coordinator that was deposed in the middle of a read stopped with "the queue has no gaps" |
+| [doomed-questions-stall-all-commits](doomed-questions-stall-all-commits.md) | Asking which transactions are doomed stalled everybody's commits |
+| [drain-exits-1-and-drains](drain-exits-1-and-drains.md) | `admin drain` exited 1, and then drained the datanode |
+| [duplicates-use-up-retries](duplicates-use-up-retries.md) | Three seconds of full datanodes failed a sound job |
+| [emptied-datanode-passes-fsck](emptied-datanode-passes-fsck.md) | A datanode whose folder had been emptied signed receipts, and passed `fsck` |
+| [emptied-namenode-passes-wait-safe](emptied-namenode-passes-wait-safe.md) | A namenode whose folder was emptied while it ran passed `wait-safe` and `fsck` |
+| [empty-restart-makes-new-filesystem](empty-restart-makes-new-filesystem.md) | Namenodes that all started empty made a new filesystem, if the arbiters had restarted too |
+| [example-sum-rounds-large-counts](example-sum-rounds-large-counts.md) | The k-mer example rounded counts of 2^31 and more |
+| [expired-tickets-starve-retries](expired-tickets-starve-retries.md) | Uploads whose tickets had expired together gave up on healthy datanodes |
+| [failed-get-empties-linked-file](failed-get-empties-linked-file.md) | A `get` that failed had emptied the file behind a link |
+| [failed-job-destroys-moved-files](failed-job-destroys-moved-files.md) | A failed job destroyed older files that its tasks had moved into its output |
+| [failed-run-keeps-batch-commits](failed-run-keeps-batch-commits.md) | A failed `run` kept what `batch` had committed under a label |
+| [failed-steps-are-not-charged](failed-steps-are-not-charged.md) | A short request could hold one of the coordinator's shared threads for seconds |
+| [failover-leaves-fates-behind](failover-leaves-fates-behind.md) | A failover could leave the records of removed files behind |
+| [file-moved-in-two-steps-is-lost](file-moved-in-two-steps-is-lost.md) | A failed job lost a file that a task had moved by way of its working folder |
+| [file-moved-through-link-is-lost](file-moved-through-link-is-lost.md) | A failed job lost a file that a task had renamed through a link and then moved into its outputs |
+| [folder-swap-gives-enoent](folder-swap-gives-enoent.md) | A path that existed in every commit was not found |
+| [follower-advised-to-resume](follower-advised-to-resume.md) | A job that had only waited for a failed one gave advice that is refused |
+| [foreign-store-joins-beside-own-log](foreign-store-joins-beside-own-log.md) | A namenode ran on another filesystem's store, if its own log reached that position |
+| [forged-index-fills-a-worker](forged-index-fills-a-worker.md) | A forged index of a saved run filled a worker's memory |
+| [forged-publication-defeats-cancel](forged-publication-defeats-cancel.md) | A submitter could pass a job off as published, and so defeat an administrator's cancellation |
+| [forget-gives-up-last-copies](forget-gives-up-last-copies.md) | `forget` let go of a datanode that had the last copies of many blocks |
+| [fsck-destroys-the-only-good-chunk](fsck-destroys-the-only-good-chunk.md) | `fsck` turned a readable file into a lost one |
+| [fsck-forgets-corrupt-copies](fsck-forgets-corrupt-copies.md) | `fsck`, run again and again, kept corrupt copies from being replaced |
+| [fsck-hangs-on-hung-disk](fsck-hangs-on-hung-disk.md) | `fsck` never ended while a datanode's disk hung |
+| [fsck-hangs-on-idle-hung-disk](fsck-hangs-on-idle-hung-disk.md) | `fsck` waited for ever for a hung disk while nobody was writing |
+| [fsck-misses-ruined-segment-tables](fsck-misses-ruined-segment-tables.md) | Ruined segment tables passed `fsck`, and cost their copies at the next restart |
+| [fsck-skips-open-transactions-copies](fsck-skips-open-transactions-copies.md) | Rot in the copies of an open transaction passed `fsck`, and was signed for |
+| [fsspec-cache-acts-on-wrong-cluster](fsspec-cache-acts-on-wrong-cluster.md) | fsspec's cached instance went on using the first cluster |
+| [fsspec-closed-compressor-saves-nothing](fsspec-closed-compressor-saves-nothing.md) | Closing a compressed file from `fsspec.open(...).open()` saved nothing |
+| [fsspec-commit-publishes-half-a-file](fsspec-commit-publishes-half-a-file.md) | The end of `with spec.transaction` published files without their ends |
+| [fsspec-copies-replace-each-other](fsspec-copies-replace-each-other.md) | fsspec's `put`, `get`, `copy`, `mv` and `rm` lost files that were not named |
+| [fsspec-ctrl-c-publishes-wrong-text](fsspec-ctrl-c-publishes-wrong-text.md) | Ctrl-C while an fsspec file closed could publish its text twice, or cut short |
+| [fsspec-inherited-methods](fsspec-inherited-methods.md) | Methods inherited from fsspec acted on the wrong files, or left some out |
+| [fsspec-lists-name-one-target-twice](fsspec-lists-name-one-target-twice.md) | Two lists could send two files to one place |
+| [fsspec-move-lands-in-folder-that-is-moved](fsspec-move-lands-in-folder-that-is-moved.md) | A move replaced a file in a folder that another was about to move |
+| [fsspec-moves-replace-what-others-move](fsspec-moves-replace-what-others-move.md) | One of a list of moves replaced a file that another was moving |
+| [fsspec-outage-gives-short-listing](fsspec-outage-gives-short-listing.md) | During an outage fsspec listed a tree without some of its folders |
+| [fsspec-rm-follows-link](fsspec-rm-follows-link.md) | A pattern given to fsspec's `rm` or `mv` took files beyond a symbolic link |
+| [fsspec-url-escapes-on-pyarrows-threads](fsspec-url-escapes-on-pyarrows-threads.md) | A partitioned dataset that was written by URL escaped its transaction |
+| [fsspec-url-in-child-process-escapes-transaction](fsspec-url-in-child-process-escapes-transaction.md) | A URL that was handed to a spawned process stood outside `with spec.transaction` |
+| [fsspec-url-on-own-thread-escapes-transaction](fsspec-url-on-own-thread-escapes-transaction.md) | A URL that was handed to a thread stood outside `with spec.transaction` |
+| [fsspec-writes-escape-transaction](fsspec-writes-escape-transaction.md) | Some writes within an fsspec transaction committed at once |
+| [ftruncate-succeeds-after-lost-writes](ftruncate-succeeds-after-lost-writes.md) | `ftruncate` succeeded on a descriptor whose writes had been lost |
+| [full-disk-deletes-what-was-set-aside](full-disk-deletes-what-was-set-aside.md) | A namenode with a full disk deleted the last copy of commits that it had set aside |
+| [full-namenodes-drop-timeline-lines](full-namenodes-drop-timeline-lines.md) | A job's timeline lost the attempts that ended while the namenodes were full |
+| [full-namenodes-take-no-removal](full-namenodes-take-no-removal.md) | Namenodes whose disks were filled to the last byte could commit no removal |
+| [get-appends-to-open-file](get-appends-to-open-file.md) | `get` to an open descriptor added the file to what that held before |
+| [glob-bars-resume-with-added-sample](glob-bars-resume-with-added-sample.md) | A missing sample cannot be added before `resume` if finished tasks globbed its folder |
+| [glob-picks-wrong-files](glob-picks-wrong-files.md) | `[^U]*` picked exactly the files that it should have left out |
+| [half-full-namenode-never-rejoins](half-full-namenode-never-rejoins.md) | A namenode whose store took over half of its disk never rejoined |
+| [hard-link-reopens-file-in-snapshot](hard-link-reopens-file-in-snapshot.md) | Removing a second link reopened a closed file in a snapshot |
+| [held-back-removal-does-not-wait](held-back-removal-does-not-wait.md) | A mount did not wait for room when its removal or truncation was held back |
+| [hung-coordinator-disk-stops-cluster](hung-coordinator-disk-stops-cluster.md) | A coordinator whose disk hung on a read stopped every client, and nobody took over |
+| [hung-disk-stalls-next-failover](hung-disk-stalls-next-failover.md) | A failover waited 30 s for a hung disk, beside two healthy namenodes |
+| [hung-mount-stops-tidying](hung-mount-stops-tidying.md) | A mount that did not answer kept every account's leftovers from being removed |
+| [hung-mount-stops-users-tasks](hung-mount-stops-users-tasks.md) | A mount that did not answer, within an account's folder, stopped that user's tasks |
+| [idle-participants-keep-others-out](idle-participants-keep-others-out.md) | The 1,025th process to join a transaction waited for an earlier one to end |
+| [idle-store-is-refused](idle-store-is-refused.md) | `msync` can fail with `ESTALE` though nothing was lost (open in part) |
+| [indexes-of-runs-fill-a-worker](indexes-of-runs-fill-a-worker.md) | The indexes of a job's runs can fill a worker's memory |
+| [ipc-file-published-without-footer](ipc-file-published-without-footer.md) | An Arrow IPC file was published without its footer |
+| [job-counts-own-output-through-link](job-counts-own-output-through-link.md) | A job took in its own earlier output if a link lay on either path |
+| [job-escapes-pactfs-run](job-escapes-pactfs-run.md) | A job started under `run` stayed outside its transaction |
+| [job-list-shows-others-outputs](job-list-shows-others-outputs.md) | `job list` showed where other users' jobs write |
+| [job-output-ignores-set-copies](job-output-ignores-set-copies.md) | A job's output ignored its folder's number of copies |
+| [joined-build-mismatch](joined-build-mismatch.md) | A process of another build could join a transaction, and fail after it had changed something |
+| [killed-daemon-leaves-cut-output](killed-daemon-leaves-cut-output.md) | A job published a file that a killed daemon had only half written |
+| [large-block-never-repaired-from-slow-source](large-block-never-repaired-from-slow-source.md) | A block that took over 10 s to fetch was never repaired |
+| [large-block-never-stored-on-slow-link](large-block-never-stored-on-slow-link.md) | A block that took over 10 s to send was never stored |
+| [large-read-never-ends-on-slow-link](large-read-never-ends-on-slow-link.md) | One large read over a slow link never ended |
+| [large-records-swell-scheduler](large-records-swell-scheduler.md) | Reading a job's large records took nearly all the memory that its test allows |
+| [last-link-of-many-is-not-seen](last-link-of-many-is-not-seen.md) | A file's last link was taken for one of several, if thousands had gone with a tree |
+| [last-transaction-number-commits-twice](last-transaction-number-commits-twice.md) | The last transaction number of a session could commit twice, and so free a block of another user's file |
+| [late-mount-destroys-copies](late-mount-destroys-copies.md) | A disk that was mounted under a running datanode lost its segments |
+| [late-submission-revives-cancelled-job](late-submission-revives-cancelled-job.md) | A job that had been cancelled came back and published |
+| [late-truncate-wipes-confirmed-append](late-truncate-wipes-confirmed-append.md) | `O_TRUNC` wiped what others appended after the open |
+| [later-append-hides-anothers-removal](later-append-hides-anothers-removal.md) | A job was called up to date though somebody had removed a file between two of its tasks |
+| [later-job-hides-kept-files](later-job-hides-kept-files.md) | Running a job again hid where the files that it had removed were kept |
+| [later-move-hides-anothers-change](later-move-hides-anothers-change.md) | A job that had read two versions of a file was called up to date, because a task had moved it |
+| [later-task-hides-anothers-change](later-task-hides-anothers-change.md) | A job was called up to date though somebody had changed a file between two of its tasks |
+| [lent-files-commit-or-close](lent-files-commit-or-close.md) | In the Rust library, a handle that was lent out could commit or end a transaction |
+| [lingering-sockets-pile-up-threads](lingering-sockets-pile-up-threads.md) | A task could leave its worker any number of sleeping threads |
+| [link-count-counts-removed-tree](link-count-counts-removed-tree.md) | A file's count of links included its names in a tree that had been removed |
+| [link-with-dots-makes-job-stale](link-with-dots-makes-job-stale.md) | A job that read through a link with `..` in its target was never up to date |
+| [listing-shows-half-a-transaction](listing-shows-half-a-transaction.md) | A long listing showed a renamed file under neither name, or both |
+| [long-lines-fill-worker](long-lines-fill-worker.md) | A merge held a whole long line of every run at once |
+| [long-logs-wait-for-each-other](long-logs-wait-for-each-other.md) | Two tasks with very many requests each waited for the other's memory |
+| [long-read-fails-on-slow-link](long-read-fails-on-slow-link.md) | A long read over a slow link failed while bytes were arriving |
+| [long-snapshot-name-cuts-off-worker](long-snapshot-name-cuts-off-worker.md) | A task could break its worker's connection with a huge name of a snapshot |
+| [lookup-answered-from-earlier-call](lookup-answered-from-earlier-call.md) | A name in a moved folder was looked up as an earlier call had seen it |
+| [lost-page-write-reads-as-zeros](lost-page-write-reads-as-zeros.md) | A page whose write the disk had lost passed its checksum, and files read as zeros |
+| [ls-denies-dangling-link](ls-denies-dangling-link.md) | `ls` said that a link which leads nowhere does not exist |
+| [ls-hides-set-id-bits](ls-hides-set-id-bits.md) | `ls -l` and `stat` showed mode 2750 as `drwxr-x---` |
+| [many-cats-in-one-pipeline-hang](many-cats-in-one-pipeline-hang.md) | Many `cat`s in one pipeline hung a transaction for ever |
+| [many-reads-bar-resume](many-reads-bar-resume.md) | A job could be neither resumed nor joined if one task had looked at 2,000 paths |
+| [mapped-page-races-with-pwrite](mapped-page-races-with-pwrite.md) | A busy mapping undid `pwrite`s to its page |
+| [mapping-stays-stale](mapping-stays-stale.md) | Mappings and `sendfile` went on giving old bytes |
+| [mapping-undoes-confirmed-write](mapping-undoes-confirmed-write.md) | A store through a mapping undid confirmed bytes elsewhere in its page |
+| [marks-break-threads-and-processes](marks-break-threads-and-processes.md) | Marking a block's threads and processes broke some, and missed one kind |
+| [million-pieces-cannot-be-copied](million-pieces-cannot-be-copied.md) | A file of over a million scattered pieces cannot be copied |
+| [mixed-workers-show-commands](mixed-workers-show-commands.md) | A worker that may not mount showed its tasks the commands of one that may |
+| [mount-cannot-truncate-on-full-namenodes](mount-cannot-truncate-on-full-namenodes.md) | A mount could not truncate a file while the namenodes were in their reserve |
+| [mount-refuses-late-or-with-wrong-number](mount-refuses-late-or-with-wrong-number.md) | `touch` was refused with `EPERM`, and a closed folder could be opened |
+| [move-to-working-folder-loses-file](move-to-working-folder-loses-file.md) | A failed job lost a file that `mv` had taken from the mount into its `outputs` |
+| [moved-working-folder-is-stale](moved-working-folder-is-stale.md) | A path that started in a folder which another mount had moved gave `ESTALE` |
+| [nameless-file-grows-mount-memory](nameless-file-grows-mount-memory.md) | A mount's memory grew with every read of a file that had lost its name |
+| [namenodes-told-of-no-datanodes-ask-none](namenodes-told-of-no-datanodes-ask-none.md) | Blank namenodes made a new filesystem at once, if the cluster had been set up with no datanodes |
+| [names-send-escapes-to-terminals](names-send-escapes-to-terminals.md) | `ls` and `snapshot list` sent other users' escapes to the terminal |
+| [namesake-takes-over-an-account](namesake-takes-over-an-account.md) | A user was handed her namesake's account although she had her own |
+| [namesakes-share-an-account](namesakes-share-an-account.md) | Namesakes in two clusters got one task account |
+| [nearly-full-datanode-stops-all-writes](nearly-full-datanode-stops-all-writes.md) | One nearly full datanode stopped all large writes |
+| [new-scratch-disk-hands-on-accounts](new-scratch-disk-hands-on-accounts.md) | A new scratch disk handed one user's account to the next |
+| [node-add-gives-one-name-twice](node-add-gives-one-name-twice.md) | Several `node add` at once gave out one name |
+| [o-sync-write-lost](o-sync-write-lost.md) | `O_SYNC` committed nothing |
+| [old-datanode-folder-is-touched](old-datanode-folder-is-touched.md) | An old data folder was accepted, or was changed before it was refused |
+| [older-backups-overtake-newer-namenode](older-backups-overtake-newer-namenode.md) | A namenode's newer commits were replaced, if the others were restored from backups and had run far past it |
+| [one-commit-stalls-all-commits](one-commit-stalls-all-commits.md) | One commit could keep the sequencer for half a minute |
+| [one-foreign-disk-replaces-filesystem](one-foreign-disk-replaces-filesystem.md) | One namenode on a folder of an earlier filesystem replaced the real one on all three |
+| [one-late-timer-ends-a-short-reads-hedging](one-late-timer-ends-a-short-reads-hedging.md) | A short read stopped watching a paused datanode after one late timer |
+| [one-slow-link-holds-up-clients](one-slow-link-holds-up-clients.md) | One datanode behind a slow link held up every reader and writer |
+| [one-user-fills-a-nodes-memory](one-user-fills-a-nodes-memory.md) | One user could make any node as large as he liked |
+| [open-file-loses-its-name](open-file-loses-its-name.md) | An open file went stale though nobody had touched its name |
+| [open-file-stays-stale](open-file-stays-stale.md) | An open file could keep its old bytes for good |
+| [open-folders-empty-anothers-listing](open-folders-empty-anothers-listing.md) | One task's open folders made another's glob of `data` come out empty |
+| [outcome-stays-open-through-failovers](outcome-stays-open-through-failovers.md) | A dead client's transaction stayed open for as long as failovers went on |
+| [outputs-glob-skips-non-utf8-folder](outputs-glob-skips-non-utf8-folder.md) | A glob in `outputs` passed over a folder whose name was not UTF-8 |
+| [own-link-makes-job-stale](own-link-makes-job-stale.md) | A job was called stale for a link that it had made, copied or moved something through |
+| [own-move-onto-listed-name-makes-job-stale](own-move-onto-listed-name-makes-job-stale.md) | A job is called stale for moving an older folder to a name that it had listed |
+| [own-write-through-link-makes-job-stale](own-write-through-link-makes-job-stale.md) | A job was called stale for its own write, if it made that through a link |
+| [pandas-2-writes-parquet-to-local-disk](pandas-2-writes-parquet-to-local-disk.md) | With pandas 2, `to_parquet` wrote to the local disk instead of the open file |
+| [passing-name-in-listed-folder-is-missed](passing-name-in-listed-folder-is-missed.md) | A job was called up to date though a name that it had listed was gone |
+| [path-descriptor-sees-old-folder](path-descriptor-sees-old-folder.md) | After `O_PATH`, a thread can see a twice-moved folder as it was |
+| [paused-command-outstays-timeout](paused-command-outstays-timeout.md) | A command that was held up now and then outstayed a short timeout by minutes |
+| [paused-worker-loses-its-attempts](paused-worker-loses-its-attempts.md) | A worker that was silent for 26 s lost all its attempts |
+| [pool-tasks-outlive-failed-transaction](pool-tasks-outlive-failed-transaction.md) | A pool's remaining tasks committed after their transaction had failed |
+| [printed-worker-command-gives-away-its-key](printed-worker-command-gives-away-its-key.md) | The worker's command that `pactfs init` printed let any task read a superuser's key |
+| [put-fails-on-a-very-slow-link](put-fails-on-a-very-slow-link.md) | A large block cannot be stored over a link of less than about 140 KB/s |
+| [put-fails-on-slow-link](put-fails-on-slow-link.md) | `put` always failed on a link of 50 Mbit/s or less |
+| [put-takes-unreadable-stdin-for-empty](put-takes-unreadable-stdin-for-empty.md) | `put -` took a stdin that cannot be read for an empty one |
+| [put-tree-fails-under-run](put-tree-fails-under-run.md) | `put -r` of 45,000 files always failed under `run` |
+| [put-tree-follows-swapped-link](put-tree-follows-swapped-link.md) | `put -r` followed a link that was swapped into the tree, and published a private file |
+| [pyarrow-publishes-half-a-file](pyarrow-publishes-half-a-file.md) | A `close` that was only cleaning up replaced a good file with half of one |
+| [pyarrow-writer-open-at-commit](pyarrow-writer-open-at-commit.md) | A commit published a file whose pyarrow writer was never closed |
+| [python-append-plus-loses-lines](python-append-plus-loses-lines.md) | Appenders with `a+` overwrote each other's lines |
+| [python-append-repeats-byte-order-mark](python-append-repeats-byte-order-mark.md) | Appending text put a byte order mark in the middle of a file, or none at its start |
+| [python-close-returns-unsaved](python-close-returns-unsaved.md) | A `close` that had failed succeeded when it was tried again |
+| [python-connect-acts-on-wrong-cluster](python-connect-acts-on-wrong-cluster.md) | Under `pactfs run`, Python ignored the cluster file that it was given |
+| [python-lost-file-hidden-from-run](python-lost-file-hidden-from-run.md) | `pactfs run` and tasks committed without a file that a Python process had lost |
+| [python-missing-snapshot-looks-empty](python-missing-snapshot-looks-empty.md) | A snapshot that did not exist looked like an empty filesystem |
+| [python-rename-splits-open-file](python-rename-splits-open-file.md) | A file that was renamed while open was split in two |
+| [python-run-commits-without-a-file](python-run-commits-without-a-file.md) | Under `pactfs run`, a script lost a file and the rest committed |
+| [queued-work-outlives-failed-transaction](queued-work-outlives-failed-transaction.md) | Work on a queue can commit after its transaction has failed |
+| [rack-returns-and-its-copies-are-deleted](rack-returns-and-its-copies-are-deleted.md) | A machine came back after 42 s, and its copies were deleted |
+| [read-through-own-link-is-forgotten](read-through-own-link-is-forgotten.md) | A job was called up to date though a file had changed that it read through a link of its own |
+| [reader-discards-unclosed-writes](reader-discards-unclosed-writes.md) | After writes were lost, everybody was shown the old file with no error |
+| [reader-gets-estale](reader-gets-estale.md) | A reader got `ESTALE` |
+| [reader-grows-mount-memory](reader-grows-mount-memory.md) | A mount's memory grew with every read of an open file |
+| [reader-makes-writer-fail](reader-makes-writer-fail.md) | A reader made another process's write fail |
+| [readers-collapse-on-shared-link](readers-collapse-on-shared-link.md) | Readers that shared a link all failed |
+| [reads-of-many-jobs-fill-the-scheduler](reads-of-many-jobs-fill-the-scheduler.md) | The reads of one user's jobs added up in the scheduler as they ended |
+| [rebalance-leaves-blocks-in-one-rack](rebalance-leaves-blocks-in-one-rack.md) | A rebalance left both copies of a block on one machine |
+| [rebalance-never-ends](rebalance-never-ends.md) | A rebalance that could move nothing never ended |
+| [records-of-reads-outlive-all-files](records-of-reads-outlive-all-files.md) | Each ended job that had used its transaction kept a block for 30 days |
+| [refusals-outgrow-a-frame](refusals-outgrow-a-frame.md) | Refusals of changes could outgrow a frame |
+| [refused-mkdirs-fill-coordinator](refused-mkdirs-fill-coordinator.md) | A refused `mkdir -p` stayed in the coordinator's memory, uncounted |
+| [refused-move-bars-own-removals](refused-move-bars-own-removals.md) | After a refused move of a folder, a task could not remove its own file there |
+| [refused-move-becomes-removal](refused-move-becomes-removal.md) | A failed job lost a file that Python had moved into its output |
+| [refused-resume-forgets-progress](refused-resume-forgets-progress.md) | After a refusal to resume it, a job with reduces showed no finished task |
+| [refused-truncates-stall-all-commits](refused-truncates-stall-all-commits.md) | One user's refused truncates stopped everybody's commits |
+| [relative-link-published-for-bytes](relative-link-published-for-bytes.md) | A relative link was published in place of bytes that were then thrown away |
+| [remount-runbook-loses-new-writes](remount-runbook-loses-new-writes.md) | The runbook for an unmounted disk threw away what had been written since |
+| [removals-fill-namenodes-for-good](removals-fill-namenodes-for-good.md) | Removing files that a snapshot saw filled the namenodes so far that the snapshot could not be deleted |
+| [removed-file-gets-committed](removed-file-gets-committed.md) | A file that was removed while open was committed under a hidden name |
+| [removed-file-refuses-writes](removed-file-refuses-writes.md) | A scratch file that was removed while open stopped taking writes |
+| [removed-file-shows-a-hole](removed-file-shows-a-hole.md) | The reader of a removed file saw zeros where another had written |
+| [removed-link-closes-file-in-snapshot](removed-link-closes-file-in-snapshot.md) | Removing a second link closed an open file in a snapshot |
+| [rename-just-after-commit-fails-reader](rename-just-after-commit-fails-reader.md) | A reader got `ESTALE` if its file was renamed just after its own mount's commit |
+| [renamed-then-moved-file-is-lost](renamed-then-moved-file-is-lost.md) | A failed job lost a file that a task had renamed, and then moved into its `outputs` |
+| [renewals-fill-namenode-disks](renewals-fill-namenode-disks.md) | One user's renewals could fill the namenodes' disks, so that not even a removal committed |
+| [renewals-stall-every-commit](renewals-stall-every-commit.md) | One user's renewals could stall everybody's commits |
+| [repair-collapses-on-slow-link](repair-collapses-on-slow-link.md) | Repair over a slow link made hardly a copy |
+| [repair-waits-a-heartbeat-between-fetches](repair-waits-a-heartbeat-between-fetches.md) | Repair was too slow for the simulator's limit, from seed 7307277 |
+| [repeated-cancellation-ends-next-job](repeated-cancellation-ends-next-job.md) | One `job cancel` could end two jobs |
+| [repeated-commits-stall-all-commits](repeated-commits-stall-all-commits.md) | Repeats of one user's commits that lacked receipts held up everybody's |
+| [restarted-namenode-fetches-needless-checkpoint](restarted-namenode-fetches-needless-checkpoint.md) | A namenode that was away only briefly could need a whole checkpoint |
+| [restored-live-backup-gives-wrong-answers](restored-live-backup-gives-wrong-answers.md) | A namenode that was restored from a backup of its running self gave wrong answers |
+| [restored-namenodes-swap-in-anothers-bytes](restored-namenodes-swap-in-anothers-bytes.md) | After the namenodes were restored, a file turned into another user's bytes |
+| [restored-namenodes-take-empty-filesystem](restored-namenodes-take-empty-filesystem.md) | Namenodes that were given their real folders back overwrote them with an empty filesystem |
+| [resume-mixes-old-and-new](resume-mixes-old-and-new.md) | A resumed job published samples of which some had seen the old reference and some the new |
+| [resumed-jobs-use-up-reserve](resumed-jobs-use-up-reserve.md) | A user could use up the namenodes' reserve by resuming a job that kept failing |
+| [retired-job-taken-for-running](retired-job-taken-for-running.md) | A job that was retired while its name was being looked up was joined as if it still ran |
+| [retries-cut-stdin-short](retries-cut-stdin-short.md) | `run --retries` gave a command only the start of its stdin |
+| [returning-namenode-waits-on-hung-disk](returning-namenode-waits-on-hung-disk.md) | A returning namenode asked only the follower whose disk hung |
+| [revived-name-is-not-seen-as-link](revived-name-is-not-seen-as-link.md) | A file of very many names was taken for dead, though a kept tree had just brought one back |
+| [rewritten-file-changed-before-job-ends](rewritten-file-changed-before-job-ends.md) | A job was called up to date though somebody had overwritten a file that it had read and rewritten |
+| [rewritten-file-changed-in-same-batch](rewritten-file-changed-in-same-batch.md) | A change in the very batch that committed a task was taken for the task's own |
+| [rm-takes-a-final-dot](rm-takes-a-final-dot.md) | `rm -r /results/.` removed the folder |
+| [rot-in-one-part-is-never-mended](rot-in-one-part-is-never-mended.md) | Two copies that were rotten within the same MiB were never mended |
+| [run-ignores-cluster-flag](run-ignores-cluster-flag.md) | Under `run`, a command ignored the cluster and user that it was given |
+| [run-joins-job-with-old-input](run-joins-job-with-old-input.md) | `job run` joined a running job whose input had since been corrected |
+| [run-leaves-stopped-process](run-leaves-stopped-process.md) | `run` could leave a process frozen for ever |
+| [run-mount-commits-without-mapped-writes](run-mount-commits-without-mapped-writes.md) | `run --mount` committed zeros for a mapping's writes |
+| [run-mount-hides-stores-from-commands](run-mount-hides-stores-from-commands.md) | Commands under `run --mount` did not see what was stored through a mapping |
+| [run-mount-hides-writes-from-commands](run-mount-hides-writes-from-commands.md) | Commands under `run --mount` did not see writes to a file that was still open |
+| [run-mount-lookup-spins-forever](run-mount-lookup-spins-forever.md) | A lookup under `run --mount` never returned |
+| [run-mount-reads-other-file](run-mount-reads-other-file.md) | An open file under `run --mount` gave another file's bytes |
+| [run-mount-removes-wrong-link](run-mount-removes-wrong-link.md) | `run --mount` removed another link of a file that was removed while open |
+| [run-mount-shows-newer-mtime](run-mount-shows-newer-mtime.md) | `run --mount` showed old bytes with the newest time |
+| [saving-runs-never-catches-up](saving-runs-never-catches-up.md) | A worker that needed over 10 s to save its runs sent them again every 10 s |
+| [scattered-file-cannot-be-copied](scattered-file-cannot-be-copied.md) | A file of very many scattered pieces could not be copied |
+| [scattered-file-cannot-be-truncated](scattered-file-cannot-be-truncated.md) | A file of very many scattered pieces could not be emptied in one step |
+| [scattered-rot-erases-filesystem](scattered-rot-erases-filesystem.md) | Rot that nobody looked for gathered on all three namenodes, which then erased themselves |
+| [scheduler-multiplies-huge-requests](scheduler-multiplies-huge-requests.md) | The scheduler made ten times a request's size of it |
+| [scrub-misses-or-forgets-damage](scrub-misses-or-forgets-damage.md) | `fsck` passed a store that the next start would set aside, and a scrub could forget what another had found |
+| [scrubber-never-returns-to-old-blocks](scrubber-never-returns-to-old-blocks.md) | The scrubber never came back to old blocks while new ones were written |
+| [second-failover-kills-long-transaction](second-failover-kills-long-transaction.md) | A second failover during a long replay lost the transaction |
+| [second-fsck-finds-the-same-copy](second-fsck-finds-the-same-copy.md) | `fsck` said to run it again, and then failed on the same copy |
+| [sendfile-can-copy-padding](sendfile-can-copy-padding.md) | `sendfile` can copy the padding of a file's last page |
+| [sendfile-from-data-hangs-worker](sendfile-from-data-hangs-worker.md) | Tasks that sent files of `data` to stdout with `sendfile` hung their worker past `kill -9` |
+| [sendfile-zeros-after-truncate](sendfile-zeros-after-truncate.md) | `sendfile` gave zeros after a file was cut and grew again |
+| [setup-overwrites-keys](setup-overwrites-keys.md) | Setting up replaced keys that cannot be made again |
+| [shipped-folders-spin-worker-after-cancel](shipped-folders-spin-worker-after-cancel.md) | A job that shipped many deep folders kept its worker busy long after it was cancelled |
+| [short-store-stops-every-start](short-store-stops-every-start.md) | A namenode whose store had lost its last pages panicked at every start |
+| [silent-namenode-delays-writes-after-full-disks](silent-namenode-delays-writes-after-full-disks.md) | After the namenodes had been full, one that was paused stalled writes for 2 s more |
+| [silent-sockets-delay-commands](silent-sockets-delay-commands.md) | A stranger's silent sockets delayed everybody's commands |
+| [slow-namenode-is-admitted-while-idle](slow-namenode-is-admitted-while-idle.md) | A namenode whose disk was still slow was admitted again, and stalled writes for over a second |
+| [slow-pipe-into-put-fills-worker](slow-pipe-into-put-fills-worker.md) | A task that piped single bytes into `pactfs put` made its worker hold gigabytes |
+| [small-blocks-fail-on-slow-link](small-blocks-fail-on-slow-link.md) | `put` always failed on a slow link if its blocks were small |
+| [snapshot-forgets-ninth-way-to-file](snapshot-forgets-ninth-way-to-file.md) | A snapshot refused a file to some of those who had lost it with one tree |
+| [snapshot-in-run-lacks-saved-data](snapshot-in-run-lacks-saved-data.md) | A snapshot made inside a transaction lacked what had been saved |
+| [snapshot-refuses-file-that-lost-a-link](snapshot-refuses-file-that-lost-a-link.md) | A snapshot refused colleagues a file that had lost a second link |
+| [snapshot-refuses-tree-being-removed](snapshot-refuses-tree-being-removed.md) | A snapshot refused a tree that was being removed |
+| [snapshot-shows-later-link-counts](snapshot-shows-later-link-counts.md) | A snapshot showed each file's present count of links |
+| [snapshot-shows-later-times](snapshot-shows-later-times.md) | A snapshot showed each file's present time |
+| [spent-allowance-bars-removals](spent-allowance-bars-removals.md) | On full namenodes a user who had kept trying could not remove his own files |
+| [splice-to-stdout-freezes-worker](splice-to-stdout-freezes-worker.md) | A task that spliced from a quiet socket to its stdout stopped its worker for everybody |
+| [stale-declare-lost-loses-commits](stale-declare-lost-loses-commits.md) | A declaration that had ended still let a namenode go on from its old log |
+| [starved-client-gives-up](starved-client-gives-up.md) | A client with no processor time gave up on a healthy coordinator |
+| [stolen-key-cannot-be-shut-out](stolen-key-cannot-be-shut-out.md) | A leaver's or a stolen key could not be shut out |
+| [stopped-mount-waits-for-each-file](stopped-mount-waits-for-each-file.md) | A mount that was stopped in an outage took a timeout for each file with writes |
+| [store-of-an-outdated-byte-is-lost](store-of-an-outdated-byte-is-lost.md) | A store of the value that a stale page already holds is lost (open in part) |
+| [strangers-cancel-called-unknown](strangers-cancel-called-unknown.md) | Cancelling another's job could exit 3, though it was refused |
+| [submitter-undoes-administrators-cancel](submitter-undoes-administrators-cancel.md) | A submitter could undo an administrator's cancellation while no scheduler ran |
+| [swapped-namenode-files-pass-wait-safe](swapped-namenode-files-pass-wait-safe.md) | A namenode whose files were swapped for copies, or cut short, while it ran passed `wait-safe` |
+| [task-accounts-are-used-up](task-accounts-are-used-up.md) | A cluster that was made afresh ran out of task accounts |
+| [task-freezes-its-worker](task-freezes-its-worker.md) | A task could freeze its worker by passing it sockets |
+| [task-leaves-shared-memory](task-leaves-shared-memory.md) | What a task left in `/dev/shm` outlived its job |
+| [task-outlives-its-timeout](task-outlives-its-timeout.md) | A task that kept waking itself and forking was never killed |
+| [task-sees-others-commands](task-sees-others-commands.md) | A task could read other users' commands in `/proc` |
+| [tasks-together-fill-worker](tasks-together-fill-worker.md) | Nothing bounded what all of a worker's tasks together could make it hold |
+| [three-rotten-copies-lose-a-good-chunk](three-rotten-copies-lose-a-good-chunk.md) | With all three copies of a block damaged, repair deleted the only good instance of a chunk |
+| [tidying-kept-tree-changes-snapshot](tidying-kept-tree-changes-snapshot.md) | Removing part of a kept tree gave a closed file away in a snapshot, and refused an open one |
+| [tidying-removes-others-folders](tidying-removes-others-folders.md) | Removing an account's leftovers also removed other people's folders |
+| [tracking-of-late-work-harms-sound-programs](tracking-of-late-work-harms-sound-programs.md) | Keeping track of a block's late work slowed or stopped sound programs |
+| [trailing-slash-replaces-file](trailing-slash-replaces-file.md) | Two moves to `/done/` destroyed the first file |
+| [trial-file-outlives-power-cut](trial-file-outlives-power-cut.md) | A datanode that had been sick kept 1 MiB of its disk for good after a power cut |
+| [truncating-reader-gets-estale](truncating-reader-gets-estale.md) | A descriptor opened with `O_RDWR` and `O_TRUNC` could not read after another mount's rename |
+| [truncations-scan-without-bound](truncations-scan-without-bound.md) | One commit's truncations could keep the sequencer for as long as their user liked |
+| [twice-moved-file-hides-anothers-change](twice-moved-file-hides-anothers-change.md) | A job that has read two versions of a file is called up to date, if its tasks moved it before and after the change |
+| [two-local-clusters-take-one-port](two-local-clusters-take-one-port.md) | Two local clusters that were made at the same moment took the same ports |
+| [two-workers-share-an-account](two-workers-share-an-account.md) | Two workers on one machine gave two users the same account |
+| [undecided-commit-is-cut-after-restores](undecided-commit-is-cut-after-restores.md) | A namenode cuts the last copy of its last commits, if the others were restored from backups that lack only those |
+| [unequal-namenode-disks-stop-all-commits](unequal-namenode-disks-stop-all-commits.md) | With disks of unequal size, a user could fill two namenodes, and then nothing committed |
+| [unfinished-uploads-bar-large-writes](unfinished-uploads-bar-large-writes.md) | One user's unfinished uploads barred everybody's large blocks |
+| [unknown-sessions-stall-all-commits](unknown-sessions-stall-all-commits.md) | Requests about a session that does not exist stalled everybody's commits |
+| [unprinted-answer-exits-0](unprinted-answer-exits-0.md) | A command whose answer went nowhere exited 0 |
+| [unprivileged-worker-shows-commands](unprivileged-worker-shows-commands.md) | A worker that may not mount let tasks see other users' commands |
+| [unreachable-scheduler-keeps-lease](unreachable-scheduler-keeps-lease.md) | A scheduler that nobody could call kept its lease |
+| [unreported-change-exits-1](unreported-change-exits-1.md) | A command exited 1 after its change, if it could not print |
+| [unwritten-file-leaves-fate](unwritten-file-leaves-fate.md) | A file that one transaction made, linked and removed left a row behind |
+| [up-to-date-ignores-listings-and-transaction](up-to-date-ignores-listings-and-transaction.md) | A job was called up to date though what its tasks had listed, missed or read in their transactions had changed |
+| [valid-gzip-called-damaged](valid-gzip-called-damaged.md) | A sound gzip file was called damaged if it began as BGZF |
+| [wait-safe-passes-with-blocks-on-one-machine](wait-safe-passes-with-blocks-on-one-machine.md) | Blocks that were written during a restart stayed on one machine, and `wait-safe` passed |
+| [wait-safe-passes-with-dead-disk](wait-safe-passes-with-dead-disk.md) | `wait-safe` passed over a datanode whose disk was dead |
+| [wait-silent-about-stale-job](wait-silent-about-stale-job.md) | After a refused submission, `job wait` reported yesterday's job as if it were today's |
+| [waiting-block-has-no-time-left](waiting-block-has-no-time-left.md) | A block that had waited long for its turn failed without being tried |
+| [wiped-promise-passes-wait-safe](wiped-promise-passes-wait-safe.md) | `wait-safe` passed though a running namenode's promise had been wiped |
+| [worker-with-many-runs-never-enrols](worker-with-many-runs-never-enrols.md) | A worker that held very many runs could never enrol again |
+| [write-at-end-overwrites-append](write-at-end-overwrites-append.md) | A write at the end of a file overwrote a confirmed append |
+| [writer-waits-for-slow-link](writer-waits-for-slow-link.md) | A writer waited for a slow link though a fast datanode had come back |
+| [young-namenode-folder-is-misread](young-namenode-folder-is-misread.md) | A young namenode folder of the last format was accepted, and misread |
+| [zarr-writes-outlive-abort](zarr-writes-outlive-abort.md) | Part of a zarr array was committed after its transaction had aborted |
