@@ -153,6 +153,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [mount-cannot-truncate-on-full-namenodes](mount-cannot-truncate-on-full-namenodes.md) | A mount could not truncate a file while the namenodes were in their reserve |
 | [mount-refuses-late-or-with-wrong-number](mount-refuses-late-or-with-wrong-number.md) | `touch` was refused with `EPERM`, and a closed folder could be opened |
 | [move-to-working-folder-loses-file](move-to-working-folder-loses-file.md) | A failed job lost a file that `mv` had taken from the mount into its `outputs` |
+| [moved-folder-hides-anothers-replacement](moved-folder-hides-anothers-replacement.md) | A job that has read a file and its replacement is called up to date, if its tasks moved the folder before and after |
 | [moved-working-folder-is-stale](moved-working-folder-is-stale.md) | A path that started in a folder which another mount had moved gave `ESTALE` |
 | [nameless-file-grows-mount-memory](nameless-file-grows-mount-memory.md) | A mount's memory grew with every read of a file that had lost its name |
 | [namenodes-told-of-no-datanodes-ask-none](namenodes-told-of-no-datanodes-ask-none.md) | Blank namenodes made a new filesystem at once, if the cluster had been set up with no datanodes |
@@ -307,7 +308,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [trial-file-outlives-power-cut](trial-file-outlives-power-cut.md) | A datanode that had been sick kept 1 MiB of its disk for good after a power cut |
 | [truncating-reader-gets-estale](truncating-reader-gets-estale.md) | A descriptor opened with `O_RDWR` and `O_TRUNC` could not read after another mount's rename |
 | [truncations-scan-without-bound](truncations-scan-without-bound.md) | One commit's truncations could keep the sequencer for as long as their user liked |
-| [twice-moved-file-hides-anothers-change](twice-moved-file-hides-anothers-change.md) | A job that has read two versions of a file is called up to date, if its tasks moved it before and after the change |
+| [twice-moved-file-hides-anothers-change](twice-moved-file-hides-anothers-change.md) | A job that had read two versions of a file was called up to date, because its tasks moved it before and after the change |
 | [two-local-clusters-take-one-port](two-local-clusters-take-one-port.md) | Two local clusters that were made at the same moment took the same ports |
 | [two-workers-share-an-account](two-workers-share-an-account.md) | Two workers on one machine gave two users the same account |
 | [undecided-commit-is-cut-after-restores](undecided-commit-is-cut-after-restores.md) | A namenode cuts the last copy of its last commits, if the others were restored from backups that lack only those |

@@ -10,6 +10,6 @@ there.
 
 **Test.** `a_change_to_what_a_task_has_read_is_not_hidden_by_a_later_task_that_moves_it` failed without the fix.
 
-**Cost.** None. [A file that is moved twice](twice-moved-file-hides-anothers-change.md) is still missed.
+**Cost.** None. [A file that is moved twice](twice-moved-file-hides-anothers-change.md) was still missed.
 
 **Attempt to break it.** None yet.

@@ -1,14 +1,16 @@
-# A job that has read two versions of a file is called up to date, if its tasks moved it before and after the change
+# A job that had read two versions of a file was called up to date, because its tasks moved it before and after the change
 
-**Showed.** It is open, and is what [an earlier fix](later-move-hides-anothers-change.md) left. `setup` moved a file and read it, somebody else overwrote it, a map moved it on, and a reduce read it.
+**Showed.** `setup` moved a file and read it, somebody else overwrote it, a map moved it on, and a reduce read it. It is what [an earlier fix](later-move-hides-anothers-change.md) left.
 
-**Cause.** Meddling is known by two versions at one path. Where a task has put something, any version that was also seen elsewhere passes for what it brought.
+**Cause.** Meddling was known by two versions at one path. Where a task had put something, any version that was also seen elsewhere passed for what it brought.
 
-**Fix.** None has been tried. Two versions of one inode, neither of them the job's, would show an overwriting wherever they were seen. To show a replacement too, a task's record must say which file it
-left at each path.
+**Fix.** Two versions of one inode, neither of them the job's, count wherever they were seen. And a task looks at whatever it moves or links, so another's version that is first seen
+where an earlier task has put something was not brought by the job. It counts too, unless the job's pin has it there, which is what `data` shows.
+[Some replacements](moved-folder-hides-anothers-replacement.md) are still missed.
 
-**Test.** `bugs/open/twice-moved-file-hides-anothers-change`.
+**Test.** `nor_by_tasks_that_move_it_both_before_and_after` failed without the fix. The reproduction exits 0 with it.
 
-**Cost.** None.
+**Cost.** No format changes. Settling asks the pin about each such version.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** No independent one yet. Of 400 random jobs, none of the 137 that nobody else disturbed was called stale. Two were called up to date though a fresh run would read otherwise, and neither moved anything.
+In one, a task removed another's folder without looking. In the other, a path that the job had only written became a link after it ended.

@@ -4,7 +4,7 @@ The reviewer wrote none of them, and had half an hour on a very busy machine. Ea
 
 | found | |
 |---|---|
-| [A task's move hid another's change](../bugs/later-move-hides-anothers-change.md) | fixed, but for [a file that is moved twice](../bugs/twice-moved-file-hides-anothers-change.md) |
+| [A task's move hid another's change](../bugs/later-move-hides-anothers-change.md) | fixed, as is [a file that is moved twice](../bugs/twice-moved-file-hides-anothers-change.md), but for [some replacements](../bugs/moved-folder-hides-anothers-replacement.md) |
 | [An append hid another's removal of a link](../bugs/later-append-hides-anothers-removal.md) | fixed |
 | [A repeated cancellation ended the next job](../bugs/repeated-cancellation-ends-next-job.md) | fixed |
 | [A name that came back with its tree was not counted](../bugs/revived-name-is-not-seen-as-link.md) | fixed |

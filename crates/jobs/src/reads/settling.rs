@@ -46,8 +46,11 @@ struct Authorship<'a> {
     /// What tasks have seen anywhere. That which they have moved is known by these.
     digests: BTreeSet<Digest>,
     inodes: BTreeSet<InodeId>,
-    /// Where tasks have seen several versions that others had put there.
+    /// Where tasks have seen what others had changed under the job.
     meddled: BTreeSet<&'a FsPath>,
+    /// Others' versions that were first seen where an earlier task had put something. No task has brought them, since it
+    /// would have seen them. So they are meddling, unless `data` showed them.
+    intruders: Vec<(&'a FsPath, Digest)>,
 }
 
 impl Settled {
@@ -80,6 +83,12 @@ impl Settled {
             }
         }
         let (mut authorship, mut bytes) = (Authorship::of(tasks), 0);
+        for intruders in authorship.intruders.chunks(LOOKS_AT_ONCE) {
+            let found = stats(pinned, intruders.iter().map(|&(path, _)| (Some(path.clone()), true))).await?;
+            let unpinned =
+                intruders.iter().zip(found).filter(|((_, seen), it)| it.as_ref().map(Digest::of) != Some(*seen));
+            authorship.meddled.extend(unpinned.map(|((path, _), _)| *path));
+        }
         for doubt in doubts.iter_mut().filter(|doubt| is_listing(doubt.aspect)) {
             let named = BTreeSet::from_iter(doubt.findings.iter().flat_map(|it| it.since_pin.keys().map(|it| &it[..])));
             let note = |name: &str, pinned: Listed, now: Listed| {
@@ -201,11 +210,11 @@ impl<'a> Authorship<'a> {
                 *last = position.max(*last);
             }
         }
-        it.meddled = it.find_meddled(tasks);
+        it.find_meddling(tasks);
         it
     }
 
-    fn find_meddled(&self, tasks: &'a [Reads]) -> BTreeSet<&'a FsPath> {
+    fn find_meddling(&mut self, tasks: &'a [Reads]) {
         let mut first_placed = BTreeMap::<&str, Position>::new();
         for (task, (_, position)) in tasks.iter().filter_map(|task| Some((task, task.commit?))) {
             for (path, _) in task.writes.iter().filter(|(_, write)| *write == Write::Name) {
@@ -215,6 +224,7 @@ impl<'a> Authorship<'a> {
         }
         // Each path comes with whether it was seen there before any task had put anything there.
         let mut places = BTreeMap::<Digest, BTreeMap<&FsPath, bool>>::new();
+        let mut first_seen = BTreeMap::<Digest, (Position, bool, &FsPath)>::new();
         for task in tasks {
             let committed = task.commit.map_or(Position::NEWEST, |(_, position)| position);
             for (look, Finding { digest, .. }) in &task.seen {
@@ -223,9 +233,14 @@ impl<'a> Authorship<'a> {
                 {
                     let is_untouched = first_placed.get(path.as_str()).is_none_or(|first| *first >= committed);
                     *places.entry(*digest).or_default().entry(path).or_default() |= is_untouched;
+                    let sighting = (committed, !is_untouched, path);
+                    first_seen.entry(*digest).and_modify(|first| *first = sighting.min(*first)).or_insert(sighting);
                 }
             }
         }
+        // Two versions of one file show it, wherever they were seen.
+        let pairs = places.iter().zip(places.iter().skip(1)).filter(|(one, next)| one.0.what == next.0.what);
+        let mut meddled = BTreeSet::from_iter(pairs.flat_map(|(one, next)| one.1.keys().chain(next.1.keys())).copied());
         // The job may have brought what it has seen elsewhere too, or what is in a folder that it has put there.
         let found = places.into_values().flat_map(|paths| {
             let is_only = paths.len() == 1;
@@ -233,7 +248,10 @@ impl<'a> Authorship<'a> {
         });
         let is_brought = |path: &FsPath| path.parent().is_some_and(|it| self.last_over(&it, Write::Name).is_some());
         let mut once = BTreeSet::new();
-        found.filter(|path| !is_brought(path) && !once.insert(*path)).collect()
+        meddled.extend(found.filter(|path| !is_brought(path) && !once.insert(*path)));
+        let intruders = first_seen.into_iter().filter(|(_, (_, is_touched, path))| *is_touched && !is_brought(path));
+        self.intruders = intruders.map(|(digest, (.., path))| (path, digest)).collect();
+        self.meddled = meddled;
     }
 
     /// Whether it is the tasks' doing that a path which was `seen` is as it is `now`, when it has `found`.

@@ -258,6 +258,37 @@ fn a_change_to_what_a_task_has_read_is_not_hidden_by_a_later_task_that_moves_it(
 }
 
 #[test]
+fn nor_by_tasks_that_move_it_both_before_and_after() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    let (overwrite, replace) = ("echo other | pactfs put - $D/b$F", "pactfs mv $D/older $D/b$F");
+    let cases = [("", "true"), ("", overwrite), ("", replace), ("/f", "true"), ("/f", overwrite)];
+    let mut missed = Vec::new();
+    for (number, (file, change)) in cases.into_iter().enumerate() {
+        let name = format!("job-{number}");
+        rig.put(&format!("/{name}/a{file}"), "old\n");
+        rig.put(&format!("/{name}/older"), "other\n");
+        let stages = format!(
+            "duplicates = false\nenv.D = '/{name}'\nenv.F = '{file}'\n\
+             setup.command = 'pactfs mv $D/a $D/b && pactfs cat $D/b$F'\n\
+             map.command = '''set -e; {WAYPOINT}; waypoint {name}; pactfs mv $D/b $D/c'''\n\
+             reduce.command = 'pactfs cat $D/c$F'"
+        );
+        let spec = rig.spec(&name, "/in", &stages);
+        rig.arm(&name);
+        rig.sh(&format!("pactfs job submit {spec}"));
+        rig.reach(&name);
+        rig.sh(&format!("D=/{name}; F={file}; {change}"));
+        rig.release(&name);
+        rig.sh(&format!("pactfs job wait {name}"));
+        let again = rig.try_sh(&format!("pactfs job run {spec}"));
+        let is_stale = again.code == Some(1) && again.stderr.contains("has changed");
+        missed.extend((if change == "true" { again.code != Some(0) } else { !is_stale }).then_some(name));
+    }
+    assert!(missed.is_empty(), "misjudged: {missed:?}");
+}
+
+#[test]
 fn nor_is_the_removal_of_a_link_that_a_task_has_read_through() {
     let rig = Rig::new(1, 1);
     rig.put("/in", "x\n");
