@@ -54,6 +54,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [drain-exits-1-and-drains](drain-exits-1-and-drains.md) | `admin drain` exited 1, and then drained the datanode |
 | [duplicates-use-up-retries](duplicates-use-up-retries.md) | Three seconds of full datanodes failed a sound job |
 | [emptied-datanode-passes-fsck](emptied-datanode-passes-fsck.md) | A datanode whose folder had been emptied signed receipts, and passed `fsck` |
+| [emptied-namenode-fills-up-again](emptied-namenode-fills-up-again.md) | A namenode that gave up its store to make room filled its disk again, for good |
 | [emptied-namenode-passes-wait-safe](emptied-namenode-passes-wait-safe.md) | A namenode whose folder was emptied while it ran passed `wait-safe` and `fsck` |
 | [empty-restart-makes-new-filesystem](empty-restart-makes-new-filesystem.md) | Namenodes that all started empty made a new filesystem, if the arbiters had restarted too |
 | [example-sum-rounds-large-counts](example-sum-rounds-large-counts.md) | The k-mer example rounded counts of 2^31 and more |

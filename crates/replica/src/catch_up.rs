@@ -27,6 +27,7 @@ pub async fn keep_up(shared: Arc<Shared>) {
     let (host, settings) = (&shared.host, &shared.config.settings);
     let mut caller: Option<Caller> = None;
     let mut last_used = host.now();
+    let mut has_emptied = false;
     loop {
         let Some((source, ours)) = shared.with(|core| core.node.catch_up_source()) else {
             // Between two pieces we wait here for the disk. Hanging up lets the source trim its log.
@@ -38,7 +39,7 @@ pub async fn keep_up(shared: Arc<Shared>) {
             caller = Caller::dial(&shared, source).await;
         }
         let stepped = match &mut caller {
-            Some(caller) => step(&shared, caller, &ours).await,
+            Some(caller) => step(&shared, caller, &ours, &mut has_emptied).await,
             None => None,
         };
         if stepped.is_none() {
@@ -50,16 +51,18 @@ pub async fn keep_up(shared: Arc<Shared>) {
     }
 }
 
-async fn step(shared: &Arc<Shared>, caller: &mut Caller, ours: &Standing) -> Option<()> {
-    if shared.with(|core| core.node.needs_checkpoint_from(caller.peer)) {
-        return take_checkpoint(shared, caller, ours).await;
+async fn step(shared: &Arc<Shared>, caller: &mut Caller, ours: &Standing, has_emptied: &mut bool) -> Option<()> {
+    // The room that emptying made is for a checkpoint. Batches would take it twice, in the log and in the store.
+    let is_emptied = *has_emptied && ours.decided.position == Position(0);
+    if is_emptied || shared.with(|core| core.node.needs_checkpoint_from(caller.peer)) {
+        return take_checkpoint(shared, caller, ours, has_emptied).await;
     }
     // Were the log to run ahead of the store we would be admitted too soon, and all commits would wait for the store.
     shared.until(|core| (core.unapplied_bytes <= shared.config.fetch_bytes).then_some(())).await;
     match caller.call(&Request::Fetch(*ours), shared.config.fetch_timeout).await? {
         Response::Batches(tail) if tail.entries.is_empty() => shared.host.sleep(shared.config.settings.tick).await,
         Response::Batches(tail) => shared.with(|core| core.node.learn(ours, &tail)),
-        Response::NeedCheckpoint => take_checkpoint(shared, caller, ours).await?,
+        Response::NeedCheckpoint => take_checkpoint(shared, caller, ours, has_emptied).await?,
         refusal => return refused(shared, caller, ours, &refusal),
     }
     Some(())
@@ -72,7 +75,12 @@ fn refused(shared: &Shared, caller: &Caller, ours: &Standing, refusal: &Response
     None
 }
 
-async fn take_checkpoint(shared: &Arc<Shared>, caller: &mut Caller, ours: &Standing) -> Option<()> {
+async fn take_checkpoint(
+    shared: &Arc<Shared>,
+    caller: &mut Caller,
+    ours: &Standing,
+    has_emptied: &mut bool,
+) -> Option<()> {
     let decided = ours.decided;
     let request =
         Request::FreezeToReplace(shared.blocking(move |shared| lineage::recall(&shared.store, decided)).await);
@@ -97,7 +105,7 @@ async fn take_checkpoint(shared: &Arc<Shared>, caller: &mut Caller, ours: &Stand
         scrub::give_up_damaged(shared).await;
         if ours.decided.position > Position(0) && shared.with(|core| core.node.begin_emptying(ours)) {
             tracing::warn!("giving up the old store, to make room for the checkpoint");
-            _ = replace_store(shared, Mark::default(), |store| store.wipe()).await;
+            *has_emptied = replace_store(shared, Mark::default(), |store| store.wipe()).await.is_ok();
         }
     }
     None

@@ -76,6 +76,12 @@ async fn a_namenode_with_no_room_for_two_stores_gives_up_its_own_while_the_other
     assert!(rot(cluster, &format!("{name}/store/rows")));
     cluster.try_sh("pactfs fsck").failed(1, &format!("{name} are damaged"));
     cluster.sh("timeout 120 pactfs admin wait-safe; pactfs fsck");
+    // It could have rejoined with everything in memory, and no room to flush it.
+    cluster.sh("pactfs mkdir /made-after-it-rejoined");
+    let flushed = format!("grep -q made-after-it-rejoined cluster/{name}/store/rows");
+    eventually("it flushes", || cluster.try_sh(&flushed).code == Some(0));
+    cluster.sh("timeout 120 pactfs admin wait-safe");
+    assert_ne!(cluster.sh(&format!("df --output=avail cluster/{name} | tail -1")).trim(), "0");
 }
 
 #[test]
