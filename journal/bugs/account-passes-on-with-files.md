@@ -1,15 +1,16 @@
-# An account passes on with the files that it has left elsewhere (open)
+# An account passed on with the files that it had left elsewhere
 
 **Showed.** A task left a file of mode 600 in a folder of the site's that anybody may write to. Its cluster went, and a user of a new cluster with the same range of one id read it. An independent review found it.
-It takes a range that is used up, and an old cluster with no worker running on that machine.
 
-**Cause.** [An id passes on](task-accounts-are-used-up.md) once nothing of its is left directly in the machine's usual shared folders. Nothing looks anywhere else.
+**Cause.** [An earlier fix](task-accounts-are-used-up.md) let an id pass on once nothing of its was left in the machine's usual shared folders. Nothing looked anywhere else.
 
-**Fix.** None. Never to pass an id on was the rule before, and stopped every job of a cluster that was made afresh. Not tried, for want of time: to search every mounted filesystem, which can take hours and misses
-what is not mounted then, and to give tasks a view of the machine in which they can write nowhere else, which would take a site's scratch space from them.
+**Fix.** That fix is undone, since a leak is worse than the refusal that it cured: no id passes on by itself. No search could make it safe, as it would miss a disk that is not mounted just then.
+The refusal now points to a new runbook, by which an operator frees ids.
 
-**Test.** `bugs/open/account-passes-on-with-files`.
+**Test.** `an_account_passes_on_only_when_the_operator_frees_it`, in `crates/cli/tests/program/jobs/accounts.rs`. It failed without the fix, and the open bug's script exits 0 with it.
+It replaces three tests of when an id may pass on. Two of those wanted a refusal in one case each, and this one wants it in the case that they allowed.
 
-**Cost.** None.
+**Cost.** Availability. Once a machine's range is used up, new users' jobs wait until an operator acts. The default range has 1,000 ids. A script that makes a new cluster with the same ten ids each time
+stops working after five or ten runs on one machine, until those ids are freed.
 
-**Attempt to break it.** Nothing to break.
+**Attempt to break it.** None yet.

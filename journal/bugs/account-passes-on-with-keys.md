@@ -4,7 +4,7 @@
 
 **Cause.** That keyring outlives all of an id's processes, and [what readies an id](task-accounts-are-used-up.md) did not know of it.
 
-**Fix.** An id that `/proc/key-users` lists does not pass on.
+**Fix.** An id that `/proc/key-users` lists does not pass on. Since then [no id passes on by itself](account-passes-on-with-files.md), and this check and its test have gone.
 
 **Test.** `no_account_passes_on_while_the_kernel_keeps_a_key_of_its`, in `crates/cli/tests/program/jobs/accounts.rs`. It failed without the fix.
 

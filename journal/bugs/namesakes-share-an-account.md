@@ -11,4 +11,4 @@
 **Cost.** Each new cluster takes new ids, so making clusters again and again uses a small range up. Tasks then fail, and the message says what to remove. Two tests and
 the outside check had fixed ranges, and now draw theirs at random.
 
-**Attempt to break it.** An independent review fixed its cost, by which [a cluster made afresh ran out of accounts](task-accounts-are-used-up.md). An id now passes on as a last resort.
+**Attempt to break it.** An independent review fixed its cost, by which [a cluster made afresh ran out of accounts](task-accounts-are-used-up.md). An id then passed on as a last resort, until [that was undone](account-passes-on-with-files.md).

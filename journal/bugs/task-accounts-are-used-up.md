@@ -8,6 +8,8 @@
 `/var/tmp` must first have been removed, and its jobs' folders on workers that were killed are closed to it. For that, the table has a file for each cluster, which lists
 its workers' folders, and which they keep locked.
 
+This fix was later undone, with its tests, because [an id's files passed on with it](account-passes-on-with-files.md). A used-up range is again a refusal, and a runbook says how to free ids.
+
 **Test.** `a_used_up_range_serves_a_new_cluster_once_nothing_is_left_of_the_old` and `no_account_passes_on_while_its_cluster_has_a_worker_or_it_has_a_process`, in
 `crates/cli/tests/program/jobs/accounts.rs`. Without the fix the first one's job never ran, and the second failed. A script that takes two of ten ids was then run 14 times in a row, and passed each time.
 
@@ -16,4 +18,4 @@ its workers' folders, and which they keep locked.
 **Attempt to break it.** An independent review killed a worker whose task had left closed files, a FIFO, links, a folder of mode 0, a name that is no text and a System V segment,
 and had opened its working folder to all. A user of a new cluster then got the id and could reach none of those, and what the links led to was unharmed. While something was mounted
 within the old folder, the id did not pass on. But the new user read [a key in the kernel's keyring](account-passes-on-with-keys.md), which is fixed, and
-[a file within another's folder](account-passes-on-with-files.md), which is open. A crash of the machine was not tried.
+[a file within another's folder](account-passes-on-with-files.md), which was open. A crash of the machine was not tried.

@@ -1,17 +1,15 @@
 //! Which submitter has which user id on this machine, and which of them are in use.
 //!
 //! An id is the machine's, and so is what a task leaves behind. So all workers share one table, outside their scratch
-//! folders, and a submitter keeps an id for as long as any other is left. The table is a folder with a file for each id
-//! that is taken, which holds the id of the submitter's cluster and then the name.
+//! folders. The table is a folder with a file for each id that is taken, which holds the id of the submitter's cluster
+//! and then the name. A submitter keeps an id for good, since only the operator can know that it owns nothing anywhere.
 //!
-//! Each cluster has a file too, which describes its workers, and on which each of them keeps a shared lock.
-//! Once a range is used up, an id passes on from a cluster that has no worker, if nothing of its owner is left.
+//! Each cluster has a file too, which says whether its running workers hide processes. Each keeps a shared lock on it.
 //!
 //! A worker keeps a shared lock on an account's file for as long as it has a job or a process of that account. Whoever
 //! lets go last gets the lock alone, and removes the account's `leftovers`.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::OsString;
+use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
 use std::ops::Range;
@@ -19,11 +17,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 
 use pactfs_host::Host;
-use pactfs_types::wire;
 use parking_lot::Mutex;
-use rustix::io::Errno;
-use rustix::process::{Uid, getpriority_user};
-use serde::{Deserialize, Serialize};
 
 use super::{WorkerConfig, leftovers};
 
@@ -34,17 +28,7 @@ pub(super) struct Accounts {
     ids: Range<u32>,
     cluster: String,
     known: Mutex<BTreeMap<String, u32>>,
-    /// Its lock keeps the cluster's ids from passing on.
     _presence: File,
-}
-
-/// What a cluster's file holds.
-#[derive(Default, Serialize, Deserialize)]
-struct Workers {
-    /// Of those that are running.
-    hide_processes: bool,
-    /// Of all that ever ran.
-    folders_of_jobs: BTreeSet<OsString>,
 }
 
 /// Shows all the machine's workers that an account is in use.
@@ -55,13 +39,12 @@ pub(super) struct Tenancy {
 }
 
 impl Accounts {
-    pub fn open(host: &Host, ids: Range<u32>, config: &WorkerConfig, jobs: &Path) -> io::Result<Self> {
+    pub fn open(host: &Host, ids: Range<u32>, config: &WorkerConfig) -> io::Result<Self> {
         let made = DirBuilder::new().recursive(true).mode(0o700).create(TABLE);
         made.and_then(|()| File::open(Path::new(TABLE).join(".."))?.sync_all())
             .map_err(|why| io::Error::other(format!("cannot keep the table of task accounts in {TABLE}: {why}")))?;
         let cluster = format!("{:16.16}", config.cluster);
-        let _presence = with_table_locked(|| announce(&cluster, jobs, config.hides_processes))?;
-        _presence.sync_all()?;
+        let _presence = with_table_locked(|| announce(&cluster, config.hides_processes))?;
         // A worker that is killed removes nothing.
         tidy_unused(host, ids.clone());
         Ok(Self { host: host.clone(), ids, cluster, known: Mutex::default(), _presence })
@@ -88,7 +71,7 @@ impl Accounts {
         Ok(known[user])
     }
 
-    /// The user's own, or else a new one, or else the oldest that can pass on. A namesake in another cluster is somebody else.
+    /// The user's own, or else a new one. A namesake in another cluster is somebody else.
     fn take(&self, user: &str) -> io::Result<u32> {
         let ours = format!("{} {user}\n", self.cluster);
         let entries = fs::read_dir(TABLE)?.map(|entry| Ok(entry?.file_name().to_str().and_then(|it| it.parse().ok())));
@@ -104,54 +87,26 @@ impl Accounts {
                 return entry.write_all(ours.as_bytes()).map(|()| id);
             }
         }
-        let mut oldest_first = Vec::from_iter(self.ids.clone());
-        oldest_first.sort_by_cached_key(|&id| fs::metadata(entry_path(id)).and_then(|it| it.modified()).ok());
-        for id in oldest_first {
-            if take_over(id, &ours)? {
-                return Ok(id);
-            }
-        }
-        Err(io::Error::other(format!("out of task accounts, as {TABLE} shows; give this worker more")))
+        let advice = "give this worker more, or free some as the runbooks say";
+        Err(io::Error::other(format!("out of task accounts, as {TABLE} shows; {advice}")))
     }
 }
 
 /// Enters a worker in its cluster's file, and returns that with a shared lock. The table must be locked.
-fn announce(cluster: &str, jobs: &Path, hides_processes: bool) -> io::Result<File> {
-    let (file, mut workers) = open_cluster(cluster)?;
+fn announce(cluster: &str, hides_processes: bool) -> io::Result<File> {
+    let path = format!("{TABLE}/cluster-{cluster}");
+    let file = File::options().write(true).create(true).truncate(false).open(&path)?;
+    let kind = [u8::from(hides_processes)];
     let is_first = file.try_lock().is_ok();
     file.unlock()?;
-    if !is_first && workers.hide_processes != hides_processes {
+    if !is_first && !fs::read(path)?.starts_with(&kind) {
         // One that hides them takes no turns, and the other's tasks would see its commands.
         return Err(io::Error::other(
             "of this worker and one that is running on this machine, only one may mount; give that right to both or neither",
         ));
     }
-    workers.hide_processes = hides_processes;
-    workers.folders_of_jobs.insert(jobs.into());
-    file.write_all_at(&wire::encode(&workers), 0)?;
+    file.write_all_at(&kind, 0)?;
     file.lock_shared().map(|()| file)
-}
-
-/// Rewrites an account's entry, unless its new owner could meet anything of the old one's. The table must be locked.
-fn take_over(id: u32, ours: &str) -> io::Result<bool> {
-    let entry = File::options().read(true).write(true).open(entry_path(id))?;
-    let (cluster, workers) = open_cluster(&format!("{:16.16}", io::read_to_string(&entry)?))?;
-    let has_no_worker = cluster.try_lock().is_ok();
-    cluster.unlock()?;
-    // The kernel looks at all processes at once, so that none escapes by forking.
-    let has_no_process = || getpriority_user(Uid::from_raw(id)) == Err(Errno::SRCH);
-    let is_free = has_no_worker && has_no_process() && leftovers::erase(id, &workers.folders_of_jobs);
-    if is_free {
-        entry.write_all_at(ours.as_bytes(), 0)?;
-        entry.set_len(ours.len() as u64)?;
-    }
-    Ok(is_free)
-}
-
-fn open_cluster(cluster: &str) -> io::Result<(File, Workers)> {
-    let path = format!("{TABLE}/cluster-{cluster}");
-    let file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
-    Ok((file, wire::decode(&fs::read(path)?).unwrap_or_default()))
 }
 
 impl Drop for Tenancy {

@@ -3,18 +3,15 @@
 //! Things are told apart by their owners alone, so an index that a site has put in `/dev/shm` stays.
 
 use std::collections::BTreeSet;
-use std::ffi::OsString;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::{fs, io, ptr};
 
-use rustix::fs::{AtFlags, CWD, Gid, Mode, StatxFlags};
+use rustix::fs::{AtFlags, CWD, StatxFlags};
 
 use super::trees;
 
 /// Anyone may make a name in these, and only its owner may then move it.
 const FOLDERS: [&str; 4] = ["/dev/shm", "/dev/mqueue", "/run/lock", "/tmp"];
-/// What is here is meant to last, so it goes only when its account passes on.
-const LASTING_FOLDER: &str = "/var/tmp";
 
 enum Leftover {
     Name(PathBuf),
@@ -29,38 +26,7 @@ pub(super) fn owners() -> BTreeSet<u32> {
 }
 
 pub(super) fn remove(account: u32) {
-    remove_among(all(), account);
-}
-
-/// Readies an account that has no process for another owner, and says whether nothing is left. `jobs` are the folders in
-/// which workers may have been killed with jobs of its. Those jobs' folders are closed to it, and left to their workers.
-pub(super) fn erase(account: u32, jobs: &BTreeSet<OsString>) -> bool {
-    if has_keys(account) {
-        return false;
-    }
-    let everything = || all().chain(names_in(LASTING_FOLDER));
-    remove_among(everything(), account);
-    let close = |job: &Path| {
-        let folder = rustix::fs::open(job, trees::FOLDER, Mode::empty())?;
-        let stat = rustix::fs::fstat(&folder)?;
-        if (stat.st_uid, stat.st_gid) == (0, account) {
-            rustix::fs::fchown(&folder, None, Some(Gid::ROOT)).and_then(|()| rustix::fs::fsync(&folder))?;
-        }
-        io::Result::Ok(())
-    };
-    let mut jobs = jobs.iter().flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path());
-    jobs.all(|job| close(&job).is_ok() || !job.symlink_metadata().is_ok_and(|it| it.is_dir()))
-        && everything().all(|(owner, _)| owner != account)
-}
-
-/// In the kernel's keyrings, where Kerberos keeps tickets. They outlive its processes, and are closed even to root.
-fn has_keys(account: u32) -> bool {
-    let table = fs::read_to_string("/proc/key-users").unwrap_or_default();
-    table.lines().any(|line| line.trim_start().starts_with(&format!("{account}:")))
-}
-
-fn remove_among(leftovers: impl Iterator<Item = (u32, Leftover)>, account: u32) {
-    for (_, leftover) in leftovers.filter(|(owner, _)| *owner == account) {
+    for (_, leftover) in all().filter(|(owner, _)| *owner == account) {
         if let Err(error) = leftover.remove(account) {
             tracing::warn!(account, %error, "cannot remove something that a task has left");
         }

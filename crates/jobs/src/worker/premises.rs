@@ -175,7 +175,7 @@ fn open_accounts(host: &Host, folder: &Path, ids: Range<u32>, config: &WorkerCon
         let closed = closed.display();
         return Err(io::Error::other(format!("task accounts cannot pass through {closed}; run `chmod o+x {closed}`")));
     }
-    Accounts::open(host, ids, config, &folder.join("jobs"))
+    Accounts::open(host, ids, config)
 }
 
 /// Names that cannot be on a disk together are the job's fault, and anything else is the worker's.

@@ -1,9 +1,8 @@
 //! No two submitters' tasks get one user id on a machine.
 
 use std::ops::Range;
-use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::Child;
 
 use pactfs_cluster::Settings;
 use pactfs_types::Role;
@@ -105,78 +104,34 @@ fn a_namesake_gets_no_account_of_a_cluster_that_is_stopped() {
     assert_ne!(anns[0], anns[1]);
 }
 
-/// A range with one id, which ann of the cluster that is returned has had.
-fn used_up() -> Option<(Machine, u32)> {
-    let id = unused_accounts()?.start;
+/// Nothing can tell that an id owns nothing, since a task may write wherever a site lets anybody write.
+#[test]
+fn an_account_passes_on_only_when_the_operator_frees_it() {
+    let Some(id) = unused_accounts().map(|accounts| accounts.start) else { return };
     let mut old = Machine::new(id..id + 1);
     old.start("worker1", "data");
-    assert_eq!(old.account_of("ann", "a"), id);
-    Some((old, id))
-}
-
-#[test]
-fn a_used_up_range_serves_a_new_cluster_once_nothing_is_left_of_the_old() {
-    let Some((mut old, id)) = used_up() else { return };
-    let secrets = ["/tmp", "/var/tmp", "$PWD"].map(|place| format!("{place}/pactfs-test-{id}")).join(" ");
-    let leave = format!("umask 77; echo secret | tee {secrets}; echo {secrets} > $LOCAL/secrets");
-    let held = format!("duplicates = false\nmap.command = '''({leave}); {WAYPOINT}; waypoint held'''");
-    old.rig.arm("held");
-    old.rig.sh(&format!("pactfs --cluster ann.toml job submit {}", old.rig.spec("leaver", "/in", &held)));
-    old.rig.reach("held");
-    let secrets = std::fs::read_to_string(old.rig.local.join("secrets")).unwrap();
+    old.rig.sh("mkdir -m 1777 local/site");
+    let secret = old.rig.local.join("site/secret").display().to_string();
+    let leave = old.rig.spec("leave", "/in", &format!("map.command = 'umask 77; echo secret > {secret}'"));
+    old.rig.sh(&format!("pactfs --cluster ann.toml job run {leave}"));
     old.stop();
-    eventually("its task has gone", || !has_process(id));
 
     let mut new = Machine::new(id..id + 1);
     new.start("worker1", "data");
-    let pry = new.rig.spec("pry", "/in", &format!("map.command = 'id -u; cat {} || true'", secrets.trim()));
-    new.rig.sh(&format!("timeout 200 pactfs --cluster bob.toml job run {pry}"));
-    assert_eq!(new.rig.output("pry"), format!("{id}\n"));
-}
-
-#[test]
-fn no_account_passes_on_while_its_cluster_has_a_worker_or_it_has_a_process() {
-    let Some((mut old, id)) = used_up() else { return };
-    let mut new = Machine::new(id..id + 1);
-    let mut is_refused = |job: &str| {
-        new.start("worker1", "data");
-        new.rig.sh(&format!("pactfs --cluster ann.toml job submit {}", new.rig.spec(job, "/in", "map.command = 'id'")));
-        let has_run = |new: &Machine| new.rig.exists(&format!("/out/{job}"));
-        let why = |new: &Machine| new.rig.json(&format!("--cluster ann.toml job logs {job}")).to_string();
-        eventually("it runs or not", || has_run(&new) || why(&new).contains("out of task accounts"));
-        new.stop();
-        new.rig.try_sh(&format!("pactfs --cluster ann.toml job cancel {job}"));
-        !has_run(&new)
-    };
-    assert!(is_refused("worker"));
-    old.stop();
-    let mut stray = Command::new("cat").stdin(Stdio::piped()).uid(id).spawn().unwrap();
-    assert!(is_refused("process"));
-    stray.kill().and_then(|()| stray.wait()).unwrap();
-    assert!(!is_refused("neither"));
-}
-
-#[test]
-fn no_account_passes_on_while_the_kernel_keeps_a_key_of_its() {
-    let Some((mut old, id)) = used_up() else { return };
-    old.stop();
-    let add_key = format!(
-        "import ctypes, os; os.setuid({id}); call = {{'x86_64': 248, 'aarch64': 217}}[os.uname().machine]; \
-         exit(ctypes.CDLL(None).syscall(call, b'user', b'ticket', b'secret', 6, -4) < 0)"
-    );
-    if !Command::new("python3").args(["-c", &add_key]).status().is_ok_and(|it| it.success()) {
-        return eprintln!("not checked: it takes python3, and the kernel's keyrings");
+    for user in ["ann", "bob"] {
+        let pry = new.rig.spec(user, "/in", &format!("map.command = 'id -u; cat {secret} || true'"));
+        new.rig.sh(&format!("pactfs --cluster {user}.toml job submit {pry}"));
+        let why = || new.rig.json(&format!("--cluster {user}.toml job logs {user}")).to_string();
+        let has_run = || new.rig.exists(&format!("/out/{user}"));
+        eventually("it runs or not", || has_run() || why().contains("out of task accounts"));
+        assert!(!has_run(), "{user} has read {}", new.rig.output(user));
     }
-    let mut new = Machine::new(id..id + 1);
-    new.start("worker1", "data");
-    new.rig.sh(&format!("pactfs --cluster bob.toml job submit {}", new.rig.spec("pry", "/in", "map.command = 'id'")));
-    let why = || new.rig.json("--cluster bob.toml job logs pry").to_string();
-    eventually("it runs or not", || new.rig.exists("/out/pry") || why().contains("out of task accounts"));
-    assert!(!new.rig.exists("/out/pry"));
-}
 
-fn has_process(id: u32) -> bool {
-    rustix::process::getpriority_user(rustix::process::Uid::from_raw(id)).is_ok()
+    // As the runbook says.
+    new.rig.sh("pactfs --cluster ann.toml job cancel ann");
+    old.rig.sh(&format!("find local -user {id} -delete; rm /var/lib/pactfs-accounts/{id}"));
+    new.rig.sh("pactfs --cluster bob.toml job wait bob");
+    assert_eq!(new.rig.output("bob"), format!("{id}\n"));
 }
 
 /// Programs keep caches under fixed names in `/tmp`, in a folder that the first to come opens to all.

@@ -39,9 +39,9 @@ fn every_kind_of_call_follows_a_working_folder() {
 fn a_folder_is_not_followed_to_where_its_user_may_not_go() {
     let Some(cluster) = cluster(&[]) else { return };
     cluster.add_user("ann", "lab");
-    cluster.sh("echo x | pactfs put - /work/f; pactfs mkdir /closed; pactfs chmod 700 /closed");
+    cluster.sh("echo x | pactfs put - /open/f; pactfs mkdir /closed; pactfs chmod 700 /closed");
     let _mounted = Mounted::with_flags(&cluster, "mount", &["--cluster", "ann.toml"]);
-    let script = "exec 3< mount/work; pactfs mv /work /closed/work; cat /dev/fd/3/f";
+    let script = "exec 3< mount/open; pactfs mv /open /closed/open; cat /dev/fd/3/f";
     cluster.try_sh(script).failed(1, "Stale file handle");
 }
 
