@@ -22,6 +22,7 @@ GID = {name: 41000 + n for n, name in enumerate(NODES)}  # The packet filter tel
 # A machine's workers share one table of accounts, so runs side by side would use a fixed range up. This takes nothing from the seed.
 FIRST_ACCOUNT = 1_700_000_000 + 1000 * random.SystemRandom().randrange(400_000)
 USERS = ["ada", "bob", "cyd"]
+DISK_MIB = 900
 
 
 class Log:
@@ -64,12 +65,13 @@ class Cluster:
     def __init__(self, home, log, block_size, namenode_mib):
         self.home, self.log = home, log
         self.process, self.paused, self.cuts, self.lock = {}, set(), [], threading.RLock()
+        self.datanode_mib = DISK_MIB
         at = lambda names: ",".join(f"127.0.0.1:{PORT[name]}" for name in names)
         sh(PACTFS, "init", "--dir", home / "keys", "--namenode", at(NAMENODES), "--arbiter", at(ARBITERS), "--scheduler", at(SCHEDULERS),
            "--datanodes", len(DATANODES), "--workers", len(WORKERS), "--block-size", block_size)
         for name in NAMENODES + DATANODES + WORKERS:
             self.disk(name).mkdir()
-            sh("mount", "-t", "tmpfs", "-o", f"size={namenode_mib if name in NAMENODES else 900}m,mode=755", "promises", self.disk(name))
+            sh("mount", "-t", "tmpfs", "-o", f"size={namenode_mib if name in NAMENODES else DISK_MIB}m,mode=755", "promises", self.disk(name))
         for name in NODES:
             self.start(name)
         for user in USERS:
@@ -208,6 +210,15 @@ class Cluster:
     def used(self, name):
         space = os.statvfs(self.disk(name))
         return (space.f_blocks - space.f_bfree) * space.f_frsize
+
+    def grow_disks(self):
+        """The workload keeps what it writes, and a drain moves a datanode's blocks to the only other one in its rack. So disks stay two thirds empty."""
+        wanted_mib = 3 * sum(map(self.used, DATANODES)) // len(DATANODES) >> 20
+        if wanted_mib > self.datanode_mib:
+            self.datanode_mib = wanted_mib
+            for name in DATANODES:
+                sh("mount", "-o", f"remount,size={wanted_mib}m", self.disk(name))
+            self.log("disks_grown", mib=wanted_mib)
 
     def stop(self):
         for name, process in self.mounts.items():
@@ -554,6 +565,7 @@ class Nemesis:
             if not self.deck:
                 self.deck = list(self.only or [name for name, weight in self.WEIGHTS.items() for _ in range(weight)])
                 self.draw.shuffle(self.deck)
+            self.cluster.grow_disks()
             self.settle()
             scene, start = self.deck.pop(), now()
             self.scenes[scene]()
