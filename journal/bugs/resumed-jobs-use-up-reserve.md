@@ -9,7 +9,7 @@ But beyond 8 KiB their text is saved first, in a commit that can be refused, and
 
 **Test.** `a_job_that_fails_and_is_resumed_cannot_use_up_the_reserve` in `cli/tests/program/namenode_room.rs`. Without the fix it failed, since the job was resumed.
 
-**Cost.** A job that ends on full namenodes loses some of its attempts' stderr, but none of their lines. One that ends with much unsaved text takes one more commit. Each job that was
-already submitted can still put its manifest, its seal and 128 KiB of bare lines in the reserve.
+**Cost.** A job that ends on full namenodes loses some of its attempts' stderr, but none of their lines. One that ends with much unsaved text takes one more commit. What jobs that were
+already submitted could put in the reserve [has been bounded since](submitted-jobs-use-up-reserve.md).
 
-**Attempt to break it.** An independent review only read the change and ran its test. What submitted jobs can put in the reserve loses no data, and is bounded by their number.
+**Attempt to break it.** An independent review only read the change and ran its test.

@@ -11,7 +11,7 @@ use crate::namenode_disks::{SmallDisks, add_notes, connect};
 use crate::support::{Cluster, eventually, small};
 
 /// The reserve is 32 MiB.
-fn leave_free(cluster: &Cluster, namenodes: &str, mib: u32) {
+pub fn leave_free(cluster: &Cluster, namenodes: &str, mib: u32) {
     cluster.sh(&format!(
         "for disk in cluster/{namenodes}; do
             fallocate -l $(( $(df --output=avail -m $disk | tail -1) - {mib} ))M $disk/filler
@@ -19,13 +19,13 @@ fn leave_free(cluster: &Cluster, namenodes: &str, mib: u32) {
     ));
 }
 
-fn await_refusal(cluster: &Cluster) {
+pub fn await_refusal(cluster: &Cluster) {
     let is_refused = || cluster.try_sh("pactfs mkdir -p /probe/$RANDOM$RANDOM").stderr.contains("too full");
     eventually("the reserve is reached", is_refused);
 }
 
 /// Makes so many MiB of notes below `/junk`, and waits until the stores have flushed them.
-async fn add_junk(cluster: &Cluster, mib: usize) {
+pub async fn add_junk(cluster: &Cluster, mib: usize) {
     let eve = connect(cluster, "eve");
     for nth in 0..mib {
         // Until it is flushed, what was added counts several times.
@@ -197,4 +197,27 @@ fn a_job_that_fails_and_is_resumed_cannot_use_up_the_reserve() {
     assert!((6000..=12_000).contains(&printed), "{printed} bytes are kept");
     cluster.sh("rm cluster/nn?/filler");
     eventually("it is resumed", || !cluster.try_sh("pactfs job resume loud").stderr.contains("too full"));
+}
+
+#[test]
+fn many_jobs_that_were_submitted_in_time_cannot_use_up_the_reserve() {
+    let settings = Settings { schedulers: 1, workers: 1, slots: Some(4), ..small() };
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(settings) else { return };
+    let spec = "input = ['/list']\nmax_attempts = 1\nmap.command = 'while [ ! -e $GO ]; do sleep 0.05; done; cat $GO >&2; false'";
+    let go = cluster.scratch().join("go");
+    for nth in 0..200 {
+        let spec = format!("name = 'loud-{nth}'\noutput = '/out-{nth}'\n{spec}\nenv.GO = {go:?}");
+        std::fs::write(cluster.scratch().join(format!("loud-{nth}.toml")), spec).unwrap();
+    }
+    cluster.sh("echo 1 | pactfs put - /list; ls loud-*.toml | xargs -n 1 -P 4 pactfs job submit");
+    leave_free(cluster, "nn?", 12);
+    await_refusal(cluster);
+
+    // Each of those bytes takes three in a note.
+    std::fs::write(cluster.scratch().join("draft"), [0xff; 8 << 10]).unwrap();
+    cluster.sh("mv draft go; for n in {0..199}; do timeout 100 pactfs job wait loud-$n || [ $? = 1 ]; done");
+    cluster.sh("pactfs rm /list");
+    let kept_bytes =
+        cluster.sh("for n in {0..199}; do pactfs job logs --failed loud-$n; done").matches('\u{fffd}').count() * 3;
+    assert!((1..=2 << 20).contains(&kept_bytes), "{kept_bytes} bytes went into the reserve");
 }

@@ -9,7 +9,7 @@ use pactfs_types::{ErrorKind, Result};
 
 use super::active::Active;
 use super::board::TICK;
-use super::ledger::persist;
+use super::ledger::{await_room, encode, persist};
 use crate::JobState;
 use crate::job::{Awaited, Job, JobName};
 use crate::waypoint::waypoint;
@@ -21,9 +21,8 @@ impl Active {
             let endings = job.awaited.iter().map(|awaited| Box::pin(self.await_ending(&job, awaited)));
             let Some((state, index, _)) = self.unless_ended(job.id, select_all(endings)).await else { return Ok(None) };
             if state? == Some(JobState::Published) {
-                let Some(now) = self.ledger.stop_awaiting(job.id, &job.awaited[index].id).await? else {
-                    return Ok(None);
-                };
+                let stopping = await_room(&self.host, || self.ledger.stop_awaiting(&job, &job.awaited[index].id));
+                let Some(now) = stopping.await? else { return Ok(None) };
                 job = Arc::new(now);
                 self.step(|board| board.jobs.get_mut(&job.id).map(|progress| progress.job = job.clone()));
                 continue;
@@ -49,10 +48,10 @@ impl Active {
                 && let Some(job) = self.ledger.kept_job(&named.name()).await?.filter(|job| !job.awaited.is_empty())
                 && self.hindrance(&job).await?.is_none()
             {
-                // Whatever room the namenodes have, since they had some for the job that it follows.
-                match self.revive(&self.ledger.client, &named, job, named.nonce).await {
-                    // Its user has too many jobs. It stays failed, and can be resumed by hand.
-                    Err(error) if error.kind == ErrorKind::Denied => break,
+                let writer = self.ledger.writer_of(encode(&(&job, &named)).len());
+                match self.revive(writer, &named, job, named.nonce).await {
+                    // Its user has too many jobs, or the namenodes no room. It stays failed, and can be resumed by hand.
+                    Err(error) if error.kind == ErrorKind::Denied || error.is_namenodes_full() => break,
                     revived => revived?,
                 }
             }

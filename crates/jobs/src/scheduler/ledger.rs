@@ -14,6 +14,7 @@
 //! | `retire` | the final status, the timeline, and any work that is kept | never sees it |
 //! | `prune` | nothing of it but its output | |
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -33,7 +34,7 @@ use crate::{AttemptOutcome, AttemptReport, JobState, JobStatus};
 /// Begins each of the scheduler's records, since one of another form may well decode, to something else.
 const RECORD_FORMAT: &[u8] = b"jobs 4";
 const RETRY_GAP: Duration = Duration::from_millis(100);
-pub(super) const ROOM_LOOK_GAP: Duration = Duration::from_secs(2);
+const ROOM_LOOK_GAP: Duration = Duration::from_secs(2);
 const ROOM_WAIT_MAX: Duration = Duration::from_secs(4 * 60);
 const PAGES_AT_ONCE: u32 = 16;
 /// Of a timeline. With the longest stderr that each can have, they fill half of a commit.
@@ -42,6 +43,10 @@ const LINES_AT_ONCE: usize = 400;
 const RIDING_BYTES_MAX: usize = 128 << 10;
 /// Of what they printed, as a job ends.
 const RIDING_TEXT_BYTES_MAX: usize = 8 << 10;
+/// Of all jobs' records together, what may be written with no regard to the namenodes' reserve, since they last had room.
+const CREDIT_BYTES: usize = 1 << 20;
+/// What a record takes besides its own bytes.
+const RECORD_BYTES: usize = 1 << 10;
 /// Of one job's lines that wait for the namenodes to have room.
 const KEPT_BYTES_MAX: usize = 1 << 20;
 /// Of the stderr and reasons in a timeline that is read back. They only serve a failed job's message.
@@ -59,6 +64,8 @@ pub(super) struct Ledger {
     /// For what grows at a user's will. It has an administrator's rights too, but is not a node, and so is refused when the
     /// namenodes' disks are down to their reserve.
     pub clerk: Client,
+    /// What is left of [`CREDIT_BYTES`].
+    credit: AtomicUsize,
     pub term: Term,
     pub resumable_for: Duration,
 }
@@ -67,14 +74,35 @@ pub(super) struct Ledger {
 impl Ledger {
     pub fn new(host: &Host, client: &Client, term: Term, resumable_for: Duration) -> Self {
         let clerk = client.acting_for(User { name: CLERK.to_owned(), groups: Vec::new(), superuser: true });
-        Self { host: host.clone(), client: client.clone(), clerk, term, resumable_for }
+        Self { host: host.clone(), client: client.clone(), clerk, credit: CREDIT_BYTES.into(), term, resumable_for }
+    }
+
+    fn take_credit(&self, bytes: usize) -> bool {
+        let take = |credit: usize| credit.checked_sub(RECORD_BYTES + bytes);
+        self.credit.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take).is_ok()
+    }
+
+    /// Who is to write a job's record of up to so many bytes. Users choose how many jobs there are.
+    pub fn writer_of(&self, bytes: usize) -> &Client {
+        if self.take_credit(bytes) { &self.client } else { &self.clerk }
+    }
+
+    /// Returns `lines` if they may go with a commit that can use the namenodes' reserve. Otherwise they are saved now, or
+    /// left out if there is no room.
+    pub async fn riding<'a>(&self, job: &Job, lines: &'a [Line]) -> &'a [Line] {
+        if lines.is_empty() || self.take_credit(lines.iter().map(|(_, report)| report.about_bytes()).sum()) {
+            return lines;
+        }
+        _ = persist(&self.host, || self.save(job, lines)).await;
+        &[]
     }
 
     /// Ends a job as `status` says, unless it has been published, cancelled or retired, and returns how it did end.
     /// Its pin goes in the same commit, and so does its folder, which is set aside if the job may be resumed. What its tasks
     /// removed goes only if it has been published.
     pub async fn retire(&self, job: &Job, status: &JobStatus, unsaved: &Timeline) -> Result<Option<JobStatus>> {
-        let unsaved = &self.save_texts(job, self.save_excess(job, unsaved).await).await;
+        let unsaved = self.save_texts(job, self.save_excess(job, unsaved).await).await;
+        let unsaved = self.riding(job, &unsaved).await;
         let (id, name) = (job.id, &job.name());
         self.transact(&self.client, |txn| async move {
             let looks = [
@@ -141,7 +169,8 @@ impl Ledger {
                     tracing::warn!(job = job.spec.name, %error, "keeping a job's logs until there is room");
                     return Err(error);
                 }
-                saved => _ = saved?,
+                Err(error) => return Err(error),
+                Ok(_) => self.credit.store(CREDIT_BYTES, Ordering::Relaxed),
             }
         }
         Ok(())
@@ -181,13 +210,13 @@ impl Ledger {
     }
 
     /// For a job's own records, without which it fails. It also waits a few minutes for full disks.
-    pub async fn transact_patiently<T, F>(&self, work: impl Fn(Transaction) -> F) -> Result<T>
+    pub async fn transact_patiently<T, F>(&self, bytes: usize, work: impl Fn(Transaction) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
         let deadline = self.host.now() + ROOM_WAIT_MAX;
         loop {
-            match self.transact(&self.client, &work).await {
+            match self.transact(self.writer_of(bytes), &work).await {
                 Err(error)
                     if (error.is_datanodes_full() || error.is_namenodes_full()) && self.host.now() < deadline => {}
                 settled => return settled,
@@ -311,6 +340,16 @@ pub(super) async fn persist<T, F: Future<Output = Result<T>>>(host: &Host, work:
             settled => return settled,
         }
         host.sleep(RETRY_GAP).await;
+    }
+}
+
+/// Repeats `work` for as long as the namenodes have no room. It must end by itself once its job has.
+pub(super) async fn await_room<T, F: Future<Output = Result<T>>>(host: &Host, work: impl Fn() -> F) -> Result<T> {
+    loop {
+        match work().await {
+            Err(error) if error.is_namenodes_full() => host.sleep(ROOM_LOOK_GAP).await,
+            settled => return settled,
+        }
     }
 }
 

@@ -13,7 +13,7 @@ use super::active::{Active, now};
 use super::board::{Board, TICK};
 use super::budget::Reservation;
 use super::inputs::Found;
-use super::ledger::{ROOM_LOOK_GAP, both, persist};
+use super::ledger::{await_room, both, persist};
 use super::plan::{MapTask, Planner};
 use super::progress::{Chore, JobProgress};
 use super::provenance::{self, InputDigest, Manifest};
@@ -158,12 +158,12 @@ impl Active {
             None => {}
         }
         waypoint("storing-manifest").await;
-        self.ledger.store(job, &path, &new).await
+        await_room(&self.host, || self.ledger.store(job, &path, &new)).await
     }
 
     pub async fn do_chore(self: Arc<Self>, job: Arc<Job>, chore: Chore) {
         let (state, error) = match chore {
-            Chore::Seal(wins) => match self.seal(&job, &wins).await {
+            Chore::Seal(wins) => match await_room(&self.host, || self.seal(&job, &wins)).await {
                 Ok(Some(seal)) => return self.step(|board| board.change_job(job.id, |job| job.install_seal(seal))),
                 Ok(None) => (JobState::Cancelled, None),
                 Err(error) => (JobState::Failed, Some(format!("cannot record the maps' output: {error}"))),
@@ -210,13 +210,8 @@ impl Active {
         let submitter = self.submitter(&job.user);
         // Without it, nobody can join the job later. That is no reason to fail it.
         _ = persist(&self.host, || self.store_reads(job, true)).await;
-        loop {
-            match self.ledger.publish(&submitter, job, inputs, read_data).await {
-                // All of its work would be thrown away. If it is cancelled meanwhile, the next try finds that out.
-                Err(error) if error.is_namenodes_full() => self.host.sleep(ROOM_LOOK_GAP).await,
-                published => return published,
-            }
-        }
+        // All of its work would be thrown away. If it is cancelled meanwhile, the next try finds that out.
+        await_room(&self.host, || self.ledger.publish(&submitter, job, inputs, read_data)).await
     }
 
     /// Settles what the job's tasks have seen, while it still has its pin.

@@ -191,8 +191,9 @@ impl Ledger {
 
     /// Records that the job need no longer wait for the one with the id `published`, and pins its input if that was the
     /// last. Returns the job as it then is, if it has not ended.
-    pub async fn stop_awaiting(&self, id: JobId, published: &str) -> Result<Option<Job>> {
-        self.transact(&self.client, |txn| async move {
+    pub async fn stop_awaiting(&self, job: &Job, published: &str) -> Result<Option<Job>> {
+        let id = job.id;
+        self.transact(self.writer_of(encode(job).len()), |txn| async move {
             let [Some(note)] = self.look(&txn, [read_note(id.folder())]).await? else { return Ok(None) };
             let mut job = note_in::<Job>(note)?;
             if job.pinned_at.is_some() {
@@ -257,7 +258,7 @@ impl Ledger {
     /// file in that folder.
     pub async fn store(&self, job: &Job, path: &FsPath, value: &impl Serialize) -> Result<()> {
         let content = &encode(value);
-        self.transact_patiently(|txn| async move {
+        self.transact_patiently(content.len().min(NOTED_BYTES_MAX), |txn| async move {
             let [Some(_), old] = self.look(&txn, [job.id.folder(), path.clone()].map(stat)).await? else {
                 return Ok(());
             };

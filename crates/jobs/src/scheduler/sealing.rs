@@ -23,7 +23,7 @@ impl Ledger {
     /// seal that the job then has, if it still runs.
     pub async fn seal(&self, job: &Job, wins: &[Arc<Win>]) -> Result<Option<Seal>> {
         let partitioning = job.spec.reduce.as_ref().expect("only then is a job sealed").partitioning();
-        self.transact_patiently(|txn| async move {
+        self.transact_patiently(NOTE_SEAL_BYTES_MAX, |txn| async move {
             match self.look(&txn, [stat(job.id.mapping()), stat(job.id.seal())]).await? {
                 [Some(_), None] => {}
                 _ => return load_seal(&txn, job).await,
@@ -56,7 +56,7 @@ impl Ledger {
     /// Gives up the seal, unless the run that was lost, of `map`, has been saved after all. Returns the job as it then is, if
     /// it still runs.
     pub async fn fall_back(&self, job: &Job, map: u32, unsaved: &Timeline) -> Result<Option<Job>> {
-        let unsaved = self.save_excess(job, unsaved).await;
+        let unsaved = self.riding(job, self.save_excess(job, unsaved).await).await;
         let name = &job.name().timeline();
         self.transact(&self.client, |txn| async move {
             let looks = [read_note(job.id.folder()), stat(job.win(TaskId::map(map))), stat(job.published())];
