@@ -46,6 +46,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [cp-of-link-destroys-its-target](cp-of-link-destroys-its-target.md) | `cp` of a link onto its own target destroyed that file |
 | [damaged-namenode-is-admitted](damaged-namenode-is-admitted.md) | A namenode that knew its store to be damaged was admitted to a view that did not need it |
 | [damaged-sort-spill-is-published](damaged-sort-spill-is-published.md) | A byte that changed on a worker's scratch disk was published |
+| [damaged-store-without-log-is-deleted](damaged-store-without-log-is-deleted.md) | A store that had been set aside was deleted unasked, if its log was lost too |
 | [deep-tree-is-missed-by-job](deep-tree-is-missed-by-job.md) | A job was called up to date though the depths of a tree that it had listed had changed |
 | [deep-tree-stops-walks](deep-tree-stops-walks.md) | `mv` could nest a tree so deep that no walk reached its bottom |
 | [dependent-expires-before-resumed-job](dependent-expires-before-resumed-job.md) | A waiting job was discarded while the job before it could still be resumed |
@@ -166,6 +167,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [node-add-gives-one-name-twice](node-add-gives-one-name-twice.md) | Several `node add` at once gave out one name |
 | [o-sync-write-lost](o-sync-write-lost.md) | `O_SYNC` committed nothing |
 | [old-datanode-folder-is-touched](old-datanode-folder-is-touched.md) | An old data folder was accepted, or was changed before it was refused |
+| [old-import-hides-lost-store](old-import-hides-lost-store.md) | A namenode that had once given up its store threw its log away when it lost the next |
 | [older-backups-overtake-newer-namenode](older-backups-overtake-newer-namenode.md) | A namenode's newer commits were replaced, if the others were restored from backups and had run far past it |
 | [one-commit-stalls-all-commits](one-commit-stalls-all-commits.md) | One commit could keep the sequencer for half a minute |
 | [one-foreign-disk-replaces-filesystem](one-foreign-disk-replaces-filesystem.md) | One namenode on a folder of an earlier filesystem replaced the real one on all three |
@@ -274,6 +276,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [setup-overwrites-keys](setup-overwrites-keys.md) | Setting up replaced keys that cannot be made again |
 | [shipped-folders-spin-worker-after-cancel](shipped-folders-spin-worker-after-cancel.md) | A job that shipped many deep folders kept its worker busy long after it was cancelled |
 | [short-store-stops-every-start](short-store-stops-every-start.md) | A namenode whose store had lost its last pages panicked at every start |
+| [silent-datanodes-go-unheard](silent-datanodes-go-unheard.md) | Blank namenodes make a second filesystem, if all the datanodes that remember the first are silent |
 | [silent-namenode-delays-writes-after-full-disks](silent-namenode-delays-writes-after-full-disks.md) | After the namenodes had been full, one that was paused stalled writes for 2 s more |
 | [silent-sockets-delay-commands](silent-sockets-delay-commands.md) | A stranger's silent sockets delayed everybody's commands |
 | [slow-namenode-is-admitted-while-idle](slow-namenode-is-admitted-while-idle.md) | A namenode whose disk was still slow was admitted again, and stalled writes for over a second |
@@ -293,6 +296,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [stopped-mount-waits-for-each-file](stopped-mount-waits-for-each-file.md) | A mount that was stopped in an outage took a timeout for each file with writes |
 | [store-of-an-outdated-byte-is-lost](store-of-an-outdated-byte-is-lost.md) | A store of the value that a stale page already holds is lost (open in part) |
 | [strangers-cancel-called-unknown](strangers-cancel-called-unknown.md) | Cancelling another's job could exit 3, though it was refused |
+| [submitted-jobs-use-up-reserve](submitted-jobs-use-up-reserve.md) | Jobs that had already been submitted could use up the namenodes' reserve |
 | [submitter-undoes-administrators-cancel](submitter-undoes-administrators-cancel.md) | A submitter could undo an administrator's cancellation while no scheduler ran |
 | [swapped-namenode-files-pass-wait-safe](swapped-namenode-files-pass-wait-safe.md) | A namenode whose files were swapped for copies, or cut short, while it ran passed `wait-safe` |
 | [task-accounts-are-used-up](task-accounts-are-used-up.md) | A cluster that was made afresh ran out of task accounts |

@@ -10,4 +10,4 @@
 
 **Cost.** The first start of a cluster with no datanodes takes 3 s.
 
-**Attempt to break it.** [A second independent review](../reviews/late-fixes.md) only read it. A datanode that is silent for those 3 s still goes unheard, which the README's limits cover only if it is not running.
+**Attempt to break it.** [A second independent review](../reviews/late-fixes.md) only read it. A datanode that is silent for those 3 s [still goes unheard](silent-datanodes-go-unheard.md).

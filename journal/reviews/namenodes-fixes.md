@@ -59,3 +59,19 @@ one. If it is hit, the store is set aside at the start, and `rows` lacks the com
 | `disks_that_something_else_has_filled_to_the_last_byte_still_take_removals` fills the disks again if it has missed the advice | This review's own change, which nobody else has checked. It demands the same advice. |
 
 **Not tried.** Five namenodes on real processes, several machines, and filesystems without `fallocate`. The test of short segments was only read: without them there is one segment, and nothing is trimmed.
+
+## A third review, of what had only been read
+
+**Reproduced and fixed.** [damaged-store-without-log-is-deleted](../bugs/damaged-store-without-log-is-deleted.md), [emptied-namenode-fills-up-again](../bugs/emptied-namenode-fills-up-again.md) in four more ways,
+[old-import-hides-lost-store](../bugs/old-import-hides-lost-store.md) and [submitted-jobs-use-up-reserve](../bugs/submitted-jobs-use-up-reserve.md). **Reproduced and open:** [silent-datanodes-go-unheard](../bugs/silent-datanodes-go-unheard.md).
+
+**Did not reproduce.** `fsck` does not check the tables of names against each other, but no stale or damaged page of them passed it. The page that held a new name was put back to its former content together with its checksum,
+rotted, and zeroed, under a running namenode and a stopped one. Six times of seven `fsck` exited 1. The seventh time the namenode had logged the damage at its start, and `fsck` exited 0; the name was in its store afterwards.
+The scrub holds each page against its parent whatever its table, and the digests compare every row. Tables that disagree alike on all replicas would be a fault of the code, which only the tests' `recount` looks for.
+
+| change since `e9bd3a6` | verdict |
+|---|---|
+| `a_namenode_with_no_room_for_two_stores_gives_up_its_own_while_the_others_serve` waits for a flush, and looks at `df` | Stricter: every old step is there. Its `grep` can match a flush that failed, which the `df` then catches. That sample is taken when no checkpoint is under way, and only one small commit has followed it, so it is left as it is. |
+| `open_store` in `replica/tests/harness/stallable.rs` takes a disk | It was slightly weaker. The store went from the real disk to a wrapper that dropped `write_back`, so these tests no longer ran a flush's writing in pieces. The wrapper now passes that on, and `identity`, `forget_cached` and `is_in_place`. |
+| `namespace/tests/namespace/harness.rs` has `thresholds`, another type of checksum, and one more answer that cannot come | As strict. The thresholds are the usual ones unless a test sets them, and the checksums are still zero. |
+| `namespace/tests/namespace/random.rs` stages before it commits, unstages after, and has the workload `Copies` | As strict. With the usual thresholds nothing is staged, so the four old workloads draw the same numbers from the same seeds. The model still judges the two that it did, and every assertion is kept. |

@@ -46,6 +46,8 @@ pub struct Member {
     /// The proposer of our promise, and its log, until `writes` have drained and we can reply.
     owes_reply: Option<(NodeName, Standing)>,
     is_full: bool,
+    /// For a checkpoint, though the log may have some.
+    pub lacks_room: bool,
     is_importing: bool,
     set_aside: Past,
     pub damage: Option<Damage>,
@@ -75,6 +77,7 @@ impl Member {
             seat: None,
             owes_reply: None,
             is_full: false,
+            lacks_room: false,
             is_importing: false,
             set_aside: stored.set_aside,
             damage: None,
@@ -95,7 +98,7 @@ impl Member {
     }
 
     pub fn fitness(&self) -> Fitness {
-        match (self.is_full, self.is_importing) {
+        match (self.is_full || self.lacks_room, self.is_importing) {
             (true, _) => Fitness::Full,
             (_, true) => Fitness::Importing,
             _ => Fitness::Fit,

@@ -236,6 +236,16 @@ impl Namenode {
         self.is_outlived() && self.begin_import(asked_with)
     }
 
+    /// A checkpoint does not fit. Returns whether the disk now counts as full, until [`Self::end_lacking_room`].
+    pub fn begin_lacking_room(&mut self, asked_with: &Standing) -> bool {
+        self.member.lacks_room = self.is_catching_up_from(asked_with);
+        self.member.lacks_room
+    }
+
+    pub fn end_lacking_room(&mut self) {
+        self.member.lacks_room = false;
+    }
+
     /// The store now stands at `mark`, or with `None` is as it was.
     pub fn end_import(&mut self, mark: Option<Mark>) {
         self.member.end_import(mark);

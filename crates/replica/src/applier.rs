@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 
 use pactfs_commit::{Epoch, Mark, Past, Stored};
-use pactfs_store::Store;
+use pactfs_store::{Origin, Store};
 use pactfs_types::batch::Batch;
 use pactfs_types::{Incarnation, Position, wire};
 
@@ -29,8 +29,11 @@ fn apply(log: &DiskLog, store: &Store, position: Position, batch: &[u8]) {
 
 /// The filesystem that the store holds, and how much of it.
 pub fn past_of(store: &Store) -> Past {
-    let [counter, proposer] = store.origin();
-    Past { origin: Epoch { counter, proposer: Incarnation(proposer) }, position: store.applied() }
+    Past { origin: epoch_of(store.origin()), position: store.applied() }
+}
+
+pub fn epoch_of([counter, proposer]: Origin) -> Epoch {
+    Epoch { counter, proposer: Incarnation(proposer) }
 }
 
 /// Call this before the store is taken to `mark`.
@@ -40,11 +43,7 @@ pub fn set_origin(store: &Store, mark: Mark) {
 
 /// At start: applies the decided batches that the store had not flushed, and returns the rest of the log.
 pub fn replay(log: &DiskLog, store: &Store, config: &Config) -> io::Result<Stored> {
-    let mut stored = log.stored()?;
-    if store.was_damaged() && stored.log_epoch == Default::default() {
-        // Though nothing tells how far it had got, there was a filesystem here.
-        stored.set_aside.position = stored.set_aside.position.max(Position(1));
-    }
+    let stored = log.stored()?;
     while store.applied() < stored.undecided.after.position {
         let tail = log.read(store.applied(), stored.undecided.after.position, config.fetch_bytes)?;
         set_origin(store, tail.last());

@@ -18,8 +18,12 @@ use crate::shared::Shared;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// Decided batches that follow this log's. Answered by `Batches`, `NeedCheckpoint` or `Apart`.
-    Fetch(Standing),
+    /// Decided batches that follow this log's, unless there are too many and a checkpoint can be had instead. Answered by
+    /// `Batches`, `NeedCheckpoint` or `Apart`.
+    Fetch {
+        standing: Standing,
+        backlog_bytes_max: Option<u64>,
+    },
     /// Freezes the store, now or at exactly this position. Answered by `Frozen`.
     Freeze(Option<Position>),
     /// Of what was frozen.

@@ -4,6 +4,9 @@
 //! bounded piece at a time. The state machine may refuse any piece, if things have moved on. Once we lack only what the
 //! coordinator still has in memory it admits us, and that last part comes with INSTALL.
 //!
+//! Batches take room twice, in the log and in the store, and a log is trimmed only once the store has been flushed. So we
+//! tell the source how long a backlog we have room for, and take a checkpoint in place of a longer one.
+//!
 //! A checkpoint destroys our store, so its source must first find our last batch in its own [`lineage`].
 
 use std::io;
@@ -18,16 +21,18 @@ use tokio::sync::mpsc;
 use crate::call::{Caller, Request, Response};
 use crate::shared::Shared;
 use crate::writer::is_full;
-use crate::{applier, lineage, scrub};
+use crate::{applier, aside, lineage};
 
 /// Enough to keep the source busy through one of the import's writes. Its store grows for as long as the fetch lasts.
 const PAGES_AHEAD: usize = 16;
+/// About the most disk that a byte of a batch takes: in the log, in half-empty pages, and as the version that it replaces.
+const DISK_BYTES_PER_BYTE: u64 = 4;
+const ROOM_LOOKS_MAX: u32 = 60;
 
 pub async fn keep_up(shared: Arc<Shared>) {
     let (host, settings) = (&shared.host, &shared.config.settings);
     let mut caller: Option<Caller> = None;
     let mut last_used = host.now();
-    let mut has_emptied = false;
     loop {
         let Some((source, ours)) = shared.with(|core| core.node.catch_up_source()) else {
             // Between two pieces we wait here for the disk. Hanging up lets the source trim its log.
@@ -39,7 +44,7 @@ pub async fn keep_up(shared: Arc<Shared>) {
             caller = Caller::dial(&shared, source).await;
         }
         let stepped = match &mut caller {
-            Some(caller) => step(&shared, caller, &ours, &mut has_emptied).await,
+            Some(caller) => step(&shared, caller, &ours).await,
             None => None,
         };
         if stepped.is_none() {
@@ -51,21 +56,30 @@ pub async fn keep_up(shared: Arc<Shared>) {
     }
 }
 
-async fn step(shared: &Arc<Shared>, caller: &mut Caller, ours: &Standing, has_emptied: &mut bool) -> Option<()> {
-    // The room that emptying made is for a checkpoint. Batches would take it twice, in the log and in the store.
-    let is_emptied = *has_emptied && ours.decided.position == Position(0);
-    if is_emptied || shared.with(|core| core.node.needs_checkpoint_from(caller.peer)) {
-        return take_checkpoint(shared, caller, ours, has_emptied).await;
+async fn step(shared: &Arc<Shared>, caller: &mut Caller, ours: &Standing) -> Option<()> {
+    if shared.with(|core| core.node.needs_checkpoint_from(caller.peer)) {
+        return take_checkpoint(shared, caller, ours).await;
     }
     // Were the log to run ahead of the store we would be admitted too soon, and all commits would wait for the store.
     shared.until(|core| (core.unapplied_bytes <= shared.config.fetch_bytes).then_some(())).await;
-    match caller.call(&Request::Fetch(*ours), shared.config.fetch_timeout).await? {
+    // A checkpoint takes less only if it may have the room of what we hold.
+    let is_blank = ours.decided.position == Position(0) && shared.set_aside.is_empty();
+    let has_choice = is_blank || shared.with(|core| core.node.is_outlived());
+    let backlog_bytes_max = if has_choice { shared.blocking(backlog_bytes_max).await } else { None };
+    match caller.call(&Request::Fetch { standing: *ours, backlog_bytes_max }, shared.config.fetch_timeout).await? {
         Response::Batches(tail) if tail.entries.is_empty() => shared.host.sleep(shared.config.settings.tick).await,
         Response::Batches(tail) => shared.with(|core| core.node.learn(ours, &tail)),
-        Response::NeedCheckpoint => take_checkpoint(shared, caller, ours, has_emptied).await?,
+        Response::NeedCheckpoint => take_checkpoint(shared, caller, ours).await?,
         refusal => return refused(shared, caller, ours, &refusal),
     }
     Some(())
+}
+
+/// `None` if any backlog will do, since the log is trimmed before it runs short.
+fn backlog_bytes_max(Shared { log, store, config, .. }: &Shared) -> Option<u64> {
+    let bytes = (log.free_bytes().ok()? / DISK_BYTES_PER_BYTE).saturating_sub(store.unflushed_bytes());
+    // So short a one is no more than a member must be able to take.
+    (bytes < 2 * config.flush_bytes).then_some(bytes.max(2 * config.reserve_bytes))
 }
 
 fn refused(shared: &Shared, caller: &Caller, ours: &Standing, refusal: &Response) -> Option<()> {
@@ -75,12 +89,7 @@ fn refused(shared: &Shared, caller: &Caller, ours: &Standing, refusal: &Response
     None
 }
 
-async fn take_checkpoint(
-    shared: &Arc<Shared>,
-    caller: &mut Caller,
-    ours: &Standing,
-    has_emptied: &mut bool,
-) -> Option<()> {
+async fn take_checkpoint(shared: &Arc<Shared>, caller: &mut Caller, ours: &Standing) -> Option<()> {
     let decided = ours.decided;
     let request =
         Request::FreezeToReplace(shared.blocking(move |shared| lineage::recall(&shared.store, decided)).await);
@@ -91,6 +100,7 @@ async fn take_checkpoint(
     // The source may have restarted on another disk since we chose it.
     ours.may_catch_up_to(mark).then_some(())?;
     tracing::info!(source = %caller.peer, position = %mark.position, "fetching a checkpoint");
+    let free_bytes = shared.blocking(|shared| shared.log.free_bytes().unwrap_or(0)).await;
     let replaced = match download(shared, caller, mark).await {
         Ok(import) => {
             shared.with(|core| core.node.begin_import(ours)).then_some(())?;
@@ -100,15 +110,38 @@ async fn take_checkpoint(
     };
     let Err(error) = replaced else { return Some(()) };
     tracing::warn!("cannot store a checkpoint: {error}");
-    if is_full(&error) && shared.with(|core| core.node.is_outlived()) {
-        // Two stores do not fit on this disk, and ours is not the last copy of anything.
-        scrub::give_up_damaged(shared).await;
-        if ours.decided.position > Position(0) && shared.with(|core| core.node.begin_emptying(ours)) {
-            tracing::warn!("giving up the old store, to make room for the checkpoint");
-            *has_emptied = replace_store(shared, Mark::default(), |store| store.wipe()).await.is_ok();
-        }
+    if is_full(&error) {
+        make_room(shared, ours).await;
+        await_room(shared, ours, free_bytes).await;
     }
     None
+}
+
+/// Two stores do not fit on this disk. Ours may go if it is not the last copy of anything.
+async fn make_room(shared: &Arc<Shared>, ours: &Standing) {
+    if shared.with(|core| core.node.is_outlived()) {
+        aside::settle_by_asking(shared).await;
+        if ours.decided.position > Position(0) && shared.with(|core| core.node.begin_emptying(ours)) {
+            tracing::warn!("giving up the old store, to make room for the checkpoint");
+            _ = replace_store(shared, Mark::default(), |store| store.wipe()).await;
+        }
+    }
+}
+
+/// A checkpoint has not fitted in `tried_bytes`. Each try fills our disk and burdens its source, so with nothing left to
+/// give up we say that we are full, until there is more room or the others' stores may have shrunk.
+async fn await_room(shared: &Arc<Shared>, ours: &Standing, tried_bytes: u64) {
+    if ours.decided.position > Position(0) || !shared.with(|core| core.node.begin_lacking_room(ours)) {
+        return;
+    }
+    let has_more = move |shared: &Shared| {
+        shared.log.free_bytes().is_ok_and(|bytes| bytes > tried_bytes + shared.config.reserve_bytes)
+    };
+    let deadline = shared.host.now() + shared.config.full_retry * ROOM_LOOKS_MAX;
+    while shared.host.now() < deadline && !shared.blocking(has_more).await {
+        shared.host.sleep(shared.config.full_retry).await;
+    }
+    shared.with(|core| core.node.end_lacking_room());
 }
 
 /// Receives a checkpoint beside the store. A crash leaves the store as it was.

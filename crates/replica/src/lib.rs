@@ -8,6 +8,7 @@
 
 mod applier;
 mod arbiter;
+mod aside;
 mod ballast;
 mod brake;
 mod call;
@@ -65,10 +66,13 @@ impl Replica {
     ) -> io::Result<Self> {
         let peers = Peers::new(&host, network, Role::Namenode, &config)?;
         let log = DiskLog::open(disk.clone(), applier::past_of(&store), &config)?;
-        let stored = applier::replay(&log, &store, &config)?;
+        let mut stored = applier::replay(&log, &store, &config)?;
+        let set_aside = aside::take_stock(&log, &store, &mut stored)?;
         let node = Namenode::new(peers.me, Names::of(&config.roster), config.settings.clone(), stored);
         let (links, dialers) = peers.links();
-        let shared = Arc::new(Shared::new(host.clone(), config, peers.clone(), node, links, log, store));
+        let mut shared = Shared::new(host.clone(), config, peers.clone(), node, links, log, store);
+        shared.set_aside = set_aside;
+        let shared = Arc::new(shared);
         scrub::scrub_at_start(&shared);
         let mut tasks = peers.run(listener, dialers, &shared);
         tasks.push(host.spawn(writer::write_log(shared.clone())));

@@ -4,13 +4,15 @@
 //! does not say that one store holds all that another does. A batch's [`Mark`] does. The store has a row for each epoch in
 //! which batches were born, which says where they begin. Every replica derives the same rows, and checkpoints carry them.
 
+use std::io;
+
 use pactfs_commit::{Epoch, Mark};
-use pactfs_store::Store;
+use pactfs_store::{Relic, Store};
 use pactfs_types::batch::Mutation;
 use pactfs_types::{Position, wire};
 use serde::{Deserialize, Serialize};
 
-use crate::applier::past_of;
+use crate::applier::{epoch_of, past_of};
 use crate::shared::Shared;
 
 /// No batch names a row in this table.
@@ -34,6 +36,15 @@ pub fn mark_at(store: &Store, position: Position) -> Option<Mark> {
     (position <= past.position).then_some(())?;
     let (_, row) = store.scan(key(position)..vec![TABLE + 1], Position::NEWEST, 1).pop()?;
     Some(Mark { position, born: wire::decode(&row.value).ok()?, origin: past.origin })
+}
+
+/// The last batch of each store that was set aside, or `None` for one that is too damaged to tell. Blocks.
+pub fn last_of_damaged(store: &Store) -> io::Result<Vec<Option<Mark>>> {
+    let last = |Relic { position, origin, row }| {
+        let born = if position == Position(0) { Epoch::default() } else { wire::decode(&row?.value).ok()? };
+        Some(Mark { position, born, origin: epoch_of(origin) })
+    };
+    Ok(store.peek_damaged(vec![TABLE]..vec![TABLE + 1])?.into_iter().map(|relic| last(relic?)).collect())
 }
 
 /// The mark of our last decided batch, which only the store knows if the log has been lost. Blocks.

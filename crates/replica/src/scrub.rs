@@ -11,8 +11,7 @@ use pactfs_commit::Damage;
 use pactfs_store::engine::Scrub;
 use serde::{Deserialize, Serialize};
 
-use crate::call::{Caller, Request, Response};
-use crate::lineage::{Kinship, kinship};
+use crate::aside;
 use crate::shared::Shared;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -127,37 +126,13 @@ pub async fn look_forever(shared: Arc<Shared>) {
             shared.host.halt("this namenode's files were removed, moved or cut short while it ran; start it again");
         }
         if may_hold_damaged && has_rejoined && is_sound {
-            let kinship = shared.blocking(|shared| kinship(shared, shared.log.last_set_aside)).await;
-            may_hold_damaged = !settle_damaged(&shared, kinship).await;
+            may_hold_damaged = !aside::settle_as_member(&shared).await;
         }
         if may_hold_damaged && is_outlived && shared.log.is_full() {
-            may_hold_damaged = !give_up_damaged(&shared).await;
+            may_hold_damaged = !aside::settle_by_asking(&shared).await;
         }
         shared.host.sleep(LOOK_EVERY).await;
     }
-}
-
-/// For when the disk is full, and a view serves without us: [`settle_damaged`], by what its coordinator holds.
-pub async fn give_up_damaged(shared: &Arc<Shared>) -> bool {
-    let asking = async {
-        let mut caller = Caller::dial(shared, shared.with(|core| core.node.status().coordinator)?).await?;
-        caller.call(&Request::Kinship(shared.log.last_set_aside), shared.config.dial_timeout).await
-    };
-    let Some(Response::Kinship(kinship)) = asking.await else { return false };
-    settle_damaged(shared, kinship).await
-}
-
-/// Deletes the stores and logs that were set aside, if a view holds their last batch. Returns whether that is settled.
-async fn settle_damaged(shared: &Arc<Shared>, kinship: Kinship) -> bool {
-    if kinship == Kinship::Apart {
-        tracing::error!("keeping what was set aside, since it has commits that the others lack");
-    }
-    if kinship != Kinship::Held {
-        return kinship == Kinship::Apart;
-    }
-    let discarding =
-        shared.blocking(|shared| shared.store.discard_damaged().and_then(|()| shared.log.discard_damaged()));
-    discarding.await.inspect_err(|error| tracing::warn!("cannot remove what was set aside: {error}")).is_ok()
 }
 
 #[cfg(test)]

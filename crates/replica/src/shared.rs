@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use pactfs_commit::{Effect, Event, Namenode, Settings, Write};
+use pactfs_commit::{Effect, Event, Mark, Namenode, Settings, Write};
 use pactfs_host::{Frame, Host};
 use pactfs_store::Store;
 use pactfs_types::{NodeName, Position};
@@ -30,6 +30,8 @@ pub struct Shared {
     pub peers: Arc<Peers>,
     pub log: DiskLog,
     pub store: Store,
+    /// The batches that a view must hold before what was [set aside](crate::aside) may go.
+    pub set_aside: Vec<Mark>,
     core: Mutex<Core>,
     links: Links,
     pub wake_writer: Notify,
@@ -108,6 +110,7 @@ impl Shared {
             peers,
             log,
             store,
+            set_aside: Vec::new(),
             core,
             links,
             wake_writer,

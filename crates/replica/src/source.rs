@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pactfs_commit::{Epoch, Mark, Standing, Tail};
+use pactfs_commit::{Damage, Epoch, Mark, Standing, Tail};
 use pactfs_host::Frame;
 use pactfs_store::Checkpoint;
 use pactfs_types::{NodeName, Position, wire};
@@ -46,10 +46,10 @@ impl Session {
             return (last.call == frame.call).then(|| last.clone());
         }
         let work: Box<dyn FnOnce(&Shared) -> Response + Send> = match (wire::decode(&frame.head).ok()?, &self.frozen) {
-            (Request::Fetch(theirs), _) => {
+            (Request::Fetch { standing: theirs, backlog_bytes_max }, _) => {
                 self.frozen = None;
                 self.hold = Some(shared.log.hold(theirs.decided.position));
-                Box::new(move |shared| fetch(shared, &theirs))
+                Box::new(move |shared| fetch(shared, &theirs, backlog_bytes_max))
             }
             (Request::Freeze(at), _) => {
                 let response = self.freeze(shared, at).await;
@@ -95,7 +95,13 @@ impl Session {
     }
 }
 
-fn fetch(shared: &Shared, theirs: &Standing) -> Response {
+fn fetch(shared: &Shared, theirs: &Standing, backlog_bytes_max: Option<u64>) -> Response {
+    // A checkpoint would meet the bad page, and so stop this namenode.
+    let is_sound = || shared.with(|core| core.node.damage() < Some(Damage::Store));
+    if backlog_bytes_max.is_some_and(|max| shared.log.decided_bytes_after(theirs.decided.position) > max) && is_sound()
+    {
+        return Response::NeedCheckpoint;
+    }
     match shared.log.fetch(theirs.decided, shared.config.fetch_bytes) {
         Lookup::Found(tail) => Response::Batches(tail),
         // A restart forgets that the last few batches were decided, and we may have trimmed on its word that they were.

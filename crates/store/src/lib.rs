@@ -37,5 +37,5 @@ mod view;
 
 pub use checkpoint::{Checkpoint, Digest, Import, Page, PageCursor};
 pub use layout::FORMAT;
-pub use store::{Origin, Store};
+pub use store::{Origin, Relic, Store};
 pub use version::{KEY_BYTES_MAX, Row, Superseded};

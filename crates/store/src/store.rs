@@ -14,8 +14,9 @@ use parking_lot::Mutex;
 
 use crate::base::Base;
 use crate::checkpoint::{Checkpoint, Import};
-use crate::engine::{BtreeEngine, Engine, ImageEngine, Opened, Scrub};
+use crate::engine::{BtreeEngine, Engine, ImageEngine, Opened, Scrub, Snapshot, is_damage};
 use crate::layer::Layer;
+use crate::layout;
 use crate::span::Span;
 use crate::version::{Key, Row, Superseded};
 use crate::view::View;
@@ -32,6 +33,13 @@ type Stop = OnceLock<Arc<View>>;
 
 /// Tells one filesystem from another. The store only keeps it. It is zeros until it has been set.
 pub type Origin = [u64; 2];
+
+/// How far a damaged database had got, and one of its rows.
+pub struct Relic {
+    pub position: Position,
+    pub origin: Origin,
+    pub row: Option<Row>,
+}
 
 struct Shared {
     /// Its last layer takes the batches, and the others are frozen.
@@ -104,8 +112,30 @@ impl Store {
         self.0.was_damaged
     }
 
-    /// Deletes what was set aside. Blocks.
-    pub fn discard_damaged(&self) -> io::Result<()> {
+    /// What each database that was set aside still tells, with its first row in `range`, or `None` if those pages are
+    /// damaged. It leaves out those that are kept for good. Blocks.
+    pub fn peek_damaged(&self, range: impl RangeBounds<Vec<u8>>) -> io::Result<Vec<Option<Relic>>> {
+        let span = layout::current_span(&Span::new(range));
+        let peek = |snapshot: io::Result<Arc<dyn Snapshot>>| {
+            let snapshot = snapshot?;
+            let (base, origin) = Base::open(snapshot.clone())?;
+            let first = snapshot.scan(span.clone()).next().transpose()?;
+            let row = first.map(|(_, value)| layout::decode_version(&value)).transpose()?.map(|it| it.into_row());
+            Ok(Relic { position: base.position(), origin, row })
+        };
+        let relics = self.0.engine.lock().peek_damaged()?.into_iter().map(peek);
+        relics
+            .map(|it: io::Result<_>| if it.as_ref().is_err_and(is_damage) { Ok(None) } else { it.map(Some) })
+            .collect()
+    }
+
+    /// Keeps for good what has been set aside so far. Blocks.
+    pub fn keep_damaged(&self) -> io::Result<()> {
+        self.0.engine.lock().keep_damaged()
+    }
+
+    /// Deletes what was set aside, but for what is kept for good, and returns whether any is. Blocks.
+    pub fn discard_damaged(&self) -> io::Result<bool> {
         self.0.engine.lock().discard_damaged()
     }
 

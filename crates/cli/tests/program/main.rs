@@ -17,6 +17,8 @@ mod limits;
 mod local_cluster;
 mod maintenance;
 mod mount;
+mod namenode_aside;
+mod namenode_catching_up;
 mod namenode_disks;
 mod namenode_history;
 mod namenode_room;

@@ -8,14 +8,14 @@ fn holds(cluster: &Cluster, name: &str, words: &str) -> bool {
     cluster.try_sh(&format!("grep -q {words} cluster/{name}/store/rows")).code == Some(0)
 }
 
-fn commit_and_flush(cluster: &Cluster, words: &str) {
+pub fn commit_and_flush(cluster: &Cluster, words: &str) {
     cluster.sh(&format!("pactfs mkdir /{words}; pactfs admin wait-safe"));
     eventually("every store is flushed", || ["nn1", "nn2", "nn3"].iter().all(|name| holds(cluster, name, words)));
 }
 
 /// A running cluster that was restored from backups, and has gone far past `newer`, the folder that nn1 had. nn1 is
 /// down, and the others' logs do not reach back to where the two parted.
-fn overtaken() -> Cluster {
+pub fn overtaken() -> Cluster {
     let cluster = with_genome();
     cluster.down().unwrap();
     cluster.sh("mkdir backup; cp -r cluster/nn? backup");

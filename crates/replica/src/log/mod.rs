@@ -25,9 +25,11 @@ use self::index::Index;
 use self::promise::{PromiseFile, Watch};
 use self::record::{ASIDE_SUFFIX, OpenSegment, Place, SUFFIX, file_name, segment_name};
 use crate::Config;
+use crate::writer::is_full;
 
 const FOLDER: &str = "log";
-/// The mark of the last checkpoint that was to replace the store.
+/// The mark of the last checkpoint that was to replace the store. It goes with the next record, which says the same.
+/// Left there, it would make a log that has gone on seem to fit a store that had gone back.
 const IMPORT_FILE: &str = "log/import";
 /// Bounds the time for which a reader holds the lock.
 const READ_BATCHES_MAX: usize = 8192;
@@ -41,8 +43,9 @@ pub struct DiskLog {
     retained_bytes: u64,
     absence_bytes_max: u64,
     set_aside: Past,
-    /// The last batch that the segments which were set aside show to be decided.
-    pub last_set_aside: Mark,
+    /// The last batch of each epoch that the segments which were set aside show to be decided. They may have been set
+    /// aside at different times, and so be of more than one history.
+    pub last_set_aside: Vec<Mark>,
     /// Never held through I/O.
     promised: Mutex<Watch>,
     /// Held through fsyncs, by the one writer.
@@ -55,6 +58,7 @@ struct Appender {
     promise: PromiseFile,
     segment: Option<OpenSegment>,
     next_number: u64,
+    has_import_file: bool,
 }
 
 #[derive(Default)]
@@ -113,7 +117,8 @@ impl DiskLog {
         }
         let numbers = segments.keys().copied().chain(record::segment_numbers(&*disk, ASIDE_SUFFIX)?);
         let next_number = numbers.max().map_or(1, |number| number + 1);
-        if let Some(mark) = read_import(&*disk)?.filter(|mark| mark.position == applied && !index.holds(*mark)) {
+        let import = read_import(&*disk)?;
+        if let Some(mark) = import.filter(|mark| mark.position == applied && !index.holds(*mark)) {
             index.start_afresh(mark);
         }
         let fits = index.mark_at(applied).is_some();
@@ -141,7 +146,7 @@ impl DiskLog {
         disk.sync_folder("")?;
         let Config { segment_bytes, reserve_bytes, retained_bytes, absence_bytes_max, .. } = *config;
         let promised = Mutex::new(promise.watch());
-        let appender = Mutex::new(Appender { promise, segment: None, next_number });
+        let appender = Mutex::new(Appender { promise, segment: None, next_number, has_import_file: import.is_some() });
         let contents = Mutex::new(contents);
         Ok(Self {
             disk,
@@ -226,8 +231,14 @@ impl DiskLog {
             appender.segment = None;
             return Err(error);
         }
+        let (number, written) = (segment.number, (segment.file.clone(), segment.file_bytes));
+        if appender.has_import_file {
+            _ = self.disk.remove(IMPORT_FILE);
+            let is_gone = self.disk.open(IMPORT_FILE).is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
+            appender.has_import_file = !is_gone || self.disk.sync_folder(FOLDER).is_err();
+        }
         let mut contents = self.contents.lock();
-        contents.segments.insert(segment.number, (segment.file.clone(), segment.file_bytes));
+        contents.segments.insert(number, written);
         places.into_iter().zip(splices).for_each(|(place, splice)| contents.index.splice(place, splice));
         Ok(())
     }
@@ -259,6 +270,13 @@ impl DiskLog {
         }
     }
 
+    /// About how much of the log the decided batches after `after` take. It may count room that has been reserved.
+    pub fn decided_bytes_after(&self, after: Position) -> u64 {
+        let Contents { index, segments, .. } = &*self.contents.lock();
+        let Some(first) = index.places_after(after).next().filter(|_| after < index.decided) else { return 0 };
+        segments.range(first.segment..).map(|(_, (_, bytes))| bytes).sum::<u64>().saturating_sub(first.offset)
+    }
+
     /// Batches after `after`, up to `through`. They end with the one that reaches `bytes`, or sooner if they are many.
     pub fn read(&self, after: Position, through: Position, bytes: usize) -> io::Result<Tail> {
         let after = self.mark_at(after).expect("the log reaches back to the store");
@@ -271,10 +289,21 @@ impl DiskLog {
     pub fn import(&self, mark: Mark, replace_store: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         let mut note = Vec::new();
         record::put_record(Place::default(), &wire::encode(&mark), &mut note);
-        replace_file(&*self.disk, IMPORT_FILE, &note)?;
-        replace_store()?;
+        let replaced = replace_file(&*self.disk, IMPORT_FILE, &note).and_then(|()| replace_store());
+        self.appender.lock().has_import_file = true;
+        replaced?;
+        let Index { log_epoch, decided, .. } = self.contents.lock().index;
+        let is_emptied = mark.position == Position(0) && decided > Position(0);
+        if is_emptied {
+            // So that every segment so far can be trimmed. If there is no room for this, the last one stays.
+            let mut appender = self.appender.lock();
+            appender.segment = None;
+            let nothing = Splice { log_epoch, tail: Tail::default(), decided: mark.position };
+            self.append(&mut appender, &[&nothing])
+                .or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })?;
+        }
         let index = &mut self.contents.lock().index;
-        if !index.holds(mark) {
+        if is_emptied || !index.holds(mark) {
             index.start_afresh(mark);
         }
         index.decided = mark.position;
@@ -305,6 +334,10 @@ impl DiskLog {
     pub fn scrub_promise(&self) {
         let promised = self.promised.lock().clone();
         promised.forget_cached();
+    }
+
+    pub fn free_bytes(&self) -> io::Result<u64> {
+        Ok(self.disk.space()?.free_bytes)
     }
 
     /// Whether under an eighth of the disk is free, and under a GiB.
@@ -347,7 +380,7 @@ impl DiskLog {
     /// anyone when space is short. A crash may bring any segment back, which does no harm.
     pub fn trim(&self, flushed: impl FnOnce() -> Position, others: &[Position], is_store_full: bool) -> io::Result<()> {
         // An absence never takes more of the disk than it leaves free, and what is kept just in case takes far less.
-        let free_bytes = self.disk.space()?.free_bytes;
+        let free_bytes = self.free_bytes()?;
         let absence_bytes_max = self.absence_bytes_max.min(free_bytes);
         let retained_bytes = self.retained_bytes.min(free_bytes / 4);
         let mut contents = self.contents.lock();
@@ -381,20 +414,23 @@ fn read_import(disk: &dyn Disk) -> io::Result<Option<Mark>> {
     Ok(record::parse_record(Place::default(), &note).and_then(|mark| wire::decode(mark).ok()))
 }
 
-/// What the segments that were set aside show to have been decided, and the last such batch that they name.
-fn read_set_aside(disk: &dyn Disk) -> io::Result<(Past, Mark)> {
-    let (mut past, mut last, mut index) = (Past::default(), Mark::default(), Index::default());
+/// What the segments that were set aside show to have been decided, and the last such batch of each epoch.
+fn read_set_aside(disk: &dyn Disk) -> io::Result<(Past, Vec<Mark>)> {
+    let (mut past, mut last, mut index) = (Past::default(), BTreeMap::new(), Index::default());
     for number in record::segment_numbers(disk, ASIDE_SUFFIX)? {
         record::scan_segment(number, &*disk.open(&file_name(number, ASIDE_SUFFIX))?, |place, splice| {
             index.splice(place, &splice);
-            let named = index.mark_at(splice.decided).filter(|mark| mark.born != Epoch::default());
-            last = named.filter(|mark| mark.position > last.position).unwrap_or(last);
+            if let Some(mark) = index.mark_at(splice.decided).filter(|mark| mark.born != Epoch::default())
+                && last.get(&mark.born).is_none_or(|known: &Mark| known.position < mark.position)
+            {
+                last.insert(mark.born, mark);
+            }
             if splice.decided > Position(0) {
                 past = past.and(Past { origin: splice.tail.last().origin, position: splice.decided });
             }
         })?;
     }
-    Ok((past, last))
+    Ok((past, last.into_values().collect()))
 }
 
 /// Batches that have been looked up, to be read without the lock.

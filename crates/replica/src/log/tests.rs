@@ -170,3 +170,24 @@ fn a_disk_without_room_for_a_whole_segment_gets_short_ones_that_can_be_trimmed()
     }
     assert_eq!(log.first_position(), Position(2));
 }
+
+#[test]
+fn a_log_that_has_gone_on_since_its_store_was_given_up_is_set_aside_when_the_next_is_lost() {
+    let folder = Folder::new();
+    let log = folder.open(0, 1);
+    for is_given_up in [true, false] {
+        for (length, word) in (0..).zip(["a", "b", "c"]) {
+            log.write(&[splice(7, mark(length, if length == 0 { 0 } else { 7 }), &[word], length)]).unwrap();
+        }
+        log.set_decided(Position(3));
+        if is_given_up {
+            log.import(Mark::default(), || Ok(())).unwrap();
+            log.trim(|| Position(0), &[], false).unwrap();
+            assert_eq!(log.contents.lock().segments.len(), 1, "the log goes with its store");
+        }
+    }
+    log.trim(|| Position(3), &[], false).unwrap();
+    drop(log);
+    let stored = folder.open(0, 1).stored().unwrap();
+    assert_eq!((stored.log_epoch, stored.set_aside.position), (Epoch::default(), Position(2)));
+}

@@ -51,6 +51,10 @@ impl Disk for Fillable<LocalDisk> {
     fn space(&self) -> io::Result<Space> {
         self.inner.space()
     }
+
+    fn is_in_place(&self) -> bool {
+        self.inner.is_in_place()
+    }
 }
 
 impl File for Fillable<Arc<dyn File>> {
@@ -82,5 +86,17 @@ impl File for Fillable<Arc<dyn File>> {
 
     fn sync(&self) -> io::Result<()> {
         self.inner.sync()
+    }
+
+    fn identity(&self) -> Option<(u64, u64)> {
+        self.inner.identity()
+    }
+
+    fn forget_cached(&self, offset: u64, bytes: u64) {
+        self.inner.forget_cached(offset, bytes);
+    }
+
+    fn write_back(&self, offset: u64, bytes: u64) -> io::Result<()> {
+        self.inner.write_back(offset, bytes)
     }
 }

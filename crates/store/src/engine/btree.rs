@@ -20,6 +20,8 @@ use crate::layout;
 const FILE: &str = "rows";
 const SUCCESSOR_PREFIX: &str = "rows.next-";
 const ASIDE_PREFIX: &str = "rows.aside-";
+/// Of one that is set aside, and that only an operator may remove.
+const KEPT_SUFFIX: &str = ".kept";
 /// Meant for branch pages and hot leaves. The kernel caches the rest, and gives that memory back when it is needed.
 const CACHE_BYTES: usize = 512 << 20;
 
@@ -47,7 +49,8 @@ impl BtreeEngine {
             Err(error) if is_damage(&error) => {
                 let taken = names_with(&*disk, ASIDE_PREFIX)?;
                 let mut names = (0..).map(|number| format!("{ASIDE_PREFIX}{number}"));
-                let name = names.find(|name| !taken.contains(name)).expect("numbers do not run out");
+                let is_free = |name: &String| taken.iter().all(|it| it.trim_end_matches(KEPT_SUFFIX) != name);
+                let name = names.find(is_free).expect("numbers do not run out");
                 tracing::error!(%error, "the database is damaged; keeping it as {name} until this namenode has rejoined");
                 disk.rename(FILE, &name)?;
                 disk.sync_folder("")?;
@@ -110,8 +113,25 @@ impl Engine for BtreeEngine {
         Ok(())
     }
 
-    fn discard_damaged(&mut self) -> io::Result<()> {
-        names_with(&*self.disk, ASIDE_PREFIX)?.iter().try_for_each(|name| self.disk.remove(name))
+    fn peek_damaged(&self) -> io::Result<Vec<io::Result<Arc<dyn Snapshot>>>> {
+        let peek = |name: &String| {
+            // It is never settled.
+            let file = PatientFile::held(CheckedFile::open_condemned(self.disk.open(name)?)?);
+            Ok(BtreeSnapshot::take(open_database(&file)?, file, self.disk.clone())? as Arc<dyn Snapshot>)
+        };
+        Ok(unsettled_names(&*self.disk)?.iter().map(peek).collect())
+    }
+
+    fn keep_damaged(&mut self) -> io::Result<()> {
+        for name in unsettled_names(&*self.disk)? {
+            self.disk.rename(&name, &format!("{name}{KEPT_SUFFIX}"))?;
+        }
+        self.disk.sync_folder("")
+    }
+
+    fn discard_damaged(&mut self) -> io::Result<bool> {
+        unsettled_names(&*self.disk)?.iter().try_for_each(|name| self.disk.remove(name))?;
+        Ok(!names_with(&*self.disk, ASIDE_PREFIX)?.is_empty())
     }
 }
 
@@ -168,6 +188,10 @@ impl Snapshot for BtreeSnapshot {
 
 fn names_with(disk: &dyn Disk, prefix: &str) -> io::Result<Vec<String>> {
     Ok(disk.list("")?.into_iter().filter(|name| name.starts_with(prefix)).collect())
+}
+
+fn unsettled_names(disk: &dyn Disk) -> io::Result<Vec<String>> {
+    Ok(names_with(disk, ASIDE_PREFIX)?.into_iter().filter(|name| !name.ends_with(KEPT_SUFFIX)).collect())
 }
 
 fn open_database(file: &PatientFile) -> io::Result<Arc<Database>> {

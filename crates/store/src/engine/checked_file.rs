@@ -50,18 +50,26 @@ pub(super) struct CheckedFile {
     reads: Mutex<(u64, BTreeSet<u64>)>,
     /// The numbers of the pages written since the last sync.
     unsynced: Mutex<Vec<u64>>,
+    /// It has been set aside, so it is not marked again.
+    is_condemned: bool,
 }
 
 impl CheckedFile {
     pub fn over_empty(file: Arc<dyn File>) -> Self {
         let (expected, changing, reads, unsynced) = Default::default();
-        Self { file, expected, changing, reads, unsynced }
+        Self { file, expected, changing, reads, unsynced, is_condemned: false }
     }
 
     pub fn open(file: Arc<dyn File>) -> io::Result<Self> {
-        let file = Self::over_empty(file);
+        let file = Self::open_condemned(file)?;
+        check_uncondemned(&|offset, out| file.read_at(offset, out))?;
+        Ok(Self { is_condemned: false, ..file })
+    }
+
+    /// For reading whatever pages are still sound.
+    pub fn open_condemned(file: Arc<dyn File>) -> io::Result<Self> {
+        let file = Self { is_condemned: true, ..Self::over_empty(file) };
         let source: Source = &|offset, out| file.read_at(offset, out);
-        check_uncondemned(source)?;
         // redb would take a file without a header for a new database.
         let (header, sum) = header_from(source)?;
         file.expected.lock().start_from(&header).ok_or_else(|| damage("its header makes no sense"))?;
@@ -222,7 +230,7 @@ impl StorageBackend for CheckedFile {
             None => self.read_header(out, source),
         });
         // Once redb hears of this it fails every reader, and another may stop the process before this one has a say.
-        if read.as_ref().is_err_and(is_damage) {
+        if read.as_ref().is_err_and(is_damage) && !self.is_condemned {
             self.condemn();
         }
         Ok(read?)

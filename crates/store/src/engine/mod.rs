@@ -28,9 +28,17 @@ pub trait Engine: Send + 'static {
     fn successor(&mut self) -> io::Result<Box<dyn Engine>>;
     /// Atomically makes this successor the map that a restart opens. Snapshots of the old one stay readable.
     fn succeed(&mut self) -> io::Result<()>;
-    /// Deletes the damaged maps that were set aside.
-    fn discard_damaged(&mut self) -> io::Result<()> {
+    /// The damaged maps that were set aside and are not kept for good. Reading them changes nothing.
+    fn peek_damaged(&self) -> io::Result<Vec<io::Result<Arc<dyn Snapshot>>>> {
+        Ok(Vec::new())
+    }
+    /// Durably leaves those to the operator.
+    fn keep_damaged(&mut self) -> io::Result<()> {
         Ok(())
+    }
+    /// Deletes those, and returns whether any others are kept.
+    fn discard_damaged(&mut self) -> io::Result<bool> {
+        Ok(false)
     }
 }
 

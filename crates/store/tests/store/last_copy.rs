@@ -173,3 +173,35 @@ fn a_database_stays_in_place_while_it_grows_shrinks_and_is_replaced() {
         }
     });
 }
+
+#[test]
+fn a_peek_at_what_was_set_aside_is_right_or_silent_and_changes_nothing() {
+    let disk = FaultyDisk::default();
+    let store = BTREE(disk.shared()).unwrap();
+    (0..3).for_each(|round| _ = fill(&store, &format!("round {round}")));
+    let mut told = 0;
+    for page in 1..disk.content("rows").len() / PAGE {
+        let rotten = disk.wreck();
+        rotten.edit("rows", |content| [0, page * PAGE + 9].into_iter().for_each(|at| content[at] ^= 1));
+        let (before, fresh) = (rotten.content("rows"), BTREE(rotten.shared()).unwrap());
+        let [relic] = &fresh.peek_damaged(b"row 7".to_vec()..).unwrap()[..] else { panic!("one was set aside") };
+        if let Some(relic) = relic {
+            assert_eq!((relic.position, &relic.row), (store.applied(), &store.get(b"row 7", store.applied())));
+            told += 1;
+        }
+        assert!(rotten.content("rows.aside-0") == before, "page {page}");
+    }
+    assert!(told > 10, "only {told} could tell");
+}
+
+#[test]
+fn a_damaged_database_that_is_kept_for_good_outlasts_later_ones() {
+    let disk = FaultyDisk::default();
+    for is_kept in [true, true, false] {
+        fill(&BTREE(disk.shared()).unwrap(), "value");
+        disk.edit("rows", |content| content[0] ^= 1);
+        let store = BTREE(disk.shared()).unwrap();
+        if is_kept { store.keep_damaged().unwrap() } else { assert!(store.discard_damaged().unwrap()) }
+    }
+    assert_eq!(disk.shared().list("").unwrap(), ["rows", "rows.aside-0.kept", "rows.aside-1.kept"]);
+}

@@ -1,0 +1,82 @@
+//! When the stores and logs that were set aside may go: only once a view is known to hold the last batch of each.
+//!
+//! A log names its batches. Most of a damaged store is sound, so it can usually name its last too. If it cannot, the log
+//! that was found beside it speaks for it. If there was none, nothing ever can, and it is left to the operator.
+
+use std::io;
+use std::sync::Arc;
+
+use pactfs_commit::{Epoch, Mark, Past, Stored};
+use pactfs_store::Store;
+use pactfs_types::Position;
+
+use crate::call::{Caller, Request, Response};
+use crate::lineage::{self, Kinship, kinship};
+use crate::log::DiskLog;
+use crate::shared::Shared;
+
+/// At start, before the log is written to: the batches that a view must hold. `stored` learns how far we had got. Blocks.
+pub fn take_stock(log: &DiskLog, store: &Store, stored: &mut Stored) -> io::Result<Vec<Mark>> {
+    let mut marks = log.last_set_aside.clone();
+    if !store.was_damaged() {
+        return Ok(marks);
+    }
+    let logged = stored.undecided.after;
+    let has_log = !marks.is_empty() || logged.born != Epoch::default();
+    let last = lineage::last_of_damaged(store);
+    let last = last.inspect_err(|error| tracing::warn!("cannot read a store that was set aside: {error}")).ok();
+    if last.as_ref().is_none_or(|last| last.contains(&None) && !has_log) {
+        store.keep_damaged()?;
+    }
+    for mark in last.into_iter().flatten().map(|last| last.unwrap_or(logged)) {
+        if !Past::from(logged).and(stored.set_aside).is_foreign_to(mark.into()) {
+            stored.set_aside = stored.set_aside.and(mark.into());
+        }
+        marks.push(mark);
+    }
+    if stored.log_epoch == Epoch::default() {
+        // Even if nothing tells how far it had got, there was a filesystem here.
+        stored.set_aside.position = stored.set_aside.position.max(Position(1));
+    }
+    Ok(marks)
+}
+
+/// For when we have rejoined: settles it by what we hold ourselves. Returns whether it is settled.
+pub async fn settle_as_member(shared: &Arc<Shared>) -> bool {
+    let own = shared.blocking(|shared| shared.set_aside.iter().map(|mark| kinship(shared, *mark)).collect());
+    settle(shared, own.await).await
+}
+
+/// For when the disk is full, and a view serves without us: settles it by what the coordinator holds.
+pub async fn settle_by_asking(shared: &Arc<Shared>) -> bool {
+    let Some(coordinator) = shared.with(|core| core.node.status().coordinator) else { return false };
+    let Some(mut caller) = Caller::dial(shared, coordinator).await else { return false };
+    let mut answers = Vec::new();
+    for mark in &shared.set_aside {
+        let answer = caller.call(&Request::Kinship(*mark), shared.config.dial_timeout).await;
+        let Some(Response::Kinship(kinship)) = answer else { return false };
+        answers.push(kinship);
+    }
+    settle(shared, answers).await
+}
+
+async fn settle(shared: &Arc<Shared>, kinships: Vec<Kinship>) -> bool {
+    let is_apart = kinships.contains(&Kinship::Apart);
+    if !is_apart && kinships.contains(&Kinship::Ahead) {
+        return false;
+    }
+    let settling = shared.blocking(move |Shared { store, log, .. }| {
+        if is_apart {
+            store.keep_damaged()?;
+            tracing::error!("keeping what was set aside, since it has commits that the others lack");
+            return Ok(());
+        }
+        if store.discard_damaged()? {
+            tracing::error!(
+                "keeping what was set aside as `store/*.kept`, since it may have commits that the others lack"
+            );
+        }
+        log.discard_damaged()
+    });
+    settling.await.inspect_err(|error| tracing::warn!("cannot settle what was set aside: {error}")).is_ok()
+}
