@@ -12,6 +12,6 @@ wait, but does not count toward those two limits, since it ran beside another at
 **Test.** The two in `crates/jobs/src/scheduler/tests/backoff.rs`. Both failed without the fix. The recorded run, which met the bug
 by chance, was not repeated.
 
-**Cost.** If the datanodes stay full, a task that had duplicates takes longer to fail: up to about 40 minutes, not four.
+**Cost.** If the datanodes stay full, a task that had duplicates takes longer to fail: up to about 40 minutes, not four. [That has since been fixed](duplicates-put-off-failure-on-full-datanodes.md).
 
 **Attempt to break it.** An independent review read it, and found that [a chain of duplicates never ended](chain-of-duplicates-never-ends.md). It ran no job on real processes.

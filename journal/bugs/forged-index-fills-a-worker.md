@@ -8,7 +8,7 @@
 
 **Test.** `a_worker_takes_no_index_with_more_parts_than_the_job_has` is the attack, and failed without the fix. The worker now takes about 120 MiB.
 
-**Cost.** None. [Indexes of an honest size still add up](indexes-of-runs-fill-a-worker.md).
+**Cost.** None. [Indexes of an honest size added up too](indexes-of-runs-fill-a-worker.md).
 
 **Attempt to break it.** An independent review compared the bound with what makes an index: an honest one has at most eight samples for each part, and a combiner's output is partitioned as the job is.
 Sixteen jobs of 1 to 16 reduces, by range and by hash, with and without a combiner, gave the right lines. It did not make sure that a worker loaded an index from a saved run.

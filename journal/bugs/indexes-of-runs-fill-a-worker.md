@@ -1,13 +1,16 @@
-# The indexes of a job's runs can fill a worker's memory
+# The indexes of a job's runs could fill a worker's memory
 
 **Showed.** 4,000 maps each printed two bytes for 10,000 reduces, and their worker grew by 335 MiB. A job may have a million tasks.
 
-**Cause.** A run's index takes 8 bytes for each reduce, or by reading up to about 250 KB for a sort. Its holder keeps it until the job ends, and only the run's content is charged to the worker's budget for runs.
+**Cause.** A run's index took 8 bytes for each reduce, or up to about 250 KB for a sort. Its holder kept it until the job ended, whether the run was shelved or saved, and only the run's content was charged to a budget.
 
-**Fix.** None was tried, for want of time. Charging the index as the run is shelved would not do: the run would be saved instead, and its holder keeps the indexes of saved runs too. Those need a bounded cache, and cuts that are made a few runs at a time.
+**Fix.** Every index that a worker keeps holds a share of one of two budgets, each a 64th of its `--memory` and at most 128 MiB. A run whose index does not fit the first is saved in the filesystem, and not shelved.
+The second caches the indexes of saved runs. Those that do not fit there are read for each cut, 128 at a time, and dropped. An index in memory also leaves out empty partitions.
 
-**Test.** `bugs/open/indexes-of-runs-fill-a-worker` exits 1.
+**Test.** `no_more_runs_are_shelved_than_there_is_memory_for_the_indexes_of`, which needs the new budget to compile, and `runs_whose_indexes_do_not_fit_in_memory_are_saved_and_read_all_the_same`,
+which failed without the fix. Neither measures the cache. The reproduction then exited 0.
 
-**Cost.** None.
+**Cost.** Beyond the first budget maps commit their runs, and beyond the second each reduce has those indexes read again, which is slow. Jobs share the budgets, so one such job slows others' shuffles.
+A partition that is not empty takes 12 bytes, not 8. No format changed.
 
 **Attempt to break it.** None yet.

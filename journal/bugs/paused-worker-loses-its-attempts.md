@@ -12,6 +12,6 @@ wrote and looked through `data`, each ran once through pauses of 26 and 29 s. Th
 that those still expire.
 
 **Cost.** A session's row is one byte longer, within the store's format 6. A dead worker's transactions stay open for 20 s longer, and so do the
-versions that they pin and the blocks that they stored. They hold no lock.
+versions that they pin and the blocks that they stored. They hold no lock. [That breaks another promise](silent-workers-transactions-last-longer.md).
 
 **Attempt to break it.** [A second independent review](../reviews/late-fixes.md) only read it, and found nothing. The role is in the row, so a successor gives the same lease.

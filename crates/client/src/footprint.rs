@@ -197,6 +197,7 @@ impl Trace {
             | Op::DeleteSnapshot { .. }
             | Op::PinInput { .. }
             | Op::Label(_)
+            | Op::ExpectLasting { .. }
             | Op::KeepRemoved { .. } => {}
         }
     }

@@ -10,11 +10,18 @@ use pactfs_types::op::{AttributeChange, Detail, Op};
 use pactfs_types::{Error, ErrorKind, FsPath, Result};
 
 use crate::JobState;
-use crate::job::{CANCELLED, Job, JobName, PUBLISHED_PREFIX, WINS_PREFIX};
+use crate::job::{CANCELLED, Job, JobId, JobName, PUBLISHED_PREFIX, WINS_PREFIX};
 use crate::scheduler::decode;
 
 /// Returns `Cancelled`, or `Published` if that came first. `client` is the job's `user`, or an administrator.
-pub async fn cancel_without_scheduler(client: &Client, user: &str, name: &str) -> Result<JobState> {
+///
+/// If a scheduler has been asked to cancel the job `meant`, it cancels no other, since the name may have passed on.
+pub async fn cancel_without_scheduler(
+    client: &Client,
+    user: &str,
+    name: &str,
+    meant: Option<JobId>,
+) -> Result<JobState> {
     let link = &JobName { user: user.to_owned(), name: name.to_owned() }.work();
     let explain = |error: Error| match error.kind {
         ErrorKind::NotFound => Error::not_found(format!("{user} has no job called {name:?} that has not ended")),
@@ -23,6 +30,9 @@ pub async fn cancel_without_scheduler(client: &Client, user: &str, name: &str) -
     let cancel = |txn: Transaction| async move {
         // An administrator may not change a user's folder through the schedulers' link.
         let work: FsPath = txn.lstat(link).await.map_err(explain)?.target.unwrap_or_default().parse()?;
+        if meant.is_some_and(|meant| meant.work() != work) {
+            return Err(Error::not_found(format!("the job {name} has ended, and has been submitted or resumed since")));
+        }
         match txn.read_note(&work.parent().ok_or_else(|| Error::corrupt(format!("{link} leads to no job")))?).await {
             Ok(note) => return take_over(txn, &decode(&note)?).await,
             Err(error) if error.kind == ErrorKind::Denied => {}

@@ -179,7 +179,15 @@ impl JobClient {
     /// Returns the final status, which is not `Cancelled` if the job had ended otherwise. A failed job that could
     /// have been resumed is cancelled too, and its work discarded.
     pub async fn cancel(&self, name: &str) -> Result<JobStatus> {
-        let request = |holder| Request::Cancel { job: self.which(name), holder };
+        self.cancel_and_note(name, &mut None).await
+    }
+
+    /// Notes which job it has asked a scheduler to cancel, if it got so far. With no answer, that may have been done.
+    pub async fn cancel_and_note(&self, name: &str, meant: &mut Option<JobId>) -> Result<JobStatus> {
+        let request = |holder| {
+            *meant = holder;
+            Request::Cancel { job: self.which(name), holder }
+        };
         status_in(self.call_for_holder(request, Bytes::new()).await.map_err(error_in)?)
     }
 
@@ -203,7 +211,7 @@ impl JobClient {
     /// Puts a request about whichever job has the name now.
     async fn call_for_holder(
         &self,
-        request: impl Fn(Option<JobId>) -> Request,
+        mut request: impl FnMut(Option<JobId>) -> Request,
         body: Bytes,
     ) -> Result<Response, Refusal> {
         let mut holder = None;

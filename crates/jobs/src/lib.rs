@@ -30,6 +30,7 @@ mod waypoint;
 mod worker;
 
 pub use cancellation::cancel_without_scheduler;
+pub use job::JobId;
 pub use job_client::JobClient;
 pub use log_follower::LogNews;
 pub use report::{

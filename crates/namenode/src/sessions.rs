@@ -57,7 +57,7 @@ pub(crate) struct Session {
     pub user: Arc<User>,
     opener: Bearer,
     /// Its opener's.
-    role: Role,
+    pub role: Role,
     usage: Arc<Usage>,
     state: Mutex<State>,
     /// Held during a renewal, since what one costs depends on the one before it.

@@ -110,6 +110,7 @@ impl Coordinator {
         let (granted, now_ns) = (open.snapshot.lock(), self.host.wall_clock().as_nanos() as i64);
         Transaction::new(open.id, open.session.user.clone(), granted.pin.snapshot.clone(), now_ns)
             .with_hindsight(granted.grant.claim.hindsight)
+            .of_administrator(open.session.role == pactfs_types::Role::Admin)
     }
 
     /// Steps that turn out to be long give up their `permit`.

@@ -173,6 +173,13 @@ pub enum Op {
         inode: InodeId,
         seen_at: FsPath,
     },
+    /// Fails if the transaction has so far done what its job's publication would spoil: put or written anything but a new
+    /// folder at or below `replaced`, or made a link in [`JOBS_FOLDER`] whose target lies in one of the `transient` folders.
+    /// What it finds is not validated.
+    ExpectLasting {
+        replaced: Option<FsPath>,
+        transient: Vec<String>,
+    },
 }
 
 /// Nothing is stored below this.
@@ -220,7 +227,7 @@ impl Op {
     fn may_add(&self) -> bool {
         use Op::{DeleteSnapshot, ExpectLastLink, Label, Remove, Truncate};
         let frees = matches!(self, Remove { .. } | DeleteSnapshot { .. } | Truncate { .. } | ExpectLastLink { .. });
-        !(frees || self.only_reads() || matches!(self, Label(_)))
+        !(frees || self.only_reads() || matches!(self, Label(_) | Self::ExpectLasting { .. }))
     }
 
     /// For operations that come from an ordinary user or a task.

@@ -4,7 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
-use pactfs_jobs::{AttemptOutcome, AttemptReport, JobState, JobStatus, LogNews, Submission, cancel_without_scheduler};
+use pactfs_jobs::{
+    AttemptOutcome, AttemptReport, JobId, JobState, JobStatus, LogNews, Submission, cancel_without_scheduler,
+};
 use pactfs_types::{Error, ErrorKind};
 use serde_json::json;
 
@@ -136,9 +138,10 @@ impl Job {
                 context.report(&attempts, || attempts.iter().map(describe_attempt).collect())
             }
             Self::Cancel(it) => {
-                let (state, report) = match of(&it).cancel(&it.name).await {
+                let mut meant = None;
+                let (state, report) = match of(&it).cancel_and_note(&it.name, &mut meant).await {
                     Err(error) if error.kind.ends_transaction() => {
-                        let state = cancel_directly(context, &it, error).await?;
+                        let state = cancel_directly(context, &it, meant, error).await?;
                         (state, json!({"name": it.name, "state": state}))
                     }
                     job => job.inspect(pass_on_warning).map(|job| (job.state, json!(job)))?,
@@ -151,10 +154,10 @@ impl Job {
 }
 
 /// Asking a scheduler has failed with `silence`.
-async fn cancel_directly(context: &Context, job: &Which, silence: Error) -> Result<JobState> {
+async fn cancel_directly(context: &Context, job: &Which, meant: Option<JobId>, silence: Error) -> Result<JobState> {
     let caller = context.config()?.credentials.identity()?.name;
     let client = context.client()?;
-    let cancelled = cancel_without_scheduler(&client, job.user.as_ref().unwrap_or(&caller), &job.name).await;
+    let cancelled = cancel_without_scheduler(&client, job.user.as_ref().unwrap_or(&caller), &job.name, meant).await;
     client.close().await;
     // If the job has ended, the request that went unanswered may be what ended it. But a scheduler refuses a stranger too.
     let is_stranger = job.user.as_ref().is_some_and(|user| *user != caller);

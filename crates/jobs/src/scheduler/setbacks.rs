@@ -10,8 +10,7 @@
 //! | found the datanodes full, perhaps by its own doing | waits twice as long each time | 9, which takes over four minutes |
 //! | was interrupted in any way | waits ever longer | 100, which takes an hour or more |
 //!
-//! The last two limits stand for a length of time. Duplicates run beside other attempts, so theirs only lengthen the wait.
-//! But duplicates can follow each other for ever, so twice the limit is the end, whoever met it.
+//! The last two limits stand for a length of time, so they count [`Tries`]: attempts that ran side by side are one.
 //!
 //! All of it is worked out from the job's timeline, so a scheduler's successor knows it too.
 
@@ -55,6 +54,8 @@ struct Setback {
     worker: NodeName,
     kind: Kind,
     of_duplicate: bool,
+    started_ms: u64,
+    ended_ms: u64,
     /// Kept only for the last of each kind. It reads on from "the attempt".
     reason: String,
 }
@@ -67,6 +68,37 @@ enum Kind {
     OutsideConflict,
     Shortage,
     Other,
+}
+
+/// Setbacks that followed one another, each after the wait that the one before had called for. One whose attempt was
+/// already running by then is not counted, and calls for no wait, so duplicates neither hasten a task's end nor put it off.
+#[derive(Default)]
+struct Tries {
+    count: usize,
+    /// After the end of the latest attempt.
+    wait_left: Duration,
+}
+
+impl Tries {
+    /// `wait` is what follows so many tries.
+    fn among<'a>(setbacks: impl Iterator<Item = &'a Setback>, wait: fn(usize) -> Duration) -> Self {
+        let mut setbacks = Vec::from_iter(setbacks);
+        setbacks.sort_by_key(|setback| setback.ended_ms);
+        let (mut tries, mut counted) = (Self::default(), None::<&Setback>);
+        for setback in setbacks {
+            // An attempt begins either before a wait or after it. Its start is known only roughly.
+            let ran_beside = |last: &&Setback| {
+                (last.of_duplicate || setback.of_duplicate)
+                    && setback.started_ms < last.ended_ms.saturating_add(wait(tries.count).as_millis() as u64 / 2)
+            };
+            let beside = counted.filter(ran_beside);
+            tries.count += usize::from(beside.is_none());
+            let last = beside.unwrap_or(setback);
+            tries.wait_left = wait(tries.count).saturating_sub(Duration::from_millis(setback.ended_ms - last.ended_ms));
+            counted = Some(last);
+        }
+        tries
+    }
 }
 
 impl Setbacks {
@@ -97,7 +129,9 @@ impl Setbacks {
             }
             _ => report.reason.clone(),
         };
-        self.list.push(Setback { attempt, worker: report.worker, kind, of_duplicate: report.duplicate, reason });
+        let &AttemptReport { worker, duplicate: of_duplicate, started_ms, duration_ms, .. } = report;
+        let ended_ms = started_ms.saturating_add(duration_ms);
+        self.list.push(Setback { attempt, worker, kind, of_duplicate, started_ms, ended_ms, reason });
     }
 
     /// For a task that has been given up, since a job may keep going through very many.
@@ -123,16 +157,16 @@ impl Setbacks {
                  results in its working folder, named in `outputs`"
             ));
         }
-        let tries = || self.list.iter().filter(|setback| !setback.of_duplicate && setback.kind != Kind::Failure);
-        let shortages = tries().filter(|setback| setback.kind == Kind::Shortage).count();
-        let shortages = shortages.max(self.of(Kind::Shortage).count() / 2);
-        if let Some(Setback { reason, .. }) = self.of(Kind::Shortage).last().filter(|_| shortages >= SHORTAGES_MAX) {
+        // If only duplicates met the shortage, and the attempt that outlasted them has ended otherwise, it may be long over.
+        let is_short = self.list.iter().max_by_key(|it| it.ended_ms).is_some_and(|it| it.kind == Kind::Shortage);
+        let has_had_enough = self.shortages().count >= SHORTAGES_MAX + usize::from(!is_short);
+        if let Some(Setback { reason, .. }) = self.of(Kind::Shortage).last().filter(|_| has_had_enough) {
             return Some(format!("found no room {SHORTAGES_MAX} times; the last attempt {reason}"));
         }
         if reached(Kind::WorkerLost, LOSSES_MAX).is_some() {
             return Some(self.verdict_on_lost_workers());
         }
-        let last = self.list.last().filter(|_| tries().count().max(self.interruptions() / 2) >= INTERRUPTIONS_MAX)?;
+        let last = self.list.last().filter(|_| self.interruptions().count >= INTERRUPTIONS_MAX)?;
         Some(format!("was interrupted {INTERRUPTIONS_MAX} times; the last attempt {}", last.reason))
     }
 
@@ -147,13 +181,10 @@ impl Setbacks {
 
     /// How long after the last attempt's end the next may start.
     pub fn backoff(&self) -> Duration {
-        let excess = self.interruptions().saturating_sub(INTERRUPTIONS_WITHOUT_WAIT) as u32;
         match self.list.last().map(|last| last.kind) {
             Some(Kind::WorkerLost) if self.may_kill_workers() => WAIT_AFTER_LOSSES,
-            Some(Kind::Shortage) => {
-                WAIT_AFTER_SHORTAGE * (1 << (self.of(Kind::Shortage).count().min(SHORTAGES_MAX) - 1))
-            }
-            Some(Kind::Trouble | Kind::Other) => WAIT_STEP * excess * excess,
+            Some(Kind::Shortage) => self.shortages().wait_left,
+            Some(Kind::Trouble | Kind::Other) => self.interruptions().wait_left,
             _ => Duration::ZERO,
         }
     }
@@ -187,8 +218,15 @@ impl Setbacks {
         workers
     }
 
-    fn interruptions(&self) -> usize {
-        self.list.len() - self.of(Kind::Failure).count()
+    fn shortages(&self) -> Tries {
+        let wait =
+            |count| if count < SHORTAGES_MAX { WAIT_AFTER_SHORTAGE * (1u32 << (count - 1)) } else { Duration::ZERO };
+        Tries::among(self.of(Kind::Shortage), wait)
+    }
+
+    fn interruptions(&self) -> Tries {
+        let wait = |count: usize| WAIT_STEP * count.saturating_sub(INTERRUPTIONS_WITHOUT_WAIT).pow(2) as u32;
+        Tries::among(self.list.iter().filter(|setback| setback.kind != Kind::Failure), wait)
     }
 
     fn of(&self, kind: Kind) -> impl Iterator<Item = &Setback> {

@@ -19,6 +19,7 @@ use pactfs_types::{NodeName, Role, wire};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 
 use super::cut::{Cut, CutList, length};
 use super::detour::{Detours, Starved};
@@ -64,6 +65,8 @@ pub struct Depot {
     network: Arc<dyn Network>,
     name: NodeName,
     room: Room,
+    /// For the indexes of saved runs, of all jobs. It has a permit for each byte.
+    cache_memory: Arc<Semaphore>,
     pub(super) detours: Detours,
     shelves: Mutex<FxHashMap<JobId, Arc<Shelf>>>,
     slices: SliceCache,
@@ -79,17 +82,18 @@ impl Depot {
         scheduler: SchedulerLink,
         name: NodeName,
         folder: PathBuf,
-        memory_bytes: usize,
+        (memory_bytes, index_bytes): (usize, usize),
     ) -> io::Result<Self> {
-        let (host, network, room) = (host.clone(), network.clone(), Room::clear(folder, memory_bytes)?);
+        let (host, network, room) = (host.clone(), network.clone(), Room::clear(folder, memory_bytes, index_bytes)?);
+        let cache_memory = Arc::new(Semaphore::new(index_bytes));
         let (detours, (shelves, slices, channels)) = (Detours::new(&host, scheduler), Default::default());
-        Ok(Self { host, network, name, room, detours, shelves, slices, channels })
+        Ok(Self { host, network, name, room, cache_memory, detours, shelves, slices, channels })
     }
 
     /// Makes a shelf for a job that shuffles, or brings it up to date. `client` has the submitter's rights.
     pub fn learn(&self, job: &Arc<Job>, client: &Client) {
         if job.spec.reduce.is_some() {
-            let new = || Arc::new(Shelf::new(&self.host, job.clone(), client.clone()));
+            let new = || Arc::new(Shelf::new(&self.host, job.clone(), client.clone(), self.cache_memory.clone()));
             self.shelves.lock().entry(job.id).or_insert_with(new).renew(job.clone());
         }
     }

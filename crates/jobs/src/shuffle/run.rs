@@ -1,6 +1,8 @@
 //! One shelved run: in memory while the worker's budget lasts, and otherwise in a file.
 //!
 //! Files are never synced, and a worker that starts removes them all. Their checksums stay in memory.
+//!
+//! So does every run's index, which has a budget of its own. A run for whose index there is no room is not shelved.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
@@ -23,11 +25,16 @@ const PAGE_BYTES: usize = 8 << 10;
 const SHELVED_BYTES_MAX: u64 = 128 << 20;
 /// Shelves leave a tenth of the disk to tasks, or this much if that is less.
 const RESERVE_BYTES_MAX: u64 = 16 << 30;
+/// About what it takes to know of one more run, beside its index.
+pub(super) const ENTRY_BYTES: usize = 512;
 
 /// Where a worker has room for runs.
 pub(super) struct Room {
-    /// A permit for each byte.
+    /// These have a permit for each byte.
     memory: Arc<Semaphore>,
+    index_memory: Arc<Semaphore>,
+    /// What is left free on the disk, if that is less than a tenth of it.
+    reserve_bytes_max: u64,
     folder: PathBuf,
     files_made: AtomicU64,
 }
@@ -36,6 +43,7 @@ pub(super) struct Room {
 pub struct Run {
     pub fingerprint: u64,
     pub index: RunIndex,
+    _index_budget: OwnedSemaphorePermit,
     place: Place,
 }
 
@@ -51,10 +59,11 @@ struct RunFile {
 }
 
 impl Room {
-    pub fn clear(folder: PathBuf, memory_bytes: usize) -> io::Result<Self> {
+    pub fn clear(folder: PathBuf, memory_bytes: usize, index_bytes: usize) -> io::Result<Self> {
         _ = fs::remove_dir_all(&folder);
         DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
-        Ok(Self { memory: Arc::new(Semaphore::new(memory_bytes)), folder, files_made: AtomicU64::new(0) })
+        let [memory, index_memory] = [memory_bytes, index_bytes].map(|bytes| Arc::new(Semaphore::new(bytes)));
+        Ok(Self { memory, index_memory, reserve_bytes_max: RESERVE_BYTES_MAX, folder, files_made: AtomicU64::new(0) })
     }
 
     /// Gives the sorter back if there is no room. It blocks.
@@ -64,12 +73,21 @@ impl Room {
         if bytes_max > SHELVED_BYTES_MAX {
             return Ok(Err(Box::new(sorter)));
         }
+        let beside_index = ENTRY_BYTES + (bytes_max as usize).div_ceil(PAGE_BYTES) * size_of::<u32>();
+        let wanted = (beside_index + sorter.index_bytes_max()) as u32;
+        let Ok(mut index_budget) = self.index_memory.clone().try_acquire_many_owned(wanted) else {
+            return Ok(Err(Box::new(sorter)));
+        };
+        let run = move |fingerprint, index: RunIndex, place| {
+            let needed = index_budget.split(beside_index + index.memory_bytes());
+            Run { fingerprint, index, _index_budget: needed.unwrap_or(index_budget), place }
+        };
         if let Ok(budget) = self.memory.clone().try_acquire_many_owned(bytes_max as u32) {
             let mut content = Vec::with_capacity(budget.num_permits());
             let index = sorter.finish(&mut content)?;
             let fingerprint = xxhash_rust::xxh3::xxh3_64(&content);
             let place = Place::Memory { content: content.into(), _budget: budget };
-            return Ok(Ok(Run { fingerprint, index, place }));
+            return Ok(Ok(run(fingerprint, index, place)));
         }
         if !self.disk_has_room(bytes_max) {
             return Ok(Err(Box::new(sorter)));
@@ -79,12 +97,12 @@ impl Room {
         let made = RunFile { path, page_sums: Vec::new() };
         let mut writer = FileWriter { file, made, bytes: 0, fingerprint: Xxh3Default::new() };
         let index = sorter.finish(&mut writer)?;
-        Ok(Ok(Run { fingerprint: writer.fingerprint.digest(), index, place: Place::File(writer.made) }))
+        Ok(Ok(run(writer.fingerprint.digest(), index, Place::File(writer.made))))
     }
 
     fn disk_has_room(&self, bytes: u64) -> bool {
         rustix::fs::statvfs(&self.folder).is_ok_and(|disk| {
-            disk.f_bavail * disk.f_frsize >= bytes + (disk.f_blocks * disk.f_frsize / 10).min(RESERVE_BYTES_MAX)
+            disk.f_bavail * disk.f_frsize >= bytes + (disk.f_blocks * disk.f_frsize / 10).min(self.reserve_bytes_max)
         })
     }
 }
@@ -167,6 +185,11 @@ mod tests {
 
     const RUN_BYTES: u64 = 7 * 30_000;
 
+    /// It may fill the disk, so that it does not matter how full this machine's is.
+    fn room(folder: &tempfile::TempDir, memory_bytes: usize) -> Room {
+        Room { reserve_bytes_max: 0, ..Room::clear(folder.path().into(), memory_bytes, 1 << 20).unwrap() }
+    }
+
     fn stow(room: &Room) -> Run {
         let budget = Budget { memory_bytes: 1 << 20, scratch: room.folder.clone() };
         let mut sorter = Sorter::new(Partitioning::WHOLE, budget);
@@ -177,7 +200,7 @@ mod tests {
     #[test]
     fn a_run_that_does_not_fit_in_memory_reads_the_same_from_its_file() {
         let folder = tempfile::tempdir().unwrap();
-        let room = Room::clear(folder.path().into(), RUN_BYTES as usize + 1).unwrap();
+        let room = room(&folder, RUN_BYTES as usize + 1);
         let (first, second) = (stow(&room), stow(&room));
         assert!(first.is_in_memory() && !second.is_in_memory());
         assert_eq!(first.fingerprint, second.fingerprint);
@@ -192,9 +215,32 @@ mod tests {
     }
 
     #[test]
+    fn no_more_runs_are_shelved_than_there_is_memory_for_the_indexes_of() {
+        let lines = String::from_iter((0..3000).map(|line| format!("{line:0130}\n").chars().rev().collect::<String>()));
+        for partitioning in [Partitioning::Hash { parts: 10_000 }, Partitioning::Range { parts: 10_000 }] {
+            for memory_bytes in [0, 1 << 30] {
+                let folder = tempfile::tempdir().unwrap();
+                let room = room(&folder, memory_bytes);
+                let stow = || {
+                    let budget = Budget { memory_bytes: 1 << 20, scratch: room.folder.clone() };
+                    let mut sorter = Sorter::new(partitioning, budget);
+                    sorter.push(lines.as_bytes()).unwrap();
+                    let bytes_max = sorter.index_bytes_max();
+                    room.stow(sorter).unwrap().ok().inspect(|run| assert!(run.index.memory_bytes() <= bytes_max))
+                };
+                let mut runs = Vec::from_iter(std::iter::from_fn(stow).take(50));
+                let bytes: usize = runs.iter().map(|run| run.index.memory_bytes()).sum();
+                assert!((600 << 10..1 << 20).contains(&bytes), "{bytes}");
+                runs.pop();
+                assert!(stow().is_some());
+            }
+        }
+    }
+
+    #[test]
     fn a_damaged_page_is_an_error() {
         let folder = tempfile::tempdir().unwrap();
-        let run = stow(&Room::clear(folder.path().into(), 0).unwrap());
+        let run = stow(&room(&folder, 0));
         File::options().write(true).open(folder.path().join("0")).unwrap().write_all_at(b"!", 9000).unwrap();
         assert!(run.read(0..8192).is_ok());
         assert!(run.read(8999..9001).is_err());

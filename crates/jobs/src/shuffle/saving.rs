@@ -22,7 +22,6 @@ use crate::waypoint::waypoint;
 const PIECE_BYTES: u64 = 1 << 20;
 /// Several times what the index of a job with the most reduces takes.
 const FOOTER_BYTES_MAX: u64 = 4 << 20;
-const FOOTERS_AT_ONCE: usize = 128;
 
 /// A run that is on datanodes, for a commit to put in a "won" record.
 pub struct StoredRun {
@@ -103,17 +102,13 @@ pub(super) async fn load_indexes(files: &Files, job: &Job, runs: &[RunId]) -> Re
     let footer =
         |run: &RunId| FileRange { path: job.win(TaskId::map(run.map)), offset: run.bytes, length: FOOTER_BYTES_MAX };
     let partitioning = job.spec.reduce.as_ref().map_or(Partitioning::WHOLE, |reduce| reduce.partitioning());
-    let mut indexes = Vec::with_capacity(runs.len());
-    for runs in runs.chunks(FOOTERS_AT_ONCE) {
-        for (run, footer) in runs.iter().zip(files.read_many(&Vec::from_iter(runs.iter().map(footer))).await?) {
-            // The submitter can have changed it.
-            match wire::decode_within::<(u64, RunIndex)>(&footer?, wire::USER_VALUES_MAX) {
-                Ok(((fingerprint, index), _)) if fingerprint == run.fingerprint && index.suits(partitioning) => {
-                    indexes.push(index)
-                }
-                _ => return Err(Error::corrupt(format!("the saved output of map {} is damaged", run.map))),
-            }
+    let footers = files.read_many(&Vec::from_iter(runs.iter().map(footer))).await?;
+    let index_in = |(run, footer): (&RunId, Result<Bytes>)| {
+        // The submitter can have changed it.
+        match wire::decode_within::<(u64, RunIndex)>(&footer?, wire::USER_VALUES_MAX) {
+            Ok(((fingerprint, index), _)) if fingerprint == run.fingerprint && index.suits(partitioning) => Ok(index),
+            _ => Err(Error::corrupt(format!("the saved output of map {} is damaged", run.map))),
         }
-    }
-    Ok(indexes)
+    };
+    runs.iter().zip(footers).map(index_in).collect()
 }

@@ -11,16 +11,18 @@ use pactfs_host::Host;
 use pactfs_records::{Partition, RunIndex};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Generation;
 use super::cut::{Cut, Segment, Source, length};
 use super::routes::RunId;
-use super::run::Run;
+use super::run::{ENTRY_BYTES, Run};
 use super::saving::{load_indexes, save_run};
 use crate::job::{Job, Win};
 use crate::waypoint::waypoint;
 
 const SAVES_AT_ONCE: usize = 8;
+const INDEXES_AT_ONCE: usize = 128;
 /// Up to this much is copied from memory without going to another thread.
 const BRIEF_BYTES_MAX: u64 = 256 << 10;
 
@@ -31,8 +33,10 @@ pub(super) struct Shelf {
     /// With the submitter's rights.
     client: Client,
     entries: Mutex<FxHashMap<RunId, Entry>>,
-    /// The indexes of saved runs that are not on the shelf. Locked by whoever fetches more, since many reduces ask at once.
-    saved_indexes: tokio::sync::Mutex<FxHashMap<RunId, Arc<RunIndex>>>,
+    /// The indexes of saved runs that are not on the shelf, as far as `cache_memory` goes. Every cut goes through all of its
+    /// runs, so none would be gained by evicting. Locked by whoever fetches more, since many reduces ask at once.
+    saved_indexes: tokio::sync::Mutex<FxHashMap<RunId, (RunIndex, OwnedSemaphorePermit)>>,
+    cache_memory: Arc<Semaphore>,
 }
 
 #[derive(Clone)]
@@ -45,13 +49,16 @@ struct Entry {
 
 enum Found {
     Shelved(Arc<Run>),
-    Saved(Arc<RunIndex>),
+    Saved(Located),
 }
 
+/// The bytes of a run that each of some partitions has, by its place among them. Those with none are left out.
+type Located = Vec<(usize, Range<u64>)>;
+
 impl Shelf {
-    pub fn new(host: &Host, job: Arc<Job>, client: Client) -> Self {
+    pub fn new(host: &Host, job: Arc<Job>, client: Client, cache_memory: Arc<Semaphore>) -> Self {
         let (entries, saved_indexes) = Default::default();
-        Self { host: host.clone(), job: Mutex::new(job), client, entries, saved_indexes }
+        Self { host: host.clone(), job: Mutex::new(job), client, entries, saved_indexes, cache_memory }
     }
 
     pub fn job(&self) -> Arc<Job> {
@@ -77,7 +84,7 @@ impl Shelf {
     /// One cut for each of `partitions`, which are consecutive. They enclose their bytes if all together have no more than
     /// `enclosed_max`.
     pub async fn cut(&self, runs: &[RunId], partitions: Vec<Partition>, enclosed_max: u64) -> Result<Vec<Cut>, String> {
-        let found = self.find(runs).await?;
+        let found = self.find(runs, &partitions).await?;
         let shelved = || found.iter().filter_map(Found::shelved);
         let bytes: u64 = shelved().map(|run| length(&span(&run.index, &partitions))).sum();
         let is_brief = bytes <= BRIEF_BYTES_MAX && partitions.len() == 1 && shelved().all(|run| run.is_in_memory());
@@ -87,8 +94,9 @@ impl Shelf {
 
     /// Where a partition lies in runs that are all saved.
     pub async fn cut_saved(&self, runs: &[RunId], partition: &Partition) -> pactfs_types::Result<Cut> {
-        let found = Vec::from_iter(self.saved_indexes(runs).await?.into_iter().map(Found::Saved));
-        Ok(cut(&found, std::slice::from_ref(partition), false).expect("nothing is read").remove(0))
+        let partitions = std::slice::from_ref(partition);
+        let found = Vec::from_iter(self.locate_in_saved(runs, partitions).await?.into_iter().map(Found::Saved));
+        Ok(cut(&found, partitions, false).expect("nothing is read").remove(0))
     }
 
     pub async fn read(&self, ranges: Vec<(RunId, Range<u64>)>) -> Result<Vec<Bytes>, String> {
@@ -120,26 +128,37 @@ impl Shelf {
         self.entries.lock().get(&id).cloned().ok_or_else(|| format!("it lacks the run of map {}", id.map))
     }
 
-    async fn find(&self, runs: &[RunId]) -> Result<Vec<Found>, String> {
+    async fn find(&self, runs: &[RunId], partitions: &[Partition]) -> Result<Vec<Found>, String> {
         let shelved = {
             let entries = self.entries.lock();
             Vec::from_iter(runs.iter().map(|id| entries.get(id).map(|entry| entry.run.clone())))
         };
         let lacking = Vec::from_iter(runs.iter().zip(&shelved).filter(|(_, run)| run.is_none()).map(|(&id, _)| id));
-        let saved = self.saved_indexes(&lacking).await.map_err(|error| format!("it lacks a run: {error}"))?;
+        let saved =
+            self.locate_in_saved(&lacking, partitions).await.map_err(|error| format!("it lacks a run: {error}"))?;
         let mut saved = saved.into_iter().map(Found::Saved);
         Ok(shelved.into_iter().filter_map(|run| run.map(Found::Shelved).or_else(|| saved.next())).collect())
     }
 
-    async fn saved_indexes(&self, runs: &[RunId]) -> pactfs_types::Result<Vec<Arc<RunIndex>>> {
-        if runs.is_empty() {
-            return Ok(Vec::new());
+    /// It holds only a few indexes at a time, beside those that are cached.
+    async fn locate_in_saved(&self, runs: &[RunId], partitions: &[Partition]) -> pactfs_types::Result<Vec<Located>> {
+        let mut located = Vec::with_capacity(runs.len());
+        for runs in runs.chunks(INDEXES_AT_ONCE) {
+            let mut known = self.saved_indexes.lock().await;
+            let unknown = Vec::from_iter(runs.iter().copied().filter(|id| !known.contains_key(id)));
+            let mut loaded = FxHashMap::default();
+            if !unknown.is_empty() {
+                loaded.extend(unknown.iter().copied().zip(load_indexes(&self.client, &self.job(), &unknown).await?));
+            }
+            let index_of = |id| known.get(id).map_or_else(|| &loaded[id], |(index, _)| index);
+            located.extend(runs.iter().map(|id| locate(index_of(id), partitions)));
+            for (id, index) in loaded {
+                let budget =
+                    self.cache_memory.clone().try_acquire_many_owned((ENTRY_BYTES + index.memory_bytes()) as u32);
+                known.extend(budget.ok().map(|budget| (id, (index, budget))));
+            }
         }
-        let mut known = self.saved_indexes.lock().await;
-        let unknown = Vec::from_iter(runs.iter().copied().filter(|id| !known.contains_key(id)));
-        let loaded = load_indexes(&self.client, &self.job(), &unknown).await?;
-        known.extend(unknown.into_iter().zip(loaded.into_iter().map(Arc::new)));
-        Ok(runs.iter().map(|id| known[id].clone()).collect())
+        Ok(located)
     }
 }
 
@@ -147,6 +166,15 @@ impl Found {
     fn shelved(&self) -> Option<&Run> {
         if let Self::Shelved(run) = self { Some(run) } else { None }
     }
+}
+
+fn locate(index: &RunIndex, partitions: &[Partition]) -> Located {
+    partitions
+        .iter()
+        .map(|partition| index.locate(partition))
+        .enumerate()
+        .filter(|(_, bytes)| !bytes.is_empty())
+        .collect()
 }
 
 /// The bytes of a run that hold all of these consecutive partitions.
@@ -160,15 +188,17 @@ fn span(index: &RunIndex, partitions: &[Partition]) -> Range<u64> {
 fn cut(runs: &[Found], partitions: &[Partition], enclose: bool) -> io::Result<Vec<Cut>> {
     let mut cuts = vec![(Vec::new(), Vec::new()); partitions.len()];
     for (run, found) in (0..).zip(runs) {
-        let (index, source) = match found {
-            Found::Shelved(shelved) => (&shelved.index, if enclose { Source::Enclosed } else { Source::Shelf }),
-            Found::Saved(index) => (&**index, Source::Filesystem),
+        let (located, source) = match found {
+            Found::Shelved(shelved) => {
+                (&locate(&shelved.index, partitions), if enclose { Source::Enclosed } else { Source::Shelf })
+            }
+            Found::Saved(located) => (located, Source::Filesystem),
         };
-        let span = span(index, partitions);
+        let span = found.shelved().map(|shelved| span(&shelved.index, partitions)).unwrap_or_default();
         let content = found.shelved().filter(|_| enclose).map(|shelved| shelved.read(span.clone())).transpose()?;
-        for (partition, (segments, enclosed)) in partitions.iter().zip(&mut cuts) {
-            let mut bytes = index.locate(partition);
-            if let Some(content) = content.as_ref().filter(|_| !bytes.is_empty()) {
+        for (nth, mut bytes) in located.iter().cloned() {
+            let (partition, (segments, enclosed)) = (&partitions[nth], &mut cuts[nth]);
+            if let Some(content) = &content {
                 let within = bytes.start.wrapping_sub(span.start) as usize..bytes.end.wrapping_sub(span.start) as usize;
                 let lines = content.get(within).ok_or_else(|| io::Error::other("the partitions are out of order"))?;
                 let own = partition.trim(lines);

@@ -141,6 +141,11 @@ impl WorkerConfig {
         }
     }
 
+    /// The memory for the indexes of shelved runs. Further runs are saved, and as much again caches the indexes of those.
+    fn index_bytes(&self) -> usize {
+        (self.memory_bytes / 64).min(128 << 20) as usize
+    }
+
     fn capacity(&self) -> Resources {
         Resources { cores: self.slots, memory_bytes: self.memory_bytes }
     }
@@ -265,7 +270,14 @@ impl Worker {
             holdings: Holdings::default(),
             kept_lines: KeptLines::default(),
             glimpses: Glimpses::default(),
-            depot: Arc::new(Depot::open(&host, &network, link(), config.name, runs, config.shelf_bytes)?),
+            depot: Arc::new(Depot::open(
+                &host,
+                &network,
+                link(),
+                config.name,
+                runs,
+                (config.shelf_bytes, config.index_bytes()),
+            )?),
         });
         // An attempt may hold hours of work, and nobody sits waiting for its requests.
         let options = Options {

@@ -99,7 +99,7 @@ fn enter(folder: &OwnedFd, name: CString, visit: &mut impl FnMut(&OwnedFd, &CStr
     for entry in Dir::read_from(folder)?.map_while(Result::ok) {
         let name = entry.file_name();
         // What is mounted there is not even asked for its kind, since it may never answer.
-        if entry.file_type() == FileType::Directory && open_below(folder, name).is_err_and(|it| it == Errno::XDEV) {
+        if is_mount_point(folder, name) {
             continue;
         }
         match rustix::fs::statat(folder, name, AtFlags::SYMLINK_NOFOLLOW) {
@@ -114,6 +114,11 @@ fn enter(folder: &OwnedFd, name: CString, visit: &mut impl FnMut(&OwnedFd, &CStr
 
 fn open_below(folder: impl AsFd, name: &CStr) -> Result<OwnedFd, Errno> {
     rustix::fs::openat2(folder, name, FOLDER, Mode::empty(), ResolveFlags::NO_XDEV)
+}
+
+fn is_mount_point(folder: impl AsFd, name: &CStr) -> bool {
+    let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    rustix::fs::openat2(folder, name, flags, Mode::empty(), ResolveFlags::NO_XDEV).is_err_and(|it| it == Errno::XDEV)
 }
 
 fn is_folder(stat: &Stat) -> bool {

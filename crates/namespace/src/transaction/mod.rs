@@ -14,11 +14,13 @@ mod held;
 mod hindsight;
 mod inspect;
 mod keeping;
+mod lasting;
 mod merge;
 mod names;
 mod reads;
 mod removal;
 mod resolve;
+mod system;
 mod trail;
 mod writes;
 
@@ -75,6 +77,8 @@ pub struct Transaction {
     /// What the running step may still spend, or `None` once it has asked for more.
     work_left: Option<usize>,
     hindsight: bool,
+    /// Whether it is an administrator's own, and not one that a scheduler or a worker runs with such rights.
+    is_administrators: bool,
     /// What hindsight goes by.
     present: Option<Arc<Snapshot>>,
     label: Option<TaskLabel>,
@@ -109,6 +113,7 @@ impl Transaction {
             expected: None,
             work_left: Some(usize::MAX),
             hindsight: false,
+            is_administrators: false,
             present: None,
             label: None,
             held: Held::default(),
@@ -268,6 +273,7 @@ impl Transaction {
             Op::DeleteSnapshot { name } => self.delete_snapshot(name)?,
             Op::ExpectLastLink { path } => self.expect_last_link(path)?,
             Op::KeepRemoved { folder } => self.keep_removed(folder)?,
+            Op::ExpectLasting { replaced, transient } => self.expect_lasting(replaced.as_ref(), transient)?,
             Op::Label(label) => self.set_label(label)?,
         }
         self.check_size().map(|()| Answer::Done)

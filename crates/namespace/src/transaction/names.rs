@@ -126,6 +126,7 @@ impl Transaction {
         }
         target.check_suits(moved.kind)?;
         let new_name = self.require_rename(&target)?;
+        self.check_jobs_can_spare(&source, Some(&target))?;
         if target.ancestors.contains(&moved.inode) {
             return Err(Error::invalid(format!("{from} cannot be moved into itself, as {to}")));
         }
@@ -375,6 +376,7 @@ impl Transaction {
 
     /// Gives up one link. Only the commit can tell whether it was the last, unless this transaction made the inode.
     fn release(&mut self, entry: Entry, place: &Place<'_>) -> Result<()> {
+        self.check_jobs_can_spare(place, None)?;
         self.writes.touch(entry).links -= 1;
         self.writes.shift(entry, place.folder_id(), -1);
         if self.discarded(entry.inode) {

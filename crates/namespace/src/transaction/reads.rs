@@ -112,6 +112,11 @@ impl Reads {
         self.rows.get(key).is_some_and(|read| !read.present)
     }
 
+    /// In no order.
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.rows.keys()
+    }
+
     pub fn has_row(&self, key: &Key) -> bool {
         self.rows.contains_key(key)
     }

@@ -9,6 +9,7 @@ mod harness;
 mod held;
 mod isolation;
 mod keeping;
+mod lasting;
 mod links;
 mod merging;
 mod model;

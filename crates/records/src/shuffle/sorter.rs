@@ -65,6 +65,11 @@ impl Sorter {
         self.bytes
     }
 
+    /// The most memory that the index of the run can take.
+    pub fn index_bytes_max(&self) -> usize {
+        self.partitioning.index_bytes_max(self.lines + 1)
+    }
+
     /// Writes the run to `out` in large pieces. A last line that lacks its newline gets one.
     pub fn finish(mut self, out: &mut dyn Write) -> Result<RunIndex> {
         if self.batch.ends_inside_a_line() {

@@ -184,6 +184,26 @@ fn nor_does_one_within_an_accounts_folder_keep_its_tasks_from_running() {
     assert_eq!(machine.account_of("ann", "b"), id);
 }
 
+/// Its folder lists it as no folder, as it would any mount on a filesystem whose listings give no kinds.
+#[test]
+fn nor_does_one_that_is_not_listed_as_a_folder() {
+    let Some(mut machine) = unused_accounts().map(Machine::new) else { return };
+    let id = machine.accounts.start;
+    let wrapper = format!(
+        "unshare --mount sh -ec 'mount -n -t tmpfs none /run; mkdir -p /run/lock/own/later; touch /run/lock/own/hung
+        chown {id} /run/lock/own; exec 9<> /dev/fuse
+        mount -nic -t fuse -o fd=9,rootmode=100000,user_id=0,group_id=0 none /run/lock/own/hung; exec \"$@\"' -"
+    );
+    if machine.rig.try_sh(&format!("{wrapper} true")).code != Some(0) {
+        return eprintln!("not checked: it takes /dev/fuse, and the right to mount");
+    }
+    machine.start_under(&wrapper, "worker1", "data");
+    assert_eq!(machine.account_of("ann", "a"), id);
+    let later = format!("/proc/{}/root/run/lock/own/later", machine.workers[0].id());
+    eventually("the rest has gone", || !Path::new(&later).exists());
+    assert_eq!(machine.account_of("ann", "b"), id);
+}
+
 /// Submits a job of ann's that leaves something of each kind, and returns once its task is held.
 fn leave_things(machine: &Machine) -> impl Fn() -> usize + use<> {
     let (rig, account) = (&machine.rig, machine.accounts.start.to_string());

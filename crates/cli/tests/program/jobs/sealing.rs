@@ -105,3 +105,32 @@ fn a_run_too_large_for_a_shelf_is_read_from_the_filesystem() {
     let lines: usize = rig.run("large", "/in", stages).lines().map(|count| count.parse::<usize>().unwrap()).sum();
     assert_eq!(lines, 140_000);
 }
+
+/// The worker has room for a few indexes on its shelf, and for as few in its cache.
+#[test]
+fn runs_whose_indexes_do_not_fit_in_memory_are_saved_and_read_all_the_same() {
+    let rig = Rig::with(pactfs_cluster::Settings { memory_bytes: Some(1 << 20), ..Rig::settings(1, 4) });
+    rig.put("/in", String::from_iter((0..160).map(|map| format!("{map:03}\n"))));
+    let expected = Vec::from_iter((0..50).flat_map(|key| (0..160).map(move |map| format!("{key:02}\t{map:03}"))));
+    for partition in ["range", "hash"] {
+        let stages = format!(
+            "format = 'each-line'\nduplicates = false\nmap.command = 'seq -f \"%02.0f\t$PACTFS_LINE\" 0 49'\n\
+             reduce = {{ command = '''{}; waypoint reducing; cat''', tasks = 5, partition = '{partition}' }}",
+            super::rig::WAYPOINT
+        );
+        rig.arm("reducing");
+        rig.sh(&format!("pactfs job submit {}", rig.spec(partition, "/in", &stages)));
+        rig.reach("reducing");
+        let records = rig.sh("pactfs ls -R /.pactfs/jobs/active");
+        assert!(records.matches("map-").count() > 128, "{records}");
+        rig.release("reducing");
+        rig.sh(&format!("pactfs job wait {partition}"));
+        let output = rig.output(partition);
+        let mut lines = Vec::from_iter(output.lines());
+        if partition == "hash" {
+            lines.sort_by_key(|line| &line[..2]);
+        }
+        assert!(lines == expected);
+        rig.await_tidiness();
+    }
+}

@@ -154,6 +154,7 @@ impl Script {
     fn pass(&mut self, milliseconds: u32, flowing: bool) -> Vec<Attempt> {
         let tick = |_| {
             self.now.instant = self.now.instant + TICK;
+            self.now.wall_ms += TICK.as_millis() as u64;
             self.step(|board| board.tick(flowing));
             self.poll()
         };
@@ -166,13 +167,11 @@ impl Script {
     }
 
     fn end(&mut self, attempt: Attempt, verdict: Verdict) {
-        let ending = Ending {
-            stderr_lines: 0,
-            verdict,
-            duration: Duration::from_millis(50),
-            usage: Default::default(),
-            stderr: "oh no\n".into(),
-        };
+        self.end_after(Duration::from_millis(50), attempt, verdict);
+    }
+
+    fn end_after(&mut self, duration: Duration, attempt: Attempt, verdict: Verdict) {
+        let ending = Ending { stderr_lines: 0, verdict, duration, usage: Default::default(), stderr: "oh no\n".into() };
         self.report(attempt, Progress::Ended(Arc::new(ending)));
     }
 

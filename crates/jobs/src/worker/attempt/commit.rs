@@ -10,7 +10,7 @@ use pactfs_types::{FsPath, TaskLabel, wire};
 
 use super::{Attempt, Printed, Ran};
 use crate::Stage;
-use crate::job::Win;
+use crate::job::{Job, Win};
 use crate::protocol::{Input, Verdict};
 use crate::reads::Reads;
 use crate::shuffle::{self, Recipe, Run, RunSummary, StoredRun, UNSAVED_WORK_MAX};
@@ -112,6 +112,7 @@ impl Attempt {
         let mut step = vec![create(record.clone())];
         step.extend(ops);
         step.push(Op::WriteNote { path: record, note: win.to_note() });
+        step.push(self.expect_lasting());
         step.push(Op::KeepRemoved { folder: self.job.job.removed_by(attempt.task)? });
         let (job_id, job) = (attempt.job.to_string(), self.job.job.spec.name.clone());
         step.push(Op::Label(TaskLabel { job_id, job, task: format!("{} {}", attempt.task.stage, attempt.task.index) }));
@@ -119,6 +120,14 @@ impl Attempt {
         txn.commit_with(step).await?;
         waypoint("task-committed").await;
         Ok(())
+    }
+
+    /// Tasks see the filesystem below their worker's folder.
+    fn expect_lasting(&self) -> Op {
+        let Job { id, spec, .. } = &*self.job.job;
+        let local = self.shop.runner.processes().map(|it| it.premises.folder().to_string_lossy().into_owned());
+        let transient = local.into_iter().chain([id.folder().to_string()]).collect();
+        Op::ExpectLasting { replaced: spec.replace.then(|| spec.output.clone()), transient }
     }
 
     /// Runs a map that the seal names, for its run alone. Whatever it does in its transaction is dropped.

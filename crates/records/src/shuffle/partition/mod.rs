@@ -27,6 +27,8 @@ const SAMPLE_GAP_BYTES_MIN: u64 = 2 << 10;
 const SAMPLES_FREE: u64 = 256;
 /// Keys that agree on this many bytes go to the same range partition.
 const SAMPLE_BYTES_MAX: usize = 128;
+/// What a sample takes in memory beside its key, the allocator's share included.
+const SAMPLE_OVERHEAD_BYTES: usize = size_of::<Sample>() + 16;
 
 /// How a job's keys are shared among its reduces. `parts` is at least 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +65,20 @@ impl Partitioning {
                 let ends = points.iter().cloned().map(Some).chain([None]);
                 starts.zip(ends).map(|(from, until)| Partition::Range { from, until }).collect()
             }
+        }
+    }
+
+    /// No less than [`RunIndex::memory_bytes`] of a run with this many lines.
+    pub(super) fn index_bytes_max(self, lines: u64) -> usize {
+        let samples = lines.min(self.samples_max()).min(SAMPLES_MAX) as usize;
+        lines.min(self.sections() as u64) as usize * size_of::<Section>()
+            + samples * (SAMPLE_OVERHEAD_BYTES + SAMPLE_BYTES_MAX)
+    }
+
+    fn samples_max(self) -> u64 {
+        match self {
+            Partitioning::Hash { .. } => 0,
+            Partitioning::Range { parts } => u64::from(parts) * SAMPLES_PER_PARTITION + 1,
         }
     }
 
@@ -106,12 +122,21 @@ pub(super) fn section_of(key: &[u8], sections: usize) -> usize {
     if sections == 1 { 0 } else { (((xxhash_rust::xxh3::xxh3_64(key) >> 32) * sections as u64) >> 32) as usize }
 }
 
-/// Where things are in one map's run. It takes about 2 bytes for each hash partition, or up to 8 keys for each range.
+/// Where things are in one map's run. Encoded, it takes about 2 bytes for each hash partition, or up to 8 keys for each range.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "packed::Index", into = "packed::Index")]
 pub struct RunIndex {
-    section_ends: Vec<u64>,
-    samples: Vec<Sample>,
+    section_count: usize,
+    /// Those that are not empty.
+    sections: Box<[Section]>,
+    samples: Box<[Sample]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(C, packed(4))]
+struct Section {
+    number: u32,
+    end: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -121,28 +146,38 @@ struct Sample {
 }
 
 impl RunIndex {
+    fn new(section_ends: impl ExactSizeIterator<Item = u64>, samples: Vec<Sample>) -> Self {
+        let (section_count, mut start) = (section_ends.len(), 0);
+        let sections = (0..).zip(section_ends).filter(|&(_, end)| end != std::mem::replace(&mut start, end));
+        let sections = sections.map(|(number, end)| Section { number, end }).collect();
+        Self { section_count, sections, samples: samples.into() }
+    }
+
     pub fn run_bytes(&self) -> u64 {
-        self.section_ends.last().copied().unwrap_or(0)
+        self.sections.last().map_or(0, |section| section.end)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let sample_bytes = self.samples.iter().map(|sample| SAMPLE_OVERHEAD_BYTES + sample.key.len());
+        size_of_val(&*self.sections) + sample_bytes.sum::<usize>()
     }
 
     /// Whether it is no larger than a map with this partitioning makes one.
     pub fn suits(&self, partitioning: Partitioning) -> bool {
-        let samples_max = match partitioning {
-            Partitioning::Hash { .. } => 0,
-            Partitioning::Range { parts } => u64::from(parts) * SAMPLES_PER_PARTITION + 1,
-        };
-        self.section_ends.len() <= partitioning.sections() && self.samples.len() as u64 <= samples_max
+        self.section_count <= partitioning.sections() && self.samples.len() as u64 <= partitioning.samples_max()
+    }
+
+    /// Where the sections with lower numbers end.
+    fn start_of(&self, section: u64) -> u64 {
+        let before = self.sections.partition_point(|other| u64::from(other.number) < section);
+        self.sections[..before].last().map_or(0, |last| last.end)
     }
 
     /// The bytes of the run to give to [`merge`](super::merge()) for `partition`. Often empty.
     pub fn locate(&self, partition: &Partition) -> Range<u64> {
         let samples_below = |key: &[u8]| self.samples.partition_point(|sample| *sample.key < *key);
         match partition {
-            Partition::Hash { number } => {
-                let end_of =
-                    |section: u32| self.section_ends.get(section as usize).copied().unwrap_or(self.run_bytes());
-                number.checked_sub(1).map_or(0, end_of)..end_of(*number)
-            }
+            &Partition::Hash { number } => self.start_of(number.into())..self.start_of(u64::from(number) + 1),
             Partition::Range { from, until } if until.as_ref() == Some(from) => 0..0,
             Partition::Range { from, until } => {
                 // Cutting a sample short does not change how it compares with a split point, which is no longer.
@@ -157,7 +192,7 @@ impl RunIndex {
 /// Passes a run on to `out`, and builds its index on the way. Each write must be whole lines.
 pub(super) struct Indexer<'a> {
     out: &'a mut dyn Write,
-    index: RunIndex,
+    samples: Vec<Sample>,
     offset: u64,
     sample_gap_bytes: u64,
     next_sample_offset: u64,
@@ -172,11 +207,11 @@ impl<'a> Indexer<'a> {
                 (run_bytes.div_ceil((u64::from(parts) * SAMPLES_PER_PARTITION).clamp(1, most)), 0)
             }
         };
-        Indexer { out, index: RunIndex::default(), offset: 0, sample_gap_bytes, next_sample_offset }
+        Indexer { out, samples: Vec::new(), offset: 0, sample_gap_bytes, next_sample_offset }
     }
 
     pub fn finish(self, section_ends: Vec<u64>) -> RunIndex {
-        RunIndex { section_ends, ..self.index }
+        RunIndex::new(section_ends.into_iter(), self.samples)
     }
 }
 
@@ -188,9 +223,9 @@ impl Write for Indexer<'_> {
             let within = (self.next_sample_offset - self.offset) as usize;
             let start = memchr::memrchr(b'\n', &lines[..within]).map_or(0, |newline| newline + 1);
             let line_offset = self.offset + start as u64;
-            if self.index.samples.last().is_none_or(|last| last.line_offset < line_offset) {
+            if self.samples.last().is_none_or(|last| last.line_offset < line_offset) {
                 let key = key_of(&lines[start..lines.len().min(start + SAMPLE_BYTES_MAX)]).to_vec();
-                self.index.samples.push(Sample { key, line_offset });
+                self.samples.push(Sample { key, line_offset });
             }
             self.next_sample_offset += self.sample_gap_bytes;
         }

@@ -6,7 +6,7 @@ use std::mem::replace;
 
 use serde::{Deserialize, Serialize};
 
-use super::{RunIndex, SAMPLE_BYTES_MAX, SAMPLES_MAX, Sample};
+use super::{RunIndex, SAMPLE_BYTES_MAX, SAMPLES_MAX, Sample, Section};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Index {
@@ -25,7 +25,10 @@ struct Step {
 impl From<RunIndex> for Index {
     fn from(index: RunIndex) -> Self {
         let (mut last_end, mut last) = (0, Sample { key: Vec::new(), line_offset: 0 });
-        let section_bytes = index.section_ends.into_iter().map(|end| end.wrapping_sub(replace(&mut last_end, end)));
+        let mut section_bytes = vec![0; index.section_count];
+        for Section { number, end } in index.sections {
+            section_bytes[number as usize] = end.wrapping_sub(replace(&mut last_end, end));
+        }
         let samples = index.samples.into_iter().map(|sample| {
             let shared = sample.key.iter().zip(&last.key).take_while(|(ours, theirs)| ours == theirs).count();
             let step = Step {
@@ -36,7 +39,7 @@ impl From<RunIndex> for Index {
             last = sample;
             step
         });
-        Self { section_bytes: section_bytes.collect(), samples: samples.collect() }
+        Self { section_bytes, samples: samples.collect() }
     }
 }
 
@@ -53,6 +56,6 @@ impl From<Index> for RunIndex {
             last.line_offset = last.line_offset.wrapping_add(step.gap_bytes);
             last.clone()
         });
-        Self { section_ends: section_ends.collect(), samples: samples.collect() }
+        Self::new(section_ends, samples.collect())
     }
 }

@@ -1,0 +1,33 @@
+//! Publication spoils nothing in silence that the job's own tasks have done.
+
+use super::rig::{Rig, check_says};
+
+#[test]
+fn a_job_that_replaces_its_output_destroys_nothing_that_its_tasks_put_there() {
+    let rig = Rig::new(1, 2);
+    rig.put("/raw/a", "only copy");
+    rig.put("/out/job/old", "old");
+    for command in ["pactfs mv /raw/a /out/job/a", "echo new | pactfs put - /out/job/old"] {
+        let spec = rig.spec("job", "/raw", &format!("replace = true\nmax_attempts = 1\nmap.command = '{command}'"));
+        check_says(&rig.refused(&format!("pactfs job run {spec}")), &["publication replaces", "$PACTFS_OUT"]);
+        assert_eq!(rig.sh("pactfs cat /raw/a /out/job/old"), "only copyold");
+    }
+    rig.run("job", "/raw", "replace = true\nmap.command = 'pactfs mv /out/job/old /archived'");
+    assert_eq!(rig.sh("pactfs cat /archived"), "old");
+}
+
+#[test]
+fn no_link_is_published_that_leads_to_where_the_output_was_or_into_a_worker() {
+    let rig = Rig::new(1, 2);
+    rig.put("/in", "x\n");
+    for map in [
+        "outputs = ['*'], command = 'cat > a; ln -s $PACTFS_OUT/a latest'",
+        "command = 'pactfs ln -s $PACTFS_OUT/part-00000 $PACTFS_OUT/latest; cat'",
+        "command = 'pactfs ln -s $PWD/a $PACTFS_OUT/latest'",
+    ] {
+        let spec = rig.spec("job", "/in", &format!("max_attempts = 1\nmap = {{ {map} }}"));
+        check_says(&rig.refused(&format!("pactfs job run {spec}")), &["latest", "lead nowhere"]);
+    }
+    let links = "pactfs ln -s part-00000 $PACTFS_OUT/latest; pactfs ln -s /in $PACTFS_OUT/source; cat";
+    assert_eq!(rig.run("job", "/in", &format!("map.command = '{links}'")), "x\nx\nx\n");
+}

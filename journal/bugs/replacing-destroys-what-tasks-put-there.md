@@ -1,0 +1,15 @@
+# A job with `replace = true` destroyed what its tasks had put at its output's path
+
+**Showed.** Tasks moved raw files to the output's own path, where `$PACTFS_OUT` was meant. The job published an empty folder over them, and exited 0. Results that tasks wrote there went the same way.
+
+**Cause.** Publication removes whatever is there. A move is no removal, so nothing had been kept.
+
+**Fix.** The commit of such a job's task is refused if it has put or written anything but a new folder at or below that path. The namenode judges that by inode, so links and mounts make no difference.
+Tasks may still read the old output, and remove or move things out of it.
+
+**Test.** `a_job_that_replaces_its_output_destroys_nothing_that_its_tasks_put_there` failed without the fix. `crates/namespace/tests/namespace/lasting.rs` has more routes.
+
+**Cost.** The protocol has one more operation, `ExpectLasting`, in each task's commit. A task can no longer leave scratch files in an output that is to be replaced.
+It is not caught if a task moves a folder above the output's path into place, with something at that path in it.
+
+**Attempt to break it.** None yet.

@@ -1,0 +1,20 @@
+# The transactions of a silent worker stay open for 40 s, where 20 are promised
+
+**Showed.** An attempt's transaction was still listed after its worker had been stopped for 27 s.
+
+**Cause.** [An earlier fix](paused-worker-loses-its-attempts.md) leases a worker's sessions for 40 s.
+
+**Fix.** None keeps all three of these promises: an attempt is one transaction; a transaction is aborted when its client has been silent for 20 s; and a worker's attempts
+go on if it speaks within 30 s. Take a worker that is silent for 25 s. By the first two its attempt has been aborted, which is final, and by the third it goes on to commit.
+
+Two ways round were thought through, and neither was built. If the scheduler renewed for the worker, the transaction would stay open just as long under another's name.
+If the attempt went on in a second transaction it would not be one, and since an aborted transaction's blocks go within seconds, the worker would need its own copy of every byte that a task has written.
+
+So one promise has to give, and the fix stays because the bug before it was worse: a pause of 20 to 30 s threw away all of a worker's work, which may be hours. This one holds
+blocks and old versions for 20 s longer, and no lock. The argument does not cover a worker that has been killed, whose transactions last 40 s too: the coordinator does not tell it from a silent one.
+
+**Test.** `bugs/open/silent-workers-transactions-last-longer` exits 1.
+
+**Cost.** None.
+
+**Attempt to break it.** None yet.
