@@ -12,4 +12,7 @@ An independent review found them.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet but its author's, who ran joblib's three backends and dask's threads and processes inside and outside a block.
+**Attempt to break it.** An independent review ran, in blocks that committed and that failed: subclassed threads, timers, a process with `__getstate__`, pools and managers by `fork`, `spawn` and
+`forkserver`, asyncio's executors, joblib, dask's schedulers and its distributed one, xarray, and work that was still running at exit. The fix held, but for a thread that keeps a data frame in `_target`,
+which failed to start. That is fixed, and `test_a_thread_may_keep_anything_…` failed without it. A second `start` raises as usual, and leaves a harmless mark. Three older bugs showed:
+[with Ctrl-C](ctrl-c-leaves-fsspec-transaction-open.md), [with asyncio](asyncio-task-joins-anothers-transaction.md) and [with forked pools](pool-forked-in-block-never-writes.md).

@@ -16,6 +16,11 @@ every program that deals with an error while it has a file open. It is the same 
 the program drops a library's writer without closing it and then closes the file or commits.
 A `with` block or a transaction that the exception leaves is safe.
 
+Nor can an unclosed writer be judged in general. One that keeps its bytes and is dropped has made no call on the file, and is gone, so the file sees what it
+would see had there been none. One that is still there looks like any object that holds the file and has passed on all that it was given, as a logger, a flushed
+`TextIOWrapper` or a flushed stream of Arrow's has; and programs rightly close files beneath those. Only a writer whose kind is known to owe an end can be
+refused, and [those of the standard library and of Arrow's file formats are](file-published-beneath-open-writer.md). That list could be lengthened, but never completed.
+
 **Test.** In `python/tests/test_whole_files.py`: `test_a_destructor_of_pyarrows_publishes_nothing`, `test_an_exit_stack_that_fails_publishes_nothing`
 and `test_a_close_at_exit_publishes_nothing_after_a_crash`, and the two `test_a_close_on_another_thread_heeds_…`. They failed without the fix. The
 reproduction then exited 0. What remains is `test_a_close_after_a_failure_that_was_swallowed_publishes_nothing`, which is expected to fail. The test
@@ -28,4 +33,5 @@ opener has meanwhile begun to handle some other exception, just as it would be o
 **Attempt to break it.** An independent review wrote Parquet, ORC, Feather, IPC and CSV with pyarrow, and no sound `close` was taken for a
 destructor's. While nodes failed, every dataset was whole or absent. A second one only read the part for other threads, and ran its tests on Python 3.10 to 3.13.
 It agrees that the swallowed failure has no fix, nor has a dropped writer in general.
-A third told [a dropped IPC writer](ipc-file-published-without-footer.md) by its format, and fixed that case.
+A third told [a dropped IPC writer](ipc-file-published-without-footer.md) by its format, and fixed that case. A fourth found more that could be told, and fixed it:
+[open writers of known kinds](file-published-beneath-open-writer.md), [collected wrappers](collected-wrapper-publishes-half-a-file.md) and [fsspec's caches](fsspec-cache-uploads-half-a-file.md).

@@ -13,8 +13,8 @@ functions, the commit refuses.
 **Test.** `python/tests/test_lent_files.py`. Sixteen of its cases failed without the fix, the one that had been expected to fail among them. Others check
 seven sound ways of writing.
 
-**Cost.** A file that is left for the commit to close is refused if a `CSVWriter` wrote it, whose `close` makes no call on the file. In a transaction,
-each write by Arrow reads the stack. That needs glibc's `backtrace`.
+**Cost.** In a transaction, each write by Arrow reads the stack. That needs glibc's `backtrace`.
 
 **Attempt to break it.** An independent review left files open after pandas' and pyarrow's writers, on Python 3.10 to 3.13. It found
-[three needless refusals](commit-refuses-finished-file.md), of which one is fixed. While nodes failed, every IPC file was whole or absent.
+[three needless refusals](commit-refuses-finished-file.md), which are fixed where Arrow alone holds the file. While nodes failed, every IPC file was whole or absent.
+With pyarrow 21, which names the function that ends an IPC file, a later review saw `test_a_commit_closes_a_file_that_pyarrow_has_completed` fail. That name is now known, and it passes.

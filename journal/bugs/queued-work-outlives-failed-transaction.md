@@ -10,6 +10,9 @@ task. A process notes each commit in a file with no name, which its children rea
 
 **Other queues remain open, and have no fix.** A name may pass by a list, a socket or a flag, none of which can be marked. Nor does anything show which of the names that a
 thread has taken a write is for, and to refuse them all would stop every sound worker after one failure.
+Two tests show it. In `test_tasks_that_are_older_than_a_failed_block_go_on`, and in the one that is expected to fail, a task that is older than the block waits until that has failed, and then
+calls `spec.pipe` with a name. The first must be saved and the second must not. They differ only in where the string came from, which passes through nothing of ours.
+Wrapping `queue.Queue` would not mend even that one kind: a worker that has taken a failed block's item may write next for that item or for any other.
 
 **Test.** In `python/tests/test_workers.py`, `test_a_task_that_waits_in_any_pool_…`, `test_a_process_commits_only_if_…` and `test_what_late_work_hands_on_…` failed without the fix.
 `test_work_on_a_queue_of_ones_own_commits_nothing_once_its_block_has_failed` is expected to fail.
@@ -18,3 +21,4 @@ thread has taken a write is for, and to refuse them all would stop every sound w
 transaction. A child that cannot read its parent's descriptors, or outlives it without having seen the commit, is refused. So is marked work while the commit is under way.
 
 **Attempt to break it.** An independent review found that [a thread whose target is a pool's `map` went unmarked](marks-break-threads-and-processes.md), which is fixed.
+Another looked for a fix for other queues, by reading, and found none.

@@ -67,3 +67,36 @@ After the fixes, three threads shared one pool through 45 commits and 78 conflic
 | A pool that forks its workers inside a block cannot use that filesystem afterwards | a clear refusal, now in the guide |
 
 **Not tried.** Failing nodes, pandas 2, dask's distributed scheduler, and a real web server.
+
+## A fourth review, of the whole package
+
+The reviewer wrote none of what came before. All 13 reproductions exit 0.
+
+**Sound programs.** [What was run against the marks](../bugs/marks-break-threads-and-processes.md) is in their file. A block was also interrupted at each of its calls. The suite, less its tests of
+monitoring, passed on Python 3.11 and 3.13 with pyarrow 27, and on 3.10 with pyarrow 21 once four false refusals there had been fixed.
+
+**Inherited methods.** 33 ways of reading were tried on links to a file, to a folder, to nothing and to themselves. With every namenode dead, 46 of 48 calls raised `Unavailable`. `expand_path` of a
+plain name has nothing to ask, and `cat_ranges` returns the error as a value, as fsspec says that it does.
+
+**While nodes fail.** Six processes wrote and read with pandas, pyarrow, zarr and dask, in nine ways, for 100 and then 70 seconds. Two of them were interrupted at random, and nodes were killed or
+paused 86 times, up to four at once. The 4,071 writes that returned were whole. The 483 that were interrupted were whole or absent, and the 70 that raised left nothing; 23 of those seem to come of an interrupted
+import of dask. No read was wrong. Both runs came before the fix for Python's compressors, and the first before those for Ctrl-C and asyncio.
+
+| found | |
+|---|---|
+| [Ctrl-C left a transaction open to swallow later writes](../bugs/ctrl-c-leaves-fsspec-transaction-open.md) | fixed |
+| [A task's write was lost in another's transaction](../bugs/asyncio-task-joins-anothers-transaction.md) | fixed |
+| [A generator discarded its file in silence](../bugs/generator-discards-file-in-silence.md) | fixed |
+| Half a file was published [beneath an open writer](../bugs/file-published-beneath-open-writer.md), [by a collected wrapper](../bugs/collected-wrapper-publishes-half-a-file.md) and [by fsspec's caches](../bugs/fsspec-cache-uploads-half-a-file.md) | fixed |
+| [An interrupted read skipped bytes](../bugs/interrupted-read-skips-bytes.md) | fixed |
+| [A mapper took a key for a pattern](../bugs/mapper-takes-key-for-pattern.md) | fixed |
+| False refusals of [forked pools](../bugs/pool-forked-in-block-never-writes.md), [lookalikes of IPC files](../bugs/ipc-lookalike-is-refused.md) and [CSV writers](../bugs/commit-refuses-finished-file.md) | fixed |
+
+**Still open.** Each of [the](../bugs/pyarrow-publishes-half-a-file.md) [three](../bugs/queued-work-outlives-failed-transaction.md) [bugs](../bugs/commit-refuses-finished-file.md) has a sound program and an
+unsound one that look the same from here. Their files name them.
+
+**Judged sound.** If a block is aborted from another thread, as when its generator is closed there, the code that began it gets `Expired` until it begins a new transaction. It might still be inside the block.
+
+**Existing tests.** The `CSVWriter` case of `test_a_commit_closes_a_finished_file_whatever_holds_it` is no longer expected to fail. No other was changed.
+
+**Not tried.** Python 3.14, other versions of fsspec, and cuts in the network. Nobody else has yet tried to break this review's fixes.

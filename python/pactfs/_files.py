@@ -144,7 +144,7 @@ class Files:
                 return _io.text(_io.buffered(raw, buffering), encoding, None, newline)
             return _io.buffered(raw, buffering) if buffering else cast(IO[bytes], raw)
 
-        return self._open(os.fspath(path), mode, parents, layers)
+        return _io.given_to_program(self._open(os.fspath(path), mode, parents, layers))
 
     def _open(self, path: str, mode: str, parents: bool, layers: Callable[[_io.Raw], IO[Any]]) -> IO[Any]:
         letters = [letter for letter in mode if letter in "rwxa"]

@@ -17,6 +17,7 @@ import os
 import sys
 import threading
 import warnings
+import weakref
 from collections.abc import Callable, Iterator
 from typing import IO, TYPE_CHECKING, Any, cast
 
@@ -26,6 +27,8 @@ if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
 
 BUFFER_BYTES = 1 << 20
+# Python itself catches these, and carries on as after a success.
+_QUIET = (GeneratorExit, StopIteration, StopAsyncIteration)
 
 
 class Raw(io.RawIOBase):
@@ -45,6 +48,10 @@ class Raw(io.RawIOBase):
         # Whether the rest of its transaction must not commit: it was lost with nobody told, or a part has gone in.
         self.spoils = False
         self.loan = _signs.Loan()
+        self.given_to_program: weakref.ref[Any] | None = None
+        self._first_bytes = b""
+        # A buffer drops what it had gathered for a read that fails, and the next would go on beyond that.
+        self.is_buffered = self._has_lost_place = False
         # A file that is opened in an `except` block or a finalizer, as to write a report, may be closed there too.
         self.allow_closing_here()
 
@@ -66,6 +73,7 @@ class Raw(io.RawIOBase):
             if origin + offset < 0:
                 raise ValueError(f"cannot seek before the start of {self.name}")
             self._position = origin + operator.index(offset)
+            self._has_lost_place &= whence == os.SEEK_CUR
             return self._position
 
     def write(self, buffer: ReadableBuffer, /) -> int:
@@ -75,6 +83,7 @@ class Raw(io.RawIOBase):
             self._check_writable()
             self.writes_begun += 1
             if data:
+                self._first_bytes = self._first_bytes or data[:2]
                 self._write(data)
         # Python runs signal handlers only at calls and loops, so none can come between this and the return.
         self.writes_begun -= 1
@@ -95,6 +104,7 @@ class Raw(io.RawIOBase):
             finish, self._finish, self.failed_to_close = self._finish, None, True
             try:
                 if failure:
+                    self._speak_up(failure)
                     raise failure
                 if elsewhere:
                     message = f"{self.name} is discarded: the code that opened it is handling {elsewhere!r}"
@@ -103,8 +113,9 @@ class Raw(io.RawIOBase):
                     raise errors._of("invalid", f"{self.name} was discarded, or failed to close; write it again")
                 if self.writes_begun:
                     raise errors._of("invalid", f"a write to {self.name} did not finish; write the file again")
-                if self.loan.lacks_footer:
-                    raise errors._of("invalid", f"{self.name} lacks its footer; close pyarrow's writer before the file")
+                given = self.given_to_program and self.given_to_program()
+                if self.loan.lacks_footer or (given and _signs.beneath_a_compressor(given, self._first_bytes)):
+                    raise errors._of("invalid", f"{self.name} lacks its footer; close its writer before the file")
                 finish()
                 self._unsaved = self.spoils = self.failed_to_close = False
             finally:
@@ -114,6 +125,26 @@ class Raw(io.RawIOBase):
         """Closes the file without letting it take effect. Buffers above it then have nowhere to flush to."""
         with self._lock:
             self._end(failure)
+
+    def leave(self, failure: BaseException | None) -> None:
+        """An exception is leaving the file's `with` block."""
+        with self._lock:
+            try:
+                if self._finish:
+                    self._speak_up(failure)
+            finally:
+                self._end(failure)
+
+    def _speak_up(self, failure: BaseException | None) -> None:
+        """The exception for which a file is discarded usually tells the program so. These would not."""
+        message = f"{self.name} is discarded because of {failure!r}; close it outside that exception"
+        if isinstance(failure, _QUIET) and not (failure.__context__ and self._first_new([failure.__context__])):
+            # Nobody hears even this from a generator that is being collected.
+            self.spoils = True
+            raise errors._of("invalid", message) from failure
+        if isinstance(failure, SystemExit) and not failure.code:
+            # An error in its place could be caught, and keep the process from ending.
+            warnings.warn(message, RuntimeWarning)
 
     def allow_closing_here(self) -> None:
         """The exception that is being handled now, or the finalizer that is running, says nothing about this file."""
@@ -172,7 +203,7 @@ class Raw(io.RawIOBase):
             raise io.UnsupportedOperation(f"{self.name} is open only for reading")
 
     def __exit__(self, kind: type[BaseException] | None, failure: BaseException | None, *_: object) -> None:
-        self.discard(failure) if kind else publish(self)
+        self.leave(failure) if kind else publish(self)
 
 
 class Blind(Raw):
@@ -254,8 +285,16 @@ class Transactional(Raw):
         return "+" in self.mode
 
     def read(self, size: int | None = -1, /) -> bytes:
+        data = self._read(size)
+        self._has_lost_place = False
+        return data
+
+    def _read(self, size: int | None) -> bytes:
+        """The caller has its place again only as it returns, so that an interrupt on the way cannot lose it unseen."""
         with self._lock, self._in_place():
             self._check_open()
+            self._check_place()
+            self._has_lost_place = self.is_buffered
             data = self._files.read(self._path, self._position, None if size is None or size < 0 else size)
             self._expect()
             self._position += len(data)
@@ -266,12 +305,16 @@ class Transactional(Raw):
 
     def readinto(self, buffer: WriteableBuffer, /) -> int:
         view = memoryview(buffer).cast("B")
-        data = self.read(len(view))
-        view[: len(data)] = data
-        return len(data)
+        data = self._read(len(view))
+        count = len(data)
+        view[:count] = data
+        self._has_lost_place = False
+        return count
 
     def _write(self, data: bytes) -> None:
         appends = "a" in self.mode
+        if not appends:
+            self._check_place()
         self.spoils |= self._shared
         with self._in_place():
             self._files.write_open(self._path, self._inode, None if appends else self._position, data)
@@ -285,6 +328,10 @@ class Transactional(Raw):
             self._files.truncate_open(self._path, self._inode, size)
             self.loan.note_truncated(size)
             return size
+
+    def _check_place(self) -> None:
+        if self._has_lost_place:
+            raise errors._of("invalid", f"a read of {self.name} failed part of the way; seek to where it should go on")
 
     def _expect(self) -> None:
         if self._inode:
@@ -358,6 +405,13 @@ def watch_loans(file: Any) -> None:
         file.__class__ = _UnbufferedBlind if isinstance(file, Blind) else _UnbufferedTransactional
 
 
+def given_to_program(file: IO[Any]) -> IO[Any]:
+    """Unlike a file that we fill ourselves, it may come to lie beneath a compressor."""
+    if not isinstance(file, _Text):
+        raw_of(file).given_to_program = weakref.ref(file)
+    return file
+
+
 def publish(file: Any) -> None:
     """Closes a file that is known to be whole."""
     raw_of(file).allow_closing_here()
@@ -399,7 +453,7 @@ class _AllOrNothing:
         self.flush()
 
     def __exit__(self: Any, kind: type[BaseException] | None, failure: BaseException | None, *_: object) -> None:
-        raw_of(self).discard(failure) if kind else publish(self)
+        raw_of(self).leave(failure) if kind else publish(self)
 
 
 class _Reader(io.BufferedReader):
@@ -486,6 +540,7 @@ def is_writer(file: object) -> bool:
 
 def buffered(raw: Raw, buffering: int) -> IO[bytes]:
     layer = _Writer if not raw.readable() else _Random if raw.writable() else _Reader
+    raw.is_buffered = True
     return layer(raw, buffering if buffering > 1 else BUFFER_BYTES)
 
 

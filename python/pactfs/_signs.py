@@ -13,11 +13,13 @@ import functools
 import gc
 import inspect
 import io
+import os
 import re
 import sys
 import tarfile
 import threading
 import weakref
+import zipfile
 from collections.abc import Iterator
 from types import AsyncGeneratorType, CoroutineType, FrameType, GeneratorType, TracebackType
 from typing import Any
@@ -26,13 +28,21 @@ from typing import Any
 _NATIVE_FRAMES_MAX = 128
 _LIBC = ctypes.PyDLL(None)
 # Of Arrow's C++, as the linker names them: the functions that complete a file, and the streams that hold bytes back.
-_COMPLETES = re.compile(rb"3csv8WriteCSV|7feather10WriteTable|(Parquet|ORC)FileWriter5Close|17WriteMetaDataFile")
+_COMPLETES = re.compile(
+    rb"3csv8WriteCSV|7feather10WriteTable|(ParquetFile|ORCFile|IpcFormat)Writer5Close|17WriteMetaDataFile"
+)
 _HOLDS_BACK = re.compile(rb"(Compressed|Buffered)OutputStream")
-# The function that completes an IPC file or stream has no name there. These are its last writes.
+# The function that completes an IPC file or stream has no name in later versions. These are its last writes.
 _IPC_MAGIC = b"ARROW1"
 _IPC_ENDS = (_IPC_MAGIC, bytes(4))
 # A copy of such a file, which may well be a damaged one, does not come in these pieces.
 _IPC_FIRST_WRITES = [_IPC_MAGIC, bytes(2)]
+# The other writers whose files are unreadable until they have been closed.
+_OWES_FOOTER = re.compile(rb"ParquetFileWriter4Open|ORCFileWriter5Write")
+# How a file begins that gzip, zipfile, bz2 or lzma is writing. The last two may have written nothing yet.
+_COMPRESSED = re.compile(rb"\x1f\x8b|PK|BZ|\xfd7|\Z")
+_COMPRESSORS = {"gzip.GzipFile", "bz2.BZ2File", "lzma.LZMAFile"}
+_IO_LAYERS = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
 
 
 class Opener:
@@ -73,11 +83,12 @@ class Loan:
     """Whether Arrow's C++ has been given a file, and has yet to complete it.
 
     Python cannot see its writers. Each asks whether the file is closed as it takes it, and none closes it, so the
-    file counts as unfinished from then until a write that is known to be a writer's last.
+    file counts as unfinished from then until a write that is known to be a writer's last. Only those of CSV hold
+    nothing back, and have no end to write.
     """
 
     def __init__(self) -> None:
-        self.is_unfinished = self.is_lent = self.may_be_left_open = False
+        self.is_unfinished = self.is_lent = self.may_be_left_open = self._may_hold_back = False
         # Unlike `is_unfinished` this is certain, so it holds even against the program's own `close`.
         self.lacks_footer = False
         self._first_writes: list[bytes | None] = []
@@ -89,7 +100,9 @@ class Loan:
         if key in self._askers:
             return
         if any(b"PyOutputStream6closed" in name for name in _arrow_calls()):
-            self.is_unfinished = self.is_lent = True
+            self.is_lent = True
+            if not any(library.startswith(b"_csv.") for library, _ in _native_calls()):
+                self.is_unfinished = self._may_hold_back = True
             # Not for every file: a text layer loses what it holds if a `write` in Python is interrupted.
             file.write = functools.partial(self._write, weakref.ref(file))
         else:
@@ -103,11 +116,14 @@ class Loan:
         file: Any = lent()
         mark = data if isinstance(data, bytes) and len(data) <= len(_IPC_MAGIC) else None
         if len(self._first_writes) < len(_IPC_FIRST_WRITES):
-            self._first_writes.append(mark)
-            self.lacks_footer = self._first_writes == _IPC_FIRST_WRITES
-        elif mark == _IPC_MAGIC:
-            self.lacks_footer = False
-        if self.may_be_left_open and (calls := _arrow_calls()):
+            calls = _arrow_calls()
+            # The same bytes from the program, or from a stream that it writes to, come of no writer.
+            calls = [] if any(map(_HOLDS_BACK.search, calls)) else calls
+            self._first_writes.append(mark if calls else None)
+            self.lacks_footer |= self._first_writes == _IPC_FIRST_WRITES or any(map(_OWES_FOOTER.search, calls))
+        elif self.lacks_footer and mark:
+            self.lacks_footer = mark != _IPC_MAGIC and not any(map(_COMPLETES.search, _arrow_calls()))
+        if self.may_be_left_open and self._may_hold_back and (calls := _arrow_calls()):
             ends_ipc = len(calls) == 1 and mark in _IPC_ENDS
             ends = ends_ipc or (any(map(_COMPLETES.search, calls)) and not any(map(_HOLDS_BACK.search, calls)))
             self.is_unfinished = not ends or in_finalizer()
@@ -132,8 +148,38 @@ def failures() -> list[BaseException]:
 
 def in_finalizer() -> bool:
     """pyarrow's writers, for one, complete their file when they are collected, whatever they were left holding."""
-    in_python = any(frame.f_code.co_name == "__del__" for frame in frames())
-    return in_python or any(b"CloseFromDestructor" in name for name in _arrow_calls())
+    return any(map(_finalizes, frames())) or any(b"CloseFromDestructor" in name for name in _arrow_calls())
+
+
+def _finalizes(frame: FrameType) -> bool:
+    code = frame.f_code
+    if code is weakref.finalize.__call__.__code__:
+        # Only the collector passes it the reference.
+        return frame.f_locals[code.co_varnames[1]] is not None
+    if code.co_name == "close" and code.co_argcount and frame.f_globals.get("__package__") != __package__:
+        stream = frame.f_locals.get(code.co_varnames[0])
+        return isinstance(stream, io.IOBase) and (_is_dropped(stream) or _is_garbage(stream))
+    return code.co_name == "__del__"
+
+
+def _is_dropped(stream: object) -> bool:
+    """`io` closes a stream that is dropped, and so those beneath it, but marks only the outermost."""
+    if getattr(stream, "_finalizing", False) is True:
+        return True
+    return any(_is_dropped(holder) for holder in gc.get_referrers(stream) if isinstance(holder, _IO_LAYERS))
+
+
+def _is_garbage(stream: object) -> bool:
+    """While the collector finalizes a cycle it starts no other collection, and shows none of that cycle's objects."""
+    collections = gc.get_stats()[0]["collections"]
+    gc.collect(0)
+    is_collecting = gc.get_stats()[0]["collections"] == collections
+    return is_collecting and not any(each is stream for each in gc.get_objects())
+
+
+def called_by_a_cache() -> bool:
+    """fsspec's caches write to a local file, and upload that as it closes, for whatever reason."""
+    return any(frame.f_globals.get("__name__") == "fsspec.implementations.cached" for frame in frames())
 
 
 def called_by_pyarrow() -> bool:
@@ -143,9 +189,26 @@ def called_by_pyarrow() -> bool:
 
 def wrapped(files: list[object]) -> bool:
     """Whether a writer that is still open lies on one of `files`, and so may hold its end. It scans the whole heap."""
+    return any(map(_is_open_writer, _holders(files)))
+
+
+def beneath_a_compressor(file: object, first_bytes: bytes) -> bool:
+    """Unlike writers in general, these surely have an end to write. Only their formats cost a scan of the heap."""
+    return bool(_COMPRESSED.match(first_bytes)) and any(map(_is_open_compressor, _holders([file])))
+
+
+def _is_open_compressor(holder: Any) -> bool:
+    if issubclass(type(holder), zipfile.ZipFile):
+        return holder.fp is not None and bool(holder._didModify)
+    # By name, since a Python may have been built without them.
+    is_one = any(f"{kind.__module__}.{kind.__name__}" in _COMPRESSORS for kind in type(holder).__mro__)
+    return is_one and not holder.closed and holder.writable()
+
+
+def _holders(files: list[object]) -> list[object]:
     holders = gc.get_referrers(*files) if files else []
     attributes = [holder for holder in holders if type(holder) is dict]
-    return any(map(_is_open_writer, holders + (gc.get_referrers(*attributes) if attributes else [])))
+    return holders + (gc.get_referrers(*attributes) if attributes else [])
 
 
 def held_by_c(files: list[object]) -> bool:
@@ -201,15 +264,20 @@ def frames(top: FrameType | None = None) -> Iterator[FrameType]:
 
 def _arrow_calls() -> list[bytes]:
     """Arrow's C++ functions that are running. They leave no frame in Python's stack, so this reads the machine's."""
+    return [name for _, name in _native_calls() if b"5arrow" in name or b"7parquet" in name]
+
+
+def _native_calls() -> list[tuple[bytes, bytes]]:
     if "pyarrow" not in sys.modules or not hasattr(_LIBC, "backtrace"):
         return []
     addresses = (ctypes.c_void_p * _NATIVE_FRAMES_MAX)()
     count = _LIBC.backtrace(addresses, _NATIVE_FRAMES_MAX)
-    return [name for name in map(_function_at, addresses[:count]) if b"5arrow" in name or b"7parquet" in name]
+    return list(map(_function_at, addresses[:count]))
 
 
 @functools.cache
-def _function_at(address: int) -> bytes:
-    # A Dl_info, whose third word is the name.
+def _function_at(address: int) -> tuple[bytes, bytes]:
+    """The names of its library and of itself, which are the first and third words of a Dl_info."""
     info = (ctypes.c_char_p * 4)()
-    return (_LIBC.dladdr(ctypes.c_void_p(address), info) and info[2]) or b""
+    _LIBC.dladdr(ctypes.c_void_p(address), info)
+    return os.path.basename(info[0] or b""), info[2] or b""

@@ -11,6 +11,7 @@ import contextlib
 import contextvars
 import functools
 import inspect
+import io
 import itertools
 import multiprocessing.pool
 import multiprocessing.process
@@ -24,7 +25,8 @@ from typing import Any
 # Their workers outlive a block, and serve others. joblib's pool is loky.
 _POOLS = re.compile(r"^concurrent\.futures\.|^multiprocessing\.pool$|\bloky\.")
 
-_open: set[Watch] = set()
+# Each has a file whose name child processes can read, whenever and however they were started.
+_open: dict[Watch, io.FileIO] = {}
 # The blocks that this work is in or comes of. A thread that runs work in its sender's context, as zarr's and anyio's
 # do, thus answers for that work alone, whichever block happened to start it.
 _origins: contextvars.ContextVar[tuple[Watch, ...]] = contextvars.ContextVar("origins", default=())
@@ -38,16 +40,18 @@ class Watch:
         self.identity = identity
         self._process, self._ledger, self._number = os.getpid(), _ledger(os.getpid()), next(_numbers)
         self._has_committed = False
-        # Child processes can read its name, whenever and however they were started.
-        self._sign = _unlisted_file(f"pactfs-{identity}")
-        _open.add(self)
+
+    def begin(self) -> None:
+        _open[self] = io.FileIO(_unlisted_file(f"pactfs-{self.identity}"), "r+")
+        # One that an interrupt has leaked stays empty.
+        _open[self].truncate(1)
         _origins.set((*_origins.get(), self))
 
     def end(self) -> None:
         _origins.set(tuple(each for each in _origins.get() if each is not self))
         if self in _open:
-            _open.remove(self)
-            os.close(self._sign)
+            _open[self].close()
+            del _open[self]
 
     def note_commit(self) -> None:
         self._has_committed = True
@@ -71,7 +75,7 @@ def is_open(identity: str) -> bool:
         with contextlib.suppress(OSError), os.scandir(f"/proc/{parent.pid}/fd") as descriptors:
             for descriptor in descriptors:
                 with contextlib.suppress(OSError):
-                    if f"pactfs-{identity}" in os.readlink(descriptor):
+                    if f"pactfs-{identity}" in os.readlink(descriptor) and descriptor.stat().st_size:
                         return True
     return False
 
@@ -129,7 +133,8 @@ def _mark_workers(theirs: Callable[..., Any]) -> Callable[..., Any]:
 
 
 def _serves_a_pool(worker: Any) -> bool:
-    code = getattr(worker, "_target", None) or type(worker)
+    target = getattr(worker, "_target", None)
+    code = target if callable(target) else type(worker)
     is_its_user = isinstance(getattr(code, "__self__", None), (multiprocessing.pool.Pool, concurrent.futures.Executor))
     return not is_its_user and bool(_POOLS.search(str(getattr(code, "__module__", ""))))
 

@@ -8,11 +8,14 @@ import fnmatch
 import functools
 import glob
 import hashlib
+import multiprocessing.util
 import os
 import posixpath
 import re
 import shutil
+import sys
 import uuid
+import weakref
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import PurePosixPath
 from typing import IO, Any, cast
@@ -26,7 +29,7 @@ from fsspec.core import get_compression
 from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import isfilelike, stringify_path
 
-from . import _io, _native, _workers, errors
+from . import _io, _native, _signs, _workers, errors
 from ._client import Transaction, cluster_file, connect
 from ._files import Files
 from ._records import Stat
@@ -36,6 +39,8 @@ _MISSING = (errors.NotFound, errors.NotADirectory, errors.IsADirectory)
 
 # Libraries that are given a URL make instances of their own, as zarr does on its own threads. Those must take part too.
 _begun_here: contextvars.ContextVar[tuple[_RealTransaction, ...]] = contextvars.ContextVar("begun_here", default=())
+# A forked process of `multiprocessing` never returns into the block. Like a spawned one, it goes by its work's marks.
+multiprocessing.util.register_after_fork(sys.modules[__name__], lambda _: _begun_here.set(()))
 
 
 def _compress(compressor: Callable[..., Any], file: Any, *args: Any, **options: Any) -> Any:
@@ -48,10 +53,27 @@ for _name in filter(None, list(compr)):
     register_compression(_name, functools.partial(_compress, compr[_name]), [], force=True)
 
 
+class _SureExit:
+    """Ctrl-C can be raised as `__exit__` begins, and a transaction that stayed open would swallow all later writes.
+
+    A `with` statement takes its `__exit__` before it enters, and drops it however it ends. That is what is watched.
+    """
+
+    def __get__(self, transaction: _RealTransaction | None, _: object = None) -> Any:
+        theirs = fsspec.transaction.Transaction.__exit__
+        if transaction is None:
+            return theirs
+        held = functools.partial(theirs, transaction)
+        if not transaction.is_open:
+            weakref.finalize(held, transaction.abandon).atexit = False
+        return held
+
+
 class _RealTransaction(fsspec.transaction.Transaction):
     """fsspec's own defers each file and then commits them one by one. Ours covers every operation, and is atomic."""
 
-    awaits_block = is_open = failed = False
+    awaits_block = is_open = failed = _must_leave = False
+    __exit__ = _SureExit()
 
     def __enter__(self) -> _RealTransaction:
         if not self.awaits_block:
@@ -65,23 +87,36 @@ class _RealTransaction(fsspec.transaction.Transaction):
         self.identity: str = self.fs._identity
         self.txn: Transaction = self.fs.client.transaction()
         self.watch = _workers.Watch(self.identity)
-        self.is_open = True
+        self._must_leave = self.is_open = True
+        self.watch.begin()
         _begun_here.set((self, *_begun_here.get()))
         super().start()
 
     def complete(self, commit: bool = True) -> None:
         if not self.is_open:
             raise errors._of("invalid", "no transaction is open")
-        # The watch ends first, so that no late change finds the block over and its work still free.
-        self.watch.end()
-        self.failed, self.is_open = True, False
-        _begun_here.set(tuple(each for each in _begun_here.get() if each is not self))
-        self.fs._transaction = None
-        super().complete(commit)
+        self._leave()
         self.txn.commit() if commit else self.txn.abort()
         self.failed = not commit
         if commit:
             self.watch.note_commit()
+
+    def abandon(self) -> None:
+        if self._must_leave:
+            self._leave()
+        if self.failed:
+            self.txn.abort()
+
+    def _leave(self) -> None:
+        """After an interrupt it can be done again."""
+        # The watch ends first, so that no late change finds the block over and its work still free.
+        self.watch.end()
+        self.failed, self.is_open = True, False
+        _begun_here.set(tuple(each for each in _begun_here.get() if each is not self))
+        if self.fs:
+            self.fs._transaction = None
+            super().complete(False)
+        self._must_leave = False
 
 
 def _begun_for(identity: str) -> _RealTransaction | None:
@@ -90,13 +125,13 @@ def _begun_for(identity: str) -> _RealTransaction | None:
     return next((each for each in begun if each.is_open or each.failed), None)
 
 
-def _in_place_of(theirs: Callable[..., None]) -> Callable[[Callable[..., None]], None]:
-    """Two methods of `FSMap` hide every error. `fsspec.get_mapper` lets no filesystem choose another class."""
+def _in_place_of(theirs: Callable[..., Any]) -> Callable[[Callable[..., Any]], None]:
+    """`FSMap` hides errors, and takes keys for patterns. `get_mapper` lets no filesystem choose another class."""
 
-    def replace(ours: Callable[..., None]) -> None:
+    def replace(ours: Callable[..., Any]) -> None:
         @functools.wraps(theirs)
-        def choose(mapper: Any, *args: Any) -> None:
-            (ours if isinstance(mapper.fs, PactFileSystem) else theirs)(mapper, *args)
+        def choose(mapper: Any, *args: Any, **options: Any) -> Any:
+            return (ours if isinstance(mapper.fs, PactFileSystem) else theirs)(mapper, *args, **options)
 
         setattr(FSMap, theirs.__name__, choose)
 
@@ -115,6 +150,22 @@ def _delete(mapper: Any, key: str) -> None:
         mapper.fs.rm_file(mapper._key_to_str(key))
     except mapper.missing_exceptions as error:
         raise KeyError(key) from error
+
+
+@_in_place_of(FSMap.delitems)
+def _delete_all(mapper: Any, keys: Iterable[str]) -> None:
+    for path in sorted(set(map(mapper._key_to_str, keys)), reverse=True):
+        mapper.fs.rm_file(path)
+
+
+@_in_place_of(FSMap.__getitem__)
+def _get(mapper: Any, key: str, default: Any = None) -> Any:
+    try:
+        return mapper.fs.cat_file(mapper._key_to_str(key))
+    except mapper.missing_exceptions as error:
+        if default is None:
+            raise KeyError(key) from error
+        return default
 
 
 class _CachedByCluster(type(AbstractFileSystem)):  # type: ignore[misc]
@@ -139,7 +190,9 @@ class _CachedByCluster(type(AbstractFileSystem)):  # type: ignore[misc]
             raise errors._of("invalid", "this filesystem was pickled for another cluster, user or joined transaction")
         begun = _begun_for(identity)
         if not begun or not begun.is_open:
-            return super().__call__(**options)
+            cached = super().__call__(**options)
+            # Tasks share their thread's. To join another's transaction unawares would lose this work at its abort.
+            return super().__call__(**options | {"skip_instance_cache": True}) if cached._intrans else cached
         # It must take part on every thread, as on pyarrow's. The cached one may be in use for other work.
         if options == begun.fs.storage_options:
             return begun.fs
@@ -185,8 +238,9 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
             return files
         if files is self.client and is_open:
             message = (
-                "another thread or the parent process has an fsspec transaction open, which this may be meant for; "
-                "give threads its filesystem, run processes under `pactfs run`, or use join=False to stay outside"
+                "another thread or task, or the parent process, has an fsspec transaction open, which this may be "
+                "meant for; give threads its filesystem, run processes under `pactfs run`, or use join=False to stay "
+                "outside"
             )
             raise errors._of("invalid", message)
         if _workers.is_stranded(self._identity) and not _begun_for(self._identity):
@@ -525,6 +579,9 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
         """fsspec's own replaces a file that appears during a `create`, and never ends if the local one shrinks."""
         if os.path.isdir(lpath):
             return self.makedirs(rpath, exist_ok=True)
+        for failure in _signs.failures() if _signs.called_by_a_cache() else []:
+            message = f"{rpath} is not uploaded: its cached copy was closed during {failure!r}, and may not be whole"
+            raise errors._of("invalid", message) if isinstance(failure, (Exception, GeneratorExit)) else failure
         with open(lpath, "rb") as source, self._open(rpath, "xb" if mode == "create" else "wb") as target:
             callback.set_size(os.fstat(source.fileno()).st_size)
             while data := source.read(self.blocksize):
@@ -556,7 +613,7 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
             raise errors._of("invalid", "a file takes effect when it closes; to defer that, use `with fs.transaction`")
         if "r" in mode and ("+" not in mode or compression):
             return super().open(path, mode, block_size, cache_options, compression, **options)
-        return self._open(path, mode, block_size, compression=compression, **options)
+        return _io.given_to_program(self._open(path, mode, block_size, compression=compression, **options))
 
     def _open(
         self, path: str, mode: str = "rb", block_size: int | None = None, compression: str | None = None, **options: Any

@@ -1,10 +1,17 @@
 """A commit closes a file that was given to a library only if that has completed it."""
 
+import bz2
 import contextlib
 import ctypes
+import gzip
+import io
+import lzma
 import os
+import subprocess
+import sys
 import threading
 import types
+import zipfile
 from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
@@ -197,10 +204,16 @@ def test_pandas_2_does_not_take_a_file_for_a_local_one(client, home):
         assert file.name == f"{home}/f"
 
 
-@pytest.mark.xfail(strict=True, raises=StillThere, reason="it looks just as if the writer were still open")
 @pytest.mark.parametrize(
     "keep",
-    [lambda file: closed(pyarrow.csv.CSVWriter(file, TABLE.schema)), lambda file: numpy.array([file], object)],
+    [
+        lambda file: closed(pyarrow.csv.CSVWriter(file, TABLE.schema)),
+        lambda file: pyarrow.csv.write_csv(TABLE[:0], file, pyarrow.csv.WriteOptions(include_header=False)),
+        pytest.param(
+            lambda file: numpy.array([file], object),
+            marks=pytest.mark.xfail(strict=True, raises=StillThere, reason="a writer in C holds a file just so"),
+        ),
+    ],
 )
 def test_a_commit_closes_a_finished_file_whatever_holds_it(client, home, keep):
     with contextlib.suppress(errors.Invalid), client.transaction() as txn:
@@ -250,3 +263,89 @@ def test_a_file_may_be_emptied_of_an_unfinished_ipc_file_and_used_for_another_fo
         file.truncate()
         file.write(b"depth\n")
     assert client.read(f"{home}/f") == b"depth\n"
+
+
+@pytest.mark.parametrize("finish", [filled, closed])
+def test_a_csv_writer_holds_nothing_back(client, home, finish):
+    with client.transaction() as txn:
+        _kept = finish(pyarrow.csv.CSVWriter(txn.open(f"{home}/f", "wb"), TABLE.schema))
+    assert pyarrow.csv.read_csv(pyarrow.BufferReader(client.read(f"{home}/f"))) == TABLE
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        lambda file: closed(pyarrow.csv.CSVWriter(pyarrow.CompressedOutputStream(file, "gzip"), TABLE.schema)),
+        lambda file: (UNFINISHED["buffered"](file), closed(pyarrow.csv.CSVWriter(file, TABLE.schema))),
+        lambda file: (closed(pyarrow.csv.CSVWriter(file, TABLE.schema)), UNFINISHED["buffered"](file)),
+    ],
+)
+def test_a_csv_writer_vouches_for_no_other_holder(client, home, write):
+    with pytest.raises(errors.Invalid), client.transaction() as txn:
+        _kept = write(txn.open(f"{home}/f", "wb"))
+    assert client.listdir(home) == []
+
+
+@pytest.mark.parametrize("buffer_size", [None, 4096])
+def test_a_program_may_itself_write_what_an_ipc_file_begins_with(client, home, buffer_size):
+    with client.open(f"{home}/f", "wb") as file, pyarrow.output_stream(file, buffer_size=buffer_size) as stream:
+        for piece in b"ARROW1", bytes(2), b"and the rest":
+            stream.flush()
+            (stream if buffer_size else file).write(piece)
+    assert client.read(f"{home}/f") == b"ARROW1\0\0and the rest"
+
+
+@pytest.mark.parametrize("new", ["parquet.ParquetWriter(file, table.schema)", "orc.ORCWriter(file)"])
+def test_a_parquet_or_orc_file_with_no_footer_is_not_published(client, home, new):
+    """In a process that ends abruptly, since ORC's writer aborts its process if it is closed after its file."""
+    script = f"""
+import os, pactfs, pyarrow
+from pyarrow import orc, parquet
+table = pyarrow.table([[30]], ["depth"])
+try:
+    for name in "whole", "half":
+        with pactfs.connect().open("{home}/" + name, "wb") as file:
+            writer = {new}
+            writer.write(table)
+            if name == "whole":
+                writer.close()
+except pactfs.errors.Invalid as error:
+    print(error, flush=True)
+os._exit(0)
+"""
+    said = subprocess.check_output([sys.executable, "-c", script], text=True, timeout=PATIENCE_S)
+    assert client.listdir(home) == ["whole"] and "footer" in said
+
+
+def zipped(file):
+    archive = zipfile.ZipFile(file, "w")
+    archive.writestr("depth", b"30")
+    return archive
+
+
+@pytest.mark.parametrize("options", [dict(mode="wb"), dict(mode="wb", buffering=0), dict(mode="w+b"), None])
+@pytest.mark.parametrize("module", [gzip, bz2, lzma, zipfile])
+def test_a_file_beneath_an_open_compressor_of_pythons_is_not_published(client, home, module, options):
+    def opened(name):
+        path = f"{home}/{name}"
+        return client.open(path, **options) if options else fsspec.filesystem("pactfs").open(path, "wb")
+
+    def begun(file):
+        return zipped(file) if module is zipfile else filled(module.open(file, "wb"), b"30")
+
+    with opened("whole") as file:
+        begun(file).close()
+    with pytest.raises(errors.Invalid, match="footer"), opened("half") as file:
+        kept = begun(file)
+    with contextlib.suppress(ValueError):
+        kept.close()
+    assert client.listdir(home) == ["whole"]
+
+
+def test_an_open_reader_does_not_keep_its_file_from_being_saved(client, home):
+    zipped(buffer := io.BytesIO()).close()
+    for name, data, new in ("zip", buffer.getvalue(), zipfile.ZipFile), ("gzip", gzip.compress(b"30"), gzip.open):
+        with client.open(f"{home}/{name}", "w+b") as file:
+            file.write(data)
+            _kept = new(file)
+    assert client.listdir(home) == ["gzip", "zip"]

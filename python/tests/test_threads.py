@@ -1,5 +1,6 @@
 """Which threads' work belongs to `with spec.transaction`."""
 
+import asyncio
 import contextlib
 import contextvars
 from concurrent.futures import ThreadPoolExecutor
@@ -85,3 +86,32 @@ def test_a_url_that_is_handed_to_a_thread_never_escapes_the_transaction(client, 
         with pytest.raises(errors.Invalid, match="another thread"), spec.transaction:
             pool.submit(change, theirs, f"pactfs://{home}").result()
     assert (client.listdir(home), client.read(f"{home}/f")) == (["f"], b"old")
+
+
+def test_another_tasks_url_is_not_drawn_into_a_transaction(client, spec, home):
+    """As in a server, whose requests share a thread and so fsspec's cached filesystem."""
+
+    async def failing():
+        with contextlib.suppress(ZeroDivisionError), spec.transaction:
+            spec.touch(f"{home}/failed")
+            begun.set()
+            await done.wait()
+            1 / 0
+
+    async def other():
+        await begun.wait()
+        try:
+            assert fsspec.filesystem("pactfs").ls(home) == []
+            with pytest.raises(errors.Invalid, match="another thread or task"):
+                FRAME.to_csv(f"pactfs://{home}/lost")
+            with fsspec.filesystem("pactfs").transaction:
+                FRAME.to_csv(f"pactfs://{home}/own")
+        finally:
+            done.set()
+
+    async def both():
+        await asyncio.gather(failing(), other())
+
+    begun, done = asyncio.Event(), asyncio.Event()
+    asyncio.run(both())
+    assert client.listdir(home) == ["own"]

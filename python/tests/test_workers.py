@@ -288,6 +288,31 @@ def test_a_thread_runs_under_a_tracer_that_was_installed_first(spec):
     assert ran.is_set()
 
 
+def test_a_thread_may_keep_anything_under_the_name_of_its_target(spec):
+    class Fit(threading.Thread):
+        def run(self):
+            self.mean = self._target.depth.mean()
+
+    thread = Fit()
+    thread._target = FRAME
+    with spec.transaction:
+        thread.start()
+        thread.join(PATIENCE_S)
+    assert thread.mean == 30.5
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+@pytest.mark.parametrize("fails", [True, False])
+def test_a_pool_that_forks_its_workers_in_a_block_serves_later_work(client, spec, home, fails):
+    FRAME.to_csv(f"pactfs://{home}/before")
+    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool:
+        with contextlib.suppress(ZeroDivisionError), spec.transaction:
+            refusal = pool.submit(FRAME.to_csv, f"pactfs://{home}/within").exception(PATIENCE_S)
+            1 / (not fails)
+        pool.submit(FRAME.to_csv, f"pactfs://{home}/afterwards").result(PATIENCE_S)
+    assert isinstance(refusal, errors.Invalid) and client.listdir(home) == ["afterwards", "before"]
+
+
 @pytest.mark.xfail(strict=True, raises=StillThere, reason="nothing shows when the name was put on the queue")
 def test_work_on_a_queue_of_ones_own_commits_nothing_once_its_block_has_failed(client, spec, home):
     names, ended = queue.SimpleQueue(), threading.Event()

@@ -1,0 +1,13 @@
+# fsspec's mapper took a missing key for a pattern
+
+**Showed.** With only `a1` there, `mapper.get("a[1]")` returned something. `delitems` passed its keys to `rm`, which expands patterns.
+
+**Cause.** `FSMap` calls `cat` and `rm`.
+
+**Fix.** For our filesystem it calls `cat_file` and `rm_file`.
+
+**Test.** `test_a_mappers_key_is_never_a_pattern`, in `python/tests/test_quiet_failures.py`, failed without the fix.
+
+**Cost.** Two more methods of `FSMap` are wrapped.
+
+**Attempt to break it.** None yet.

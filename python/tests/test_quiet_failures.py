@@ -1,0 +1,273 @@
+"""Failures that nobody would have heard of: in generators, finalizers, caches, and reads that are tried again."""
+
+import contextlib
+import gc
+import io
+import itertools
+import multiprocessing
+import sys
+import weakref
+from concurrent.futures import ThreadPoolExecutor
+
+import fsspec
+import pytest
+
+from pactfs import errors
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*never closed")
+
+
+@pytest.fixture
+def spec(cluster):
+    return fsspec.filesystem("pactfs")
+
+
+def sink(opened):
+    with opened() as file:
+        while True:
+            file.write((yield))
+
+
+def fed(opened):
+    lines = sink(opened)
+    next(lines)
+    lines.send("line\n")
+    return lines
+
+
+OPENERS = {
+    "client": lambda client, path: client.open(path, "w"),
+    "closing": lambda client, path: contextlib.closing(client.open(path, "w")),
+    "fsspec": lambda _, path: fsspec.open(f"pactfs://{path}", "w", compression="gzip"),
+}
+
+
+@pytest.mark.parametrize("way", OPENERS)
+def test_closing_a_generator_does_not_discard_its_file_in_silence(client, home, way):
+    with pytest.raises(errors.Invalid, match="GeneratorExit"):
+        fed(lambda: OPENERS[way](client, f"{home}/f")).close()
+    assert client.listdir(home) == []
+
+
+def test_a_generator_that_is_closed_after_a_failure_does_not_hide_that(client, home):
+    with pytest.raises(ZeroDivisionError), contextlib.closing(fed(lambda: client.open(f"{home}/f", "w"))):
+        1 / 0
+    assert client.listdir(home) == []
+
+
+def test_a_generator_may_save_its_file_as_it_is_closed(client, home):
+    def saving():
+        with client.open(f"{home}/f", "w") as file, contextlib.suppress(GeneratorExit):
+            file.write("whole")
+            yield
+
+    lines = saving()
+    next(lines)
+    lines.close()
+    assert client.read(f"{home}/f") == b"whole"
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_a_commit_refuses_the_file_of_a_generator_that_was_dropped(client, home):
+    with pytest.raises(errors.Invalid, match="unfinished"), client.transaction() as txn:
+        txn.put(f"{home}/done", b"")
+        fed(lambda: txn.open(f"{home}/f", "w"))
+    assert client.listdir(home) == []
+
+
+def test_run_never_commits_without_the_file_of_a_generator(cluster, client, home):
+    script = f"""
+import pactfs
+fs = pactfs.connect()
+def lines():
+    with fs.open("{home}/f", "w"):
+        yield
+next(lines())
+fs.put("{home}/done", b"")
+"""
+    cluster.run("run", "--", sys.executable, "-c", script, code=1)
+    assert client.listdir(home) == []
+
+
+def test_an_iterator_that_closes_its_file_at_its_end_does_not_discard_it_in_silence(client, home):
+    def copy_one():
+        try:
+            return file.write(next(lines))
+        except StopIteration:
+            file.close()
+            raise
+
+    file, lines = client.open(f"{home}/f", "w"), iter(["line\n"])
+    with pytest.raises(errors.Invalid, match="StopIteration"):
+        list(iter(copy_one, None))
+
+
+def test_a_successful_exit_warns_of_the_file_that_it_discards(client, home):
+    with pytest.warns(RuntimeWarning, match="discarded"), pytest.raises(SystemExit), client.open(f"{home}/f", "w"):
+        sys.exit(0)
+    assert client.listdir(home) == []
+
+
+class Counted(io.RawIOBase):
+    """`io` closes it as it is collected, with no `__del__` in Python."""
+
+    def __init__(self, file):
+        self.file = file
+
+    def writable(self):
+        return True
+
+    def write(self, data):
+        return self.file.write(data)
+
+    def close(self):
+        self.file.close()
+        super().close()
+
+
+class Finalized:
+    def __init__(self, file):
+        self.write, self.close = file.write, weakref.finalize(self, file.close)
+
+
+@pytest.mark.parametrize("is_in_a_cycle", [False, True])
+@pytest.mark.parametrize("wrap", [Counted, Finalized])
+def test_a_wrapper_that_is_collected_publishes_nothing(client, home, wrap, is_in_a_cycle):
+    client.put(f"{home}/f", b"old")
+    file = client.open(f"{home}/f", "wb")
+    wrapper = wrap(file)
+    wrapper.write(b"half")
+    wrapper.cycle = is_in_a_cycle and wrapper
+    del wrapper
+    gc.collect()
+    assert client.read(f"{home}/f") == b"old"
+
+    wrapper = wrap(client.open(f"{home}/f", "wb"))
+    wrapper.write(b"whole")
+    wrapper.close()
+    assert client.read(f"{home}/f") == b"whole"
+
+
+@pytest.mark.parametrize("is_in_a_cycle", [False, True])
+def test_a_layer_of_pythons_over_such_a_wrapper_publishes_nothing(client, home, is_in_a_cycle):
+    file = client.open(f"{home}/f", "wb")
+    text = io.TextIOWrapper(io.BufferedWriter(Counted(file)))
+    text.write("half")
+    text.cycle = is_in_a_cycle and text
+    # From then on the outermost comes first in the collector's lists.
+    gc.collect()
+    del text
+    gc.collect()
+    assert client.listdir(home) == []
+
+    with io.TextIOWrapper(io.BufferedWriter(Counted(client.open(f"{home}/f", "wb")))) as text:
+        text.write("whole")
+    assert client.read(f"{home}/f") == b"whole"
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+@pytest.mark.parametrize("opener", [fsspec.open, lambda url, mode: fsspec.open_files([url], mode)])
+def test_a_cache_of_fsspecs_uploads_nothing_after_a_failure(client, home, cache, opener):
+    def write(data, divisor):
+        with opener(f"{cache}::pactfs://{home}/f", "wb") as file:
+            (file[0] if isinstance(file, list) else file).write(data)
+            1 / divisor
+
+    write(b"whole", 1)
+    with pytest.raises((ZeroDivisionError, errors.Invalid)):
+        write(b"half", 0)
+    assert client.read(f"{home}/f") == b"whole"
+
+
+def test_a_mappers_key_is_never_a_pattern(client, spec, home):
+    mapper = spec.get_mapper(home)
+    mapper.setitems({"a1": b"kept", "b[1]": b"gone"})
+    assert mapper.get("a[1]") is None and mapper.pop("a*", None) is None
+    with pytest.raises(FileNotFoundError):
+        mapper.delitems(["a[1]"])
+    mapper.delitems(["b[1]"])
+    assert dict(mapper) == {"a1": b"kept"}
+
+
+class FailsOnce:
+    """Stands between a file and the cluster, as an outage or Ctrl-C would."""
+
+    def __init__(self, file, failure):
+        raw = getattr(file, "raw", file)
+        self.files, self.failure, raw._files = raw._files, failure, self
+
+    def __getattr__(self, name):
+        if name == "read" and self.failure:
+            failure, self.failure = self.failure, None
+            raise failure
+        return getattr(self.files, name)
+
+
+@pytest.mark.parametrize("failure", [errors.Unavailable, KeyboardInterrupt])
+@pytest.mark.parametrize("mode", ["rb", "r+b"])
+@pytest.mark.parametrize("read", [lambda file: file.read(100), lambda file: file.readline(), lambda file: file.read()])
+def test_a_read_that_is_tried_again_skips_nothing(client, home, failure, mode, read):
+    data = bytes(range(32, 132))
+    client.put(f"{home}/f", data)
+    with client.open(f"{home}/f", mode, buffering=16) as file:
+        assert file.read(1) == data[:1]
+        FailsOnce(file, failure)
+        with pytest.raises(failure):
+            read(file)
+        with pytest.raises(errors.Invalid, match="seek"):
+            read(file)
+        file.seek(1)
+        assert read(file) == data[1:]
+
+
+def test_an_unbuffered_read_may_simply_be_tried_again(client, home):
+    client.put(f"{home}/f", b"whole")
+    with client.open(f"{home}/f", "rb", buffering=0) as file:
+        FailsOnce(file, errors.Unavailable)
+        with pytest.raises(errors.Unavailable):
+            file.read()
+        assert file.read() == b"whole"
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+@pytest.mark.parametrize("fails", [False, True])
+def test_ctrl_c_at_the_edge_of_a_block_leaves_no_transaction_to_swallow_later_writes(client, home, fails):
+    """One that arrives during a block's last statement may be raised only as `__exit__` begins."""
+
+    def interrupt(frame, event, _):
+        nonlocal events_left
+        if event in ("call", "c_return") and (events_left := events_left - 1) == -1:
+            raise KeyboardInterrupt
+
+    def session():
+        spec = fsspec.filesystem("pactfs")
+        try:
+            sys.setprofile(interrupt)
+            with spec.transaction:
+                1 / (not fails)
+        except (KeyboardInterrupt, ZeroDivisionError):
+            pass
+        finally:
+            sys.setprofile(None)
+        spec.touch(f"{home}/{events}")
+        assert client.exists(f"{home}/{events}")
+
+    for events in itertools.count():
+        events_left = events
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(session).result()
+        if events_left >= 0:
+            break
+    with multiprocessing.get_context("spawn").Pool(1) as pool:
+        pool.apply(fsspec.filesystem("pactfs").touch, [f"{home}/child"])
+
+
+def test_a_look_at_a_transaction_does_not_end_it(client, spec, home):
+    assert hasattr(spec.transaction, "__exit__")
+    with contextlib.ExitStack() as stack:
+        assert hasattr(stack.enter_context(spec.transaction), "__exit__")
+        with pytest.raises(errors.Invalid, match="nest"), spec.transaction:
+            pass
+        spec.touch(f"{home}/f")
+        assert client.listdir(home) == []
+    assert client.listdir(home) == ["f"]
