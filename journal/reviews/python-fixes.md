@@ -81,6 +81,7 @@ plain name has nothing to ask, and `cat_ranges` returns the error as a value, as
 **While nodes fail.** Six processes wrote and read with pandas, pyarrow, zarr and dask, in nine ways, for 100 and then 70 seconds. Two of them were interrupted at random, and nodes were killed or
 paused 86 times, up to four at once. The 4,071 writes that returned were whole. The 483 that were interrupted were whole or absent, and the 70 that raised left nothing; 23 of those seem to come of an interrupted
 import of dask. No read was wrong. Both runs came before the fix for Python's compressors, and the first before those for Ctrl-C and asyncio.
+A third run, of 50 seconds and 38 faults, came after every fix: 1,222 writes returned and were whole, 136 were interrupted and whole or absent, and 28 raised and left nothing.
 
 | found | |
 |---|---|
