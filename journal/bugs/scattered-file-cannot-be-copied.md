@@ -21,7 +21,7 @@ A step that copies may hold up to 256 MiB before it is charged to its user.
 killed the client, aborted the transaction and removed the original. Each copy was whole or absent, `fsck` was healthy, and every block was
 freed in the end. A random workload that stages among other commits, chores, compaction and failovers, and a mode of the simulator, are now
 in the suite. No count of references went wrong in them. But [a copy of a busy file starved](copy-of-busy-file-starves.md), so now only what
-does not fit is staged. [The limit that is left](million-pieces-cannot-be-copied.md) is an open bug. On namenodes of 512 MiB, thirty copies
+does not fit is staged. The limit was [lifted later](million-pieces-cannot-be-copied.md), with that on room. On namenodes of 512 MiB, thirty copies
 of 110,000 pieces ran three at a time. Two were made and the rest refused, and afterwards all was freed. They were refused with most of the
 disks free: a copy must find room for all its rows at every round, at about 1 KiB each, though it has been charged for those that are
 staged.

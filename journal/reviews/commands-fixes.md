@@ -58,7 +58,7 @@ suite runs 60 of each. That workload was seen to catch two mistakes that were pl
 | [One commit's truncations could scan without bound](../bugs/truncations-scan-without-bound.md), which a fix had caused | fixed |
 | [An administrator's `ls -l` of a link was refused](../bugs/admin-cannot-list-users-link.md), which a fix had caused | fixed |
 | [A failover could leave fates behind](../bugs/failover-leaves-fates-behind.md) | fixed |
-| [A file of over a million pieces cannot be copied](../bugs/million-pieces-cannot-be-copied.md) | open |
+| [A file of over a million pieces cannot be copied](../bugs/million-pieces-cannot-be-copied.md) | fixed later |
 
 Two other limits were judged to break no promise. To overwrite more than 200,000 pieces is a transaction that is too large: it is refused whole, it can be split, and `put` replaces such a file.
 A job, Python and a mount name files by paths, and give an error beyond the longest.
@@ -103,3 +103,33 @@ That a snapshot refuses a file whose remaining names have been closed since is w
 
 This review changed one test's rig, which has been [checked independently](changed-fault-tests.md#changes-since-e9bd3a6). `readers_keep_what_their_mount_has_committed_just_before_the_file_goes` failed once on a very busy machine, because its rival
 looked for a file that it had removed already. By reading, the connection's check for idleness, every 15 s, had cancelled the rival's turn after its commit. That turn now runs to its end, and the answer is held until then. No assertion changed.
+
+## A third review: the commands against coreutils, and staging through failovers
+
+An independent review of the commands, `run`, `batch`, the courier, staging and the counts of links, as they were in `4fc7029`.
+
+A random script gave the same commands to pactfs and to coreutils, on paths with final slashes and dots among links that dangle and loop, and compared both trees, with their counts of links,
+after each. Over 1,500 succeeded, most of them after the fixes below, and many more were refused: directly, under `run`, and through the courier in tasks. No refusal changed anything. Over 200 snapshots were taken on the way, and at the end each listed the same
+sizes, times and counts as when it was made, and gave the same bytes. About forty further command lines tried streams, descriptors, odd local names, signals and extreme numbers.
+
+| bug | |
+|---|---|
+| [`cp` of a link made another link](../bugs/cp-copies-link-not-file.md) | fixed |
+| [What `get` wrote to `/dev/stdout` was written over](../bugs/get-to-descriptor-is-written-over.md) | fixed |
+| [A misspelt `txn` committed by itself](../bugs/batch-ignores-misspelt-field.md) | fixed |
+| [A failed `get -r` left its draft](../bugs/failed-get-leaves-read-only-draft.md) | fixed |
+| [Times before 1970 were shown wrong](../bugs/ls-shows-early-time-as-1970.md) | fixed |
+| [A file of over a million pieces could not be copied](../bugs/million-pieces-cannot-be-copied.md) | fixed |
+
+Nothing wrong was found by reading the staging. The failovers in the middle of it, which that last page describes, were tried only after it had been rewritten, and by its author.
+
+These also differ from coreutils, and were left. `cp` replaces a file by its name, as `--help` says: so `cp -r` of a folder replaces a file too, and neither `cp` nor `get` heeds that file's mode or keeps its other hard links.
+`mkdir /new/.` makes `/new`. A final slash in a link's target is passed over. A time after the year 2262 is stored as that year. `batch` gives back an `id` that is a number beyond 64 bits rounded.
+
+Not tried: several users in the random script, `run --mount`, failovers during the random script, namenodes that fill up during staging, and the Python package.
+
+| changed test | |
+|---|---|
+| The namespace's model | It follows a link in a copy that is not recursive, as the code now does. No comparison was lost. |
+| The namespace's harness | It gives its thresholds to transactions too, so that small files are borrowed. |
+| `a_file_of_more_pieces_than_a_commit_holds_can_be_copied_cut_and_replaced` | It only gained a step. |

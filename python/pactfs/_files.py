@@ -82,7 +82,7 @@ class Files:
         self._native.rename(os.fspath(source), os.fspath(target), replace)
 
     def copy(self, source: Path, target: Path, *, recursive: bool = False) -> None:
-        """Shares blocks, and copies no bytes. Replaces a file, never a folder."""
+        """Shares blocks, and copies no bytes. Replaces a file, never a folder. Follows a link, unless `recursive`."""
         self._native.copy(os.fspath(source), os.fspath(target), recursive)
 
     def remove(self, path: Path, *, recursive: bool = False) -> None:

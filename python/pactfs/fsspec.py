@@ -453,7 +453,7 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
         _check_may_name_file(path2)
         source = self._files._resolve(info["name"])[0] if info["islink"] and info["type"] == "file" else info["name"]
         self.makedirs(self._parent(path2), exist_ok=True)
-        self._files_to_change.copy(source, self._strip_protocol(path2))
+        self._files_to_change.copy(source, self._strip_protocol(path2), recursive=info["type"] != "file")
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
         """One name moves to another atomically, whatever it holds. Globs, lists and merged folders move name by name.

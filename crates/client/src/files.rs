@@ -316,6 +316,7 @@ impl Files {
     }
 
     /// Copies a file, or with `recursive` a tree, by sharing its blocks. Replaces a file, never a folder.
+    /// A symbolic link is followed, unless `recursive`.
     pub async fn copy(&self, from: &FsPath, to: &FsPath, recursive: bool) -> Result<()> {
         self.perform(Op::Clone { from: from.clone(), to: to.clone(), recursive }).await
     }

@@ -184,8 +184,12 @@ impl Trace {
                 write(to, Write::Name);
                 self.origins.push((to.clone(), Origin::Brought(from.clone())));
             }
-            Op::Clone { from, to, recursive } => {
-                look(from, if *recursive { &[Name, Tree] } else { &[Name] });
+            Op::Clone { from, to, recursive: false } => {
+                look(from, &[Target]);
+                write(to, Write::Name);
+            }
+            Op::Clone { from, to, recursive: true } => {
+                look(from, &[Name, Tree]);
                 write(to, Write::Name);
                 self.origins.push((to.clone(), Origin::Brought(from.clone())));
             }

@@ -111,6 +111,7 @@ impl Coordinator {
         Transaction::new(open.id, open.session.user.clone(), granted.pin.snapshot.clone(), now_ns)
             .with_hindsight(granted.grant.claim.hindsight)
             .of_administrator(open.session.role == pactfs_types::Role::Admin)
+            .with_thresholds(self.config.thresholds)
     }
 
     /// Steps that turn out to be long give up their `permit`.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use pactfs_types::config::{BLOCK_BYTES_MIN, COPIES_MIN};
+use pactfs_types::config::COPIES_MIN;
 use pactfs_types::op::Kind;
 use pactfs_types::{BlockId, Error, InodeId, Result, TxnId};
 
@@ -23,7 +23,8 @@ use crate::transaction::{Census, Content, Merge, Patch, Touch, Transaction};
 pub const COMMIT_BYTES_MAX: usize = 24 << 20;
 /// A file is queued for compaction each time it gains this many fragments.
 const FRAGMENTS_MAX: u32 = 32;
-/// The most extents that one commit may overwrite. Every other commit waits for that work.
+/// The most extents that one commit may overwrite, and the most of its loans that it may go through.
+/// Every other commit waits for that work.
 const EXTENTS_REPLACED_MAX: usize = 200_000;
 
 /// Scanning this many takes about a millisecond.
@@ -44,14 +45,8 @@ struct FileChange<'t> {
     /// Where it is cut by a new era. The extents that start there or later are not among `replaced`.
     era_from: Option<u64>,
     staged: Option<Staged>,
-}
-
-impl FileChange<'_> {
-    /// The extents of the patch that have no rows yet.
-    fn unwritten(&self, txn: TxnId) -> impl Iterator<Item = Extent> {
-        let staged_until = self.staged.map_or(0, |staged| staged.until);
-        self.patch.extents().filter(move |extent| extent.end() > staged_until || extent.block.txn == txn)
-    }
+    /// What shows of its loan, and has not been staged.
+    borrowed: Vec<Extent>,
 }
 
 pub(crate) fn too_large(txn: TxnId) -> String {
@@ -75,8 +70,16 @@ impl Draft {
         self.check_unheard_of(transaction.id(), &blocks)?;
         let mut files = BTreeMap::new();
         let (mut allowance, mut cut_allowance) = (EXTENTS_REPLACED_MAX, self.thresholds.cut_extents_max);
+        let mut loan_allowance = EXTENTS_REPLACED_MAX;
         for (file, content) in transaction.contents() {
-            let change = self.prepare_file(transaction, file, content, allowance, cut_allowance)?;
+            let mut change = self.prepare_file(transaction, file, content, allowance, cut_allowance)?;
+            if let Some(loan) = change.patch.loan() {
+                for extent in self.lent(loan, change.staged.map_or(0, |staged| staged.until)) {
+                    loan_allowance =
+                        loan_allowance.checked_sub(1).ok_or_else(|| Error::no_space(too_large(transaction.id())))?;
+                    change.borrowed.extend(change.patch.showing(extent));
+                }
+            }
             self.check_blocks(transaction, &change, &blocks)?;
             allowance -= change.replaced.len();
             // Finding a cut too long has taken all of it.
@@ -106,7 +109,7 @@ impl Draft {
             content.patch_over(size).into_iter().flat_map(move |patch| patch.hides(size)).map(move |hole| (file, hole))
         });
         let replaced = holes.flat_map(|(file, hole)| self.newest_extents(file, hole));
-        self.large_copies(transaction).next().is_some()
+        transaction.loans().next().is_some()
             || transaction.extents_to_check(self).chain(replaced).nth(BRIEF_EXTENTS_MAX).is_some()
     }
 
@@ -127,8 +130,7 @@ impl Draft {
             references.admit(BlockId { txn: transaction.id(), index: block.index }, block);
         }
         for (inode, touch) in transaction.touches(merge) {
-            let fragments =
-                files.get(&inode).map_or(0, |change| self.apply_file(transaction.id(), inode, change, &mut references));
+            let fragments = files.get(&inode).map_or(0, |change| self.apply_file(inode, change, &mut references));
             self.merge_activity(transaction, inode, &touch, fragments);
         }
         if let Some(keep) = transaction.writes.revives().then(|| self.view().keep()).flatten() {
@@ -181,7 +183,7 @@ impl Draft {
                 )));
             }
         }
-        Ok(FileChange { old, patch, holes, replaced, era_from, staged })
+        Ok(FileChange { old, patch, holes, replaced, era_from, staged, borrowed: Vec::new() })
     }
 
     /// Whether a file still has a name once `transaction` has been applied, which it has not been yet.
@@ -221,7 +223,7 @@ impl Draft {
 
     /// No extent may point at bytes that are not stored.
     fn check_blocks(&self, transaction: &Transaction, change: &FileChange<'_>, blocks: &NewBlocks<'_>) -> Result<()> {
-        for extent in change.unwritten(transaction.id()) {
+        for extent in change.patch.extents() {
             let block = extent.block;
             if block.txn != transaction.id() {
                 // A clone. Its pin has kept the block, but data must not rest on that alone.
@@ -241,8 +243,8 @@ impl Draft {
     }
 
     /// Returns how many fragments it made.
-    fn apply_file(&mut self, txn: TxnId, file: InodeId, change: &FileChange<'_>, references: &mut References) -> u32 {
-        let FileChange { old, patch, holes, replaced, era_from, staged } = change;
+    fn apply_file(&mut self, file: InodeId, change: &FileChange<'_>, references: &mut References) -> u32 {
+        let FileChange { old, patch, holes, replaced, era_from, staged, borrowed } = change;
         let remnants = self.punch(file, old, replaced, holes, references);
         let mut shape = old.clone();
         if let Some(offset) = *era_from {
@@ -253,7 +255,9 @@ impl Draft {
         }
         shape.size = patch.size_over(old.size);
         let Inode { copies, .. } = self.view().get(&Inode::key(file)).expect("validation found a path to the file");
-        for extent in change.unwritten(txn) {
+        let mut fragments = staged.map_or(remnants, |staged| staged.fragments);
+        for extent in patch.extents().chain(borrowed.iter().copied()) {
+            fragments = fragments.saturating_add(extent.is_fragment().into());
             self.add_extent(file, &shape, ExtentRow { extent, copies, version: self.position() }, references);
         }
         match shape {
@@ -261,7 +265,7 @@ impl Draft {
             shape if shape == Shape::default() => self.remove(size_key(file)),
             shape => self.set(size_key(file), &shape),
         }
-        remnants + patch.extents().filter(|extent| extent.bytes < BLOCK_BYTES_MIN).count() as u32
+        fragments
     }
 
     fn merge_activity(&mut self, transaction: &Transaction, inode: InodeId, touch: &Touch, fragments: u32) {

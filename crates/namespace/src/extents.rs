@@ -34,6 +34,10 @@ impl Extent {
         self.offset + u64::from(self.bytes)
     }
 
+    pub(crate) fn is_fragment(&self) -> bool {
+        self.bytes < BLOCK_BYTES_MIN
+    }
+
     /// The part that lies in `range`, if any does.
     pub(crate) fn cut_to(self, range: Range<u64>) -> Option<Self> {
         let (offset, end) = (self.offset.max(range.start), self.end().min(range.end));

@@ -37,7 +37,7 @@ pub struct Thresholds {
     pub cut_extents_max: usize,
     /// A transaction that writes more than this has its large copies staged.
     pub unstaged_bytes_max: usize,
-    /// Of one round of staging, for which every other commit waits. A copy that has more is large.
+    /// Of one round of staging, for which every other commit waits. A copy that has more is large, and borrows them.
     pub round_extents_max: usize,
 }
 

@@ -42,7 +42,9 @@ pub struct Edit {
     pub write: Option<(FsPath, WriteAt, Bytes)>,
 }
 
+/// A misspelt `txn` would otherwise have its request commit by itself.
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Fields<'a> {
     #[serde(default)]
     id: Value,

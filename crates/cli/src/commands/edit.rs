@@ -26,7 +26,7 @@ pub enum Edit {
     /// Copy by sharing blocks, so that no bytes move. Replaces a file, never a folder
     #[command(after_help = "Example:\n  pactfs cp -r /reference /scratch/reference")]
     Cp {
-        /// Copy a whole tree
+        /// Copy a whole tree, and symbolic links as links. Without this, a link is followed
         #[arg(short, short_alias = 'R')]
         recursive: bool,
         from: FsPath,

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
@@ -22,6 +23,7 @@ use crate::{output, units};
 const FILES_AT_ONCE: usize = 16;
 /// As on Linux.
 const LINKS_FOLLOWED_MAX: usize = 40;
+const OWN_DESCRIPTORS: &str = "/proc/self/fd";
 
 #[derive(Args)]
 #[command(after_help = "Example:\n  pactfs cat --offset 1MiB --length 4KiB /reads/sample.fastq")]
@@ -115,9 +117,9 @@ impl Get {
     async fn get_file(&self, files: &Files, stat: &Stat) -> Result<()> {
         ensure!(!self.local.is_dir(), "that is a folder; give the new file's own name");
         let progress = output::byte_progress(Some(stat.size));
-        let Some(name) = name_to_replace(&self.local)? else {
-            let stream = File::options().write(true).append(self.local.is_file()).open(&self.local)?;
-            return download(files, &self.path, &stream, &progress).await;
+        let name = match Target::at(&self.local)? {
+            Target::Name(name) => name,
+            Target::Stream(stream) => return download(files, &self.path, &stream, &progress).await,
         };
         let draft = draft_builder().tempfile_in(folder_of(&name))?;
         download(files, &self.path, draft.as_file(), &progress).await?;
@@ -134,7 +136,8 @@ impl Get {
         let tree = Tree::list(files, &self.path).await?;
         let draft = draft_builder().permissions(Permissions::from_mode(0o700)).tempdir_in(folder_of(&self.local))?;
         let progress = output::byte_progress(Some(tree.bytes()));
-        let mut here = File::open(draft.path())?;
+        let root = File::open(draft.path())?;
+        let mut here = root.try_clone()?;
         let made = tree.tour().filter_map(|stop| stop.make(&mut here).transpose());
         let get_one = async |made: Result<(File, FsPath, &Stat)>| {
             let (file, path, stat) = made?;
@@ -142,21 +145,14 @@ impl Get {
             anyhow::Ok(keep_attributes(&file, stat)?)
         };
         futures::stream::iter(made).map(get_one).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
-        // Only now, since their modes may keep us from removing a draft that has failed.
-        for stop in tree.tour() {
-            match stop {
-                Stop::Enter(name) => here = open_folder(&here, name)?,
-                Stop::Leave(stat) => {
-                    let above = open_folder(&here, "..")?;
-                    keep_attributes(&std::mem::replace(&mut here, above), stat)?;
-                }
-                Stop::Other { .. } => {}
-            }
+        // Only now, since their modes may keep us from filling them.
+        let named = tree.keep_folders_attributes(&root, top).and_then(|()| fs::rename(draft.path(), &self.local));
+        if named.is_ok() {
+            _ = draft.keep();
+        } else {
+            _ = tree.unlock_folders(&root);
         }
-        keep_attributes(&File::open(draft.path())?, top)?;
-        fs::rename(draft.path(), &self.local)?;
-        _ = draft.keep();
-        Ok(())
+        Ok(named?)
     }
 }
 
@@ -196,6 +192,42 @@ impl Tree {
     fn bytes(&self) -> u64 {
         let stats = self.0.iter().flat_map(|folder| &folder.entries).map(|(_, stat, _)| stat);
         stats.filter(|stat| stat.kind == Kind::File).fold(0, |sum, stat| stat.size.saturating_add(sum))
+    }
+
+    fn keep_folders_attributes(&self, root: &File, top: &Stat) -> io::Result<()> {
+        let mut here = root.try_clone()?;
+        for stop in self.tour() {
+            match stop {
+                Stop::Enter(name) => here = open_folder(&here, name)?,
+                Stop::Leave(stat) => {
+                    let above = open_folder(&here, "..")?;
+                    keep_attributes(&std::mem::replace(&mut here, above), stat)?;
+                }
+                Stop::Other { .. } => {}
+            }
+        }
+        keep_attributes(root, top)
+    }
+
+    /// Takes back the modes that would keep us from removing a draft.
+    fn unlock_folders(&self, root: &File) -> io::Result<()> {
+        root.set_permissions(Permissions::from_mode(0o700))?;
+        let mut here = root.try_clone()?;
+        for stop in self.tour() {
+            match stop {
+                Stop::Enter(name) => {
+                    let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+                    here = rustix::fs::openat(&here, name, flags, Mode::empty())?.into();
+                    fs::set_permissions(
+                        format!("{OWN_DESCRIPTORS}/{}", here.as_raw_fd()),
+                        Permissions::from_mode(0o700),
+                    )?;
+                }
+                Stop::Leave(_) => here = open_folder(&here, "..")?,
+                Stop::Other { .. } => {}
+            }
+        }
+        Ok(())
     }
 
     /// Depth first, from inside the top folder and back to there.
@@ -247,41 +279,59 @@ fn folder_of(local: &Path) -> &Path {
     local.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
-/// Where any links at `local` lead. None for a device, a pipe or an open descriptor such as `/dev/stdout`, which must be
-/// written through, since a rename would destroy it or miss it.
-fn name_to_replace(local: &Path) -> Result<Option<PathBuf>> {
-    if local.symlink_metadata().is_err() {
-        return Ok(Some(local.to_owned()));
-    }
-    // The kernel decides whether the links may be followed.
-    let file = local.metadata().context("that is a link which cannot be followed; name the file itself")?;
-    let mut name = local.to_owned();
-    for _ in 0..=LINKS_FOLLOWED_MAX {
-        if !file.is_file() {
-            return Ok(None);
-        }
-        if rustix::fs::statfs(folder_of(&name))?.f_type == rustix::fs::PROC_SUPER_MAGIC {
-            let is_clear = file.len() == 0 || writes_at_end(&name, file.len());
-            ensure!(is_clear, "that is open before the end of what it holds; empty it, or name the file itself");
-            return Ok(None);
-        }
-        match name.symlink_metadata()? {
-            link if link.is_symlink() => name = folder_of(&name).join(name.read_link()?),
-            // Another `get` may have replaced a file that is named directly.
-            end if name == local || (end.dev(), end.ino()) == (file.dev(), file.ino()) => return Ok(Some(name)),
-            _ => break,
-        }
-    }
-    bail!("that is a link which changed as it was followed; try again")
+enum Target {
+    /// Where any links lead.
+    Name(PathBuf),
+    /// A device, a pipe or an open descriptor such as `/dev/stdout`, which a rename would destroy or miss.
+    Stream(File),
 }
 
-/// Whether the descriptor that has this name in `/proc` would itself add to its file, as a process's output does.
-fn writes_at_end(descriptor: &Path, size: u64) -> bool {
-    let facts = folder_of(descriptor).join("../fdinfo").join(descriptor.file_name().unwrap_or_default());
-    let facts = fs::read_to_string(facts).unwrap_or_default();
+impl Target {
+    fn at(local: &Path) -> Result<Self> {
+        if local.symlink_metadata().is_err() {
+            return Ok(Self::Name(local.to_owned()));
+        }
+        // The kernel decides whether the links may be followed.
+        let file = local.metadata().context("that is a link which cannot be followed; name the file itself")?;
+        if !file.is_file() {
+            return Ok(Self::Stream(File::options().write(true).open(local)?));
+        }
+        let mut name = local.to_owned();
+        for _ in 0..=LINKS_FOLLOWED_MAX {
+            if rustix::fs::statfs(folder_of(&name))?.f_type == rustix::fs::PROC_SUPER_MAGIC {
+                return open_descriptor(&name, file.len()).map(Self::Stream);
+            }
+            match name.symlink_metadata()? {
+                link if link.is_symlink() => name = folder_of(&name).join(name.read_link()?),
+                // Another `get` may have replaced a file that is named directly.
+                end if name == local || (end.dev(), end.ino()) == (file.dev(), file.ino()) => {
+                    return Ok(Self::Name(name));
+                }
+                _ => break,
+            }
+        }
+        bail!("that is a link which changed as it was followed; try again")
+    }
+}
+
+/// For adding to the file of `size` that has this name in `/proc`. That must be empty, or else the descriptor must be one that
+/// would itself add to it, as a process's output does.
+fn open_descriptor(descriptor: &Path, size: u64) -> Result<File> {
+    let (folder, number) = (folder_of(descriptor), descriptor.file_name().unwrap_or_default());
+    let facts = fs::read_to_string(folder.join("../fdinfo").join(number)).unwrap_or_default();
     let fact =
         |name, radix| facts.lines().find_map(|line| u64::from_str_radix(line.strip_prefix(name)?.trim(), radix).ok());
-    fact("pos:", 10) == Some(size) || fact("flags:", 8).is_some_and(|flags| flags & libc::O_APPEND as u64 != 0)
+    let (is_at_end, flags) = (fact("pos:", 10) == Some(size), fact("flags:", 8).unwrap_or(0) as i32);
+    let is_clear = size == 0 || is_at_end || flags & libc::O_APPEND != 0;
+    ensure!(is_clear, "that is open before the end of what it holds; empty it, or name the file itself");
+    // Opened anew, it would stay where it is, and whoever wrote to it next would write over what we had added.
+    let is_ours = folder.canonicalize().is_ok_and(|it| fs::canonicalize(OWN_DESCRIPTORS).is_ok_and(|own| it == own));
+    let number = number.to_str().and_then(|number| number.parse::<RawFd>().ok());
+    match number.filter(|_| is_ours && is_at_end && flags & libc::O_ACCMODE != libc::O_RDONLY) {
+        // SAFETY: it is open, and nothing here closes a file that it has not opened.
+        Some(number) => Ok(unsafe { BorrowedFd::borrow_raw(number) }.try_clone_to_owned()?.into()),
+        None => Ok(File::options().append(true).open(descriptor)?),
+    }
 }
 
 fn draft_builder() -> tempfile::Builder<'static, 'static> {

@@ -54,7 +54,8 @@ impl Description {
     }
 
     fn date(&self) -> String {
-        units::date((self.mtime * 1000.0) as u64)
+        // As `date -d` takes it.
+        if self.mtime < 0.0 { format!("@{}", self.mtime.floor()) } else { units::date((self.mtime * 1000.0) as u64) }
     }
 
     /// As `ls -l` has it.

@@ -123,3 +123,15 @@ fn missing_parents_merge_and_a_conflict_says_what_was_read() {
     assert_eq!(batch.call(json!({"op": "commit", "txn": "c"}))["conflict"], conflict);
     assert_eq!(cluster.sh("pactfs ls /new/folder"), "one\ntwo\n");
 }
+
+#[test]
+fn a_request_with_a_misspelt_label_does_not_commit_by_itself() {
+    let cluster = Cluster::new();
+    cluster.put("/f", b"precious");
+    let mut batch = cluster.batch();
+    batch.ok(json!({"op": "begin", "txn": "a"}));
+    batch.refused("invalid", json!({"op": "remove", "tx": "a", "path": "/f"}));
+    batch.refused("invalid", json!({"op": "read", "txn": "a", "path": "/f", "at": "monday"}));
+    batch.ok(json!({"op": "abort", "txn": "a"}));
+    assert_eq!(cluster.cat("/f"), b"precious");
+}

@@ -78,6 +78,10 @@ async fn a_file_of_more_pieces_than_a_commit_holds_can_be_copied_cut_and_replace
         sh(&format!("for at in 0 {GAP} {last}; do pactfs cat --offset $at --length 2 {file}; done | tr '\\0' ."))
     };
     sh("pactfs snapshot create before; pactfs cp /f /g; printf y | pactfs write --append /g");
+    // A transaction once held each piece of its copies, and so could copy only a million.
+    cluster
+        .try_sh("pactfs run --timeout 10m -- sh -c 'for it in 1 2 3 4 5; do pactfs cp /f /$it || exit 1; done; exit 7'")
+        .failed(1, "exit status: 7");
     sh(&format!("pactfs truncate -s 1 /f; pactfs truncate -s {} /f", PIECES * GAP));
     assert_eq!([ends("/f"), ends("/g"), ends("--at before /f")], ["x.....", "x.x.xy", "x.x.x"]);
     assert_eq!(sh("echo whole | pactfs put - /g; pactfs cat /g"), "whole\n");

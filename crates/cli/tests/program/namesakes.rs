@@ -73,3 +73,49 @@ fn nothing_is_removed_moved_or_replaced_by_a_path_that_ends_in_a_dot() {
     let listed = cluster.sh("pactfs cp -r /d/. /copy; pactfs mv /./d/ /e.; pactfs ls -R /.; pactfs ls /e./.");
     assert_eq!(listed, "copy\ncopy/f\ne.\ne./f\nempty\nf\n");
 }
+
+#[test]
+fn what_get_adds_to_an_open_file_is_not_written_over_by_what_follows() {
+    let cluster = Cluster::new();
+    cluster.put("/f", b"middle\n");
+    let script = "(echo head; pactfs get /f /dev/stdout; pactfs get /f /dev/fd/3 3>&1; echo tail) > held; cat held";
+    assert_eq!(cluster.sh(script), "head\nmiddle\nmiddle\ntail\n");
+}
+
+#[test]
+fn a_tree_that_cannot_be_given_its_name_leaves_nothing_whatever_its_modes() {
+    let cluster = Cluster::new();
+    cluster.put("/d/closed/f", b"x");
+    cluster.put("/d/fixed/below/f", b"x");
+    cluster.sh("pactfs chmod 0 /d/closed; for it in /d/fixed/below /d/fixed /d; do pactfs chmod 555 $it; done");
+    // Root heeds no modes, unless it gives that up.
+    let heeding = match rustix::process::geteuid().is_root() {
+        true => "setpriv --bounding-set -dac_override,-dac_read_search --inh-caps -all",
+        false => "",
+    };
+    for name in [".", "new/."] {
+        cluster.try_sh(&format!("mkdir -p here; cd here; {heeding} pactfs get -r /d {name}")).failed(1, "cannot copy");
+        assert_eq!(cluster.sh("ls -A here"), "");
+    }
+}
+
+#[test]
+fn cp_copies_what_a_link_leads_to_unless_it_is_recursive() {
+    let cluster = Cluster::new();
+    cluster.put("/ref/v2", b"genome");
+    cluster
+        .sh("pactfs ln -s v2 /ref/latest; pactfs ln -s /ref/v2 /far; pactfs ln -s ref /folder; pactfs ln -s no /none");
+    cluster.sh("pactfs cp /ref/latest /backup; pactfs cp /far /scratch; printf XX | pactfs write --offset 0 /scratch");
+    assert_eq!(cluster.sh("pactfs cat /ref/v2; pactfs rm /ref/v2; pactfs cat /backup /scratch"), "genomegenomeXXnome");
+    cluster.try_sh("pactfs cp /folder /backup").failed(1, "is a folder");
+    cluster.try_sh("pactfs cp /none /backup").failed(1, "does not exist");
+    cluster.sh("pactfs cp -r /none /link");
+    assert_eq!(cluster.json("stat /link")["target"], "no");
+}
+
+#[test]
+fn a_time_before_1970_is_not_shown_as_that_year() {
+    let cluster = Cluster::new();
+    let listed = cluster.sh("touch -d @-86400 old; pactfs put old /old; pactfs ls -l /old");
+    assert!(listed.contains(" @-86400 "), "{listed}");
+}

@@ -3,6 +3,8 @@
 //! Writes, appends and truncates read nothing: at commit they apply to the file as it then is. So they are kept as a
 //! list of edits, beside the patch that those come to on the snapshot's file. The patch serves the transaction's own
 //! reads, and its commit too, unless an append has to move because the file's size has changed.
+//!
+//! A large copy does not hold its original's extents. It has a [`Loan`] of them, beneath its own.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -10,6 +12,7 @@ use std::iter;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
 
+use pactfs_types::InodeId;
 use pactfs_types::op::FILE_BYTES_MAX;
 
 use crate::extents::Extent;
@@ -20,6 +23,15 @@ pub(super) enum Edit {
     /// The extent's own offset is ignored.
     Append(Extent),
     Truncate(u64),
+    /// Only for a new file that has just been given its size.
+    Borrow(Loan),
+}
+
+/// The first bytes of a file of the snapshot, which show wherever the borrower has written none.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Loan {
+    pub lender: InodeId,
+    pub until: u64,
 }
 
 /// An edit would reach past [`FILE_BYTES_MAX`].
@@ -39,6 +51,7 @@ pub(crate) struct Patch {
     written_to: u64,
     /// Whether some extent is where it is because of `base_size`.
     floats: bool,
+    loan: Option<Loan>,
 }
 
 /// What must still be true of a file's size at commit, for a read to have been right.
@@ -51,7 +64,15 @@ pub(super) enum SizeNeed {
 
 impl Patch {
     pub(super) fn new(base_size: u64) -> Self {
-        Self { base_size, size: base_size, extents: BTreeMap::new(), cut: None, written_to: 0, floats: false }
+        Self {
+            base_size,
+            size: base_size,
+            extents: BTreeMap::new(),
+            cut: None,
+            written_to: 0,
+            floats: false,
+            loan: None,
+        }
     }
 
     fn replay(base_size: u64, edits: &[Edit]) -> Result<Self, TooLarge> {
@@ -91,8 +112,16 @@ impl Patch {
         self.extents.values().copied()
     }
 
-    pub fn extent_count(&self) -> usize {
-        self.extents.len()
+    pub fn loan(&self) -> Option<Loan> {
+        self.loan
+    }
+
+    /// The parts of `beneath` that none of its own extents cover.
+    pub fn showing(&self, beneath: Extent) -> impl Iterator<Item = Extent> {
+        let covers = move || self.meeting(beneath.offset..beneath.end());
+        let starts = iter::once(0).chain(covers().map(|cover| cover.end()));
+        let ends = covers().map(|cover| cover.offset).chain([u64::MAX]);
+        starts.zip(ends).filter_map(move |(start, end)| beneath.cut_to(start..end))
     }
 
     /// The extents that meet `range`, uncut.
@@ -134,7 +163,9 @@ impl Patch {
                 self.size = size;
                 self.cut = Some(self.cut.map_or(size, |cut| cut.min(size)));
                 self.floats &= size > 0;
+                self.loan = self.loan.map(|loan| Loan { until: loan.until.min(size), ..loan });
             }
+            Edit::Borrow(loan) => self.loan = Some(loan),
         }
         Ok(())
     }
@@ -208,7 +239,7 @@ impl Content {
         let (fixed, floating) = if self.patch.floats { (None, &self.edits[..]) } else { (Some(&self.patch), &[][..]) };
         fixed.into_iter().flat_map(Patch::extents).chain(floating.iter().filter_map(|edit| match *edit {
             Edit::Write(extent) | Edit::Append(extent) => Some(extent),
-            Edit::Truncate(_) => None,
+            Edit::Truncate(_) | Edit::Borrow(_) => None,
         }))
     }
 }

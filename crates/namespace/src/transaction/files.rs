@@ -9,9 +9,8 @@ use pactfs_types::{BlockId, Error, FsPath, InodeId, Result};
 use rustc_hash::FxHashMap;
 
 use super::Transaction;
-use super::content::{Edit, Patch, SizeNeed};
+use super::content::{Edit, Loan, Patch, SizeNeed};
 use super::resolve::{READ, WRITE};
-use super::writes::STAGED_EDITS_MAX;
 use crate::eras::Shape;
 use crate::extents::Extent;
 use crate::rows::size_key;
@@ -78,24 +77,36 @@ impl Transaction {
 
     pub(super) fn clone_bytes(&mut self, original: InodeId, copy: InodeId, from: &FsPath) -> Result<()> {
         let size = self.read_size(original);
+        let beneath = self.beneath(original);
+        let loan = Loan { until: beneath.until.min(size), ..beneath };
+        let count = self.snapshot.view().extents(loan.lender, 0..loan.until).count();
+        if count > self.unborrowed_extents_max {
+            let own = self.writes.contents.get(&original).map(|content| Vec::from_iter(content.patch().extents()));
+            self.reads.whole(loan.lender);
+            self.writes.borrowed += count;
+            let edits = [Edit::Truncate(size), Edit::Borrow(loan)].into_iter();
+            return edits
+                .chain(own.into_iter().flatten().map(Edit::Write))
+                .try_for_each(|it| self.edit(copy, it, from));
+        }
         let mut offset = 0;
         let mut stored_to = 0;
         while offset < size {
             let page = self.read_page(original, offset..size);
             for extent in page.extents {
                 self.edit(copy, Edit::Write(extent), from)?;
-                // Most files have only one page of extents, which goes with the commit.
-                if offset > 0 && extent.block.txn != self.id && !self.writes.stage_last_edit() {
-                    return Err(Error::invalid(format!(
-                        "{from} brings what this transaction copies to more than {STAGED_EDITS_MAX} separate pieces; \
-                         copy less at a time, or use `pactfs cat` and `pactfs put`"
-                    )));
-                }
                 stored_to = extent.end();
             }
             offset = page.end;
         }
         if stored_to < size { self.edit(copy, Edit::Truncate(size), from) } else { Ok(()) }
+    }
+
+    /// What of the snapshot shows through this transaction's writes to a file.
+    fn beneath(&self, file: InodeId) -> Loan {
+        let patch = self.writes.contents.get(&file).map(|content| content.patch());
+        let until = if self.made(file) { 0 } else { patch.and_then(Patch::cut).unwrap_or(u64::MAX) };
+        patch.and_then(Patch::loan).unwrap_or(Loan { lender: file, until })
     }
 
     /// A side read found all of the range in the snapshot's extents, so we need not look for them again. A client that
@@ -170,18 +181,19 @@ impl Transaction {
                 &unedited
             }
         };
-        let shown_to = if self.made(file) { 0 } else { patch.cut().unwrap_or(u64::MAX) };
+        let Loan { lender, until: shown_to } = self.beneath(file);
         let within = range.start..patch.size().clamp(range.start, range.end);
         let mut page = Page { extents: Vec::new(), end: within.end, end_of_file: patch.size() < range.end };
         let own_extents = patch.meeting(within.clone()).filter_map(|extent| extent.cut_to(within.clone()));
         let mut gap_start = within.start;
         for own in own_extents.map(Some).chain([None]) {
             let gap = gap_start..own.map_or(within.end, |own| own.offset).min(shown_to);
-            let shown = snapshot.extents(file, gap.clone()).filter_map(|extent| extent.cut_to(gap.clone()));
+            let shown = snapshot.extents(lender, gap.clone()).filter_map(|extent| extent.cut_to(gap.clone()));
             let stored_bytes = shown.take_while(|&extent| page.add(extent)).map(|extent| u64::from(extent.bytes)).sum();
             let read = gap.start..gap.end.min(page.end);
-            self.reads.range(file, read.clone(), |part| {
-                let extents = || snapshot.extents(file, part.clone()).filter_map(|extent| extent.cut_to(part.clone()));
+            self.reads.range(lender, read.clone(), |part| {
+                let extents =
+                    || snapshot.extents(lender, part.clone()).filter_map(|extent| extent.cut_to(part.clone()));
                 if part == read { stored_bytes } else { extents().map(|extent| u64::from(extent.bytes)).sum() }
             });
             match own {

@@ -36,7 +36,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub(crate) use self::census::Census;
-pub(crate) use self::content::{Content, Patch};
+pub(crate) use self::content::{Content, Loan, Patch};
 use self::held::Held;
 pub use self::inspect::answer_bytes;
 pub(crate) use self::merge::Merge;
@@ -45,14 +45,14 @@ pub use self::reads::Contested;
 use self::reads::{Checked, READS_MAX, Reads};
 use self::resolve::{STICKY, WRITE};
 pub(crate) use self::writes::Touch;
-use self::writes::Writes;
+use self::writes::{EDIT_BYTES, Writes};
 use crate::commit::too_large;
 use crate::extents::StoredExtent;
 use crate::homes::home_key;
 use crate::key::{Key, Table};
 use crate::latest::Lookout;
 use crate::rows::{Inode, is_size_key};
-use crate::sequencer::Draft;
+use crate::sequencer::{Draft, Thresholds};
 use crate::snapshot::Snapshot;
 use crate::staging::Staging;
 use crate::view::{View, decode};
@@ -76,6 +76,8 @@ pub struct Transaction {
     expected: Option<InodeId>,
     /// What the running step may still spend, or `None` once it has asked for more.
     work_left: Option<usize>,
+    /// A copy of more extents has a [`Loan`] of them.
+    unborrowed_extents_max: usize,
     hindsight: bool,
     /// Whether it is an administrator's own, and not one that a scheduler or a worker runs with such rights.
     is_administrators: bool,
@@ -112,6 +114,7 @@ impl Transaction {
             only_frees: true,
             expected: None,
             work_left: Some(usize::MAX),
+            unborrowed_extents_max: Thresholds::USUAL.round_extents_max,
             hindsight: false,
             is_administrators: false,
             present: None,
@@ -128,6 +131,10 @@ impl Transaction {
     /// For steps that only read, and that nothing will be committed after. It need not remember what they read.
     pub fn for_query(user: Arc<User>, snapshot: Arc<Snapshot>) -> Self {
         Self { reads: Reads::forgetful(), ..Self::new(TxnId::default(), user, snapshot, 0) }
+    }
+
+    pub fn with_thresholds(self, thresholds: Thresholds) -> Self {
+        Self { unborrowed_extents_max: thresholds.round_extents_max, ..self }
     }
 
     pub fn id(&self) -> TxnId {
@@ -216,9 +223,10 @@ impl Transaction {
         keys.filter_map(move |key| view.row(&key)).map(|row| (row.written, row.value.len()))
     }
 
-    /// About how much its commit adds to batches.
+    /// About how much it has yet to add to batches.
     pub fn written_bytes(&self) -> usize {
-        self.writes.bytes()
+        let staged = self.staging.values().map(|staged| staged.extents).sum();
+        self.writes.bytes() + self.writes.borrowed.saturating_sub(staged) * EDIT_BYTES
     }
 
     pub fn has_writes(&self) -> bool {

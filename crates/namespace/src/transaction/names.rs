@@ -220,7 +220,10 @@ impl Transaction {
     /// The copies belong to the user, keep the originals' modes, times and notes, and share no inode. Each wants as many
     /// copies as its original or as the folder that is copied into, whichever is more.
     pub(super) fn clone_to(&mut self, from: &FsPath, to: &FsPath, recursive: bool) -> Result<()> {
-        let place = self.resolve(from, Walk::to_read(from))?;
+        let named = self.resolve(from, Walk::to_read(from))?;
+        let is_link = named.found()?.kind == Kind::Symlink;
+        // As with cp(1), only a recursive copy of a link is a link.
+        let place = if is_link && !recursive { self.resolve(from, Walk::ThroughLinks)? } else { named };
         let original = place.found()?;
         self.check_not_misled(&place, original.inode, Some(access_to_copy(original.kind)))?;
         if original.kind == Kind::Dir && !recursive {
@@ -230,7 +233,7 @@ impl Transaction {
         match target.entry {
             Some(Entry { kind: Kind::Dir, .. }) if original.kind == Kind::Dir => target.check_vacant()?,
             Some(Entry { kind: Kind::Dir, .. }) => return Err(is_a_folder(to)),
-            Some(file @ Entry { kind: Kind::File, .. }) if original.kind == Kind::Symlink => {
+            Some(file @ Entry { kind: Kind::File, .. }) if is_link => {
                 self.check_leads_elsewhere(from, file, to)?;
             }
             _ => target.check_suits(original.kind)?,

@@ -81,6 +81,8 @@ struct RowRead {
 struct FileReads {
     subject: Subject,
     size_at_least: u64,
+    /// Whether any change at all counts, so that no extent need be looked at.
+    is_whole: bool,
     /// By its end: each one's start, and how many of its bytes were not holes. No two touch, so that validation scans
     /// what was read only once, however often it was read.
     ranges: BTreeMap<u64, (u64, u64)>,
@@ -149,6 +151,10 @@ impl Reads {
         reads.size_at_least = reads.size_at_least.max(size);
     }
 
+    pub fn whole(&mut self, file: InodeId) {
+        self.file(file).is_whole = true;
+    }
+
     /// `stored_in` tells how many bytes of a part of `range` are not holes. It is asked only of parts that are new.
     pub fn range(&mut self, file: InodeId, range: Range<u64>, stored_in: impl Fn(Range<u64>) -> u64) {
         if range.is_empty() || self.overflowed() {
@@ -170,7 +176,8 @@ impl Reads {
     }
 
     fn file(&mut self, file: InodeId) -> &mut FileReads {
-        let fresh = || FileReads { subject: self.subject.clone(), size_at_least: 0, ranges: BTreeMap::new() };
+        let fresh =
+            || FileReads { subject: self.subject.clone(), size_at_least: 0, is_whole: false, ranges: BTreeMap::new() };
         self.files.entry(file).or_insert_with(fresh)
     }
 
@@ -248,7 +255,8 @@ impl FileReads {
                 Some(sum + u64::from(part.bytes))
             })
         };
-        latest.view().size(file) >= self.size_at_least
+        !self.is_whole
+            && latest.view().size(file) >= self.size_at_least
             && self
                 .ranges
                 .iter()

@@ -19,9 +19,7 @@ use crate::sequencer::MUTATION_OVERHEAD_BYTES;
 use crate::view::{Layer, Undo, set};
 
 /// An extent, its block's row and that block's index rows.
-const EDIT_BYTES: usize = 256;
-/// They take 256 MiB of memory. It is 64 TiB in blocks of 64 MiB.
-pub(super) const STAGED_EDITS_MAX: usize = 1 << 20;
+pub(super) const EDIT_BYTES: usize = 256;
 /// An inode's activity or size row.
 const TOUCH_BYTES: usize = 32;
 /// The row of a file's home.
@@ -69,8 +67,8 @@ pub(crate) struct Writes {
     /// It is kept here because any change to `rows` may cut it.
     pub(super) trail: Trail,
     bytes: usize,
-    /// Those that can be written ahead of the commit, and so are left out of `bytes`.
-    staged_edits: usize,
+    /// How many extents its loans had when they were made. They take no memory, and are left out of `bytes`.
+    pub(super) borrowed: usize,
     step: StepUndo,
 }
 
@@ -86,7 +84,7 @@ struct StepUndo {
     turns: usize,
     strands_names: bool,
     bytes: usize,
-    staged_edits: usize,
+    borrowed: usize,
 }
 
 impl Writes {
@@ -103,7 +101,7 @@ impl Writes {
             strands_names: false,
             trail: Trail::default(),
             bytes: 0,
-            staged_edits: 0,
+            borrowed: 0,
             step: StepUndo::default(),
         }
     }
@@ -117,7 +115,7 @@ impl Writes {
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.bytes + self.staged_edits * EDIT_BYTES
+        self.bytes
     }
 
     /// An estimate, so that the user hears early. The commit measures.
@@ -236,20 +234,13 @@ impl Writes {
         content.edit(edit)
     }
 
-    /// The last edit, which was of a new copy, can be written ahead of the commit. False if too many would be.
-    pub(super) fn stage_last_edit(&mut self) -> bool {
-        self.bytes -= EDIT_BYTES;
-        self.staged_edits += 1;
-        self.staged_edits <= STAGED_EDITS_MAX
-    }
-
     pub(super) fn keep_step(&mut self) {
         self.step = StepUndo {
             bytes: self.bytes,
             turns: self.turns.len(),
             strands_names: self.strands_names,
             removed: self.removed.len(),
-            staged_edits: self.staged_edits,
+            borrowed: self.borrowed,
             ..StepUndo::default()
         };
     }
@@ -277,7 +268,7 @@ impl Writes {
             set(&mut self.shifts, home, before);
         }
         self.turns.truncate(step.turns);
-        (self.bytes, self.staged_edits, self.strands_names) = (step.bytes, step.staged_edits, step.strands_names);
+        (self.bytes, self.borrowed, self.strands_names) = (step.bytes, step.borrowed, step.strands_names);
         self.keep_step();
         replayed
     }

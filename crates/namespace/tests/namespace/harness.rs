@@ -110,6 +110,7 @@ impl Filesystem {
     pub fn begin_at(&mut self, user: &str, snapshot: Position) -> Transaction {
         let user = User { name: user.into(), groups: vec![user[..1].into()], superuser: user == "admin" };
         Transaction::new(self.next_id(), Arc::new(user), Snapshot::new(self.store.clone(), snapshot), self.now_ns)
+            .with_thresholds(self.thresholds)
     }
 
     pub fn begin(&mut self, user: &str) -> Transaction {

@@ -207,14 +207,14 @@ impl Model {
                 self.name(&target, moved)?;
             }
             Op::Clone { from, to, recursive } => {
-                let original = self.find(from, false)?;
+                let original = self.find(from, !recursive)?;
                 refuse_if(self.is_folder(original) && !recursive, IsADirectory)?;
                 let target = self.walk(to, false, false)?;
                 let clash = if self.is_folder(original) { Exists } else { IsADirectory };
                 refuse_if(target.node.is_some_and(|node| self.is_folder(node)), clash)?;
                 refuse_if(target.ancestors.contains(&original), Invalid)?;
                 let file = target.node.filter(|&node| self.nodes[node].kind == Kind::File);
-                let is_link = self.nodes[original].kind == Kind::Symlink;
+                let is_link = self.find(from, false).map(|named| self.nodes[named].kind) == Ok(Kind::Symlink);
                 refuse_if(is_link && file.is_some() && self.find(from, true).ok() == file, Invalid)?;
                 let copy = self.duplicate(original, self.nodes[target.slot()?.0].copies);
                 self.name(&target, copy)?;

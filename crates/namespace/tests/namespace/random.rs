@@ -24,6 +24,8 @@ enum Workload {
     Bytes,
     /// As `Bytes`, but the files are often copied, moved and removed.
     Copies,
+    /// Each step copies a file of many pieces, or a copy of one, and edits and reads both before and afterwards.
+    Loans,
     /// As `Everything`, by several users. The model knows no permissions, so only the twin judges these.
     Users,
     /// As `Users`, but most steps begin by making their missing parents, and folders are often removed.
@@ -32,7 +34,7 @@ enum Workload {
 
 impl Workload {
     fn has_model(self) -> bool {
-        matches!(self, Self::Everything | Self::Bytes | Self::Copies)
+        matches!(self, Self::Everything | Self::Bytes | Self::Copies | Self::Loans)
     }
 }
 
@@ -87,7 +89,7 @@ impl World {
         if self.workload == Workload::Bytes {
             return self.pick(&["/a", "/a", "/a", "/b"]).into();
         }
-        if self.workload == Workload::Copies {
+        if matches!(self.workload, Workload::Copies | Workload::Loans) {
             return self.pick(&["/a", "/a", "/b", "/c"]).into();
         }
         (0..self.pick(&[1, 1, 1, 2, 2, 3])).map(|_| self.pick(&["/a", "/b", "/c"])).collect()
@@ -100,6 +102,7 @@ impl World {
         let choices = if self.workload == Workload::Bytes { 20 } else { 46 };
         let choice = match self.workload {
             Workload::Copies => self.pick(&[0, 0, 0, 0, 6, 9, 11, 18, 19, 19, 19, 23, 26, 30, 38, 42]),
+            Workload::Loans => self.pick(&[0, 0, 6, 9, 11, 11, 17, 19, 19, 38]),
             _ => self.rng.random_range(0..choices),
         };
         parse(&match choice {
@@ -145,6 +148,36 @@ impl World {
         parse(&format!("mkdirs {folder}")).into_iter().chain(work).collect()
     }
 
+    /// Now and then it scatters new bytes over a file instead, or does anything at all.
+    fn actions_with_loans(&mut self) -> Vec<Action> {
+        let (original, copy) = (self.path(), self.pick(&["/b", "/c", "/d", "/e", "/f"]));
+        let lines: Vec<String> = match self.rng.random_range(0..12) {
+            0 => {
+                let writes =
+                    (0..12).map(|_| self.rng.random_range(0..60)).map(|at| format!("write {original} {at} {at}"));
+                [format!("put {original} new")].into_iter().chain(writes).collect()
+            }
+            1 => vec![format!("cp {original} {copy}"), format!("{} {original}", self.pick(&["rm", "mkdir"]))],
+            2 => vec![format!("cat {copy}")],
+            3 | 4 => return self.actions(),
+            _ => {
+                let mut lines = Vec::from_iter((0..self.pick(&[0, 1, 2, 4])).map(|_| {
+                    let (file, offset) = (self.pick(&[copy, copy, copy, &original]), self.rng.random_range(0..70));
+                    match self.rng.random_range(0..6) {
+                        0 => format!("truncate {file} {offset}"),
+                        1 => format!("append {file} END"),
+                        2 => format!("cp {file} /f"),
+                        _ => format!("write {file} {offset} {}", self.pick(&["X", "YZ", "OVERALL"])),
+                    }
+                }));
+                lines.insert(self.pick(&[0, 0, 1]).min(lines.len()), format!("cp {original} {copy}"));
+                lines.extend(self.rng.random_ratio(1, 3).then(|| format!("cat {copy}")));
+                lines
+            }
+        };
+        lines.iter().flat_map(|line| parse(line)).collect()
+    }
+
     fn begin(&mut self) {
         let user = if self.workload.has_model() { "admin" } else { self.pick(&["admin", "ann", "amy", "bob"]) };
         let txn = self.fs.begin(user);
@@ -158,6 +191,7 @@ impl World {
         }
         let step: Vec<Action> = match self.workload {
             Workload::Parents => self.actions_with_parents(),
+            Workload::Loans => self.actions_with_loans(),
             _ => (0..self.pick(&[1, 1, 1, 2, 3])).flat_map(|_| self.actions()).collect(),
         };
         let open = &mut self.open[index];
@@ -174,9 +208,17 @@ impl World {
         self.tally.abandoned += u32::from(std::mem::take(&mut self.open[index].is_staging));
     }
 
+    fn abort(&mut self, index: usize) {
+        self.unstage(index);
+        self.open.swap_remove(index);
+    }
+
     fn commit(&mut self, index: usize) {
         if self.fs.draft().stage(&mut self.open[index].txn) {
             self.open[index].is_staging = true;
+            if self.workload == Workload::Loans {
+                self.compact();
+            }
             return self.seal();
         }
         let Open { mut txn, user, history, is_staging, .. } = self.open.swap_remove(index);
@@ -232,6 +274,7 @@ impl World {
         let index = self.rng.random_range(0..self.open.len().max(1));
         match self.rng.random_range(0..100) {
             0..14 if self.open.len() < 5 => self.begin(),
+            47 if self.workload == Workload::Loans && !self.open.is_empty() => self.abort(index),
             48..50 if !self.open.is_empty() => self.look_out(index),
             0..50 if !self.open.is_empty() => self.step(index),
             0..64 if !self.open.is_empty() => self.commit(index),
@@ -350,6 +393,17 @@ fn so_are_both_if_every_truncation_begins_an_era() {
 fn so_are_copies_that_are_staged_while_all_else_goes_on() {
     let Tally { adopted, abandoned, .. } = check_with(Workload::Copies, Thresholds::LEAST);
     assert!(adopted > 50 && abandoned > 50, "{adopted} were adopted, and {abandoned} abandoned");
+}
+
+#[test]
+fn so_are_copies_that_only_borrow_their_originals_extents() {
+    for round_extents_max in [1, 3] {
+        let staged = Thresholds { round_extents_max, ..Thresholds::LEAST };
+        let Tally { adopted, abandoned, .. } = check_with(Workload::Loans, staged);
+        assert!(adopted > 50 && abandoned > 50, "{adopted} were adopted, and {abandoned} abandoned");
+    }
+    check_with(Workload::Loans, Thresholds { round_extents_max: 1, ..Thresholds::USUAL });
+    check_with(Workload::Everything, Thresholds::LEAST);
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! Files of more extents than one commit can write or remove.
 
-use pactfs_namespace::Transaction;
+use pactfs_namespace::{Holes, Transaction};
+use pactfs_types::Position;
 use pactfs_types::op::WriteAt;
 
-use crate::harness::{Action, Filesystem};
+use crate::harness::{Action, BLOCK_BYTES, Filesystem};
 use crate::script::{Script, parse};
 
 /// `/f` has an `x` at each of the first so many multiples of four.
@@ -116,6 +117,55 @@ fn a_copy_that_can_no_longer_commit_is_staged_no_further() {
     let mut txn = begin(&mut script.fs, "cp /f /g");
     assert!(script.fs.draft().stage(&mut txn));
     assert!(!script.play("now append /f y").fs.draft().stage(&mut txn));
+}
+
+#[test]
+fn copies_of_over_a_million_pieces_take_no_memory() {
+    let fs = &mut with_pieces(10_000).fs;
+    let txn = begin(fs, &Vec::from_iter((0..200).map(|nth| format!("cp /f /{nth}"))).join(";"));
+    assert!(txn.bytes() < 1 << 20, "it holds {} bytes", txn.bytes());
+    assert!(txn.written_bytes() > 200 * 10_000 * 100, "the namenodes must have room for them all");
+}
+
+#[test]
+fn room_is_not_asked_again_for_what_is_staged() {
+    let fs = &mut with_pieces(10_000).fs;
+    let mut txn = begin(fs, "cp /f /g");
+    stage_all(fs, &mut txn);
+    assert!(txn.written_bytes() < 4096);
+}
+
+/// That joins the extent at which a round has stopped to the next, and frees the blocks that the snapshot had.
+#[test]
+fn the_original_may_be_compacted_between_two_rounds() {
+    let mut script = with_pieces(20);
+    let fs = &mut script.fs;
+    (fs.thresholds.round_extents_max, fs.thresholds.unstaged_bytes_max) = (3, 0);
+    let (mut txn, file) = (begin(fs, "cp /f /g; write /g 12 y"), fs.inode("/f"));
+    assert!(fs.draft().stage(&mut txn));
+    let run = fs.view().plan_compaction(file, 0, BLOCK_BYTES, Holes::Fill).run.unwrap();
+    assert!(fs.compact(&run, Position::NEWEST));
+    fs.tidy(&[]);
+    stage_all(fs, &mut txn);
+    fs.commit(&txn).unwrap();
+    script.play("now rm /f").tidy().play("now read /g 4 13 => x...x...y...x \n now read /g 72 9 => x...x \n now rm /g");
+    assert_all_is_freed(&mut script);
+}
+
+/// Its extents vanish with no change to its bytes, which would leave holes in the copy.
+#[test]
+fn a_copy_loses_if_its_original_is_taken_apart_meanwhile() {
+    for removal in ["rm /d/f", "rm-r /d", "mv /other /d/f"] {
+        let mut script = with_pieces(20);
+        let fs = &mut script.play("now mkdir /d; mv /f /d/f; create /other").fs;
+        (fs.thresholds.round_extents_max, fs.thresholds.unstaged_bytes_max) = (3, 0);
+        let mut txn = begin(fs, "cp /d/f /g");
+        assert!(fs.draft().stage(&mut txn));
+        let fs = &mut script.play(&format!("now {removal}")).tidy().fs;
+        assert!(!fs.draft().stage(&mut txn) && fs.commit(&txn).is_err());
+        fs.draft().unstage(&mut txn);
+        assert_all_is_freed(&mut script);
+    }
 }
 
 /// Or a commit of a few bytes for each could have the sequencer count the extents of any number of files.

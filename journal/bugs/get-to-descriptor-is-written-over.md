@@ -1,0 +1,15 @@
+# What `get` wrote to `/dev/stdout` was written over by the next command
+
+**Showed.** `(echo head; pactfs get /f /dev/stdout; echo tail) > out` exited 0, and `tail` had taken the place of the first bytes of the
+file.
+
+**Cause.** `get` opened the name anew and appended, so the shell's descriptor stayed where it had been.
+
+**Fix.** If the descriptor is this process's own, is open for writing and is at the end of its file, `get` writes through it. Another
+process's descriptor cannot be moved, and is appended to as before.
+
+**Test.** `what_get_adds_to_an_open_file_is_not_written_over_by_what_follows` was seen to fail on the program from before.
+
+**Cost.** None.
+
+**Attempt to break it.** None yet.
