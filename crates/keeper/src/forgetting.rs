@@ -33,7 +33,9 @@ impl Shared {
         if let Some(doubt) = self.sequence(move |shared, draft| shared.unlist_page(draft, name, force)).await?? {
             return Ok(Response::Waiting(doubt));
         }
-        let may_hold_more = self.registry.read().is(name, |it| it.row.has_unlisted || !it.row.inventoried);
+        // One that came back empty may only have had its disk unmounted.
+        let may_hold_more =
+            self.registry.read().is(name, |it| !it.row.draining || it.row.has_unlisted || !it.row.inventoried);
         if may_hold_more
             && !force
             && let Some(doubt) = self.look_at_every_block(name)?

@@ -14,9 +14,11 @@ use crate::registry::Registry;
 use crate::repair::{Cursor, TopUp};
 use crate::shared::Shared;
 
+/// Of the copies that stay or, if all are being moved, of those. Until they have gone they are all that there is.
 fn staying_sites(registry: &Registry, block: &Block) -> Sites {
-    let holders = block.copies.iter().filter_map(|copy| registry.get(copy.0));
-    holders.filter(|datanode| datanode.stays()).map(|datanode| datanode.site).collect()
+    let holders = || block.copies.iter().filter_map(|copy| registry.get(copy.0)).filter(|it| !it.row.written_off);
+    let do_all_leave = holders().all(|datanode| datanode.row.draining);
+    holders().filter(|datanode| do_all_leave || datanode.stays()).map(|datanode| datanode.site).collect()
 }
 
 /// Whether its copies share a machine or a rack, and some datanode outside that takes copies.

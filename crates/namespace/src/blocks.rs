@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use pactfs_store::Row;
 use pactfs_types::checksum::BlockSum;
 use pactfs_types::config::{COPIES_MAX, COPIES_MIN};
 use pactfs_types::{BlockId, CopyId, InodeId, NodeName, Position};
@@ -19,7 +20,7 @@ use crate::extents::ExtentRow;
 use crate::key::{Key, Table};
 use crate::rows::add;
 use crate::sequencer::Draft;
-use crate::view::View;
+use crate::view::{View, decode};
 
 /// Each copy's datanode and nonce. No datanode appears twice.
 pub type Copies = SmallVec<[(NodeName, u32); 3]>;
@@ -99,6 +100,10 @@ pub(crate) fn held_key(datanode: NodeName, block: BlockId) -> Key {
     Key::new(Table::Held).with(datanode).with(block)
 }
 
+fn uneven_since(row: &Row) -> Position {
+    decode::<Option<Position>>(&row.value).unwrap_or(row.written)
+}
+
 fn doomed_key(datanode: NodeName, copy: CopyId) -> Key {
     Key::new(Table::Doomed).with(datanode).with(copy)
 }
@@ -128,8 +133,8 @@ impl<'a> View<'a> {
             .map(|(key, _)| key.parts().skip::<NodeName>().take())
     }
 
-    /// Blocks with fewer copies than wanted, each after the number that it has left, and with the position since which
-    /// it has had that number. The most endangered come first.
+    /// Blocks with fewer copies than wanted, each after the number that it has left, and with the position at which
+    /// it fell short. The most endangered come first.
     pub fn short_blocks(
         self,
         copies_left: Range<u8>,
@@ -137,7 +142,7 @@ impl<'a> View<'a> {
     ) -> impl Iterator<Item = ((u8, BlockId), Position)> + 'a {
         let [first, end] = [copies_left.start, copies_left.end].map(|copies| Key::new(Table::Short).with(copies));
         let start = Key::new(Table::Short).all_after(after).start.max(first);
-        self.rows(start..end).map(|(key, row)| (key.parts().take(), row.written))
+        self.rows(start..end).map(|(key, row)| (key.parts().take(), uneven_since(&row)))
     }
 
     /// Blocks with more copies than wanted.
@@ -253,8 +258,11 @@ impl Draft {
         }
         let [was_uneven, is_uneven] = [old, new].map(|block| block?.uneven_key(id));
         if was_uneven != is_uneven {
+            // A block that gains one copy of several must not pass for one that has only just fallen short.
+            let stays_short = [old, new].iter().all(|block| block.is_some_and(Block::is_short));
+            let since = was_uneven.as_ref().filter(|_| stays_short).and_then(|key| self.view().row(key));
             was_uneven.into_iter().for_each(|key| self.remove(key));
-            is_uneven.into_iter().for_each(|key| self.set(key, &()));
+            is_uneven.into_iter().for_each(|key| self.set(key, &since.as_ref().map(uneven_since)));
         }
         for (block, sign) in [(old, -1), (new, 1)] {
             let Some(block) = block else { continue };

@@ -46,7 +46,7 @@ pub enum Table {
     Held = 21,
     /// (datanode, copy): copies to be deleted.
     Doomed = 22,
-    /// (copies left, block): blocks with fewer copies than wanted.
+    /// (copies left, block): blocks with fewer copies than wanted, and since when, if that is before the row was written.
     Short = 23,
     /// (block): blocks with more copies than wanted.
     Surplus = 24,

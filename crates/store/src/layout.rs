@@ -25,7 +25,7 @@ const HISTORY: u8 = 2;
 const INDEX: u8 = 3;
 
 /// It covers what the rows hold, too.
-pub const FORMAT: u32 = 6;
+pub const FORMAT: u32 = 7;
 const POSITION_BYTES: usize = 8;
 /// Ends an escaped key. A zero byte within the key is followed by `0xff` instead.
 const TERMINATOR: [u8; 2] = [0, 0];

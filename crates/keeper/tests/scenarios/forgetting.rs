@@ -62,3 +62,20 @@ async fn a_lost_block_does_not_keep_a_drained_datanode_from_being_forgotten() {
     rig.stop("e").await;
     rig.ask_until(forget("e", false)).await;
 }
+
+/// Their disks may only not be mounted.
+#[tokio::test]
+async fn a_datanode_that_came_back_empty_is_not_forgotten_while_a_block_is_missing() {
+    let mut rig = Rig::start(FOUR).await;
+    let block = rig.committed_block("a b c").await;
+    for datanode in ["a", "b", "c"] {
+        rig.stop(datanode).await;
+        rig.wipe(datanode);
+    }
+    ["a", "b", "c"].into_iter().for_each(|datanode| rig.restart(datanode));
+    rig.until("the block is missing", |rig| rig.listed(block).is_empty()).await;
+    rig.rounds(10).await;
+    rig.stop("a").await;
+    assert!(refusal(&mut rig, forget("a", false)).await.contains("--force"));
+    rig.ask_until(forget("a", true)).await;
+}

@@ -12,7 +12,7 @@ use pactfs_store::Store;
 use pactfs_types::config::Layout;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::keeper::{Location, News, Orders, Report, Request, Response};
-use pactfs_types::op::{IfExists, Op, Piece, WriteAt};
+use pactfs_types::op::{AttributeChange, IfExists, Op, Piece, WriteAt};
 use pactfs_types::ticket::{Key, Receipt};
 use pactfs_types::{BlockId, CopyId, FilesystemId, FsPath, Identity, NodeName, Reign, Role, SessionId, TxnId};
 
@@ -144,7 +144,7 @@ impl Rig {
     }
 
     pub fn store_again(&mut self, block: BlockId, holders: &str) {
-        holders.split(' ').for_each(|holder| self.datanode(holder).store(block));
+        holders.split_whitespace().for_each(|holder| self.datanode(holder).store(block));
     }
 
     pub fn receipts(&self, block: BlockId, holders: &str) -> Vec<Authentic> {
@@ -176,6 +176,16 @@ impl Rig {
         }
         self.log.write(Some(block.txn), |draft| draft.commit(&transaction, &[new])).unwrap();
         true
+    }
+
+    pub fn set_copies(&mut self, block: BlockId, copies: u8) {
+        let txn = self.store_block("").txn;
+        let (store, user) = (self.log.store.clone(), Identity::new(Role::Admin, "admin").user().unwrap());
+        let mut transaction = Transaction::new(txn, Arc::new(user), Snapshot::new(store.clone(), store.applied()), 0);
+        let change = AttributeChange { copies: Some(copies), ..AttributeChange::default() };
+        transaction.run(&[Op::SetAttributes { path: format!("/{block}").parse().unwrap(), change }]).unwrap();
+        self.log.write(Some(txn), |draft| draft.commit(&transaction, &[])).unwrap();
+        self.log.write(None, |draft| draft.do_chores(usize::MAX));
     }
 
     pub fn abort(&mut self, block: BlockId) {

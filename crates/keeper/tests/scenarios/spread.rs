@@ -118,3 +118,47 @@ async fn a_drain_waits_for_the_rest_of_its_rack_and_a_whole_rack_can_be_drained(
     rig.ask_until(drained("b")).await;
     rig.ask_until(WAIT_SAFE).await;
 }
+
+#[tokio::test]
+async fn a_survey_does_not_pass_over_a_block_on_one_machine_because_that_is_being_drained() {
+    let mut rig = Rig::start("a@l/l b@l/l x@r/r y@r/r z@s/s").await;
+    rig.config.fetches_max = 0;
+    rig.fail_over();
+    rig.rounds(3).await;
+    stop_all(&mut rig, "x y z").await;
+    let block = rig.committed_block("a b").await;
+    rig.set_copies(block, 2);
+    ["x", "y", "z"].into_iter().for_each(|datanode| rig.restart(datanode));
+    rig.rounds(3).await;
+    for datanode in ["a", "b"] {
+        rig.ask(Request::Drain(name(datanode))).await.unwrap();
+    }
+    let said = hazard(&mut rig, WAIT_SAFE).await;
+    assert!(said.contains("on one machine"), "{said}");
+
+    rig.config.fetches_max = 1;
+    rig.fail_over();
+    rig.ask_until(WAIT_SAFE).await;
+    assert!(rig.listed(block).contains(['x', 'y', 'z']));
+}
+
+#[tokio::test]
+async fn a_survey_waits_for_all_the_copies_that_a_block_lacked_and_not_just_for_one() {
+    let mut rig = Rig::start("a@r/a b@r/b c@r/c d@r/d").await;
+    rig.config.fetches_max = 0;
+    rig.fail_over();
+    rig.rounds(3).await;
+    let block = rig.committed_block("a b").await;
+    rig.set_copies(block, 4);
+    let mut survey = WAIT_SAFE;
+    for (new, holders) in [("", "a b"), ("c", "a b c")] {
+        rig.store_again(block, new);
+        rig.until("the copies are listed", |rig| rig.listed(block) == holders).await;
+        for _ in 0..50 {
+            assert!(rig.ask_again(&mut survey).is_none(), "an operator is told to go ahead");
+            rig.rounds(1).await;
+        }
+    }
+    rig.store_again(block, "d");
+    rig.ask_until(survey).await;
+}

@@ -14,8 +14,8 @@ use pactfs_types::wire;
 use super::FOLDER;
 
 const HEADER_BYTES: usize = 8;
-const FORMAT: &[u8] = b"pactfs log 4";
-const _: () = assert!(pactfs_store::FORMAT == 6, "a young folder's rows are all in its log, so change that format too");
+const FORMAT: &[u8] = b"pactfs log 5";
+const _: () = assert!(pactfs_store::FORMAT == 7, "a young folder's rows are all in its log, so change that format too");
 pub const SUFFIX: &str = ".segment";
 /// Of a segment that did not fit the store.
 pub const ASIDE_SUFFIX: &str = ".aside";
