@@ -43,6 +43,8 @@ could roll back, so any ticket would look new to it.
 - **Revocation** only saves work, so it is kept in memory for twice a ticket's life, and a restart forgets it.
 - **A Put needs a ticket that names this datanode.** Reading back or signing again does not, since a renewed ticket may
   name others than those that hold the copy.
+- **A part may take longer to arrive than a ticket lives.** Its writer then sends fresh tickets after it, on another connection, and the part is let in if
+  the newest of those would be. To go by when a part began to arrive would let a writer who dawdles outlast any revocation.
 - **One filesystem.** Namenodes that start on empty disks have the same keys and reuse block ids, and to them every old
   copy is an orphan. A datanode writes down the first filesystem it hears of, three times over against rot, before it stores
   anything. It ignores the orders of any other, and serves nothing while they come.

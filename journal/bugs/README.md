@@ -80,6 +80,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [forged-index-fills-a-worker](forged-index-fills-a-worker.md) | A forged index of a saved run filled a worker's memory |
 | [forged-publication-defeats-cancel](forged-publication-defeats-cancel.md) | A submitter could pass a job off as published, and so defeat an administrator's cancellation |
 | [forget-gives-up-last-copies](forget-gives-up-last-copies.md) | `forget` let go of a datanode that had the last copies of many blocks |
+| [forget-passes-unmounted-disk](forget-passes-unmounted-disk.md) | `forget` let go of a datanode whose unmounted disk had a block's last copy |
 | [fsck-destroys-the-only-good-chunk](fsck-destroys-the-only-good-chunk.md) | `fsck` turned a readable file into a lost one |
 | [fsck-forgets-corrupt-copies](fsck-forgets-corrupt-copies.md) | `fsck`, run again and again, kept corrupt copies from being replaced |
 | [fsck-hangs-on-hung-disk](fsck-hangs-on-hung-disk.md) | `fsck` never ended while a datanode's disk hung |
@@ -204,7 +205,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [pool-forked-in-block-never-writes](pool-forked-in-block-never-writes.md) | A pool that forked its workers inside a block could never use pactfs again |
 | [pool-tasks-outlive-failed-transaction](pool-tasks-outlive-failed-transaction.md) | A pool's remaining tasks committed after their transaction had failed |
 | [printed-worker-command-gives-away-its-key](printed-worker-command-gives-away-its-key.md) | The worker's command that `pactfs init` printed let any task read a superuser's key |
-| [put-fails-on-a-very-slow-link](put-fails-on-a-very-slow-link.md) | A large block cannot be stored over a link of less than about 140 KB/s |
+| [put-fails-on-a-very-slow-link](put-fails-on-a-very-slow-link.md) | A large block could not be stored over a link of less than about 140 KB/s |
 | [put-fails-on-slow-link](put-fails-on-slow-link.md) | `put` always failed on a link of 50 Mbit/s or less |
 | [put-takes-unreadable-stdin-for-empty](put-takes-unreadable-stdin-for-empty.md) | `put -` took a stdin that cannot be read for an empty one |
 | [put-tree-fails-under-run](put-tree-fails-under-run.md) | `put -r` of 45,000 files always failed under `run` |
@@ -249,6 +250,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [renewals-fill-namenode-disks](renewals-fill-namenode-disks.md) | One user's renewals could fill the namenodes' disks, so that not even a removal committed |
 | [renewals-stall-every-commit](renewals-stall-every-commit.md) | One user's renewals could stall everybody's commits |
 | [repair-collapses-on-slow-link](repair-collapses-on-slow-link.md) | Repair over a slow link made hardly a copy |
+| [repair-fails-on-a-very-slow-link](repair-fails-on-a-very-slow-link.md) | A block of several parts was never repaired over a link of less than about 90 KB/s |
 | [repair-waits-a-heartbeat-between-fetches](repair-waits-a-heartbeat-between-fetches.md) | Repair was too slow for the simulator's limit, from seed 7307277 |
 | [repeated-cancellation-ends-next-job](repeated-cancellation-ends-next-job.md) | One `job cancel` could end two jobs |
 | [repeated-commits-stall-all-commits](repeated-commits-stall-all-commits.md) | Repeats of one user's commits that lacked receipts held up everybody's |
@@ -296,6 +298,8 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [silent-sockets-delay-commands](silent-sockets-delay-commands.md) | A stranger's silent sockets delayed everybody's commands |
 | [slow-namenode-is-admitted-while-idle](slow-namenode-is-admitted-while-idle.md) | A namenode whose disk was still slow was admitted again, and stalled writes for over a second |
 | [slow-pipe-into-put-fills-worker](slow-pipe-into-put-fills-worker.md) | A task that piped single bytes into `pactfs put` made its worker hold gigabytes |
+| [slow-put-blames-the-coordinator](slow-put-blames-the-coordinator.md) | A put that could not reach a datanode blamed the coordinator |
+| [slow-read-has-no-second-try](slow-read-has-no-second-try.md) | A slow read failed at its first mishap, and fetched much of its data twice |
 | [small-blocks-fail-on-slow-link](small-blocks-fail-on-slow-link.md) | `put` always failed on a slow link if its blocks were small |
 | [snapshot-forgets-ninth-way-to-file](snapshot-forgets-ninth-way-to-file.md) | A snapshot refused a file to some of those who had lost it with one tree |
 | [snapshot-in-run-lacks-saved-data](snapshot-in-run-lacks-saved-data.md) | A snapshot made inside a transaction lacked what had been saved |
@@ -342,6 +346,8 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [unwritten-file-leaves-fate](unwritten-file-leaves-fate.md) | A file that one transaction made, linked and removed left a row behind |
 | [up-to-date-ignores-listings-and-transaction](up-to-date-ignores-listings-and-transaction.md) | A job was called up to date though what its tasks had listed, missed or read in their transactions had changed |
 | [valid-gzip-called-damaged](valid-gzip-called-damaged.md) | A sound gzip file was called damaged if it began as BGZF |
+| [wait-safe-passes-draining-machine](wait-safe-passes-draining-machine.md) | `wait-safe` passed a block whose only machine was being drained |
+| [wait-safe-passes-half-repaired-block](wait-safe-passes-half-repaired-block.md) | `wait-safe` passed a block that had regained only one of the copies that it lacked |
 | [wait-safe-passes-with-blocks-on-one-machine](wait-safe-passes-with-blocks-on-one-machine.md) | Blocks that were written during a restart stayed on one machine, and `wait-safe` passed |
 | [wait-safe-passes-with-dead-disk](wait-safe-passes-with-dead-disk.md) | `wait-safe` passed over a datanode whose disk was dead |
 | [wait-silent-about-stale-job](wait-silent-about-stale-job.md) | After a refused submission, `job wait` reported yesterday's job as if it were today's |

@@ -14,4 +14,5 @@ The twelve writes then failed with the true reason, within 11 s of a timeout of 
 
 **Cost.** A write to datanodes that do not answer may fail up to half a timeout later.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review put 6 MiB over a link that the kernel held to 125 KB/s, and cut one of two datanodes off from the client alone. A cut of 24 s failed the put after 39 s, since
+[its slow crossing had used up its timeout](put-fails-on-a-very-slow-link.md). With a lasting cut it still [blamed the coordinator](slow-put-blames-the-coordinator.md). Both are fixed.

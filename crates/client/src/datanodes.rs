@@ -161,6 +161,8 @@ pub struct Peer {
     paces: Arc<Paces>,
     /// By [`Lane`].
     channels: [Channel<Datanode>; 2],
+    /// For fresh tickets alone, which must queue neither behind our uploads nor behind the answers to our reads.
+    renewals: Channel<Datanode>,
     calls_in_flight: AtomicUsize,
     health: Mutex<Health>,
     probing: tokio::sync::Mutex<()>,
@@ -189,6 +191,7 @@ impl Peer {
             name: info.name,
             is_near: options.near.as_ref() == Some(&info.host),
             channels: [(); 2].map(|()| Channel::new(host, network, &info.addr, Role::Datanode)),
+            renewals: Channel::new(host, network, &info.addr, Role::Datanode),
             machine: info.host,
             rack: info.rack,
             host: host.clone(),
@@ -259,6 +262,16 @@ impl Peer {
         answer.map(|response| (response, body)).map_err(CallFailure::Refused)
     }
 
+    /// Sends a fresh ticket after a put that is still on its way. If this fails, the put's answer will tell.
+    pub async fn renew(&self, ticket: Signed<WriteTicket>, timeout: Duration) {
+        _ = self.renewals.call(&Request::Renew(ticket), timeout).await;
+    }
+
+    /// Whether it says that our puts are reaching it, but slowly.
+    pub fn is_receiving_slowly(&self) -> bool {
+        self.channels[Lane::Write as usize].is_slow()
+    }
+
     /// Takes note of what an answer says about the datanode itself.
     fn heed(&self, answer: &Result<Response, Refusal>) {
         match answer {
@@ -283,6 +296,8 @@ impl Peer {
             // It may be in a buffer on the way, where we cannot see it move. But those ahead of it arrive.
             if std::mem::replace(&mut answered, self.health.lock().last_answered_put) != answered && answered <= made {
                 give_up_at = give_up_at.max(host.now() + options.datanode_timeout);
+                // Hundreds of tiny puts would fill a slow link with their questions.
+                continue;
             }
             let question = Request::AskAfter(ticket.clone());
             let answer = self.channels[Lane::Read as usize].call(&question, options.stuck_after).await;

@@ -6,10 +6,11 @@
 //! the writer's, blanks the rest, and makes a new one. A chunk that passes and yet does not decompress is the same in
 //! every copy, so no other is tried.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use pactfs_compression::StoredChunks;
@@ -21,6 +22,7 @@ use crate::cluster::Cluster;
 use crate::codec::Codec;
 use crate::datanodes::{CallFailure, Lane, Peer};
 use crate::race::{Progress, Race};
+use crate::tickets::TICKET_LIFE;
 
 /// No span crosses a multiple of this, so a large block is read from all of its copies at once.
 const SPAN_BYTES_MAX: u32 = 1 << 20;
@@ -47,10 +49,27 @@ impl Source {
     }
 }
 
-/// Not empty, and within a block that has a source.
+/// Not empty, and within a block that has a source. It is had whole or not at all, so cut it with [`spans_of`].
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Want {
     pub block: BlockId,
     pub range: Range<u32>,
+}
+
+/// What the last try of a read has had, if it missed anything. The next may find the file changed, but never a block.
+#[derive(Default)]
+pub struct Kept {
+    had: HashMap<Want, Vec<Bytes>>,
+    has_tried: bool,
+    time_well_spent: Duration,
+}
+
+impl Kept {
+    /// How long the last try took, if that should not count against the timeout: it got further, or it was the first
+    /// and bytes kept it going for longer than its tickets lived.
+    pub fn time_well_spent(&self) -> Duration {
+        self.time_well_spent
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -73,8 +92,31 @@ impl fmt::Display for Miss {
     }
 }
 
-/// The bytes of each want, in parts. Each copy is tried at most once.
+/// The bytes of each want, in parts. Each copy is tried at most once, and only for what is not `kept`.
 pub async fn fetch(
+    cluster: &Cluster,
+    sources: &BTreeMap<BlockId, Source>,
+    wants: &[Want],
+    kept: &mut Kept,
+) -> Result<Vec<Result<Vec<Bytes>, Miss>>> {
+    let (began, had) = (cluster.host.now(), std::mem::take(&mut kept.had));
+    let lacking = Vec::from_iter(wants.iter().filter(|want| !had.contains_key(want)).cloned());
+    let fetched = fetch_all(cluster, sources, &lacking).await?;
+    let (took, is_first) = (cluster.host.now() - began, !std::mem::replace(&mut kept.has_tried, true));
+    let is_well_spent = fetched.iter().any(Result::is_ok) || (is_first && took > TICKET_LIFE);
+    kept.time_well_spent = if is_well_spent { took } else { Duration::ZERO };
+
+    let mut fetched = fetched.into_iter();
+    let result = |want| had.get(want).cloned().map(Ok).or_else(|| fetched.next()).expect("one result for each want");
+    let results = Vec::from_iter(wants.iter().map(result));
+    if results.iter().any(Result::is_err) {
+        kept.had =
+            wants.iter().zip(&results).filter_map(|(want, had)| Some((want.clone(), had.clone().ok()?))).collect();
+    }
+    Ok(results)
+}
+
+async fn fetch_all(
     cluster: &Cluster,
     sources: &BTreeMap<BlockId, Source>,
     wants: &[Want],

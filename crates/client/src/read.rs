@@ -19,7 +19,7 @@ use crate::backend::{Backend, Outside};
 use crate::blocks::OwnBytes;
 use crate::cluster::{Cluster, unexpected};
 use crate::driver::Driver;
-use crate::fetch::{Miss, Source, Want, fetch, spans_of};
+use crate::fetch::{Kept, Miss, Source, Want, fetch, spans_of};
 
 /// The most that one call returns.
 const READ_BYTES_MAX: u64 = 1 << 30;
@@ -81,8 +81,7 @@ pub async fn whole(backend: &Backend, ranges: &[FileRange]) -> Result<Vec<Result
     Ok(results)
 }
 
-/// All of each range, with no session; or `None` if they exceed `bytes_max` or what the link carries in one go, or a block
-/// seems to be gone.
+/// All of each range, with no session; or `None` if they exceed `bytes_max` or a block seems to be gone.
 pub async fn unpinned(
     outside: &Outside,
     ranges: &[FileRange],
@@ -92,7 +91,7 @@ pub async fn unpinned(
         return Ok(None);
     }
     let cluster = &outside.account.cluster;
-    let (mut patience, mut tries) = (cluster.patience(), 0);
+    let (mut patience, mut tries, mut kept) = (cluster.patience(), 0, Kept::default());
     loop {
         let located = outside.query(ranges.iter().map(|range| locate(cut_to(range, bytes_max))).collect()).await?;
         let mut plan = Plan::new(bytes_max);
@@ -102,11 +101,12 @@ pub async fn unpinned(
         if plan.layouts.iter().flatten().any(|layout| !layout.finished) {
             return Ok(None);
         }
-        let read = plan.carry_out(cluster).await?.into_iter().zip(ranges).map(|(read, range)| match read {
+        let read = plan.carry_out(cluster, &mut kept).await?;
+        patience.deadline = patience.deadline + kept.time_well_spent();
+        let read = read.into_iter().zip(ranges).map(|(read, range)| match read {
             Ok(portion) => Ok(Ok(portion.parts)),
             Err(Unread::Refused(error)) => Ok(Err(error)),
-            Err(Unread::Missed(miss)) => Err(Some((miss, range))),
-            Err(Unread::Cut(_)) => Err(None),
+            Err(Unread::Missed(miss)) => Err((miss, range)),
         });
         match read.collect() {
             Ok(read) => {
@@ -115,9 +115,9 @@ pub async fn unpinned(
                 }
                 return Ok(Some(read));
             }
-            Err(None | Some((Miss::NoGoodCopy, _))) => return Ok(None),
-            Err(Some((Miss::Queued, _))) => (patience, tries) = (cluster.patience(), tries + 1),
-            Err(Some((miss, range))) if patience.has_run_out() => return Err(out_of_reach(range, &miss)),
+            Err((Miss::NoGoodCopy, _)) => return Ok(None),
+            Err((Miss::Queued, _)) => (patience, tries) = (cluster.patience(), tries + 1),
+            Err((miss, range)) if patience.has_run_out() => return Err(out_of_reach(range, &miss)),
             // A pin would not help, and under overload a session for every reader would only add to it.
             Err(_) => tries += 1,
         }
@@ -143,14 +143,17 @@ pub async fn round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Vec<Res
     let mut results: Vec<Result<Portion>> = ranges.iter().map(|_| Ok(Portion::default())).collect();
     let mut pending: Vec<usize> = (0..ranges.len()).collect();
     let (mut patience, mut budget, mut tries) = (cluster.patience(), ROUND_BYTES_MAX, 0);
+    let (mut kept, mut vain_locations) = (Kept::default(), 0);
     loop {
         let located = driver.locate(pending.iter().map(|&index| cut_to(&ranges[index], budget)).collect()).await?;
         let mut plan = Plan { is_retry: tries > 0, ..Plan::new(budget) };
         for (&index, located) in pending.iter().zip(located) {
             plan.add(&ranges[index], located, Some(driver)).await.map_err(|error| driver.met(error))?;
         }
-        let read = plan.carry_out(cluster).await.map_err(|error| driver.met(error))?;
+        let read = plan.carry_out(cluster, &mut kept).await.map_err(|error| driver.met(error))?;
+        patience.deadline = patience.deadline + kept.time_well_spent();
         tries += 1;
+        vain_locations += u32::from(read.iter().any(|read| matches!(read, Err(Unread::Missed(Miss::NoGoodCopy)))));
         for (index, read) in std::mem::take(&mut pending).into_iter().zip(read) {
             let path = &ranges[index].path;
             match read {
@@ -158,12 +161,8 @@ pub async fn round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Vec<Res
                     budget -= portion.parts.iter().map(|part| part.len() as u64).sum::<u64>();
                     results[index] = Ok(portion);
                 }
-                Err(Unread::Cut(parts)) => {
-                    budget -= parts.iter().map(|part| part.len() as u64).sum::<u64>();
-                    results[index] = Ok(Portion { parts, finished: false });
-                }
                 Err(Unread::Refused(error)) => results[index] = Err(error),
-                Err(Unread::Missed(miss @ Miss::NoGoodCopy)) if tries >= LOCATIONS_MAX => {
+                Err(Unread::Missed(miss @ Miss::NoGoodCopy)) if vain_locations >= LOCATIONS_MAX => {
                     results[index] =
                         Err(Error::corrupt(format!("{path} has a block of which {miss}; run `pactfs fsck`")));
                 }
@@ -199,7 +198,7 @@ async fn on_the_side(driver: &Driver, range: &FileRange) -> Result<Option<Portio
 pub async fn as_located(cluster: &Cluster, range: &FileRange, located: Located) -> Result<Option<Portion>> {
     let mut plan = Plan::new(ROUND_BYTES_MAX);
     plan.add(range, Ok(vec![Answer::Located(located)]), None).await?;
-    Ok(plan.carry_out(cluster).await?.pop().and_then(Result::ok))
+    Ok(plan.carry_out(cluster, &mut Kept::default()).await?.pop().and_then(Result::ok))
 }
 
 pub fn locate(FileRange { path, offset, length }: FileRange) -> Step {
@@ -217,8 +216,6 @@ fn within_limits(range: &FileRange) -> u64 {
 enum Unread {
     Refused(Error),
     Missed(Miss),
-    /// Only its start crossed a slow link before the tickets grew old. Asking for all of it again would end the same way.
-    Cut(Vec<Bytes>),
 }
 
 /// What to fetch for some ranges, and how to put it together.
@@ -293,7 +290,6 @@ impl Plan {
             }
             let piece_end =
                 piece.offset.checked_add(bytes).filter(|&end| end <= source.bytes).ok_or_else(unexpected)?;
-            // A want is had whole or not at all, so none is longer than a span.
             for range in spans_of(piece.offset..piece_end) {
                 self.wants.push(Want { block: block.id, range });
                 parts.push(Part::Wanted);
@@ -303,27 +299,23 @@ impl Plan {
         Ok(Layout { parts, finished })
     }
 
-    async fn carry_out(self, cluster: &Cluster) -> Result<Vec<Result<Portion, Unread>>> {
-        let mut fetched = fetch(cluster, &self.sources, &self.wants).await?.into_iter();
+    async fn carry_out(self, cluster: &Cluster, kept: &mut Kept) -> Result<Vec<Result<Portion, Unread>>> {
+        let mut fetched = fetch(cluster, &self.sources, &self.wants, kept).await?.into_iter();
         let read = self.layouts.into_iter().map(|layout| {
             let layout = layout.map_err(Unread::Refused)?;
             let (mut parts, mut worst) = (Vec::new(), None);
             for part in layout.parts {
                 match part {
-                    Part::Known(data) if worst.is_none() => parts.push(data),
-                    Part::Known(_) => {}
+                    Part::Known(data) => parts.push(data),
                     Part::Wanted => match fetched.next().expect("one result for each want") {
-                        Ok(data) if worst.is_none() => parts.extend(data),
+                        Ok(data) => parts.extend(data),
+                        Err(Miss::NotNow(_)) if worst.is_some() => {}
                         Err(miss) if !matches!(worst, Some(Miss::NoGoodCopy)) => worst = Some(miss),
-                        _ => {}
+                        Err(_) => {}
                     },
                 }
             }
-            match worst {
-                None => Ok(Portion { parts, finished: layout.finished }),
-                Some(Miss::Queued) if !parts.is_empty() => Err(Unread::Cut(parts)),
-                Some(miss) => Err(Unread::Missed(miss)),
-            }
+            worst.map_or(Ok(Portion { parts, finished: layout.finished }), |miss| Err(Unread::Missed(miss)))
         });
         Ok(read.collect())
     }

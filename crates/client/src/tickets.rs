@@ -7,15 +7,18 @@ use std::time::Duration;
 use pactfs_host::Instant;
 use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::ticket::{Signed, TICKET_LIFE_MS, WriteTicket};
-use pactfs_types::{Result, TxnId};
+use pactfs_types::{NodeName, Result, TxnId};
 use parking_lot::Mutex;
 
 use crate::cluster::{Cluster, unexpected};
 
 const BATCH_MIN: u32 = 4;
 const BATCH_MAX: u32 = 64;
+pub const TICKET_LIFE: Duration = Duration::from_millis(TICKET_LIFE_MS);
 /// Leaves a block most of its ticket's life to travel in.
 pub const AGE_MAX: Duration = Duration::from_millis(TICKET_LIFE_MS / 4);
+/// Between two tickets that are sent after a put.
+pub const RENEWAL_GAP: Duration = Duration::from_millis(TICKET_LIFE_MS / 8);
 
 pub struct Tickets {
     pub cluster: Arc<Cluster>,
@@ -24,6 +27,8 @@ pub struct Tickets {
     in_hand: Mutex<BTreeMap<(u32, u8), InHand>>,
     /// Held while asking, so that blocks sealed together share a request.
     next_batch: tokio::sync::Mutex<u32>,
+    /// When a ticket was last sent after the puts that are on their way to each datanode.
+    renewed_at: Mutex<BTreeMap<NodeName, Instant>>,
 }
 
 struct InHand {
@@ -33,7 +38,8 @@ struct InHand {
 
 impl Tickets {
     pub fn new(cluster: Arc<Cluster>, txn: TxnId) -> Self {
-        Self { cluster, txn, in_hand: Mutex::default(), next_batch: tokio::sync::Mutex::new(BATCH_MIN) }
+        let (in_hand, renewed_at) = Default::default();
+        Self { cluster, txn, in_hand, next_batch: tokio::sync::Mutex::new(BATCH_MIN), renewed_at }
     }
 
     /// A ticket that is probably still good.
@@ -55,6 +61,13 @@ impl Tickets {
     /// A new ticket, placed with what is now known of the datanodes.
     pub async fn get_new(&self, index: u32, copies: u8, deadline: Instant) -> Result<Signed<WriteTicket>> {
         Ok(self.allocate(index, 1, copies, deadline).await?.swap_remove(0))
+    }
+
+    /// Whether it falls to the caller to renew the tickets of all our puts to `datanode`.
+    pub fn take_turn_to_renew(&self, datanode: NodeName) -> bool {
+        let (now, mut renewed_at) = (self.cluster.host.now(), self.renewed_at.lock());
+        renewed_at.retain(|_, at| now - *at < RENEWAL_GAP);
+        !renewed_at.contains_key(&datanode) && renewed_at.insert(datanode, now).is_none()
     }
 
     pub fn forget(&self) {

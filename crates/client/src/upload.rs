@@ -5,6 +5,7 @@
 //! the cluster makes them later.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -23,10 +24,10 @@ use pactfs_types::{BlockId, Error, NodeName, Result};
 use crate::cluster::unexpected;
 use crate::codec::StoredBlock;
 use crate::datanodes::{CallFailure, Lane, Peer};
-use crate::fetch::{Miss, Source, Want, fetch};
+use crate::fetch::{Kept, Miss, Source, Want, fetch, spans_of};
 use crate::race::{Progress, Race};
 use crate::read;
-use crate::tickets::{AGE_MAX, Tickets};
+use crate::tickets::{AGE_MAX, RENEWAL_GAP, TICKET_LIFE, Tickets};
 
 const PARTS_AT_ONCE: usize = 4;
 /// After this many tickets that led to full datanodes we stop hoping for room.
@@ -36,6 +37,8 @@ const APART_TICKETS_MAX: u32 = 3;
 /// A full queue takes seconds to drain, and each try costs it a whole part to receive. So pauses are this much longer.
 const CROWDED_PAUSES: u32 = 20;
 const SLOW_WAIT_MAX: Duration = Duration::from_secs(60);
+/// The timeout begins anew for this many puts that break off after they have long been crossing.
+const BREAKS_MAX: usize = 3;
 
 type Stored = Result<Signed<Receipt>, CallFailure>;
 
@@ -59,6 +62,9 @@ pub struct Upload {
     last_failure: Option<(NodeName, CallFailure)>,
     /// Whether a datanode could not be reached.
     has_lost_a_put: bool,
+    /// When each running put began, and how many have broken off after a long time.
+    began: BTreeMap<NodeName, Instant>,
+    breaks: usize,
     /// By all datanodes together, short of each copy's last.
     parts_taken: Arc<AtomicUsize>,
     /// The most that any one copy has had taken.
@@ -89,6 +95,8 @@ impl Upload {
             slow: BTreeSet::new(),
             last_failure: None,
             has_lost_a_put: false,
+            began: BTreeMap::new(),
+            breaks: 0,
             parts_taken: Arc::default(),
             furthest: Arc::default(),
         }
@@ -121,12 +129,17 @@ impl Upload {
         if flight.is_none() {
             patience.deadline = host.now() + cluster.options.timeout / 2;
         }
+        // Or the coordinator would be blamed for the time that the datanodes have used up.
+        let time_to_ask = |deadline: Instant| deadline.max(host.now() + cluster.options.timeout / 6);
         while self.ticket.is_none() || !self.is_safe() {
             self.start_puts();
             if self.counted_on() > 0 {
                 self.await_progress().await?;
                 continue;
             }
+            let is_crossing =
+                |&name: &NodeName| cluster.datanodes.peer(name).is_some_and(|it| it.is_receiving_slowly());
+            self.slow.extend(self.running.keys().copied().filter(is_crossing));
             if !self.slow.is_empty() {
                 self.await_slow_puts().await?;
                 continue;
@@ -147,15 +160,16 @@ impl Upload {
                 }
                 // Time in which parts were taken does not count, unless they keep being thrown away.
                 let taken = self.parts_taken.load(Relaxed).min(self.content.parts.len() * usize::from(COPIES_MAX));
+                let taken = taken + self.receipts.len() + self.breaks.min(BREAKS_MAX);
                 // Nor does time in which a put waits behind others that move.
                 let is_queued = std::mem::replace(&mut moves, window.moves()) < moves && !self.running.is_empty();
                 if std::mem::replace(&mut parts_taken, taken) < taken || is_queued {
                     patience = cluster.patience();
                 }
                 self.check_hope(patience.deadline)?;
-                cluster.datanodes.refresh(patience.deadline).await?;
+                cluster.datanodes.refresh(time_to_ask(patience.deadline)).await?;
             }
-            self.take_ticket(patience.deadline).await?;
+            self.take_ticket(time_to_ask(patience.deadline)).await?;
         }
         if self.tickets_used > 1 {
             patience.note_success();
@@ -243,6 +257,10 @@ impl Upload {
     /// Returns when a put has got further, or there is a new ticket. That may name a datanode which has come back. It does
     /// not count as used, and no failure to get it matters, since the block is getting on without it.
     async fn await_slow_puts(&mut self) -> Result<()> {
+        // Then the slow link is ours, and more puts would only cut it into shares too small to be seen moving.
+        if self.slow.len() > COPIES_MIN.into() {
+            return self.await_progress().await;
+        }
         let (tickets, index, copies, wait) = (self.tickets.clone(), self.id.index, self.copies, self.slow_wait);
         let new_ticket = async {
             let cluster = &tickets.cluster;
@@ -297,6 +315,7 @@ impl Upload {
             let Some((_, _, place)) = ranked.min().filter(|&(suspect, ..)| needed || !suspect) else { return };
             let peer = self.candidates.remove(place);
             self.running.insert(peer.name, true);
+            self.began.insert(peer.name, self.tickets.cluster.host.now());
             let sending = Sending {
                 peer: peer.clone(),
                 ticket: ticket.clone(),
@@ -321,7 +340,8 @@ impl Upload {
             return Ok(());
         };
         self.running.remove(&name);
-        self.slow.remove(&name);
+        let was_slow = self.slow.remove(&name);
+        let was_long = self.began.remove(&name).is_some_and(|at| self.tickets.cluster.host.now() - at > TICKET_LIFE);
         match stored {
             Ok(receipt) => self.receipts.push(receipt),
             Err(CallFailure::Refused(Refusal::Revoked)) => {
@@ -331,6 +351,8 @@ impl Upload {
                 if let CallFailure::Refused(Refusal::OldTicket) = failure {
                     self.tickets.forget();
                 }
+                let was_silent = !was_slow && matches!(failure, CallFailure::Lost(CallError::TimedOut));
+                self.breaks += usize::from(was_long && !was_silent);
                 self.has_lost_a_put |= matches!(failure, CallFailure::Lost(_));
                 self.last_failure = Some((name, failure));
             }
@@ -352,6 +374,29 @@ struct Sending {
 
 impl Sending {
     async fn put(self) -> Stored {
+        tokio::select! {
+            biased;
+            stored = self.put_parts() => stored,
+            never = self.keep_renewing() => match never {},
+        }
+    }
+
+    /// On a slow link a part may take any time. Its ticket would expire, and the parts before it be thrown away.
+    async fn keep_renewing(&self) -> Infallible {
+        let host = &self.tickets.cluster.host;
+        host.sleep(AGE_MAX).await;
+        loop {
+            let next = host.now() + RENEWAL_GAP;
+            if (self.content.parts.len() > 1 || self.tickets.take_turn_to_renew(self.peer.name))
+                && let Some(ticket) = self.renewed_ticket().await
+            {
+                self.peer.renew(ticket, RENEWAL_GAP).await;
+            }
+            host.sleep_until(next).await;
+        }
+    }
+
+    async fn put_parts(&self) -> Stored {
         let (host, content) = (&self.tickets.cluster.host, &self.content);
         let began = host.now();
         let put_part = async |number| {
@@ -415,7 +460,7 @@ pub async fn restore(
 ) -> Result<Vec<Signed<Receipt>>> {
     let cluster = &tickets.cluster;
     let Receipt { bytes, checksum, .. } = old.first().ok_or_else(unexpected)?.claim;
-    let (mut deadline, mut tries) = (cluster.deadline(), 0);
+    let (mut deadline, mut tries, mut kept) = (cluster.deadline(), 0, Kept::default());
     let mut holders: Vec<NodeName> = old.iter().map(|receipt| receipt.claim.datanode).collect();
     loop {
         cluster.datanodes.refresh(deadline).await?;
@@ -433,8 +478,10 @@ pub async fn restore(
             Some(data) => Ok(data),
             None => {
                 let source = Source { bytes, datanodes: holders.clone(), permit: ReadPermit::Writer(ticket) };
-                let whole = [Want { block: id, range: 0..bytes }];
-                fetch(cluster, &[(id, source)].into(), &whole).await?.swap_remove(0).map(read::concatenate)
+                let wants = Vec::from_iter(spans_of(0..bytes).map(|range| Want { block: id, range }));
+                let spans = fetch(cluster, &[(id, source)].into(), &wants, &mut kept).await?;
+                deadline = deadline + kept.time_well_spent();
+                spans.into_iter().collect::<Result<Vec<_>, _>>().map(|spans| read::concatenate(spans.concat()))
             }
         };
         match read_back {

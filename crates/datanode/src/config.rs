@@ -35,7 +35,7 @@ pub struct Tunables {
     pub queue_bytes_max: u64,
     /// With this many blocks half sent, only a writer who has few of them may begin another. Each takes up to 2 KiB of memory.
     pub uploads_max: usize,
-    /// The parts of a block are thrown away when no more have come for this long.
+    /// The parts of a block are thrown away when for this long no more have come, nor word that one is on its way.
     pub upload_idle_max: Duration,
     /// How long to wait for another datanode to answer one read, once no bytes are coming from it.
     pub fetch_timeout: Duration,

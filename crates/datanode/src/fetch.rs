@@ -7,6 +7,7 @@
 //! Repair passes chunks on as they are stored. Compaction cuts across them, so it decompresses and compresses anew.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +20,7 @@ use pactfs_net::{Channel, backoff};
 use pactfs_types::config::BLOCK_BYTES_MAX;
 use pactfs_types::datanode::{BlockRange, Datanode, PART_BYTES, ReadPermit, Refusal, Request, Response};
 use pactfs_types::keeper::{Fetch, Source};
-use pactfs_types::{CopyId, Role, checksum};
+use pactfs_types::{BlockId, CopyId, Role, checksum};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -27,6 +28,8 @@ use crate::store::{BlockStore, Part, Whole};
 
 const PIECES_IN_FLIGHT: usize = 4;
 const CHANNELS_MAX: usize = 64;
+/// How often the store is told that more parts are on their way.
+const REMINDER_GAP: Duration = Duration::from_secs(1);
 
 /// An order as it was last given. Only its tickets change, since a fetch may take longer than they live.
 pub type Order = watch::Receiver<Fetch>;
@@ -57,6 +60,23 @@ impl Fetcher {
 
     /// Returns the copy once it is whole and durable, or says why it was given up.
     pub async fn fetch(&self, order: &Order) -> Result<CopyId, String> {
+        let block = order.borrow().block;
+        tokio::select! {
+            biased;
+            made = self.make_copy(order) => made,
+            never = self.keep_parts(block) => match never {},
+        }
+    }
+
+    /// On a slow link any time may pass between two parts. It is for the fetch to give up, when nothing is crossing.
+    async fn keep_parts(&self, block: BlockId) -> Infallible {
+        loop {
+            self.host.sleep(REMINDER_GAP).await;
+            self.store.expect_more(block);
+        }
+    }
+
+    async fn make_copy(&self, order: &Order) -> Result<CopyId, String> {
         let fetch = order.borrow().clone();
         if let Some(held) = self.store.held(fetch.block) {
             match self.store.verify(held.stored.copy).await {
@@ -92,7 +112,7 @@ impl Fetcher {
                 offset += PART_BYTES;
             }
         }
-        Err("the sources were so slow that the first parts were thrown away".to_owned())
+        Err("the first parts were thrown away".to_owned())
     }
 
     /// Stores a part, and returns the copy if that is now whole. It outwaits a full queue, or the reading would be

@@ -4,6 +4,9 @@
 //! coordinator vouched for, in orders or in an authentic ticket, and adds what its monotonic clock has counted since.
 //! That estimate may be wrong either way, and no promise rests on it: a write that is wrongly let in is garbage,
 //! because only a commit makes it visible, and one that is wrongly refused comes back with a new ticket.
+//!
+//! A part may take longer to arrive than a ticket lives. It is let in if a ticket of its transaction that has come meanwhile
+//! would be. So whatever is let in rests on a ticket that is fresh at that moment, and no revocation need be kept for longer.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,7 +17,7 @@ use pactfs_types::ticket::{Bearer, Key, Signed, TICKET_LIFE_MS, Validity, WriteT
 use pactfs_types::{BlockId, NodeName, Reign, TxnId};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::redaction::Admitted;
 
@@ -35,6 +38,9 @@ struct State {
     revoked: FxHashSet<TxnId>,
     /// Oldest first.
     revocations: VecDeque<(Instant, TxnId)>,
+    /// The newest ticket that each transaction has sent after its parts.
+    renewals: FxHashMap<TxnId, (Bearer, Validity)>,
+    renewals_pruned_at: Instant,
 }
 
 /// The clock of the latest reign heard of showed `read_ms` when ours showed `read_at`.
@@ -48,6 +54,10 @@ struct Clock {
 impl Clock {
     fn now_ms(&self, now: Instant) -> u64 {
         self.read_ms.saturating_add((now - self.read_at).as_millis() as u64)
+    }
+
+    fn finds_fresh(&self, Validity { reign, issued_ms }: Validity, now: Instant) -> bool {
+        reign == self.reign && self.now_ms(now).saturating_sub(issued_ms) <= TICKET_LIFE_MS
     }
 }
 
@@ -81,12 +91,38 @@ impl Gate {
         self.state.lock().open = false;
     }
 
-    /// The block that `bearer` may store here.
-    pub fn admit_put(&self, ticket: &Signed<WriteTicket>, bearer: Bearer, now: Instant) -> Result<BlockId, Refusal> {
-        if !ticket.claim.datanodes.contains(&self.datanode) {
+    /// The block that `bearer` may store here. A copy may take longer than a ticket lives, and the next ticket may name
+    /// other datanodes, which does not matter if the copy `is_begun`.
+    pub fn admit_put(
+        &self,
+        ticket: &Signed<WriteTicket>,
+        is_begun: bool,
+        bearer: Bearer,
+        now: Instant,
+    ) -> Result<BlockId, Refusal> {
+        if !is_begun && !ticket.claim.datanodes.contains(&self.datanode) {
             return Err(Refusal::BadTicket);
         }
-        self.admit_owner(ticket, bearer, now)
+        let block = ticket.claim.block;
+        match self.admit_owner(ticket, bearer, now) {
+            Err(Refusal::OldTicket) if self.state.lock().is_renewed(block.txn, bearer, now) => Ok(block),
+            admitted => admitted,
+        }
+    }
+
+    /// Lets this ticket stand in for older ones of its transaction, and returns its block.
+    pub fn renew(&self, ticket: &Signed<WriteTicket>, bearer: Bearer, now: Instant) -> Result<BlockId, Refusal> {
+        let (block, validity) = (self.admit_owner(ticket, bearer, now)?, ticket.claim.validity);
+        let state = &mut *self.state.lock();
+        if now - state.renewals_pruned_at > Duration::from_millis(TICKET_LIFE_MS) {
+            state.renewals_pruned_at = now;
+            state.renewals.retain(|_, (_, validity)| state.clock.finds_fresh(*validity, now));
+        }
+        let known = state.renewals.entry(block.txn).or_insert((bearer, validity));
+        if (validity.reign, validity.issued_ms) > (known.1.reign, known.1.issued_ms) {
+            *known = (bearer, validity);
+        }
+        Ok(block)
     }
 
     /// The block that `bearer` is writing. A renewed ticket may name other datanodes than those that hold it.
@@ -124,7 +160,11 @@ impl Gate {
 }
 
 impl State {
-    fn admit(&mut self, Validity { reign, issued_ms }: Validity, now: Instant) -> Result<(), Refusal> {
+    fn is_renewed(&self, txn: TxnId, bearer: Bearer, now: Instant) -> bool {
+        self.renewals.get(&txn).is_some_and(|&(by, validity)| by == bearer && self.clock.finds_fresh(validity, now))
+    }
+
+    fn admit(&mut self, validity @ Validity { reign, issued_ms }: Validity, now: Instant) -> Result<(), Refusal> {
         if !self.open {
             return Err(Refusal::NotReady);
         }
@@ -132,7 +172,6 @@ impl State {
         if (reign, issued_ms) > (self.clock.reign, self.clock.now_ms(now)) {
             self.clock = Clock { reign, read_ms: issued_ms, read_at: now };
         }
-        let fresh = reign == self.clock.reign && self.clock.now_ms(now) - issued_ms <= TICKET_LIFE_MS;
-        if fresh { Ok(()) } else { Err(Refusal::OldTicket) }
+        if self.clock.finds_fresh(validity, now) { Ok(()) } else { Err(Refusal::OldTicket) }
     }
 }

@@ -38,13 +38,13 @@ impl Service {
             Request::SignAgain(ticket) => Reply::new(self.sign_again(bearer, &ticket).await),
             Request::Get(ranges) => self.get(bearer, &ranges, call.connection).await,
             Request::AskAfter(ticket) => Reply::new(self.ask_after(bearer, &ticket)),
+            Request::Renew(ticket) => Reply::new(self.renew(bearer, &ticket)),
         }
     }
 
     async fn put(&self, bearer: Bearer, put: Put, body: Bytes, caller: Caller) -> Result<Response, Refusal> {
-        // A copy may take longer than a ticket lives, and the next ticket may name other datanodes.
-        let admit = if self.store.is_uploading(put.ticket.claim.block) { Gate::admit_owner } else { Gate::admit_put };
-        let block = admit(&self.gate, &put.ticket, bearer, self.host.now())?;
+        let is_begun = self.store.is_uploading(put.ticket.claim.block);
+        let block = self.gate.admit_put(&put.ticket, is_begun, bearer, self.host.now())?;
         self.received_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
         let whole = Whole { block, bytes: put.block_bytes, checksum: Some(put.block_sum) };
         let part = Part::new(whole, put.offset, put.chunks, body)?.written_by(bearer).sent_by(caller);
@@ -60,6 +60,11 @@ impl Service {
         let block = self.gate.authentic(ticket, bearer)?.block;
         let still = self.host.now() - self.store.queue_moved_at(block).ok_or(Refusal::NoCopy)?;
         Ok(Response::Queued { still_ms: still.as_millis().try_into().unwrap_or(u32::MAX) })
+    }
+
+    fn renew(&self, bearer: Bearer, ticket: &Signed<WriteTicket>) -> Result<Response, Refusal> {
+        self.store.expect_more(self.gate.renew(ticket, bearer, self.host.now())?);
+        Ok(Response::Renewed)
     }
 
     async fn get(&self, bearer: Bearer, ranges: &[BlockRange], caller: Caller) -> Reply<Datanode> {

@@ -79,6 +79,10 @@ pub trait FrameSender: Send + Sync + 'static {
     fn bulk_bytes(&self) -> u64 {
         0
     }
+    /// Whether a frame has lately been getting on, but slowly, either way.
+    fn is_slow(&self) -> bool {
+        false
+    }
 }
 
 pub trait FrameReceiver: Send + 'static {

@@ -102,20 +102,27 @@ impl<P: Protocol> Channel<P> {
 
     /// See [`FrameSender::bulk_bytes`]. It starts over with each connection.
     pub fn bulk_bytes(&self) -> u64 {
-        let current = self.dialer.current.lock();
-        let sender = current.as_ref().and_then(|(line, _)| line.dialed.peek()?.as_ref().ok()?.as_ref().ok());
-        sender.map_or(0, |sender| sender.bulk_bytes())
+        self.sender().map_or(0, |sender| sender.bulk_bytes())
     }
 
-    /// Resolves when the connection has carried no bulk bytes for at least `time`. On a slow link a call may rightly take any
-    /// time, and to send it again would only add to what is in its way.
+    /// See [`FrameSender::is_slow`].
+    pub fn is_slow(&self) -> bool {
+        self.sender().is_some_and(|sender| sender.is_slow())
+    }
+
+    fn sender(&self) -> Option<Arc<dyn FrameSender>> {
+        self.dialer.current.lock().as_ref()?.0.dialed.peek()?.as_ref().ok()?.as_ref().ok().cloned()
+    }
+
+    /// Resolves when the connection has carried no bulk bytes for at least `time`, or for longer if it [is slow](Self::is_slow).
+    /// On a slow link a call may rightly take any time, and to send it again would only add to what is in its way.
     pub async fn stands_still(&self, time: Duration) {
         let first = self.bulk_bytes();
         let mut seen = first;
         loop {
             self.dialer.host.sleep_awake(time).await;
             let now = self.bulk_bytes();
-            if std::mem::replace(&mut seen, now) == now || now.abs_diff(first) > AHEAD_BYTES_MAX {
+            if (std::mem::replace(&mut seen, now) == now && !self.is_slow()) || now.abs_diff(first) > AHEAD_BYTES_MAX {
                 return;
             }
         }

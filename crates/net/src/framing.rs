@@ -2,6 +2,9 @@
 //!
 //! Senders only queue. One task writes whatever has gathered meanwhile, so small frames share a TLS record and a
 //! system call under load, and wait for nothing when there is none. Neither end holds a buffer while it is idle.
+//!
+//! A sender cannot see its bytes move once they are in the buffers on the way, which on a slow link hold minutes' worth. So
+//! while a frame is slow to arrive its receiver keeps saying so, in empty frames that go no further than this module.
 
 use std::future::poll_fn;
 use std::io;
@@ -9,6 +12,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use pactfs_host::{BoxFuture, Connection, FRAME_BYTES_MAX, Frame, FrameReceiver, FrameSender};
@@ -17,6 +21,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
+use tokio::time::Instant;
 
 use crate::shares::{Held, Share};
 
@@ -28,6 +33,11 @@ const QUEUE_BYTES_MAX: usize = 8 << 20;
 const UNREAD_BYTES_MAX: usize = 512 << 20;
 /// Parts of frames below this size are gathered in a buffer, on both ends; larger ones bypass it.
 const GATHER_BYTES: usize = 16 << 10;
+/// The call number of the word that a frame is still arriving.
+const STILL_ARRIVING: u64 = u64::MAX;
+const STILL_ARRIVING_GAP: Duration = Duration::from_millis(250);
+/// How long that word holds. It comes only with a whole TLS record, of 16 KiB, and a crowded link loses packets.
+const STILL_ARRIVING_LIFE: Duration = Duration::from_secs(15);
 
 /// Frames that are arriving, and those that wait to be written, count against `share`.
 pub(crate) fn connection(
@@ -61,6 +71,8 @@ struct Outbox {
     filled: Notify,
     drained: Notify,
     bulk_bytes: AtomicU64,
+    /// When either end last said so.
+    still_arriving: Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -121,6 +133,10 @@ impl FrameSender for Outbox {
 
     fn bulk_bytes(&self) -> u64 {
         self.bulk_bytes.load(Ordering::Relaxed)
+    }
+
+    fn is_slow(&self) -> bool {
+        self.still_arriving.lock().is_some_and(|said| said.elapsed() < STILL_ARRIVING_LIFE)
     }
 
     fn room(&self) -> BoxFuture<'_, ()> {
@@ -192,11 +208,24 @@ struct Arriving {
     head_bytes: usize,
     total_bytes: usize,
     content: Vec<u8>,
+    /// Since when the peer has been told nothing of it, if it has had to be waited for.
+    untold_since: Option<Instant>,
     _held: Held,
 }
 
 impl<R: AsyncRead + Unpin> Receiver<R> {
     async fn next_frame(&mut self) -> Option<Frame> {
+        loop {
+            let frame = self.read_frame().await?;
+            if frame.call != STILL_ARRIVING {
+                return Some(frame);
+            }
+            self.outbox.bulk_bytes.fetch_add(1, Ordering::Relaxed);
+            *self.outbox.still_arriving.lock() = Some(Instant::now());
+        }
+    }
+
+    async fn read_frame(&mut self) -> Option<Frame> {
         if self.idle.is_none() || self.outbox.queue.lock().is_overrun {
             return None;
         }
@@ -210,9 +239,15 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
         let frame = self.arriving.as_mut()?;
         while frame.content.len() < frame.total_bytes {
             let missing = frame.total_bytes - frame.content.len();
+            let untold_since = frame.untold_since.get_or_insert_with(Instant::now);
             let read =
                 self.reader.read_buf(&mut (&mut frame.content).limit(missing)).await.ok().filter(|&read| read > 0)?;
             self.outbox.bulk_bytes.fetch_add(read as u64, Ordering::Relaxed);
+            if untold_since.elapsed() >= STILL_ARRIVING_GAP {
+                *untold_since = Instant::now();
+                *self.outbox.still_arriving.lock() = Some(*untold_since);
+                self.outbox.send(Frame { call: STILL_ARRIVING, ..Frame::default() });
+            }
         }
         let frame = self.arriving.take()?;
         let mut body = Bytes::from(frame.content);
@@ -242,7 +277,7 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
         };
         let mut content = Vec::with_capacity(total_bytes);
         content.put((&mut self.buffer).take(total_bytes));
-        Some(Arriving { call, head_bytes, total_bytes, content, _held })
+        Some(Arriving { call, head_bytes, total_bytes, content, untold_since: None, _held })
     }
 }
 

@@ -35,6 +35,9 @@ pub enum Request {
     /// Asks after a `Put` that has had no answer, with its ticket, however old that has grown in the queue.
     /// Answered by `Queued` while a part of the block awaits the disk.
     AskAfter(Signed<WriteTicket>),
+    /// Overtakes a `Put` that is long on its way, with a fresh ticket for its block. While that holds, so do its bearer's older
+    /// tickets of that transaction, for `Put`s alone. The block's parts are kept as if another had come. Answered by `Renewed`.
+    Renew(Signed<WriteTicket>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,6 +79,7 @@ pub enum Response {
     Queued {
         still_ms: u32,
     },
+    Renewed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

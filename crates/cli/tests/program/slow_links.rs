@@ -149,6 +149,22 @@ fn blocks_are_stored_though_the_link_becomes_slow_when_many_go_at_once() {
     assert!(rig.cluster.cat("/data") == data);
 }
 
+#[test]
+fn a_block_is_stored_though_its_one_part_takes_longer_than_a_ticket_lives() {
+    is_stored(MIB, 80_000, MIB);
+}
+
+#[test]
+fn a_block_is_stored_though_its_parts_come_further_apart_than_a_datanode_waits_for_them() {
+    is_stored(64 * MIB, 60_000, 2 * MIB);
+}
+
+/// The sender's own count of bytes stands still from the first moment.
+#[test]
+fn a_block_is_stored_though_all_of_it_lies_in_buffers_on_the_way() {
+    is_stored(MIB, 12_000, MIB / 4);
+}
+
 /// Their calls are too small to be seen crossing.
 #[test]
 fn tiny_files_are_stored_though_together_they_take_longer_than_a_call_may_be_silent() {
@@ -196,6 +212,11 @@ fn blocks_are_repaired_though_each_takes_longer_than_a_call_may_be_silent() {
 #[test]
 fn a_block_is_repaired_though_it_takes_longer_than_a_ticket_lives() {
     is_repaired(64 * MIB, 3 * MIB / 2, 24 * MIB);
+}
+
+#[test]
+fn a_block_is_repaired_though_its_parts_come_further_apart_than_a_datanode_waits_for_them() {
+    is_repaired(64 * MIB, 60_000, 2 * MIB);
 }
 
 /// The copies have half of the file each to supply, at first.

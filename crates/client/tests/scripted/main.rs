@@ -3,6 +3,7 @@
 mod joining;
 mod reading;
 mod resuming;
+mod retrying;
 mod side_reading;
 mod stage;
 mod writing;

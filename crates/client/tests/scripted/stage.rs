@@ -43,6 +43,8 @@ pub enum Mood {
     Full,
     /// Takes each block's first ticket to have expired.
     Late,
+    /// Has not heard from the coordinator.
+    Unready,
     /// Flips a bit of what it returns.
     Rotten,
 }
@@ -61,6 +63,11 @@ pub struct Disk {
     pub blocks: BTreeMap<BlockId, Stored>,
     pub gets: usize,
     pub refused: BTreeSet<BlockId>,
+    /// How to refuse the next reads of each block, last first.
+    pub read_refusals: BTreeMap<BlockId, Vec<datanode::Refusal>>,
+    pub ranges_served: usize,
+    /// How long a put takes to reach it.
+    pub put_time: Duration,
 }
 
 #[derive(Default)]
@@ -77,6 +84,8 @@ pub struct World {
     pub mute: bool,
     /// It answers everything but the requests of transactions.
     pub swamped: bool,
+    /// How long tickets take to reach the client.
+    pub ticket_time: Duration,
     pub side_reads: usize,
     /// Their answers, once made, wait while this is set.
     pub holds_side_reads: bool,
@@ -157,6 +166,10 @@ impl Stage {
 
 async fn act_coordinator(world: Arc<Mutex<World>>, call: Call<Coordinator>) -> Reply<Coordinator> {
     let answer = world.lock().answer(call.request, Bearer::of(&call.peer));
+    let ticket_time = world.lock().ticket_time;
+    if matches!(answer, Some(Ok(Response::Tickets(_)))) && !ticket_time.is_zero() {
+        tokio::time::sleep(ticket_time).await;
+    }
     while matches!(answer, Some(Ok(Response::Located(_)))) && world.lock().holds_side_reads {
         tokio::time::sleep(Duration::from_millis(1)).await;
     }
@@ -167,7 +180,10 @@ async fn act_coordinator(world: Arc<Mutex<World>>, call: Call<Coordinator>) -> R
 }
 
 async fn act_datanode(world: Arc<Mutex<World>>, place: usize, call: Call<Datanode>) -> Reply<Datanode> {
-    let Disk { mood, is_sick, .. } = world.lock().disks[place];
+    let Disk { mood, is_sick, put_time, .. } = world.lock().disks[place];
+    if matches!(call.request, datanode::Request::Put(_)) && !put_time.is_zero() {
+        tokio::time::sleep(put_time).await;
+    }
     match mood {
         _ if mood != Mood::Paused && matches!(&call.request, datanode::Request::Get(none) if none.is_empty()) => {
             return Reply::new(Ok(datanode::Response::Ranges { tables: Vec::new(), is_sick }));
@@ -178,6 +194,7 @@ async fn act_datanode(world: Arc<Mutex<World>>, place: usize, call: Call<Datanod
         Mood::Paused => pending().await,
         Mood::Busy(delay) | Mood::Queueing { delay, .. } => tokio::time::sleep(delay).await,
         Mood::Full => return Reply::new(Err(datanode::Refusal::Full)),
+        Mood::Unready => return Reply::new(Err(datanode::Refusal::NotReady)),
         Mood::Well | Mood::Late | Mood::Rotten => {}
     }
     let mut world = world.lock();
@@ -195,6 +212,7 @@ async fn act_datanode(world: Arc<Mutex<World>>, place: usize, call: Call<Datanod
         datanode::Request::SignAgain(ticket) => Reply::new(disk.sign(name, ticket.claim.block)),
         datanode::Request::Get(ranges) => disk.get(&ranges),
         datanode::Request::AskAfter(_) => Reply::new(Err(datanode::Refusal::NoCopy)),
+        datanode::Request::Renew(_) => Reply::new(Ok(datanode::Response::Renewed)),
     }
 }
 
@@ -215,6 +233,8 @@ impl Disk {
                 ReadPermit::Reader(tickets) => tickets[0].claim.block,
                 ReadPermit::Writer(ticket) => ticket.claim.block,
             };
+            self.read_refusals.get_mut(&block).and_then(Vec::pop).map_or(Ok(()), Err)?;
+            self.ranges_served += 1;
             let stored = self.blocks.get(&block).ok_or(datanode::Refusal::NoCopy)?;
             let (before, rest) = stored.table.split_at((range.offset / CHUNK_BYTES) as usize);
             let table = &rest[..range.bytes.div_ceil(CHUNK_BYTES) as usize];

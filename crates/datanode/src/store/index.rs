@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
+use pactfs_host::Instant;
 use pactfs_types::checksum::BlockSum;
 use pactfs_types::datanode::Refusal;
 use pactfs_types::keeper::StoredCopy;
@@ -66,7 +67,8 @@ impl Record {
 #[derive(Default)]
 pub struct Index {
     copies: BTreeMap<BlockId, Entry>,
-    uploads: BTreeMap<BlockId, Option<Bearer>>,
+    /// Each with its writer, and when it was last heard of.
+    uploads: BTreeMap<BlockId, (Option<Bearer>, Instant)>,
     /// Doomed copies that no deletion has taken up yet.
     pub doomed: Vec<Record>,
     pub events: Events,
@@ -107,11 +109,19 @@ impl Index {
     }
 
     pub fn uploads_of(&self, writer: Option<Bearer>) -> usize {
-        self.uploads.values().filter(|other| **other == writer).count()
+        self.uploads.values().filter(|(other, _)| *other == writer).count()
     }
 
     pub fn is_uploading(&self, block: BlockId) -> bool {
         self.uploads.contains_key(&block)
+    }
+
+    pub fn touch_upload(&mut self, block: BlockId, now: Instant) {
+        self.uploads.entry(block).and_modify(|(_, touched)| *touched = now);
+    }
+
+    pub fn upload_touched_at(&self, block: BlockId) -> Instant {
+        self.uploads[&block].1
     }
 
     pub fn insert(&mut self, Record { copy, checksum, place }: Record) {
@@ -129,7 +139,7 @@ impl Index {
         if self.is_uploading(block) {
             return Err(other_content(block));
         }
-        self.uploads.insert(block, writer);
+        self.uploads.insert(block, (writer, Instant::default()));
         self.uploads_bytes += size.footprint();
         Ok(())
     }

@@ -76,7 +76,6 @@ struct Upload {
     pages_written: u16,
     /// A bit for each part that has yet to come.
     parts_missing: u64,
-    touched: Instant,
     unflushed: bool,
 }
 
@@ -148,8 +147,8 @@ impl Lane {
     pub fn abandon_idle(&self, store: &BlockStore, lane: usize, idle_max: Duration) {
         let mut writer = Writer { store, lane, uploads: &mut self.uploads.lock() };
         let now = store.host.now();
-        let idle = writer.uploads.iter().filter(|(_, upload)| now - upload.touched > idle_max);
-        for block in idle.map(|(block, _)| *block).collect::<Vec<_>>() {
+        let is_idle = |&block: &BlockId| now - store.index.lock().upload_touched_at(block) > idle_max;
+        for block in Vec::from_iter(writer.uploads.keys().copied().filter(is_idle)) {
             tracing::debug!(%block, "abandoned an upload");
             writer.abandon(block);
         }
@@ -190,7 +189,7 @@ impl Writer<'_> {
             return Ok(Taken::Answer(Some(stored)));
         }
         let upload = self.uploads.get_mut(&block).expect("the upload has begun");
-        upload.touched = self.store.host.now();
+        self.store.expect_more(block);
         if upload.is_new(part)?
             && let Err(refusal) = upload.write(part, |error| self.store.refuse_write(error))
         {
@@ -230,8 +229,7 @@ impl Writer<'_> {
         })?;
         let sums = vec![PartSum::default(); bytes.div_ceil(PART_BYTES) as usize];
         let parts_missing = u64::MAX >> (u64::BITS - bytes.div_ceil(PART_BYTES));
-        let touched = self.store.host.now();
-        let upload = Upload { whole, place, file, sums, pages_written: 0, parts_missing, touched, unflushed: false };
+        let upload = Upload { whole, place, file, sums, pages_written: 0, parts_missing, unflushed: false };
         self.uploads.insert(block, upload);
         Ok(None)
     }

@@ -225,6 +225,11 @@ impl BlockStore {
         self.index.lock().is_uploading(block)
     }
 
+    /// Keeps the parts that it has of the block, as if another had just come.
+    pub fn expect_more(&self, block: BlockId) {
+        self.index.lock().touch_upload(block, self.host.now());
+    }
+
     pub fn held(&self, block: BlockId) -> Option<Held> {
         self.index.lock().get(block)
     }

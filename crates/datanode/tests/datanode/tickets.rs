@@ -95,6 +95,36 @@ async fn the_tickets_of_an_aborted_transaction_are_revoked() {
 }
 
 #[tokio::test]
+async fn a_late_put_is_let_in_for_just_as_long_as_a_renewal_of_its_transaction_would_be() {
+    let node = Cluster::new().ready_node("dn1").await;
+    let (block, other) = (Block::new(1, 100), Block::new(2, 100));
+    let after = |lives| Validity { issued_ms: NOW.issued_ms + lives * (TICKET_LIFE_MS + 1), ..NOW };
+    let renew = async |ticket| node.call(Request::Renew(ticket), Bytes::new()).await.map(drop);
+    node.obey(Orders { now_ms: after(1).issued_ms, ..orders() }).await;
+    let fresh = node.write_ticket(&block, after(1));
+    let bobs = WriteTicket { bearer: Bearer::of(&Identity::new(Role::User, "bob")), ..fresh.claim.clone() };
+    assert_eq!(renew(node.write_ticket(&block, NOW)).await, Err(Refusal::OldTicket));
+    assert_eq!(renew(Key([1; 32]).sign(fresh.claim.clone())).await, Err(Refusal::BadTicket));
+    assert_eq!(renew(MASTER_KEY.for_tickets().sign(bobs)).await, Err(Refusal::BadTicket));
+    assert_eq!(node.put(&block).await, Err(Refusal::OldTicket));
+
+    renew(fresh).await.unwrap();
+    node.put(&block).await.unwrap();
+    assert_eq!(node.put(&other).await, Err(Refusal::OldTicket));
+    let old = node.write_ticket(&block, NOW);
+    assert_eq!(node.get_with(&block, ReadPermit::Writer(old.clone())).await, Err(Refusal::OldTicket));
+    assert_eq!(node.sign_again(old).await, Err(Refusal::OldTicket));
+
+    node.obey(Orders { now_ms: after(2).issued_ms, ..orders() }).await;
+    assert_eq!(node.put(&block).await, Err(Refusal::OldTicket));
+
+    renew(node.write_ticket(&block, after(2))).await.unwrap();
+    node.obey(Orders { now_ms: after(2).issued_ms, revoked: vec![block.id.txn], ..orders() }).await;
+    assert_eq!(node.put(&block).await, Err(Refusal::Revoked));
+    assert_eq!(renew(node.write_ticket(&block, after(2))).await, Err(Refusal::Revoked));
+}
+
+#[tokio::test]
 async fn a_restarted_datanode_waits_for_orders_and_then_signs_again_as_a_new_incarnation() {
     let (cluster, block) = (Cluster::new(), Block::new(1, 100));
     let node = cluster.ready_node("dn1").await;

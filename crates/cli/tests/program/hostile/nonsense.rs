@@ -135,10 +135,14 @@ async fn a_datanode_takes_any_request_that_has_a_good_ticket() {
                 datanode::Request::Get(ranges) => {
                     ranges.iter_mut().for_each(|range| range.permit = ReadPermit::Writer(ticket.clone()));
                 }
-                datanode::Request::SignAgain(wild) | datanode::Request::AskAfter(wild) if fuzzer.one_in(2) => {
+                datanode::Request::SignAgain(wild)
+                | datanode::Request::AskAfter(wild)
+                | datanode::Request::Renew(wild)
+                    if fuzzer.one_in(2) =>
+                {
                     *wild = ticket.clone()
                 }
-                datanode::Request::SignAgain(_) | datanode::Request::AskAfter(_) => {}
+                datanode::Request::SignAgain(_) | datanode::Request::AskAfter(_) | datanode::Request::Renew(_) => {}
             }
             _ = datanode.call_with_body(&request, body, LONG).await.expect("it answers");
         }

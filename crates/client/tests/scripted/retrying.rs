@@ -1,0 +1,59 @@
+//! Reads and writes that take several tries, as on a slow link.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use pactfs_client::Options;
+use pactfs_types::datanode::Refusal;
+
+use crate::stage::{BLOCK_BYTES, Mood, NEVER, Stage, patient};
+use crate::{noise, path};
+
+/// Stores `/a`, whose first block every datanode will refuse in these ways, last first.
+async fn stage(options: Options, blocks: usize, refusals: &[Refusal]) -> (Stage, Bytes) {
+    let (stage, data) = (Stage::new("aa", options), noise(blocks * BLOCK_BYTES));
+    stage.client.put(&path("/a"), data.clone()).await.unwrap();
+    for disk in &mut stage.world().disks {
+        disk.read_refusals.insert(*disk.blocks.keys().next().unwrap(), refusals.to_vec());
+    }
+    (stage, data)
+}
+
+#[tokio::test]
+async fn what_came_after_a_gap_is_not_fetched_again() {
+    let (stage, data) = stage(Options { probe_timeout: NEVER, ..patient() }, 8, &[Refusal::OldTicket]).await;
+    assert_eq!(stage.client.read(&path("/a")).await.unwrap(), data);
+    assert_eq!(stage.world().disks.iter().map(|disk| disk.ranges_served).sum::<usize>(), 8);
+}
+
+#[tokio::test]
+async fn a_read_that_breaks_off_after_longer_than_its_timeout_is_tried_again() {
+    let timeout = Duration::from_secs(12);
+    let (stage, data) = stage(Options { timeout, ..patient() }, 1, &[Refusal::Busy]).await;
+    stage.world().disks.iter_mut().for_each(|disk| disk.mood = Mood::Busy(timeout * 3 / 4));
+    assert_eq!(stage.client.read(&path("/a")).await.unwrap(), data);
+}
+
+#[tokio::test]
+async fn a_block_that_moves_late_in_a_long_read_is_not_called_corrupt() {
+    let (stage, data) = stage(patient(), 1, &[Refusal::NoCopy, Refusal::OldTicket, Refusal::OldTicket]).await;
+    let txn = stage.client.begin().await.unwrap();
+    assert_eq!(txn.read(&path("/a")).await.unwrap(), data);
+}
+
+#[tokio::test]
+async fn a_put_that_breaks_off_after_longer_than_its_timeout_is_tried_again() {
+    let timeout = Duration::from_secs(12);
+    let stage = Stage::new("aa", Options { timeout, probe_timeout: NEVER, ..patient() });
+    stage.world().disks.iter_mut().for_each(|disk| (disk.mood, disk.put_time) = (Mood::Late, timeout * 5 / 4));
+    stage.client.put(&path("/a"), noise(10)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_put_whose_time_runs_out_as_it_asks_for_a_ticket_blames_the_datanodes() {
+    let stage = Stage::new("aa", patient());
+    stage.world().disks.iter_mut().for_each(|disk| disk.mood = Mood::Unready);
+    stage.world().ticket_time = Duration::from_secs(2);
+    let error = stage.client.put(&path("/a"), noise(10)).await.unwrap_err();
+    assert!(error.message.contains("two datanodes could not be written to"), "{error}");
+}
