@@ -69,6 +69,11 @@ one. If it is hit, the store is set aside at the start, and `rows` lacks the com
 rotted, and zeroed, under a running namenode and a stopped one. Six times of seven `fsck` exited 1. The seventh time the namenode had logged the damage at its start, and `fsck` exited 0; the name was in its store afterwards.
 The scrub holds each page against its parent whatever its table, and the digests compare every row. Tables that disagree alike on all replicas would be a fault of the code, which only the tests' `recount` looks for.
 
+**Tried after the fixes.** All 19 reproductions exited 0, and `faults/run --harsh --only namenode` from seed 3701 (21 faults) kept every promise. In 51 random rounds on real processes, one namenode missed up to 12,000 folders,
+had two of twelve harms done to its log and store, was left a few MiB more than a store needs, and was killed up to twice as it caught up. It rejoined each time, and `fsck` passed. In 50 it also flushed.
+In the other it had lost only its store, and the room that this had taken was filled. It replayed its own log and could not flush until it was given room, as on any disk that something else has filled.
+**Not tried.** Hung disks beyond the reproductions and that fault run, real loss of power, and the runbooks other than those for lost, damaged and full disks.
+
 | change since `e9bd3a6` | verdict |
 |---|---|
 | `a_namenode_with_no_room_for_two_stores_gives_up_its_own_while_the_others_serve` waits for a flush, and looks at `df` | Stricter: every old step is there. Its `grep` can match a flush that failed, which the `df` then catches. That sample is taken when no checkpoint is under way, and only one small commit has followed it, so it is left as it is. |

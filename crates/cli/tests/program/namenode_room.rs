@@ -221,3 +221,23 @@ fn many_jobs_that_were_submitted_in_time_cannot_use_up_the_reserve() {
         cluster.sh("for n in {0..199}; do pactfs job logs --failed loud-$n; done").matches('\u{fffd}').count() * 3;
     assert!((1..=2 << 20).contains(&kept_bytes), "{kept_bytes} bytes went into the reserve");
 }
+
+#[test]
+fn jobs_that_find_no_room_for_their_seals_wait_for_it_and_can_be_cancelled() {
+    let settings = Settings { schedulers: 1, workers: 1, slots: Some(4), ..small() };
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(settings) else { return };
+    let spec = "input = ['/list']\nmap.command = 'while [ ! -e $AT/go ]; do sleep 0.05; done; cat; echo >> $AT/maps'\n\
+                reduce.command = 'cat'\nreduce.tasks = 1";
+    for nth in 0..30 {
+        let spec = format!("name = 'job-{nth}'\noutput = '/out-{nth}'\n{spec}\nenv.AT = {:?}", cluster.scratch());
+        std::fs::write(cluster.scratch().join(format!("job-{nth}.toml")), spec).unwrap();
+    }
+    cluster.sh("echo 1 | pactfs put - /list; for n in {0..29}; do pactfs job submit job-$n.toml; done");
+    leave_free(cluster, "nn?", 12);
+    await_refusal(cluster);
+    cluster.sh("touch go");
+    eventually("the maps have run", || cluster.try_sh("[ $(wc -l < maps) -ge 30 ]").code == Some(0));
+    cluster.sh("pactfs job cancel job-29");
+    cluster.sh("rm cluster/nn?/filler; for n in {0..28}; do timeout 100 pactfs job wait job-$n; done");
+    assert_eq!(cluster.sh("pactfs ls / | grep -c out-"), "29\n");
+}
