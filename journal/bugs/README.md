@@ -205,6 +205,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [pool-forked-in-block-never-writes](pool-forked-in-block-never-writes.md) | A pool that forked its workers inside a block could never use pactfs again |
 | [pool-tasks-outlive-failed-transaction](pool-tasks-outlive-failed-transaction.md) | A pool's remaining tasks committed after their transaction had failed |
 | [printed-worker-command-gives-away-its-key](printed-worker-command-gives-away-its-key.md) | The worker's command that `pactfs init` printed let any task read a superuser's key |
+| [probe-ends-slow-transfer](probe-ends-slow-transfer.md) | A probe that timed out could end the slow transfer that it waited behind |
 | [put-fails-on-a-very-slow-link](put-fails-on-a-very-slow-link.md) | A large block could not be stored over a link of less than about 140 KB/s |
 | [put-fails-on-slow-link](put-fails-on-slow-link.md) | `put` always failed on a link of 50 Mbit/s or less |
 | [put-takes-unreadable-stdin-for-empty](put-takes-unreadable-stdin-for-empty.md) | `put -` took a stdin that cannot be read for an empty one |
@@ -348,6 +349,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [valid-gzip-called-damaged](valid-gzip-called-damaged.md) | A sound gzip file was called damaged if it began as BGZF |
 | [wait-safe-passes-draining-machine](wait-safe-passes-draining-machine.md) | `wait-safe` passed a block whose only machine was being drained |
 | [wait-safe-passes-half-repaired-block](wait-safe-passes-half-repaired-block.md) | `wait-safe` passed a block that had regained only one of the copies that it lacked |
+| [wait-safe-passes-open-block-on-one-machine](wait-safe-passes-open-block-on-one-machine.md) | `wait-safe` passed an open transaction's block on one machine, if the others were full |
 | [wait-safe-passes-with-blocks-on-one-machine](wait-safe-passes-with-blocks-on-one-machine.md) | Blocks that were written during a restart stayed on one machine, and `wait-safe` passed |
 | [wait-safe-passes-with-dead-disk](wait-safe-passes-with-dead-disk.md) | `wait-safe` passed over a datanode whose disk was dead |
 | [wait-silent-about-stale-job](wait-silent-about-stale-job.md) | After a refused submission, `job wait` reported yesterday's job as if it were today's |

@@ -90,6 +90,41 @@ Each fix's own file says how it was attacked.
 | [large-read-never-ends-on-slow-link](../bugs/large-read-never-ends-on-slow-link.md) | new, from the fix for long reads; fixed |
 | [chain-of-duplicates-never-ends](../bugs/chain-of-duplicates-never-ends.md) | new, from the fix for duplicates; fixed |
 | [waiting-block-has-no-time-left](../bugs/waiting-block-has-no-time-left.md) | made likelier by the fix for small blocks; fixed |
-| [put-fails-on-a-very-slow-link](../bugs/put-fails-on-a-very-slow-link.md) | left over; open |
+| [put-fails-on-a-very-slow-link](../bugs/put-fails-on-a-very-slow-link.md) | left over; fixed later |
 
 Not tried: the mount, Python, links with a long round trip, and jobs on real processes.
+
+# A fourth independent review: the runbooks again, and what "safe" rests on
+
+## What was tried
+
+The keeper's placement, verdicts, repair, spread, surveys, forgetting, inventory and `fsck` were read, and so were the datanode's store, fetches and reports, and the client's uploads and reads. All 21 reproductions for blocks were rerun, and passed.
+
+The datanode runbooks were followed on real processes for 7 and for 6 minutes, in order and then shuffled, with three racks, some machines of two datanodes, 2 copies and 64 MiB blocks. Meanwhile clients wrote large and
+small files, one read, and one kept a transaction open for up to 150 s at a time. The steps were: replace a disk, with and without a drain; empty one under a running datanode; restart each rack, one for 34 s; wipe a rack after `wait-safe`;
+start two datanodes in different racks without their disks, and put those back; add a datanode and rebalance; retire one, and damage the copies on one, each while the coordinator was killed; forget a wiped one; put back an old disk; and swap two
+disks, which both datanodes refused. Of about 3,500 writes one failed, before its commit, when both disks of its block were taken at once. No read failed or gave wrong bytes, the 311 files that each run kept read back whole, and the last `fsck` was clean.
+
+Slow links were tried with the kernel limiting all of a client's traffic, from 8 to 375 KB/s, with packets lost. Through a relay of 60 KB/s, a put took no longer when the coordinator was killed meanwhile, and a drain of 6 MiB took 107 s.
+
+## What was found, and fixed
+
+The first four came from reading, and were then shown with the keeper's scripted datanodes. No run of the runbooks met them.
+
+| bug | |
+|---|---|
+| [wait-safe-passes-draining-machine](../bugs/wait-safe-passes-draining-machine.md) | a false "safe" |
+| [wait-safe-passes-open-block-on-one-machine](../bugs/wait-safe-passes-open-block-on-one-machine.md) | the same |
+| [wait-safe-passes-half-repaired-block](../bugs/wait-safe-passes-half-repaired-block.md) | only with four copies or more |
+| [forget-passes-unmounted-disk](../bugs/forget-passes-unmounted-disk.md) | could have led to wiping a last copy |
+| [repair-fails-on-a-very-slow-link](../bugs/repair-fails-on-a-very-slow-link.md) | left over |
+| [slow-read-has-no-second-try](../bugs/slow-read-has-no-second-try.md) | left over |
+| [probe-ends-slow-transfer](../bugs/probe-ends-slow-transfer.md) | left over |
+| [slow-put-blames-the-coordinator](../bugs/slow-put-blames-the-coordinator.md) | left over |
+
+This review also made those fixes, and that of [put-fails-on-a-very-slow-link](../bugs/put-fails-on-a-very-slow-link.md), so it says nothing independent of them.
+
+## What was not tried
+
+Real disks that hang, or are unmounted: folders were renamed instead. A rebalance over a slow link. The mount, Python and jobs over a slow link. Links with a long round trip but no queue.
+The speed of fast links.

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use pactfs_namespace::Block;
+use pactfs_namespace::{Block, Copies};
 use pactfs_types::BlockId;
 
 use crate::placement::{Breadth, Distance, Sites};
@@ -15,23 +15,23 @@ use crate::repair::{Cursor, TopUp};
 use crate::shared::Shared;
 
 /// Of the copies that stay or, if all are being moved, of those. Until they have gone they are all that there is.
-fn staying_sites(registry: &Registry, block: &Block) -> Sites {
-    let holders = || block.copies.iter().filter_map(|copy| registry.get(copy.0)).filter(|it| !it.row.written_off);
+fn staying_sites(registry: &Registry, copies: &Copies) -> Sites {
+    let holders = || copies.iter().filter_map(|copy| registry.get(copy.0)).filter(|it| !it.row.written_off);
     let do_all_leave = holders().all(|datanode| datanode.row.draining);
     holders().filter(|datanode| do_all_leave || datanode.stays()).map(|datanode| datanode.site).collect()
 }
 
 /// Whether its copies share a machine or a rack, and some datanode outside that takes copies.
 pub fn could_be_wider(registry: &Registry, block: &Block) -> bool {
-    let sites = staying_sites(registry, block);
+    let sites = staying_sites(registry, &block.copies);
     let (Some(&first), 1..) = (sites.first(), registry.takers().count()) else { return false };
     let reach = Distance::attainable(registry, (1, 1)).max(Distance::between(first, registry.takers().nth(0).site));
     sites.iter().all(|&site| Distance::between(first, site) < reach)
 }
 
-/// Whether the loss of one machine would take all its copies, though the cluster has others.
-pub fn is_on_one_machine(registry: &Registry, block: &Block) -> bool {
-    Breadth::of(&staying_sites(registry, block)).hosts == 1 && registry.staying_breadth().hosts > 1
+/// Whether the loss of one machine would take all these copies, though the cluster has others.
+pub fn is_on_one_machine(registry: &Registry, copies: &Copies) -> bool {
+    Breadth::of(&staying_sites(registry, copies)).hosts == 1 && registry.staying_breadth().hosts > 1
 }
 
 impl Shared {

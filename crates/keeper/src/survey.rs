@@ -22,10 +22,12 @@ use pactfs_types::keeper::{Horizon, Response, Survey};
 use pactfs_types::{Error, NodeName};
 
 use crate::placement::Breadth;
+use crate::receipts;
 use crate::registry::{Datanode, Mark, Registry};
 use crate::repair::TopUp;
 use crate::shared::Shared;
 use crate::spread::{could_be_wider, is_on_one_machine};
+use crate::uncommitted::OpenBlock;
 
 /// How many pages of rows a request reads, where it must look at every block.
 pub const PAGES_PER_REQUEST: usize = 16;
@@ -118,6 +120,16 @@ impl Shared {
             let is_ours = only.is_none_or(|name| block.copies.iter().any(|copy| copy.datanode == name));
             let top_up = (is_ours && block.heard_in < horizon.mark).then(|| self.protect(*id, block)).flatten();
             at_risk = at_risk.or(top_up.map(|_| id.txn));
+            if at_risk.is_none()
+                && only.is_none()
+                && block.heard_in < horizon.mark
+                && self.may_commit_on_one_machine(block)
+            {
+                let txn = id.txn;
+                return Err(format!(
+                    "open transaction {txn} has blocks on one machine, and no other has room; see `pactfs df`"
+                ));
+            }
             if at_risk.is_none() {
                 horizon.uncommitted_after = Some(*id);
             } else if top_up == Some(TopUp::Busy) {
@@ -128,6 +140,13 @@ impl Shared {
             return Err(format!("open transaction {txn} has blocks that are short of copies"));
         }
         require(page.len() < self.config.page, || "the blocks of open transactions are being checked".to_owned())
+    }
+
+    /// A commit settles for the datanodes that have room.
+    fn may_commit_on_one_machine(&self, block: &OpenBlock) -> bool {
+        let registry = self.registry.read();
+        let judged = receipts::judge(&registry, &self.bad_copies.lock(), &block.copies);
+        judged.is_some_and(|block| is_on_one_machine(&registry, &block.copies))
     }
 
     /// Checks one page.
@@ -150,7 +169,7 @@ impl Shared {
         for _ in 0..self.config.page * PAGES_PER_REQUEST {
             let Some((id, block)) = blocks.next() else { return Ok(()) };
             let registry = self.registry.read();
-            let (is_alone, has_room) = (is_on_one_machine(&registry, &block), could_be_wider(&registry, &block));
+            let (is_alone, has_room) = (is_on_one_machine(&registry, &block.copies), could_be_wider(&registry, &block));
             drop(registry);
             if is_alone || has_room {
                 self.top_up(id, None);

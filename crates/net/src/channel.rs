@@ -111,7 +111,7 @@ impl<P: Protocol> Channel<P> {
     }
 
     fn sender(&self) -> Option<Arc<dyn FrameSender>> {
-        self.dialer.current.lock().as_ref()?.0.dialed.peek()?.as_ref().ok()?.as_ref().ok().cloned()
+        self.dialer.current.lock().as_ref()?.0.sender().cloned()
     }
 
     /// Resolves when the connection has carried no bulk bytes for at least `time`, or for longer if it [is slow](Self::is_slow).
@@ -208,6 +208,10 @@ impl Dialer {
     }
 
     fn hang_up_if_silent(&self, line: &Arc<Line>) {
+        // One frame may take any time, and no call behind it is answered meanwhile.
+        if line.sender().is_some_and(|sender| sender.is_slow()) {
+            return;
+        }
         let calls = line.calls.lock();
         let silent = calls.silent_since.filter(|&(_, answered)| answered == calls.answered).zip(calls.connected_at);
         let silence_max = if calls.detects_cuts { SLOW_SILENCE_MAX } else { SILENCE_MAX };
@@ -253,6 +257,10 @@ impl Dialer {
 }
 
 impl Line {
+    fn sender(&self) -> Option<&Arc<dyn FrameSender>> {
+        self.dialed.peek()?.as_ref().ok()?.as_ref().ok()
+    }
+
     fn connected(&self, now: pactfs_host::Instant, connection: &Connection) {
         let mut calls = self.calls.lock();
         (calls.connected_at, calls.detects_cuts) = (Some(now), connection.detects_cuts);

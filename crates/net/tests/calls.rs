@@ -10,7 +10,7 @@ use pactfs_types::config::{NamenodeAddress, Roster};
 use pactfs_types::coordinator::{Coordinator, Renewal, Request, Response};
 use pactfs_types::wire::Protocol;
 use pactfs_types::{Identity, Reign, Role, SessionId};
-use tokio::io::copy_bidirectional;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 
@@ -105,6 +105,39 @@ async fn a_call_that_times_out_leaves_a_slow_handshake_to_the_others() {
         tokio::spawn(async move { copy_bidirectional(&mut caller, &mut server).await });
     };
     assert_eq!(tokio::join!(channel.call(&false, LONG), relay_after_a_timeout).0, Ok(ada()));
+}
+
+/// A probe that waited behind a long transfer used to close their connection, on which nothing had been answered.
+#[tokio::test]
+async fn a_call_that_times_out_leaves_a_slow_transfer_alone() {
+    let authority = Authority::generate().unwrap();
+    let (addr, _server) = echo(&authority, Role::Datanode);
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let network: Arc<dyn Network> =
+        Arc::new(TlsNetwork::new(&authority.issue(&ada()).unwrap()).unwrap().outwaiting_cuts());
+    let relayed = relay.local_addr().unwrap().to_string();
+    let channel = Channel::<Echo>::new(&Host::current(), &network, relayed, Role::Datanode);
+    let (speed_up, mut is_fast) = mpsc::channel::<()>(1);
+    tokio::spawn(async move {
+        let (mut from_caller, mut to_caller) = relay.accept().await?.0.into_split();
+        let (mut from_server, mut to_server) = TcpStream::connect(addr).await?.into_split();
+        tokio::spawn(async move { copy(&mut from_server, &mut to_caller).await });
+        let mut piece = [0; 4096];
+        while let bytes @ 1.. = from_caller.read(&mut piece).await? {
+            to_server.write_all(&piece[..bytes]).await?;
+            _ = tokio::time::timeout(Duration::from_millis(50), is_fast.recv()).await;
+        }
+        std::io::Result::Ok(())
+    });
+    let probe = async {
+        while !channel.is_slow() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        assert_eq!(channel.call(&false, Duration::from_millis(2100)).await, Err(CallError::TimedOut));
+        drop(speed_up);
+    };
+    let transfer = channel.call_with_body(&false, vec![7; 4 << 20].into(), LONG);
+    assert_eq!(tokio::join!(transfer, probe).0.map(|(_, body)| body.len()), Ok(4 << 20));
 }
 
 /// A session once expired on a crowded machine while its client read an answer of 24 MiB.

@@ -32,6 +32,7 @@ pub struct Datanode {
     nonces: u32,
     pub news: News,
     pub vitals: Vitals,
+    pub is_full: bool,
 }
 
 impl Datanode {
@@ -46,6 +47,7 @@ impl Datanode {
             nonces: 0,
             news: News::default(),
             vitals: Vitals::default(),
+            is_full: false,
         }
     }
 
@@ -114,7 +116,7 @@ impl Datanode {
             location: self.location.clone(),
             used_bytes,
             uncompressed_bytes: used_bytes,
-            free_bytes: DISK_BYTES - used_bytes,
+            free_bytes: if self.is_full { 0 } else { DISK_BYTES - used_bytes },
             load: 0,
             vitals: self.vitals,
             news: News { stored, ..self.news.clone() },

@@ -106,6 +106,10 @@ impl Rig {
         self.datanode(datanode).vitals.checking_for = time;
     }
 
+    pub fn set_full(&mut self, datanode: &str, is_full: bool) {
+        self.datanode(datanode).is_full = is_full;
+    }
+
     pub fn wipe(&mut self, datanode: &str) {
         self.datanode(datanode).wipe();
     }

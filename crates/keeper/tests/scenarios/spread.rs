@@ -162,3 +162,18 @@ async fn a_survey_waits_for_all_the_copies_that_a_block_lacked_and_not_just_for_
     rig.store_again(block, "d");
     rig.ask_until(survey).await;
 }
+
+/// It could commit as it is, between the operator's question and the loss of that machine.
+#[tokio::test]
+async fn a_survey_does_not_pass_over_an_open_block_on_one_machine_because_the_others_are_full() {
+    let mut rig = Rig::start("a@l/l b@l/l x@r/r").await;
+    rig.set_full("x", true);
+    let block = rig.store_block("a b");
+    rig.rounds(3).await;
+    let said = hazard(&mut rig, WAIT_SAFE).await;
+    assert!(said.contains("on one machine"), "{said}");
+
+    rig.set_full("x", false);
+    rig.ask_until(WAIT_SAFE).await;
+    assert!(rig.on_disks(block).contains('x'));
+}

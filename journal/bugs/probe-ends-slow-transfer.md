@@ -1,0 +1,13 @@
+# A probe that timed out could end the slow transfer that it waited behind
+
+**Showed.** A call timed out behind a long frame that was crossing a slow link. Their connection was closed, and the frame was lost. An independent review found it by reading, and then in a test.
+
+**Cause.** A connection is replaced when a call times out and nothing on it has been answered for long: 30 s, or 2 s where it detects no cuts. One answer to a read can take longer than that.
+
+**Fix.** A connection on which a frame has lately been getting on is left alone.
+
+**Test.** `a_call_that_times_out_leaves_a_slow_transfer_alone`, in `crates/net/tests/calls.rs`. It failed without the fix.
+
+**Cost.** A connection that detects no cuts, and is cut just after it was slow, is replaced up to 15 s later.
+
+**Attempt to break it.** None yet.
