@@ -1,7 +1,8 @@
 //! Refusing a task's commit that its job's publication would spoil in silence.
 //!
 //! Publication removes the old output, and with it anything that a task has put there, which may be the only copy of a file
-//! that it moved. And it ends the paths by which tasks knew the new output and the filesystem, so links to those would dangle.
+//! that it moved. It drops what lies beside the new output. And it ends the paths by which tasks knew the new output and the filesystem,
+//! so links to those would dangle.
 //! Places are told apart by inode, so it does not matter how a task spelt them.
 
 use std::mem::{replace, take};
@@ -19,13 +20,19 @@ use crate::rows::{Entry, Inode};
 const TRANSIENT_FOLDERS_MAX: usize = 16;
 
 impl Transaction {
-    pub(super) fn expect_lasting(&mut self, replaced: Option<&FsPath>, transient: &[String]) -> Result<()> {
+    pub(super) fn expect_lasting(
+        &mut self,
+        unpublished: &FsPath,
+        replaced: Option<&FsPath>,
+        transient: &[String],
+    ) -> Result<()> {
         if transient.len() > TRANSIENT_FOLDERS_MAX {
             return Err(Error::invalid("that is too many folders"));
         }
         self.spend(self.writes.rows.rows.len())?;
         let given = self.names_among(self.writes.rows.rows.keys());
         self.check_links(&given, transient)?;
+        self.check_no_near_miss(&given, unpublished)?;
         replaced.map_or(Ok(()), |path| self.check_nothing_put(given, path))
     }
 
@@ -45,6 +52,18 @@ impl Transaction {
             }
         }
         Ok(())
+    }
+
+    /// Such a name comes of `$PACTFS_OUT$name`, or `$PACTFS_OUT.log`. Others beside it are the job system's own.
+    fn check_no_near_miss(&mut self, given: &[(Key, Entry)], unpublished: &FsPath) -> Result<()> {
+        let Some((meant, _)) = self.glance_at(unpublished) else { return Ok(()) };
+        let beside = given.iter().filter(|(key, _)| Entry::folder(key) == Entry::folder(&meant) && *key != meant);
+        match beside.filter_map(|(key, _)| Entry::name(key).strip_prefix(Entry::name(&meant))).next() {
+            Some(rest) => Err(Error::invalid(format!(
+                "${{PACTFS_OUT}}{rest} lies beside the output and not in it, so it would be thrown away; is a slash missing?"
+            ))),
+            None => Ok(()),
+        }
     }
 
     fn check_nothing_put(&mut self, mut names: Vec<(Key, Entry)>, path: &FsPath) -> Result<()> {

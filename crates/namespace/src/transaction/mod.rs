@@ -281,7 +281,9 @@ impl Transaction {
             Op::DeleteSnapshot { name } => self.delete_snapshot(name)?,
             Op::ExpectLastLink { path } => self.expect_last_link(path)?,
             Op::KeepRemoved { folder } => self.keep_removed(folder)?,
-            Op::ExpectLasting { replaced, transient } => self.expect_lasting(replaced.as_ref(), transient)?,
+            Op::ExpectLasting { unpublished, replaced, transient } => {
+                self.expect_lasting(unpublished, replaced.as_ref(), transient)?
+            }
             Op::Label(label) => self.set_label(label)?,
         }
         self.check_size().map(|()| Answer::Done)

@@ -129,7 +129,11 @@ pub fn parse(text: &str) -> Vec<Action> {
         "ln" => Op::Link { target: path(1), path: path(2) },
         "last-link" => Op::ExpectLastLink { path: path(1) },
         "keep" => Op::KeepRemoved { folder: path(1) },
-        "lasting" => Op::ExpectLasting { replaced: Some(path(1)), transient: vec!["/gone/soon".into()] },
+        "lasting" => Op::ExpectLasting {
+            unpublished: "/.pactfs/jobs/work/out".parse().unwrap(),
+            replaced: Some(path(1)),
+            transient: vec!["/gone/soon".into()],
+        },
         "hold" => Op::Hold { path: path(1) },
         "ln-s" => Op::Symlink { target: words[1].into(), path: path(2) },
         "chmod" => set(AttributeChange { mode: mode(), ..unset }),

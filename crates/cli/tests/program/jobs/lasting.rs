@@ -31,3 +31,15 @@ fn no_link_is_published_that_leads_to_where_the_output_was_or_into_a_worker() {
     let links = "pactfs ln -s part-00000 $PACTFS_OUT/latest; pactfs ln -s /in $PACTFS_OUT/source; cat";
     assert_eq!(rig.run("job", "/in", &format!("map.command = '{links}'")), "x\nx\nx\n");
 }
+
+#[test]
+fn a_missing_slash_loses_neither_results_nor_the_files_that_they_were_made_of() {
+    let rig = Rig::new(1, 2);
+    rig.put("/raw/a", "only copy");
+    let command = "pactfs put - ${PACTFS_OUT}a.txt && pactfs rm /raw/a";
+    let spec = rig.spec("job", "/raw", &format!("max_attempts = 1\nmap.command = '{command}'"));
+    check_says(&rig.refused(&format!("pactfs job run {spec}")), &["${PACTFS_OUT}a.txt", "slash"]);
+    assert_eq!(rig.cat("/raw/a"), b"only copy");
+    let command = "pactfs put - $PACTFS_OUT.tmp && pactfs mv $PACTFS_OUT.tmp $PACTFS_OUT/outcome";
+    assert_eq!(rig.run("job", "/raw", &format!("map.command = '{command}'")), "only copy\n");
+}

@@ -127,7 +127,7 @@ impl Attempt {
         let Job { id, spec, .. } = &*self.job.job;
         let local = self.shop.runner.processes().map(|it| it.premises.folder().to_string_lossy().into_owned());
         let transient = local.into_iter().chain([id.folder().to_string()]).collect();
-        Op::ExpectLasting { replaced: spec.replace.then(|| spec.output.clone()), transient }
+        Op::ExpectLasting { unpublished: id.out(), replaced: spec.replace.then(|| spec.output.clone()), transient }
     }
 
     /// Runs a map that the seal names, for its run alone. Whatever it does in its transaction is dropped.
