@@ -10,7 +10,7 @@ The second caches the indexes of saved runs. Those that do not fit there are rea
 **Test.** `no_more_runs_are_shelved_than_there_is_memory_for_the_indexes_of`, which needs the new budget to compile, and `runs_whose_indexes_do_not_fit_in_memory_are_saved_and_read_all_the_same`,
 which failed without the fix. Neither measures the cache. The reproduction then exited 0.
 
-**Cost.** Beyond the first budget maps commit their runs, and beyond the second each reduce has those indexes read again, which is slow. Jobs share the budgets, so one such job slows others' shuffles.
+**Cost.** Beyond the first budget maps commit their runs, and beyond the second each reduce has those indexes read again, which is slow: with `--memory 256MiB`, a sort of 4,000 small maps took 83 s, not 23. Jobs share the budgets, so one such job slows others' shuffles.
 A partition that is not empty takes 12 bytes, not 8. No format changed.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** None by another yet. Its author checked sorts with both budgets full against `sort`, one with a worker killed among the reduces. They were right, but showed [a second bug](pieces-of-saved-runs-fill-a-worker.md).

@@ -18,6 +18,7 @@ use pactfs_types::{Error, NodeName};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 
 use super::cut::{Cut, Source, length};
 use super::depot::{Depot, FETCH_BYTES_MAX};
@@ -29,7 +30,9 @@ use crate::job::{Job, TaskId};
 
 const REQUESTS_AT_ONCE: usize = 32;
 /// The most saved runs that are asked for in one request.
-const SAVED_RUNS_AT_ONCE: usize = 512;
+const SAVED_RUNS_AT_ONCE: usize = 128;
+/// However little is wanted of a saved run, a whole chunk or two arrive.
+const SAVED_READS_AT_ONCE: usize = 2;
 /// How many runs of a partition larger than memory are merged at a time. More would make each read too small.
 const FAN_IN: usize = 256;
 /// What `merge` reckons for each run that it has open.
@@ -59,6 +62,7 @@ struct Sources<'a> {
     enclosed_max: u64,
     /// The holders whose runs are read from the filesystem after all.
     bypassed: Mutex<FxHashSet<NodeName>>,
+    saved_reads: Semaphore,
 }
 
 impl ReduceInput {
@@ -112,7 +116,8 @@ impl ReduceInput {
         let partition = self.routes.partitions.get(self.reduce as usize);
         let partition = partition.ok_or_else(|| unreadable("its job has no such partition".to_owned()))?;
         let enclosed_max = FETCH_BYTES_MAX.min((budget.memory_bytes / 2 / self.routes.holders.len().max(1)) as u64);
-        Ok(Sources { depot, shelf, input: self, partition, enclosed_max, bypassed: Mutex::default() })
+        let (bypassed, saved_reads) = (Mutex::default(), Semaphore::new(SAVED_READS_AT_ONCE));
+        Ok(Sources { depot, shelf, input: self, partition, enclosed_max, bypassed, saved_reads })
     }
 }
 
@@ -249,9 +254,13 @@ impl<'a> Sources<'a> {
         };
         let mut read = Vec::with_capacity(ranges.len());
         for ranges in ranges.chunks(SAVED_RUNS_AT_ONCE) {
-            read.extend(self.shelf.client().read_many(&Vec::from_iter(ranges.iter().map(in_file))).await?);
+            let _turn = self.saved_reads.acquire().await;
+            for piece in self.shelf.client().read_many(&Vec::from_iter(ranges.iter().map(in_file))).await? {
+                // Copied, or each piece would keep those chunks in memory until it has been merged.
+                read.push(Bytes::copy_from_slice(&piece?));
+            }
         }
-        read.into_iter().collect()
+        Ok(read)
     }
 }
 

@@ -134,3 +134,23 @@ fn runs_whose_indexes_do_not_fit_in_memory_are_saved_and_read_all_the_same() {
         rig.await_tidiness();
     }
 }
+
+/// Each run fills a chunk, of which a reduce wants a few lines. All those chunks are 156 MiB.
+#[test]
+fn a_reduce_keeps_no_more_of_saved_runs_than_its_own_lines() {
+    let rig = Rig::with(pactfs_cluster::Settings { memory_bytes: Some(1 << 20), ..Rig::settings(1, 4) });
+    rig.put("/in", "x\n".repeat(5000));
+    let stages = "format = 'each-line'\nduplicates = false\nmap.command = 'seq -f %099.0f 330'\n\
+                  reduce = { command = 'touch $LOCAL/fed; sleep 1000', tasks = 50, cores = 4 }";
+    rig.arm("sealing");
+    rig.sh(&format!("pactfs job submit {}", rig.spec("job", "/in", stages)));
+    for done in (100..=5000).step_by(100) {
+        crate::support::eventually("more maps are done", || rig.status("job").tasks_done >= done);
+    }
+    rig.reach("sealing");
+    let before_mib = rig.peak_memory_mib("worker1");
+    rig.release("sealing");
+    crate::support::eventually("a reduce has its input", || rig.local.join("fed").exists());
+    let grown_mib = rig.peak_memory_mib("worker1").saturating_sub(before_mib);
+    assert!(grown_mib < 110, "{grown_mib} MiB");
+}
