@@ -109,5 +109,5 @@ Jobs whose tasks look at over 2,000 paths can be resumed again, and snapshots no
 | a worker that may not mount | runs one user's tasks at a time | [unprivileged-worker-shows-commands](bugs/unprivileged-worker-shows-commands.md) |
 | a job's leftovers in `/tmp` and `/dev/shm` | are removed, so a later job cannot use them | [task-leaves-shared-memory](bugs/task-leaves-shared-memory.md) |
 | an administrator | must give the real path where a user's link leads to what only a group may read | [admin-reads-follow-users-link](bugs/admin-reads-follow-users-link.md) |
-| mounts | keep up to 64 MiB for each file being written, and can give `ESTALE` when two write the same mapped bytes | [rename-just-after-commit-fails-reader](bugs/rename-just-after-commit-fails-reader.md), [store-of-an-outdated-byte-is-lost](bugs/store-of-an-outdated-byte-is-lost.md) |
+| mounts | keep up to 64 MiB for each file being written, and take turns at a file that they may map for writing. Its other writers wait 20 ms or so, or 20 s for a mount that has stopped | [rename-just-after-commit-fails-reader](bugs/rename-just-after-commit-fails-reader.md), [store-of-an-outdated-byte-is-lost](bugs/store-of-an-outdated-byte-is-lost.md) |
 | Python | importing `pactfs.fsspec` wraps the standard library's ways to start threads, processes and pools' tasks; an unrelated thread's write by URL needs `join=False` while a transaction is open | [tracking-of-late-work-harms-sound-programs](bugs/tracking-of-late-work-harms-sound-programs.md), [fsspec-url-on-own-thread-escapes-transaction](bugs/fsspec-url-on-own-thread-escapes-transaction.md) |

@@ -1,18 +1,16 @@
-# `msync` can fail with `ESTALE` though nothing was lost (open in part)
+# `msync` could fail with `ESTALE` though nothing was lost
 
 **Showed.** Six processes on two mounts each raised a counter of its own in one mapped page. About twice a minute, `msync` or `fsync` failed for all three on one mount, though every
-counter was right. It also fails every time for a program that stores what its own bytes already hold, while another mount writes elsewhere in that page. An independent review found both.
+counter was right. It also failed every time for a program that stored what its own bytes already held, while another mount wrote elsewhere in that page. An independent review found both.
 
-**Cause.** A page that comes back unchanged, after another has changed it, is taken for [a store that was missed](store-of-an-outdated-byte-is-lost.md). But a store can be idle. And
+**Cause.** A page that came back unchanged, after another had changed it, was taken for [a store that was missed](store-of-an-outdated-byte-is-lost.md). But a store can be idle. And
 the kernel marks a page dirty at a store's fault, and can write it back before the store is made.
 
-**Fix.** Partial. Such a doubt is dropped once that page comes back changed, as it does when the interrupted store is made. So a program that is alone on its mount and changes
-something is never refused for this, and others only if they sync in that moment. An idle store cannot be told from one that puts back the other's bytes: the kernel sends the same
-page for both. To accept both would lose the latter in silence, as before, which is worse. The leases that would cure that bug would cure this one.
+**Fix.** That bug's leases. Nobody else changes a page that can be stored to, so the mount no longer guesses, and refuses only if its lease was broken or could not be had.
 
-**Test.** `mount::outdated_pages::a_page_that_comes_back_unchanged_before_its_store_is_not_in_doubt` passes, and its program failed without the fix.
-`bugs/open/idle-store-is-refused` shows what is left.
+**Test.** `mount::outdated_pages::a_store_that_changes_nothing_is_not_refused_and_undoes_no_later_write` has the reproduction's case, and the random calls there allow no error. Both the reproduction and those calls failed
+without the fix, and pass with it.
 
-**Cost.** A missed store goes unreported if the program changes something else in that page before it syncs. That was so already unless the mount had committed in between.
+**Cost.** That of the leases.
 
-**Attempt to break it.** An independent review had four processes on two mounts raise a counter each in one page, with 600 calls of `msync`. Every counter was right, and one call was refused, as this page allows.
+**Attempt to break it.** None yet.

@@ -17,4 +17,4 @@ differ. It commits them over the file's present bytes in one transaction, and ne
 We did not measure the speed.
 
 **Attempt to break it.** An independent review's [random calls](../reviews/mount-fixes.md) on two mounts undid no write. But it found that [a store of an
-outdated byte is lost](store-of-an-outdated-byte-is-lost.md), which is open.
+outdated byte is lost](store-of-an-outdated-byte-is-lost.md), which leases have since cured.

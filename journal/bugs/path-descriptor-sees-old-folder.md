@@ -12,6 +12,10 @@ along the whole path. If the name has since been removed from the moved folder, 
 [a path that exists in every commit](folder-swap-gives-enoent.md) would be missing again, which needs only one move. So no rule about requests can serve both. Not tried:
 a shorter life for the snapshots, which would narrow this and widen that, and reading the thread's call from `/proc`, which takes the right to trace it.
 
+Two more ways were weighed, and not built. A lease like [those on files](store-of-an-outdated-byte-is-lost.md) would keep the folder from moving during a second try. But nothing tells us when these calls end, so whoever may
+only search a folder could hold up its renames for a minute. Or a lookup could try the moved folder as it is now, before the snapshot. That would pass the script, but would still show removed names. And after only one move, a slow call
+could open a file that was never at its path, such as one that is half written in a folder which has been swapped out and is being filled again.
+
 **Test.** `bugs/open/path-descriptor-sees-old-folder`.
 
 **Cost.** None.

@@ -38,6 +38,9 @@ kernel had taken in an append, and went on after a second by guessing. It cannot
 once the file has been moved or the folder lazily unmounted. The descriptor would also keep the mount busy after the last close. No form of it can be complete: an appender that never pauses
 keeps the kernel's size too large, and each of its appends raises that under a `sendfile` that already has the page. Only refusing such appends would end that.
 
+[Leases on files](store-of-an-outdated-byte-is-lost.md) do not cure it. With the script's appender open for reading too, so that each truncation waited until the pages had gone, three runs of three
+still showed zeros. The harm comes afterwards, from a size that no lease lowers. To cover the script's own case, mere readers would also have to hold writers up.
+
 **Test.** `bugs/open/sendfile-can-copy-padding`. We also tried to provoke the stall with a real-time process, and saw no zeros in 271,859 copies and
 731 growths. With only another mount truncating and appending, no zeros showed either before or after the partial fix, so that has no test.
 

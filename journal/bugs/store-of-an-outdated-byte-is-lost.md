@@ -1,35 +1,42 @@
-# A store of the value that a stale page already holds is lost (open in part)
+# A store of the value that a stale page already holds was lost
 
-**Showed.** A page held `AAAA`, and another mount committed `BBBB`. Before its own mount had noticed, a program stored `ACAC`. `msync` succeeded, and the
-file held `BCBC`. An independent review found it.
+**Showed.** A page held `AAAA`, and another mount committed `BB`. Before its own mount had noticed, a program stored `AACC`. `msync` succeeded, and the
+file held `BBCC`. An independent review found it. Stores to bytes that another had just appended were lost too.
 
-**Cause.** The mount finds stores by [comparing a page with its twin](mapping-undoes-confirmed-write.md), and the kernel does not say which bytes were
-stored to. Before that fix the whole page won, which undid others' confirmed writes anywhere in it and at any later time.
+**Cause.** The mount finds stores by [comparing a page with its twin](mapping-undoes-confirmed-write.md), and the kernel sends the very same request whether the
+program stored `AACC` or only `CC`. So no rule at the write-back can be right. The first fix guessed from which bytes had changed, missed this case, and
+[refused sound programs](idle-store-is-refused.md). Failing in both cases broke the fault tests' race `paint_beside` in five runs of five.
 
-**Fix.** Partial. Before it commits stores, the mount reads their pages to see what others have changed there. Suppose that such a byte shows no store.
-If the program changed another of the other's bytes, or dirtied the page and changed nothing, `msync`, `fsync` and `close` fail with `ESTALE`, until
-one of the first two has said so. What was found is committed all the same: to drop it would lose more, and in silence for a program that only unmaps.
+**Fix.** No page that can be stored to is ever out of date. While a file is open for both reading and writing, a mount serves its pages only under
+[a lease](../../crates/namenode/src/file_leases.rs), and [drops them all](../../crates/mount/src/tenure.rs) before it returns that. Others' commits to the file's bytes wait, in order. A lease is a row, so it outlasts a
+failover, and takes the right to write the file. It is broken if somebody waits while its holder has no session, or has ignored that for 20 s. After each write-back the mount asks whether
+its lease still stands, and if not `msync` fails with `ESTALE`, so nothing rests on a clock. The guessing is gone.
 
-What is left is a program that puts back the old value of all of the other's bytes that it stores to, and changes something else in that page. Bytes that
-another has just appended to the last page are no better, since the kernel writes back nothing past the size that it knows. No rule at the write-back can
-cure this. With `AAAA` overwritten by `BB`, the kernel sends the very same request whether the program stored `AACC` or only `CC`. The first calls for `AACC`
-or an error. The second calls for `BBCC` and no error, which the fault tests' race `paint_beside` demands: we tried failing in both cases, and that
-broke the race in five runs of five. A cure would have every writer, on a mount or not,
-wait until all mounts that map the file have dropped their pages, and so for 20 s if one is paused. That takes leases in the coordinator, and we have
-not built them. A program that calls `fstat` after taking its lock, and before storing, is safe.
+Three things keep two mounts from waiting for each other. A file has one holder, whose own commits never wait. Giving a lease up takes no commit of stores, and no lock of the mount's.
+And pages are dropped around the reads that wait for the next lease, since the kernel would wait for those.
 
-Leases are possible within the design, as far as reasoning shows, since they change neither the election, the commit nor tickets. A mount would take one, under its session, before it
-serves a page of a file that may be mapped for writing. Another's commit to that file would wait until the mount had written back and dropped those pages, and the mount would hold
-new faults until the commit was done and the size raised. A mount that is paused or cut off cannot stop stores, but need not. Once its session has expired the commit goes ahead, and
-every page that was served under the lost lease is refused when it is written back, with an error from `msync`, as that mount's uncommitted writes are today. Its stores' commits must
-name the lease, so that the coordinator does the refusing. A new coordinator must know the leases, so they would be rows, or all writes would wait 20 s after a failover. And one
-paused mount, or any user who may write a file, could stall that file's other writers for 20 s. We know of no simpler cure: without the wait, the two cases above stay the same request.
+Stores still take effect when they commit, as writes do. One that has not been synced can thus land on top of another mount's later write to the same bytes.
 
-**Test.** `mount::outdated_pages::a_store_that_may_have_been_missed_is_reported` failed without the fix, and passes now. The first reproduction then got
-`ESTALE` from `msync`. `bugs/open/store-of-an-outdated-byte-is-lost` now shows what is left. `paint_beside` met no error in 50 runs.
+**Test.** `mount::outdated_pages` has the reproduction's cases, a broken lease, a failover, and random calls by nine processes on three mounts against a plain model. On the program before the fix that
+model met lost stores and `ESTALE` within five seconds. With it, 9,000 calls on two mounts met neither, nor did 14,400 on three through 22 kills and pauses of the coordinator and 11 pauses of a mount.
+120 processes that stored without pause on three mounts lost nothing, and a writer beside them waited 2 s at most. The namenode's tests have rights, order and an ignored recall. The reproduction exits 0.
+Two harsh fault runs of three minutes held every promise, one of them with faults of mounts and the coordinator only.
+`a_store_that_may_have_been_missed_is_reported` demanded the guess's refusals. Its cases must now succeed, with the right bytes. The simulator does not take leases.
 
-**Cost.** Each commit of stores reads their pages once more, and each such page takes 4 KiB more until then. Two mounts that write the same bytes at
-about the same time can get `ESTALE` though nothing was lost.
+**Cost.** Three new requests, a field in `OpenSession` and in a session's row, and a row for each lease, in the store's format 7. These figures are medians of 100, on a very busy machine:
 
-**Attempt to break it.** An independent review found that it [refuses sound programs](idle-store-is-refused.md). The error comes although the rest has committed, and goes to every
-descriptor of that mount that can both read and write the file. With one mount alone it saw none in 652 syncs among writes and truncations.
+| | before | after |
+|---|---|---|
+| a synced write to a file that another mount has mapped for writing | 7 ms | 18 ms |
+| the first fault after another's write | 1.5 ms | 4.4 ms |
+| `msync` | 10 ms | 9 ms |
+
+- A mount that is paused, killed or cut off stalls such a file's other writers, and their mounts' faults on it, for 20 s. So can any user who may write the file, each time that he takes its lease. A failover can start that time again.
+  A commit that waits for one file keeps the other files that it edits from being leased meanwhile.
+- The kernel does not say what is mapped, so a `sendfile` or a read-only mapping takes the lease too, if anybody on its mount has the file open for both reading and writing. Two such mounts take turns, and read their pages again each time.
+  Each lease costs two commits, and a request every 20 ms. While no commit is possible, the first fault waits for `--timeout`.
+- A store to bytes that another has just appended is refused with `ESTALE` if the thread that raises the kernel's size stalls for 10 ms on entering the kernel.
+
+Other files take no lease, and their commits cost one look in a table.
+
+**Attempt to break it.** None by an independent review yet. A first form let a file that the kernel had forgotten get a second node, whose lease the first then returned, so that `msync` was refused. That has a test, whose program failed before.

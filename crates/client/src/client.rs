@@ -6,9 +6,9 @@ use std::sync::Arc;
 use pactfs_host::{Host, Network};
 use pactfs_net::TlsNetwork;
 use pactfs_types::config::{Layout, Roster};
-use pactfs_types::coordinator::{OpenTransaction, Outcome, Request, Response, Status};
+use pactfs_types::coordinator::{FileLease, OpenTransaction, Outcome, Request, Response, Standing, Status};
 use pactfs_types::datanode::DatanodeInfo;
-use pactfs_types::{Error, Result, TxnId, User};
+use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Result, TxnId, User};
 
 use crate::backend::{Backend, Outside};
 use crate::cluster::{Cluster, unexpected};
@@ -96,6 +96,34 @@ impl Client {
             Response::Transactions(open) => Ok(open),
             _ => Err(unexpected()),
         }
+    }
+
+    /// Has other clients' commits to this file's bytes wait, as a mount does while the file may be mapped for writing.
+    /// [Check](Self::check_lease) it often, and [return](Self::return_lease) it when it is recalled.
+    pub async fn take_lease(&self, path: &FsPath, inode: InodeId) -> Result<FileLease> {
+        loop {
+            let session = self.account.session().await?;
+            match self.request(&Request::TakeLease { session: session.id, path: path.clone(), inode }).await {
+                Ok(Response::Leased(lease)) => return Ok(lease),
+                Ok(_) => return Err(unexpected()),
+                Err(error) if error.kind == ErrorKind::Expired && session.has_expired().await => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Unless it has ended, no other client had changed the file's bytes under it when this was called.
+    pub async fn check_lease(&self, lease: FileLease) -> Result<Standing> {
+        // A holder that has none is not waited for.
+        self.account.session().await?;
+        match self.request(&Request::CheckLease(lease)).await? {
+            Response::Standing(standing) => Ok(standing),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub async fn return_lease(&self, lease: FileLease) -> Result<()> {
+        self.request(&Request::ReturnLease(lease)).await.map(drop)
     }
 
     /// The coordinator's account of the cluster or, if there is none just now, another namenode's.

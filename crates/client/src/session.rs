@@ -4,7 +4,7 @@
 //! the list under the same lock that gives it its number, and leaves only when it will send no more commits.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use pactfs_host::{Instant, Task};
@@ -32,12 +32,19 @@ pub struct Account {
     /// `None` for the rights of the connection's own credentials.
     pub user: Option<User>,
     current: Mutex<Option<Arc<Session>>>,
+    first: OnceLock<SessionId>,
     opening: tokio::sync::Mutex<()>,
 }
 
 impl Account {
     pub fn new(cluster: Arc<Cluster>, user: Option<User>) -> Arc<Self> {
-        Arc::new(Self { cluster, user, current: Mutex::default(), opening: tokio::sync::Mutex::default() })
+        Arc::new(Self {
+            cluster,
+            user,
+            current: Mutex::default(),
+            first: OnceLock::new(),
+            opening: tokio::sync::Mutex::default(),
+        })
     }
 
     pub async fn session(&self) -> Result<Arc<Session>> {
@@ -50,10 +57,11 @@ impl Account {
         if let Some(session) = usable() {
             return Ok(session);
         }
-        let request = Request::OpenSession { as_user: self.user.clone() };
+        let request = Request::OpenSession { as_user: self.user.clone(), first: self.first.get().copied() };
         let Response::Session { id, layout } = self.cluster.ask_until(&request, deadline).await? else {
             return Err(unexpected());
         };
+        _ = self.first.set(id);
         let session = Session::start(self.cluster.clone(), id, layout.check()?);
         *self.current.lock() = Some(session.clone());
         Ok(session)
@@ -170,7 +178,7 @@ impl Session {
         self.state.lock().open.remove(&txn.seq);
     }
 
-    async fn has_expired(&self) -> bool {
+    pub async fn has_expired(&self) -> bool {
         if !self.state.lock().ended {
             self.renew(self.cluster.link.reign()).await;
         }

@@ -29,7 +29,7 @@ use crate::fault::{Fault, Result};
 use crate::nodes::Node;
 use crate::read_ahead::{ReadAhead, Source};
 use crate::spill::Spill;
-use crate::stores::{Doubts, Stores};
+use crate::stores::Stores;
 use crate::tree::{Pinned, Tree, last_stat, stat_op};
 
 /// How long a file that is already open may go without noticing another's commit. At zero, every read(2) would cost
@@ -70,7 +70,6 @@ pub struct State {
     loss: Option<(u64, Fault)>,
     /// The authors of lost writes.
     losers: Vec<Arc<AtomicBool>>,
-    doubts: Doubts,
 }
 
 impl State {
@@ -90,7 +89,6 @@ impl State {
             authors: Vec::new(),
             loss: None,
             losers: Vec::new(),
-            doubts: Doubts::default(),
         }
     }
 
@@ -189,8 +187,8 @@ pub struct OpenFile {
     pub access: Access,
     opened_at: u64,
     knows_of_loss: Arc<AtomicBool>,
-    /// It need hear of no doubt up to this.
-    reassured_at: AtomicU64,
+    /// How many of its file's doubts it need not hear of.
+    doubts_told: AtomicU64,
     /// With the serial of its version.
     read_ahead: Mutex<(u64, ReadAhead)>,
 }
@@ -202,14 +200,14 @@ impl OpenFile {
     }
 
     /// Fails if a mapping's store may have been missed, and this handle has yet to be told. All that was found has committed.
-    pub fn check_no_doubt(&self, state: &State) -> Result<()> {
-        let is_news = self.access.may_store() && state.doubts.last() > self.reassured_at.load(Ordering::SeqCst);
+    pub fn check_no_doubt(&self) -> Result<()> {
+        let is_news = self.access.may_store() && self.node.tenure.doubts() > self.doubts_told.load(Ordering::SeqCst);
         if is_news { Err(Fault::STALE) } else { Ok(()) }
     }
 
     /// As [`Self::tell_of_loss`]. Once is enough, since the program can store again.
-    pub fn tell_of_doubt(&self, state: &State) -> Result<()> {
-        self.check_no_doubt(state).inspect_err(|_| self.reassured_at.store(state.doubts.last(), Ordering::SeqCst))
+    pub fn tell_of_doubt(&self) -> Result<()> {
+        self.check_no_doubt().inspect_err(|_| self.doubts_told.store(self.node.tenure.doubts(), Ordering::SeqCst))
     }
 
     pub fn note_closed(&self) {
@@ -250,6 +248,17 @@ impl Tree {
         let state = &mut *self.lock(node).await?;
         let is_due = state.handles > 0 && !state.is_private && state.refreshed_at.elapsed() >= STAT_TIME / 2;
         if is_due { self.refresh(node, state).await } else { Ok(()) }
+    }
+
+    /// Fails as stale if the file has gone.
+    pub async fn learn_newest(&self, node: &Node) -> Result<()> {
+        self.ask_again(node, &mut *self.lock(node).await?).await
+    }
+
+    /// Where others find the file just now, unless this mount has removed it.
+    pub async fn shared_path(&self, node: &Node) -> Result<Option<FsPath>> {
+        let state = self.lock(node).await?;
+        Ok(if state.is_private { None } else { Some(self.site(node, &state).await?.path) })
     }
 
     /// Makes `state` as new as a stat that was asked for without its lock, and which may thus be the older of the two.
@@ -454,8 +463,8 @@ impl Tree {
     fn add_handle(&self, node: &Arc<Node>, state: &mut State, access: Access) -> OpenFile {
         (state.handles, state.readers) = (state.handles + 1, state.readers + usize::from(access.read));
         let (opened_at, knows_of_loss) = (self.tick(), Arc::default());
-        let reassured_at = opened_at.into();
-        OpenFile { node: node.clone(), access, opened_at, knows_of_loss, reassured_at, read_ahead: Mutex::default() }
+        let doubts_told = node.tenure.doubts().into();
+        OpenFile { node: node.clone(), access, opened_at, knows_of_loss, doubts_told, read_ahead: Mutex::default() }
     }
 
     pub async fn read(&self, file: &OpenFile, range: Range<u64>) -> Result<Vec<Bytes>> {
@@ -648,7 +657,6 @@ impl Tree {
         if state.stores.is_empty() {
             self.settle_later(&file.node, state);
         }
-        state.doubts.note_stored(&stores);
         state.stores.add(stores);
         state.add_author(file);
         if state.stores.is_full() { self.settle(&file.node, state).await } else { Ok(()) }
@@ -678,7 +686,7 @@ impl Tree {
     pub async fn sync(&self, file: &OpenFile) -> Result<()> {
         let state = &mut *self.lock(&file.node).await?;
         self.settle(&file.node, state).await?;
-        file.check_no_loss(state).and(file.check_no_doubt(state))
+        file.check_no_loss(state)
     }
 
     pub async fn settle(&self, node: &Node, state: &mut State) -> Result<()> {
@@ -709,17 +717,6 @@ impl Tree {
         let Some((spill, beneath)) = state.spill.as_mut().zip(state.version.as_deref()) else {
             self.count_edits(state, stores.runs().len());
             let site = self.site(node, state).await?;
-            let doubted = match state.is_private {
-                true => Vec::new(),
-                false => stores.pages_in_doubt(&site.files, &site.path).await.map_err(Fault::of_known_file)?,
-            };
-            if !doubted.is_empty() {
-                tracing::warn!(
-                    "a mapping of {} was stored to while another wrote there; a store may be lost",
-                    site.path
-                );
-                state.doubts.add(stores, doubted, self.tick());
-            }
             return stores.apply(&site.files, &site.path, node.inode).await.map_err(Fault::of_known_file);
         };
         for run in stores.runs() {
@@ -764,7 +761,6 @@ impl Tree {
         }
         (state.version, state.is_private, state.private_edits, state.spill) = (None, false, 0, None);
         (state.draft, state.stores, state.authors) = (None, Stores::default(), Vec::new());
-        state.doubts = Doubts::default();
         node.pages.note_closed();
     }
 }

@@ -170,7 +170,9 @@ impl AsyncFilesystem for Kernel {
             _ = config.set_max_readahead(KERNEL_AHEAD_BYTES);
         }
         _ = config.set_max_write(TRANSFER_BYTES);
-        _ = config.set_max_background(BACKGROUND_REQUESTS_MAX);
+        // Fills that wait for a lease must not keep write-backs out. Read-ahead stops at the same point either way.
+        _ = config.set_max_background(if self.tree.is_transaction() { BACKGROUND_REQUESTS_MAX } else { u16::MAX });
+        _ = config.set_congestion_threshold(BACKGROUND_REQUESTS_MAX / 4 * 3);
         Ok(())
     }
 
@@ -354,14 +356,14 @@ impl AsyncFilesystem for Kernel {
 
     async fn flush(&self, _: &RequestContext, _: INodeNo, handle: FileHandle, _: LockOwner) -> Result<()> {
         let file = self.transfers.file(handle)?;
-        Ok(if file.access.write { self.tree.sync(&file).await } else { Ok(()) }?)
+        Ok(if file.access.write { self.transfers.sync(&file).await } else { Ok(()) }?)
     }
 
     async fn fsync(&self, _: &RequestContext, _: INodeNo, handle: FileHandle, _: bool) -> Result<()> {
         let file = self.transfers.file(handle)?;
-        let synced = self.tree.sync(&file).await;
+        let synced = self.transfers.sync(&file).await;
         let state = self.tree.lock(&file.node).await?;
-        Ok(file.tell_of_loss(&state).and(file.tell_of_doubt(&state)).and(synced).and(state.check_no_hidden_loss())?)
+        Ok(file.tell_of_loss(&state).and(file.tell_of_doubt()).and(synced).and(state.check_no_hidden_loss())?)
     }
 
     async fn release(&self, _: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool) -> Result<()> {

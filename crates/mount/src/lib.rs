@@ -10,6 +10,7 @@
 //! | `dispatch` | which thread answers a request |
 //! | `kernel`, `transfers`, `listings` | FUSE's requests, handles, and what the kernel may cache |
 //! | `page_cache` | keeping the kernel's pages and size of a file true while others change it |
+//! | `tenure` | keeping others from changing a file while its pages may be stored to |
 //! | `tree`, `nodes` | names, and the numbers by which the kernel knows them |
 //! | `file`, `draft`, `stores`, `spill`, `read_ahead` | open files: what they read, and what they have yet to commit |
 //! | `reservations` | following a path that others keep changing |
@@ -33,6 +34,7 @@ mod reservations;
 mod session;
 mod spill;
 mod stores;
+mod tenure;
 mod transfers;
 mod tree;
 

@@ -20,6 +20,7 @@ use tokio::sync::Mutex;
 use crate::fault::{Fault, Result};
 use crate::file::State;
 use crate::page_cache::Pages;
+use crate::tenure::Tenure;
 
 /// The most hard links remembered of one file.
 const NAMES_MAX: usize = 8;
@@ -29,6 +30,7 @@ pub struct Node {
     pub inode: InodeId,
     pub state: Mutex<State>,
     pub pages: Pages,
+    pub tenure: Tenure,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -115,7 +117,13 @@ impl Nodes {
             number
         });
         let known = self.known.entry(number).or_insert_with(|| {
-            let node = Arc::new(Node { number, inode, pages: Pages::new(stat.size), state: State::new(stat).into() });
+            let node = Arc::new(Node {
+                number,
+                inode,
+                pages: Pages::new(stat.size),
+                state: State::new(stat).into(),
+                tenure: Tenure::default(),
+            });
             Known { node, inode, lookups: 0, home, names_within: 0, names: Vec::new() }
         });
         known.lookups += 1;
@@ -160,6 +168,11 @@ impl Nodes {
         self.known.entry(number).and_modify(|known| known.lookups = known.lookups.saturating_sub(lookups));
         let folders = self.remove_if_unused(number);
         self.leave(folders);
+    }
+
+    /// Keeps a node as one more lookup would.
+    pub fn keep(&mut self, number: INodeNo) {
+        self.known.entry(number).and_modify(|known| known.lookups += 1);
     }
 
     pub fn get(&self, number: INodeNo) -> Result<Arc<Node>> {

@@ -3,6 +3,7 @@
 //! read(2) and write(2) go past the page cache, but mappings and sendfile(2) cannot. A file has one node, so the kernel
 //! keeps the programs of one mount in agreement. What others commit it must hear from us: a file that has pages is polled,
 //! and they are all dropped when it has changed. The kernel first writes back those that were stored to: see `stores`.
+//! While they can be, others' commits wait until they have gone: see `tenure`.
 //!
 //! Growth needs more care, since the last page is padded with zeros that must not be taken for data.
 //!
@@ -28,15 +29,18 @@ use nix::libc;
 use pactfs_types::op::{Kind, Stat};
 use parking_lot::Mutex;
 use rustix::io::Errno;
+use rustix::param::page_size;
 use rustix::process::{Pid, test_kill_process};
+use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
-use crate::fault::Result;
+use crate::fault::{Fault, Result};
 use crate::nodes::Node;
 use crate::stores::{Stores, Twins};
 
 /// How long a thread is given to take in an answer that the kernel cannot disregard.
 const TAKING_TIME_MAX: Duration = Duration::from_secs(1);
+const RAISING_TIME: Duration = Duration::from_millis(10);
 const TAKING_POLL_TIME: Duration = Duration::from_millis(2);
 
 /// What we know of the kernel's copy of one file.
@@ -68,8 +72,8 @@ struct Facts {
     /// The handles that can both read and write, and so map for writing. Opening one drops the pages.
     updaters: usize,
     twins: Twins,
-    /// The writes that went past the cache, and whose pages have yet to be dropped.
-    writes: usize,
+    /// What the kernel's size was to be raised to when the lease was taken, unless the file has shrunk since.
+    leased_bytes: u64,
 }
 
 impl Facts {
@@ -96,26 +100,37 @@ pub struct Filling {
 }
 
 impl Filling {
-    /// Call this before reading the bytes.
     pub fn begin(node: Arc<Node>, pages: Range<u64>) -> Self {
         let mut facts = node.pages.facts.lock();
-        (facts.may_have_pages, facts.needs_polling) = (true, true);
+        facts.needs_polling = true;
         facts.fill_ends.push(pages.end);
         drop(facts);
         Self { node, pages, short_end: None }
     }
 
-    /// Call this before the kernel has the bytes.
-    pub fn note_served(&mut self, parts: &[Bytes]) {
+    /// Call this before reading the bytes.
+    pub fn note_admitted(&self) {
+        self.node.pages.facts.lock().may_have_pages = true;
+    }
+
+    /// Call this before the kernel has the bytes. If it `has_waited` for a lease, pages may have been dropped meanwhile, which
+    /// voids it. Should it have to lower the size it then fails, if it is read-ahead, and the kernel asks again.
+    pub fn note_served(&mut self, parts: &[Bytes], has_waited: bool) -> Result<()> {
         let facts = &mut *self.node.pages.facts.lock();
         let end = self.pages.start + parts.iter().map(|part| part.len() as u64).sum::<u64>();
-        if end < self.pages.end {
+        if end < self.pages.end && has_waited && facts.size < facts.told_bytes {
+            if self.pages.end - self.pages.start > page_size() as u64 {
+                return Err(Fault(fuser::Errno::EAGAIN));
+            }
+            facts.is_stale = true;
+        } else if end < self.pages.end {
             self.short_end = Some(end);
         }
         if facts.updaters > 0 {
             facts.twins.note_served(self.pages.clone(), &parts.concat());
             facts.is_stale |= facts.twins.are_too_many();
         }
+        Ok(())
     }
 }
 
@@ -131,14 +146,6 @@ impl Drop for Filling {
     }
 }
 
-pub struct Writing<'a>(&'a Pages);
-
-impl Drop for Writing<'_> {
-    fn drop(&mut self) {
-        self.0.facts.lock().writes -= 1;
-    }
-}
-
 impl Pages {
     pub fn new(size: u64) -> Self {
         let facts = Facts { size, sound_bytes: size, told_bytes: size, ..Facts::default() };
@@ -149,6 +156,7 @@ impl Pages {
     pub fn note_state(&self, size: u64, has_changed: bool) {
         let facts = &mut *self.facts.lock();
         (facts.size, facts.sound_bytes) = (size, facts.sound_bytes.min(size));
+        facts.leased_bytes = facts.leased_bytes.min(size);
         facts.is_stale |= has_changed && facts.may_have_pages;
     }
 
@@ -156,6 +164,7 @@ impl Pages {
     pub fn note_truncate(&self, size: u64) {
         let facts = &mut *self.facts.lock();
         (facts.size, facts.sound_bytes, facts.told_bytes) = (size, size, size);
+        facts.leased_bytes = facts.leased_bytes.min(size);
     }
 
     /// Call this before an answer whose size the kernel takes even if it has since heard of a larger.
@@ -168,15 +177,24 @@ impl Pages {
         !std::mem::replace(&mut self.facts.lock().is_polled, true)
     }
 
-    pub fn find_stores(&self, offset: u64, written_back: &[u8]) -> Stores {
-        let facts = &mut *self.facts.lock();
-        facts.twins.compare(offset, written_back, facts.writes > 0)
+    /// Also says whether the kernel has left out bytes of the last page, not knowing that the file has them.
+    pub fn find_stores(&self, offset: u64, written_back: &[u8]) -> (Stores, bool) {
+        let (facts, end) = (&mut *self.facts.lock(), offset + written_back.len() as u64);
+        (facts.twins.compare(offset, written_back), end < facts.leased_bytes && !end.is_multiple_of(page_size() as u64))
     }
 
-    /// For a write that goes past the cache. Keep the result until its pages have been dropped.
-    pub fn begin_writing(&self) -> Writing<'_> {
-        self.facts.lock().writes += 1;
-        Writing(self)
+    pub fn may_have_pages(&self) -> bool {
+        self.facts.lock().may_have_pages
+    }
+
+    /// All have gone, and fills must be [admitted](Filling::note_admitted) anew.
+    pub fn note_dropped(&self) {
+        let facts = &mut *self.facts.lock();
+        (facts.may_have_pages, facts.is_stale) = (false, false);
+    }
+
+    pub fn has_updaters(&self) -> bool {
+        self.facts.lock().updaters > 0
     }
 
     pub fn is_polled(&self) -> bool {
@@ -277,6 +295,31 @@ impl PageCache {
         self.drop_pages(node, start, bytes.end - start).await;
     }
 
+    /// For a file that has no pages, and fills that wait. The kernel writes back nothing past the size that it knows.
+    pub async fn grow_before_fills(&self, node: &Node) {
+        while node.pages.facts.lock().must_wait_to_grow(0) {
+            tokio::time::sleep(TAKING_POLL_TIME).await;
+        }
+        let size = {
+            let facts = &mut *node.pages.facts.lock();
+            facts.leased_bytes = facts.size;
+            if facts.sound_bytes >= facts.size {
+                return;
+            }
+            // Beforehand, since we cannot wait for `mending`, whose holder may be waiting for one of those fills.
+            (facts.sound_bytes, facts.told_bytes) = (facts.size, facts.told_bytes.max(facts.size));
+            facts.size
+        };
+        let (device, number, (begin, has_begun)) = (self.device.clone(), node.number, oneshot::channel::<()>());
+        let raising = spawn_blocking(move || {
+            drop(begin);
+            device.get().is_some_and(|device| raise_size(device, number, size))
+        });
+        _ = has_begun.await;
+        // With the size raised, it goes on to wait for the last page. If we are too early, a write-back shows it.
+        _ = tokio::time::timeout(RAISING_TIME, raising).await;
+    }
+
     /// Has the kernel write back what was stored through mappings.
     pub async fn write_back(&self, node: &Node) {
         self.drop_pages(node, 0, 0).await;
@@ -319,7 +362,7 @@ impl PageCache {
     }
 
     /// No bytes stands for all the rest. It takes a thread that can be spared, since the others answer what it waits for.
-    async fn drop_pages(&self, node: &Node, offset: u64, bytes: u64) {
+    pub async fn drop_pages(&self, node: &Node, offset: u64, bytes: u64) {
         let (notifier, number) = (self.notifier.get().cloned(), node.number);
         _ = spawn_blocking(move || notifier?.inval_inode(number, offset as i64, bytes as i64).ok()).await;
     }

@@ -33,6 +33,8 @@ const DEVICE: &str = "/dev/fuse";
 const KERNEL_READ_AHEAD_KIB: u32 = 2048;
 /// How long a mapping may outlive a transaction's command, as it does while somebody reads that process's `/proc` entry.
 const UNMAPPING_TIME_MAX: Duration = Duration::from_secs(30);
+/// How long a mount that ends waits for its leases to be returned. The cluster copes if they are not.
+const VACATING_TIME_MAX: Duration = Duration::from_millis(500);
 
 /// Dropping it unmounts, and loses the writes that were not yet committed.
 pub struct Mount {
@@ -108,7 +110,9 @@ impl Mount {
         {
             self.tree.note_failure("wait for the last writes to", &node, Fault(fuser::Errno::ETXTBSY));
         }
-        self.tree.end().await.map_or(Ok(()), |failure| Err(anyhow!(failure)))
+        let failure = self.tree.end().await;
+        _ = tokio::time::timeout(VACATING_TIME_MAX, self.transfers.vacated()).await;
+        failure.map_or(Ok(()), |failure| Err(anyhow!(failure)))
     }
 }
 

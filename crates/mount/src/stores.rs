@@ -7,9 +7,7 @@
 //! Written one by one, those would leave a file in millions of pieces. Their commit instead reads the bytes between them
 //! and writes long runs, in one transaction, which is run again if another's commit to those bytes comes first.
 //!
-//! A store of the value that a byte already has leaves no difference. That matters if another has changed the byte since we
-//! served it: the page is then the same whether or not the program meant to put the old value back. Where there is a sign
-//! that it did, the stores are [in doubt](Page::is_in_doubt), and the program is told.
+//! A store of the value that a byte already has leaves no difference, and needs none, since the page is up to date: see `tenure`.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -50,12 +48,10 @@ impl Twins {
         }
     }
 
-    /// What has been stored in pages that are written back. A page with no twin counts whole. While this mount is itself
-    /// writing to the file, a twin may lack that write, and so says nothing of others'.
-    pub fn compare(&mut self, offset: u64, data: &[u8], is_being_written: bool) -> Stores {
+    /// What has been stored in pages that are written back. A page with no twin counts whole.
+    pub fn compare(&mut self, offset: u64, data: &[u8]) -> Stores {
         let pages = (offset..).step_by(page_size()).zip(data.chunks(page_size())).map(|(offset, page)| {
             let twin = self.pages.get_mut(&offset).or(self.leaving.get_mut(&offset));
-            let seen = twin.as_deref().filter(|_| !is_being_written).cloned().unwrap_or_default();
             let stored = match twin {
                 Some(twin) => {
                     let stored = |(old, &new): (&mut u8, &u8)| (std::mem::replace(old, new) != new).then_some(new);
@@ -63,7 +59,7 @@ impl Twins {
                 }
                 None => Vec::from_iter(page.iter().copied().map(Some)),
             };
-            (offset, Page { stored, seen })
+            (offset, Page { stored })
         });
         Stores(pages.collect())
     }
@@ -83,58 +79,12 @@ impl Twins {
 struct Page {
     /// The bytes that differed from its twin.
     stored: Vec<Option<u8>>,
-    /// What the program had before it, at each byte. It is empty if we cannot tell.
-    seen: Vec<u8>,
 }
 
 impl Page {
     fn add(&mut self, later: Self) {
         self.stored.resize(self.stored.len().max(later.stored.len()), None);
-        self.seen.truncate(later.seen.len());
-        for (place, (earlier, &stored)) in self.stored.iter_mut().zip(&later.stored).enumerate() {
-            if let (None, Some(_), Some(seen)) = (*earlier, stored, self.seen.get_mut(place)) {
-                *seen = later.seen[place];
-            }
-            *earlier = stored.or(*earlier);
-        }
-    }
-
-    fn has_changed(&self) -> bool {
-        self.stored.iter().any(Option::is_some)
-    }
-
-    /// Whether another has changed a byte that shows no store, and the program seems to have aimed at the other's bytes:
-    /// it has changed some of them, or has stored to the page and changed nothing.
-    fn is_in_doubt(&self, committed: &[u8]) -> bool {
-        let overtaken = || (0..self.seen.len().min(committed.len())).filter(|&at| self.seen[at] != committed[at]);
-        let is_stored = |at: usize| self.stored.get(at).is_some_and(Option::is_some);
-        overtaken().any(|at| !is_stored(at)) && (overtaken().any(is_stored) || !self.has_changed())
-    }
-}
-
-/// When stores were found to be in doubt.
-#[derive(Default)]
-pub struct Doubts {
-    /// The last time, among pages that had changed.
-    firm_at: u64,
-    /// For each page that had not. The kernel may have written it back between a store's fault and the store, which
-    /// then follows.
-    unchanged: BTreeMap<u64, u64>,
-}
-
-impl Doubts {
-    pub fn last(&self) -> u64 {
-        self.unchanged.values().copied().fold(self.firm_at, u64::max)
-    }
-
-    pub fn add(&mut self, stores: &Stores, pages: Vec<u64>, now: u64) {
-        for offset in pages {
-            if stores.changes(offset) { self.firm_at = now } else { _ = self.unchanged.insert(offset, now) }
-        }
-    }
-
-    pub fn note_stored(&mut self, later: &Stores) {
-        self.unchanged.retain(|&offset, _| !later.changes(offset));
+        self.stored.iter_mut().zip(later.stored).for_each(|(earlier, later)| *earlier = later.or(*earlier));
     }
 }
 
@@ -160,10 +110,6 @@ impl Stores {
         }
     }
 
-    fn changes(&self, page: u64) -> bool {
-        self.0.get(&page).is_some_and(Page::has_changed)
-    }
-
     /// Those in the pages that `bytes` touches.
     pub fn within(&self, bytes: &Range<u64>) -> Self {
         Self(self.pages_of(bytes.clone()).map(|(&offset, page)| (offset, page.clone())).collect())
@@ -186,7 +132,7 @@ impl Stores {
     /// From the first store to the last, in each row of adjacent pages.
     pub fn runs(&self) -> Vec<Range<u64>> {
         let mut runs: Vec<Range<u64>> = Vec::new();
-        for (&offset, Page { stored, .. }) in &self.0 {
+        for (&offset, Page { stored }) in &self.0 {
             let Some(first) = stored.iter().position(Option::is_some).map(|first| first as u64) else { continue };
             let end = offset + stored.iter().rposition(Option::is_some).unwrap_or(0) as u64 + 1;
             match runs.last_mut() {
@@ -195,25 +141,6 @@ impl Stores {
             }
         }
         runs
-    }
-
-    /// Call this before they are applied. It is no part of their transaction, which would then conflict with appends.
-    pub async fn pages_in_doubt(&self, files: &Files, path: &FsPath) -> Result<Vec<u64>> {
-        let mut rows: Vec<FileRange> = Vec::new();
-        for &offset in self.0.keys() {
-            match rows.last_mut() {
-                Some(row) if row.offset + row.length == offset => row.length += page_size() as u64,
-                _ => rows.push(FileRange { path: path.clone(), offset, length: page_size() as u64 }),
-            }
-        }
-        let mut doubted = Vec::new();
-        for (row, committed) in rows.iter().zip(files.read_many(&rows).await?) {
-            let (pages, committed) = (self.0.range(row.offset..), committed?);
-            let pages = pages.zip(committed.chunks(page_size()));
-            doubted
-                .extend(pages.filter_map(|((&offset, page), committed)| page.is_in_doubt(committed).then_some(offset)));
-        }
-        Ok(doubted)
     }
 
     /// Commits, or adds to the transaction that `files` is.
@@ -246,9 +173,9 @@ mod tests {
         let (page, mut twins) = (page_size() as u64, Twins::default());
         twins.note_served(page..2 * page, b"old");
         twins.begin_dropping();
-        let mut stores = twins.compare(page, b"oXd\0Y", false);
-        assert!(twins.compare(page, b"oXd\0Y", false).runs().is_empty());
-        stores.add(twins.compare(page, b"ZXd", false));
+        let mut stores = twins.compare(page, b"oXd\0Y");
+        assert!(twins.compare(page, b"oXd\0Y").runs().is_empty());
+        stores.add(twins.compare(page, b"ZXd"));
         assert_eq!(stores.runs().pop(), Some(page..page + 5));
         assert_eq!(stores.lay_over(page - 1, b"theirs!".to_vec()), "tZXirY!");
         assert_eq!(stores.lay_over(page + 1, b"ab".to_vec()), "Xb");

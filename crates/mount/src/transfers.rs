@@ -3,20 +3,26 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Weak};
+use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle, OpenFlags, WriteFlags};
 use futures::future::join_all;
 use nix::libc::{O_APPEND, O_DSYNC};
+use pactfs_client::Client;
 use pactfs_types::op::WriteAt;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
+use tokio::task::unconstrained;
 
+use crate::Scope;
 use crate::fault::{Fault, Result};
 use crate::file::{OpenFile, STAT_TIME};
 use crate::nodes::Node;
 use crate::page_cache::{Filling, PageCache};
+use crate::tenure::Tenant;
 use crate::tree::Tree;
 
 /// With more files than this to poll, each is polled less often.
@@ -28,11 +34,14 @@ pub struct Transfers {
     files: Mutex<FxHashMap<FileHandle, Arc<OpenFile>>>,
     removed: Notify,
     polled_files: AtomicU32,
+    /// Each [`Tenant`] holds a receiver.
+    tenants: watch::Sender<()>,
 }
 
 impl Transfers {
     pub fn new(tree: Arc<Tree>, page_cache: Arc<PageCache>) -> Self {
-        Self { tree, page_cache, files: Mutex::default(), removed: Notify::new(), polled_files: AtomicU32::new(0) }
+        let (files, removed, polled_files, tenants) = Default::default();
+        Self { tree, page_cache, files, removed, polled_files, tenants }
     }
 
     pub fn add(&self, file: OpenFile) -> FileHandle {
@@ -71,27 +80,55 @@ impl Transfers {
         range: Range<u64>,
         fills_cache: bool,
     ) -> Result<(Vec<Bytes>, Option<Filling>)> {
-        let (file, is_shared) = (self.file(handle)?, !self.tree.is_transaction());
-        let mut filling = (is_shared && fills_cache).then(|| Filling::begin(file.node.clone(), range.clone()));
-        if filling.is_some() && file.node.pages.claim_polling() {
-            tokio::spawn(Self::poll(Arc::downgrade(self), file.node.clone()));
+        let file = self.file(handle)?;
+        let Scope::Everyday(client) = &self.tree.scope else { return Ok((self.tree.read(&file, range).await?, None)) };
+        if fills_cache {
+            return self.fill(client, &file, range).await.map(|(parts, filling)| (parts, Some(filling)));
         }
         let parts = self.tree.read(&file, range).await?;
-        if let Some(filling) = &mut filling {
-            filling.note_served(&parts);
-        } else if is_shared && !file.node.pages.is_polled() {
+        if !file.node.pages.is_polled() {
             // Or a sendfile would end before this read did.
             self.page_cache.mend(&file.node, 0).await;
         }
-        Ok((parts, filling))
+        Ok((parts, None))
+    }
+
+    async fn fill(
+        self: &Arc<Self>,
+        client: &Client,
+        file: &OpenFile,
+        range: Range<u64>,
+    ) -> Result<(Vec<Bytes>, Filling)> {
+        let node = &file.node;
+        let (mut filling, mut fill) =
+            (Filling::begin(node.clone(), range.clone()), node.tenure.begin_fill(range.clone()));
+        if node.pages.claim_polling() {
+            tokio::spawn(Self::poll(Arc::downgrade(self), node.clone()));
+        }
+        loop {
+            while !fill.is_admitted(|| self.tree.needs_lease(node)).await {
+                let (tree, page_cache, transfers) = (self.tree.clone(), self.page_cache.clone(), Arc::downgrade(self));
+                let tenant = Tenant { node: node.clone(), client: client.clone(), tree, page_cache, transfers };
+                tenant.start(self.tenants.subscribe());
+            }
+            filling.note_admitted();
+            let parts = self.tree.read(file, range.clone()).await?;
+            if fill.clear() {
+                return filling.note_served(&parts, fill.has_waited).map(|()| (parts, filling));
+            }
+        }
+    }
+
+    pub fn poll_gap(&self) -> Duration {
+        STAT_TIME * self.polled_files.load(Ordering::Relaxed).div_ceil(POLLS_AT_ONCE_MAX).max(1)
     }
 
     /// Follows others' commits for whoever reads the page cache, since the kernel does not ask us then.
     async fn poll(this: Weak<Self>, node: Arc<Node>) -> Option<()> {
         this.upgrade()?.polled_files.fetch_add(1, Ordering::Relaxed);
         while node.pages.keep_polling() {
-            let turns = this.upgrade()?.polled_files.load(Ordering::Relaxed).div_ceil(POLLS_AT_ONCE_MAX);
-            tokio::time::sleep(STAT_TIME * turns).await;
+            let gap = this.upgrade()?.poll_gap();
+            tokio::time::sleep(gap).await;
             let this = this.upgrade()?;
             _ = this.tree.poll(&node).await;
             if node.pages.has_shrunk() {
@@ -114,11 +151,10 @@ impl Transfers {
     ) -> Result<()> {
         let (file, end) = (self.file(handle)?, offset + data.len() as u64);
         let (is_from_cache, is_shared) = (how.contains(WriteFlags::FUSE_WRITE_CACHE), !self.tree.is_transaction());
-        let mut state = self.tree.lock(&file.node).await?;
         if is_from_cache && is_shared {
-            return self.tree.store(&file, &mut state, file.node.pages.find_stores(offset, &data)).await;
+            return self.take_stores(&file, offset, &data).await;
         }
-        let _writing = file.node.pages.begin_writing();
+        let mut state = self.tree.lock(&file.node).await?;
         // The kernel's offset for an append is where it last saw the end, which another mount may have moved.
         let at = if flags.0 & O_APPEND != 0 && !is_from_cache { WriteAt::End } else { WriteAt::Offset(offset) };
         let mut written = self.tree.write(&file, &mut state, at, data).await;
@@ -134,6 +170,38 @@ impl Transfers {
             self.page_cache.before_written(&file.node, offset..end).await;
         }
         written
+    }
+
+    async fn take_stores(&self, file: &Arc<OpenFile>, offset: u64, written_back: &[u8]) -> Result<()> {
+        let (stores, is_cropped) = file.node.pages.find_stores(offset, written_back);
+        file.node.tenure.note_write_back(is_cropped);
+        let (tree, taker) = (self.tree.clone(), file.clone());
+        let storing = async move { tree.store(&taker, &mut *tree.lock(&taker.node).await?, stores).await };
+        // Polled once, it is ahead of whoever asks for the node's lock after our answer. They hear if it fails.
+        let mut storing = Box::pin(unconstrained(storing));
+        if let Poll::Ready(stored) = futures::poll!(&mut storing) {
+            return stored;
+        }
+        tokio::select! {
+            stored = tokio::spawn(storing) => stored.unwrap_or(Err(Fault::IO)),
+            () = file.node.tenure.is_shut() => Ok(()),
+        }
+    }
+
+    /// Commits the file's writes and stores, and fails if one of this handle's may have been lost.
+    pub async fn sync(&self, file: &OpenFile) -> Result<()> {
+        match &self.tree.scope {
+            Scope::Everyday(client) if file.access.may_store() => {
+                let (synced, vouched) = tokio::join!(self.tree.sync(file), file.node.tenure.vouch(client));
+                synced.and(vouched).and(file.check_no_doubt())
+            }
+            _ => self.tree.sync(file).await,
+        }
+    }
+
+    /// Resolves when all leases have been returned, as they are once the tree has ended.
+    pub async fn vacated(&self) {
+        self.tenants.closed().await;
     }
 
     /// Settles all that has been written so far. Failures are left for the writers to hear of.

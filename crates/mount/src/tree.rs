@@ -72,6 +72,11 @@ impl Tree {
         matches!(self.scope, Scope::Transaction(_))
     }
 
+    /// Whether the file's pages may be served only under its lease.
+    pub fn needs_lease(&self, node: &Node) -> bool {
+        node.pages.has_updaters() && !self.has_ended.load(Ordering::SeqCst)
+    }
+
     /// A count that orders this mount's events.
     pub fn tick(&self) -> u64 {
         self.ticks.fetch_add(1, Ordering::SeqCst)

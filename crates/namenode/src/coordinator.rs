@@ -21,6 +21,7 @@ use pactfs_types::{
 
 use crate::admission::{Admission, Applicant, Class};
 use crate::allowance::Allowances;
+use crate::file_leases::FileLeases;
 use crate::ledger::{self, ServedTime};
 use crate::pins::{Inheritance, Pins};
 use crate::pipeline::Pipeline;
@@ -50,6 +51,7 @@ pub(crate) struct Coordinator {
     pub keeper: Keeper,
     pub ticket_key: Key,
     pub turns: Turns,
+    pub file_leases: Arc<FileLeases>,
     /// Where losers wait to run alone, so that only one at a time holds up the pipeline.
     pub alone: tokio::sync::Mutex<()>,
     pub commits: parking_lot::Mutex<Commits>,
@@ -116,6 +118,7 @@ impl Coordinator {
                 read_admission: Admission::new(host, config.read_permits_max),
                 allowances: Allowances::default(),
                 turns: Turns::default(),
+                file_leases: FileLeases::inherit(View::newest(store)),
                 alone: tokio::sync::Mutex::new(()),
                 commits: Default::default(),
                 filesystem,
@@ -139,9 +142,9 @@ impl Coordinator {
     pub async fn answer(self: Arc<Self>, call: Call<protocol::Coordinator>, class: Class) -> Result<Response, Refusal> {
         let (peer, applicant) = (&*call.peer, Applicant { class, caller: &call.connection });
         match call.request {
-            Request::OpenSession { as_user } => {
+            Request::OpenSession { as_user, first } => {
                 let _permit = self.commit_admission.admit(applicant, &peer.name).await?;
-                self.open_session(peer, as_user).await
+                self.open_session(peer, as_user, first).await
             }
             Request::Renew(renewal) => self.renew(peer, renewal).await,
             Request::CloseSession { session } => {
@@ -186,6 +189,11 @@ impl Coordinator {
                 Ok(Response::Outcome(outcome.ok_or_else(|| forgotten(txn))?))
             }
             Request::CheckReads { session, watched } => self.check_reads(peer, session, watched).await,
+            Request::TakeLease { session, path, inode } => {
+                self.take_lease(peer, applicant, session, path, inode).await.map(Response::Leased)
+            }
+            Request::CheckLease(lease) => self.check_lease(peer, lease).await.map(Response::Standing),
+            Request::ReturnLease(lease) => self.return_lease(peer, lease).await.map(|()| Response::Done),
             Request::Transactions => Ok(Response::Transactions(self.transactions_seen_by(&rights_of(peer, None)?))),
             Request::Datanodes => Ok(Response::Datanodes(self.keeper.datanodes())),
             Request::Report(report) => {

@@ -18,6 +18,7 @@ use tokio::sync::OwnedMutexGuard;
 
 use crate::admission::{Applicant, Permit};
 use crate::coordinator::{Coordinator, expired, forgotten};
+use crate::file_leases::Claim;
 use crate::ledger;
 use crate::sessions::{Granted, OpenTxn, Session};
 use crate::steps::{Ran, Reading, answer_bytes, check_count, run_briefly};
@@ -93,6 +94,8 @@ enum Verdict {
     Lost,
     /// It must wait for somebody's turn to end.
     HeldBack(HeldBack),
+    /// Another client has a lease on a file that it edits.
+    Leased(Claim),
     /// It would keep the sequencer for long, and must wait for its user's others of that kind.
     Long,
     /// Some of its large copies' extents have been written ahead, and more may be left.
@@ -257,6 +260,8 @@ impl Coordinator {
         let (asked, mut losses, mut waited) = (self.host.now(), 0, None);
         // A repeat takes a few bytes to ask for, and costs the sequencer as much as all the transaction's requests did.
         let is_large = progress.transaction.as_ref().is_some_and(|it| it.bytes() > REPEATED_BRIEFLY_BYTES_MAX);
+        // The first keeps its place, so that it waits again only for those who came before it.
+        let mut claims = Vec::new();
         let mut is_long = std::mem::replace(&mut progress.has_asked, true) && is_large;
         let verdict = loop {
             let long_commit = if is_long { Some(self.admit_long_commit(&open.session.user).await) } else { None };
@@ -285,6 +290,10 @@ impl Coordinator {
                 if is_long && results.iter().all(Result::is_ok) && this.stage(draft, &txn, &mut progress) {
                     return (Verdict::Staging, progress, results);
                 }
+                let transaction = progress.transaction.as_ref().filter(|_| results.iter().all(Result::is_ok));
+                if let Some(claim) = transaction.and_then(|it| this.file_leases.claim_for(it, txn.session.holder())) {
+                    return (Verdict::Leased(claim), progress, results);
+                }
                 let transaction = progress.transaction.as_ref().filter(|_| waited_before.is_none());
                 let verdict = match transaction.and_then(|transaction| this.turns.hold_back(transaction)) {
                     Some(held_back) => Verdict::HeldBack(held_back),
@@ -307,6 +316,10 @@ impl Coordinator {
             match (verdict, &again) {
                 (Verdict::Long | Verdict::Staging, _) => is_long = true,
                 (Verdict::HeldBack(held_back), _) => waited.insert(held_back).turn_is_over().await,
+                (Verdict::Leased(claim), _) => {
+                    self.unless_deposed(claim.files_are_free()).await?;
+                    claims.push(claim);
+                }
                 (Verdict::AwaitsNamenode, _) => self.host.sleep(ROOM_LOOK_GAP).await,
                 (Verdict::Lost, Some(steps)) => {
                     losses += 1;
@@ -345,7 +358,12 @@ impl Coordinator {
                 Ok(Executed::NoRoom)
             }
             Verdict::EndedBefore(outcome) => self.answer_for(open.id, outcome, expired(open.id)),
-            Verdict::Lost | Verdict::HeldBack(_) | Verdict::Long | Verdict::Staging | Verdict::AwaitsNamenode => {
+            Verdict::Lost
+            | Verdict::HeldBack(_)
+            | Verdict::Leased(_)
+            | Verdict::Long
+            | Verdict::Staging
+            | Verdict::AwaitsNamenode => {
                 unreachable!("these are tried again")
             }
         }

@@ -20,6 +20,7 @@ enum Own {
     ServedTime = 1,
     EndedSession = 2,
     Calendar = 3,
+    FileLease = 4,
 }
 
 impl Own {
@@ -36,6 +37,8 @@ pub(crate) struct ServedTime(pub u64);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SessionRow {
     pub opener: Bearer,
+    /// The first session of its client, unless it is that.
+    pub first: Option<SessionId>,
     pub role: Role,
     pub user: User,
     pub marks: Marks,
@@ -108,6 +111,10 @@ fn bit_of(txn: TxnId) -> u64 {
 
 pub(crate) fn calendar_key() -> Key {
     Own::Calendar.key()
+}
+
+pub(crate) fn file_leases_key() -> Key {
+    Own::FileLease.key()
 }
 
 pub(crate) fn served_time(view: View) -> ServedTime {
@@ -277,8 +284,13 @@ mod tests {
         let ada = Identity::new(Role::User, "ada");
         let session = new_session_id(draft, SessionId(1));
         let txn = |seq| TxnId { session, seq };
-        let row =
-            SessionRow { opener: Bearer::of(&ada), role: ada.role, user: ada.user().unwrap(), marks: Marks::default() };
+        let row = SessionRow {
+            opener: Bearer::of(&ada),
+            first: None,
+            role: ada.role,
+            user: ada.user().unwrap(),
+            marks: Marks::default(),
+        };
         put_session(draft, session, &row);
         record(draft, txn(1), true, ServedTime(1));
         let states = |draft: &Draft| [1, 2].map(|seq| outcome(draft.view(), txn(seq)));

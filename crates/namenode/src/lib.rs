@@ -1,7 +1,7 @@
 //! The namenode: a name-replica that, for as long as it is the coordinator, also serves clients and datanodes.
 //!
 //! Everything that a coordinator holds in memory lasts one reign. What must outlast it is either in replicated rows
-//! (sessions, outcomes, named pins) or comes back from clients (open transactions and their snapshots), so taking
+//! (sessions, outcomes, named pins, file leases) or comes back from clients (open transactions and their snapshots), so taking
 //! over costs nothing in proportion to the namespace.
 //!
 //! A commit passes through `admission` (wait for a permit), `execute` (run the steps, validate), `pipeline` (batch, replicate) and `ledger` (record
@@ -16,6 +16,7 @@ mod departure;
 mod doomed;
 mod execute;
 mod fair_queue;
+mod file_leases;
 mod health;
 mod ledger;
 mod pins;

@@ -22,6 +22,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::Config;
 use crate::coordinator::{Coordinator, rights_of};
 use crate::execute::Progress;
+use crate::file_leases::Holder;
 use crate::ledger::{self, Marks, SessionRow};
 use crate::pins::{Inheritance, Pin};
 
@@ -56,6 +57,7 @@ pub(crate) struct Session {
     pub id: SessionId,
     pub user: Arc<User>,
     opener: Bearer,
+    first: Option<SessionId>,
     /// Its opener's.
     pub role: Role,
     usage: Arc<Usage>,
@@ -107,7 +109,16 @@ impl Sessions {
             txns: FxHashMap::default(),
         };
         let (user, state, renewing) = (Arc::new(row.user), Mutex::new(state), Default::default());
-        let session = Arc::new(Session { id, user, opener: row.opener, role: row.role, usage, state, renewing });
+        let session = Arc::new(Session {
+            id,
+            user,
+            opener: row.opener,
+            first: row.first,
+            role: row.role,
+            usage,
+            state,
+            renewing,
+        });
         self.open.write().insert(id, session.clone());
         session
     }
@@ -163,6 +174,10 @@ impl Drop for Sessions {
 }
 
 impl Session {
+    pub fn holder(&self) -> Holder {
+        Holder { client: self.first.unwrap_or(self.id), opener: self.opener }
+    }
+
     pub fn txn(&self, seq: u64) -> Option<Arc<OpenTxn>> {
         self.state.lock().txns.get(&seq).cloned()
     }
@@ -257,7 +272,13 @@ impl Session {
     }
 
     fn write_row(&self, draft: &mut Draft, marks: &Marks) {
-        let row = SessionRow { opener: self.opener, role: self.role, user: (*self.user).clone(), marks: marks.clone() };
+        let row = SessionRow {
+            opener: self.opener,
+            first: self.first,
+            role: self.role,
+            user: (*self.user).clone(),
+            marks: marks.clone(),
+        };
         ledger::put_session(draft, self.id, &row);
     }
 }
@@ -312,9 +333,11 @@ impl Coordinator {
         self: &Arc<Self>,
         peer: &Identity,
         as_user: Option<User>,
+        first: Option<SessionId>,
     ) -> Result<Response, Refusal> {
         let row = SessionRow {
             opener: Bearer::of(peer),
+            first,
             role: peer.role,
             user: rights_of(peer, as_user)?,
             marks: Marks::default(),

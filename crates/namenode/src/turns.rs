@@ -12,14 +12,14 @@
 //!
 //! Validation knows nothing of turns, so no answer depends on them. They are forgotten at a failover.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use futures::channel::oneshot;
 use pactfs_namespace::{Contested, Draft, Transaction};
 use pactfs_replica::Deposed;
-use pactfs_types::{TxnId, User};
+use pactfs_types::{InodeId, TxnId, User};
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tokio::sync::{Semaphore, watch};
@@ -53,6 +53,8 @@ pub(crate) struct Turns {
 pub(crate) struct Losses {
     count: u32,
     rows: Rows,
+    /// Some of those that it edits.
+    files: BTreeSet<InodeId>,
 }
 
 #[derive(Default)]
@@ -97,12 +99,13 @@ impl Turns {
         };
         let rows = transaction.contested(draft, ROWS_MAX).into_iter().map(with_owner);
         let rows = rows.chain(earlier.rows.clone()).take(ROWS_MAX).collect();
+        let files = transaction.edited_files().take(ROWS_MAX).collect();
         let Losers { losses, oldest_first } = &mut *self.losers.lock();
         if oldest_first.len() == LOSERS_MAX {
             losses.remove(&oldest_first.pop_front().expect("it is full"));
         }
         oldest_first.push_back(txn);
-        losses.insert(txn, Losses { count: earlier.count + 1, rows });
+        losses.insert(txn, Losses { count: earlier.count + 1, rows, files });
     }
 
     /// Hands the record of `lost` on to the one transaction that retries it.
@@ -147,9 +150,13 @@ impl Coordinator {
         holder: &OpenTxn,
         losses: &mut Losses,
     ) -> Result<Option<Turn>, Deposed> {
+        let client = holder.session.holder();
         let (holder, user, turn_max) = (holder.id, holder.session.user.clone(), self.config.turn_max);
         let queue = (losses.count >= LOSSES_BEFORE_TURN).then(|| self.turns.queue_for(&losses.rows, &user));
         let Some(queue) = queue.flatten() else { return Ok(None) };
+        // Or it could spend its turn waiting for a lease, whose holder's own commit it holds back.
+        let claim = self.file_leases.claim(losses.files.iter().copied(), client);
+        self.unless_deposed(claim.files_are_free()).await?;
         let Ok(head_of_queue) = self.host.timeout(turn_max, queue.lock_owned()).await else { return Ok(None) };
         let (barrier, places, rows) = (Arc::new(Semaphore::new(0)), watch::Sender::new(()), losses.rows.clone());
         let reservation = Reservation { holder, user, rows, barrier: barrier.clone(), places: places.clone() };
@@ -164,6 +171,7 @@ impl Coordinator {
             let ran_out = this.host.timeout(turn_max, ended).await.is_err();
             this.turns.reservations.lock().retain(|reserved| !Arc::ptr_eq(&reserved.barrier, &barrier));
             barrier.close();
+            drop(claim);
             places.closed().await;
             if ran_out {
                 this.host.sleep(turn_max).await;

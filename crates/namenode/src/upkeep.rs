@@ -37,6 +37,7 @@ impl Coordinator {
             if self.check_writable().is_err() || self.keeper.are_reports_late() {
                 continue;
             }
+            self.break_overdue_leases(round).await;
             let (silent, mut others): (Vec<_>, Vec<_>) =
                 self.sessions.all().into_iter().partition(|session| session.add_silence(round, &self.config));
             others.retain(|session| session.unrecorded_silence(&self.config).is_some());

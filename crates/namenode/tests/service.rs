@@ -9,10 +9,10 @@ use pactfs_namenode::{Config, Namenode, PeerSide, VitalSide};
 use pactfs_net::{Authority, CoordinatorLink, LinkError, TlsNetwork};
 use pactfs_store::Store;
 use pactfs_types::config::{Layout, NamenodeAddress, Roster};
-use pactfs_types::coordinator::{Execute, Executed, Outcome, Renewal, Request, Response, Start};
-use pactfs_types::op::{Answer, AttributeChange, Detail, Op, Step};
+use pactfs_types::coordinator::{Execute, Executed, FileLease, Outcome, Renewal, Request, Response, Standing, Start};
+use pactfs_types::op::{Answer, AttributeChange, Detail, IfExists, Op, Step};
 use pactfs_types::ticket::Key;
-use pactfs_types::{ErrorKind, FsPath, Identity, Reign, Role, SessionId, TxnId, User};
+use pactfs_types::{ErrorKind, FsPath, Identity, InodeId, Reign, Role, SessionId, TxnId, User};
 use tempfile::TempDir;
 
 struct Namenodes {
@@ -55,7 +55,7 @@ impl Namenodes {
     async fn session(&self, role: Role, name: &str) -> Session {
         let link = CoordinatorLink::new(&Host::current(), &network(&self.authority, role, name), &self.roster);
         let mut session = Session { link, id: SessionId(0) };
-        match session.ask(Request::OpenSession { as_user: None }).await {
+        match session.ask(Request::OpenSession { as_user: None, first: None }).await {
             Ok(Response::Session { id, .. }) => session.id = id,
             other => panic!("{other:?}"),
         }
@@ -292,7 +292,7 @@ async fn nobody_acts_for_a_user_whose_name_would_overfill_a_batch() {
     let namenodes = Namenodes::start(|_| ());
     let as_user = Some(User { name: "x".repeat(40 << 20), groups: vec![], superuser: false });
     let worker = namenodes.session(Role::Worker, "worker").await;
-    assert_eq!(worker.ask(Request::OpenSession { as_user }).await.unwrap_err(), ErrorKind::Invalid);
+    assert_eq!(worker.ask(Request::OpenSession { as_user, first: None }).await.unwrap_err(), ErrorKind::Invalid);
 }
 
 /// This thread runs the client's ordinary work, and here gets to none of it for longer than a lease.
@@ -314,4 +314,93 @@ async fn a_client_whose_own_threads_are_swamped_keeps_its_session() {
         })
     };
     tokio::task::spawn_blocking(swamped).await.unwrap().unwrap();
+}
+
+impl Session {
+    /// Makes `/f` in its first transaction.
+    async fn make_file(&self, mode: u16) -> InodeId {
+        let create = Op::Create { path: path("/f"), if_exists: IfExists::Refuse, mode: Some(mode) };
+        let made = self.begin(0, vec![create, Op::Stat { path: path("/f"), follow: false }], true).await;
+        let Ok(Executed::Committed { results: Some(results) }) = made else { panic!("{made:?}") };
+        let Ok([_, Answer::Stat(stat)]) = results[0].as_deref() else { panic!("{results:?}") };
+        stat.inode
+    }
+
+    async fn take_lease(&self, inode: InodeId) -> Result<FileLease, ErrorKind> {
+        match self.ask(Request::TakeLease { session: self.id, path: path("/f"), inode }).await? {
+            Response::Leased(lease) => Ok(lease),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    async fn standing(&self, lease: FileLease) -> Standing {
+        match self.ask(Request::CheckLease(lease)).await {
+            Ok(Response::Standing(standing)) => standing,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    async fn truncate(&self, seq: u64) -> Result<Executed, ErrorKind> {
+        self.begin(seq, vec![Op::Truncate { path: path("/f"), size: seq }], true).await
+    }
+}
+
+#[tokio::test]
+async fn only_one_who_may_write_a_file_can_take_recall_or_return_its_lease() {
+    let namenodes = Namenodes::start(|_| ());
+    let (ada, eve) = (namenodes.session(Role::User, "ada").await, namenodes.session(Role::User, "eve").await);
+    let inode = ada.make_file(0o644).await;
+    assert_eq!(eve.take_lease(inode).await, Err(ErrorKind::Denied));
+    let lease = ada.take_lease(inode).await.unwrap();
+    assert_eq!(eve.truncate(0).await.unwrap_err(), ErrorKind::Denied);
+    eve.ask(Request::ReturnLease(lease)).await.unwrap();
+    assert_eq!(ada.standing(lease).await, Standing::Held);
+}
+
+#[tokio::test]
+async fn a_lease_holds_back_all_commits_but_its_clients_and_never_stands_again() {
+    let namenodes = Namenodes::start(|_| ());
+    let (ada, other) = (namenodes.session(Role::User, "ada").await, namenodes.session(Role::User, "ada").await);
+    let Ok(Response::Session { id, .. }) = ada.ask(Request::OpenSession { as_user: None, first: Some(ada.id) }).await
+    else {
+        panic!("no session")
+    };
+    let later = Session { link: ada.link.clone(), id };
+    let inode = ada.make_file(0o644).await;
+    let lease = ada.take_lease(inode).await.unwrap();
+    assert_eq!(later.take_lease(inode).await, Ok(lease));
+    let holder = async {
+        while ada.standing(lease).await != Standing::Recalled {}
+        later.truncate(1).await.unwrap();
+        assert!(matches!(ada.ask(Request::Outcome { txn: other.txn(2) }).await, Ok(Response::Outcome(Outcome::Open))));
+        ada.ask(Request::ReturnLease(lease)).await.unwrap();
+        let next = ada.take_lease(inode).await.unwrap();
+        let outcome = ada.ask(Request::Outcome { txn: other.txn(2) }).await;
+        assert!(matches!(outcome, Ok(Response::Outcome(Outcome::Committed))), "it has jumped the queue");
+        next
+    };
+    let (next, truncated) = tokio::join!(holder, other.truncate(2));
+    truncated.unwrap();
+    ada.ask(Request::ReturnLease(lease)).await.unwrap();
+    assert_eq!([ada.standing(lease).await, ada.standing(next).await], [Standing::Ended, Standing::Held]);
+}
+
+/// Workers' sessions last longer, so these are alive throughout.
+#[tokio::test]
+async fn a_lease_whose_recall_is_ignored_is_broken() {
+    let namenodes =
+        Namenodes::start(|config| (config.worker_lease_min, config.lease) = (config.lease, Duration::from_secs(1)));
+    let session = async || {
+        let network = network(&namenodes.authority, Role::Worker, "w1");
+        let link = CoordinatorLink::new(&Host::current(), &network, &namenodes.roster);
+        let (unopened, as_user) = (Session { link, id: SessionId(0) }, Identity::new(Role::User, "ada").user());
+        match unopened.ask(Request::OpenSession { as_user, first: None }).await {
+            Ok(Response::Session { id, .. }) => Session { id, ..unopened },
+            other => panic!("{other:?}"),
+        }
+    };
+    let (holder, writer) = (session().await, session().await);
+    let lease = holder.take_lease(holder.make_file(0o644).await).await.unwrap();
+    writer.truncate(0).await.unwrap();
+    assert_eq!(holder.standing(lease).await, Standing::Ended);
 }

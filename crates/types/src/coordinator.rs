@@ -7,7 +7,7 @@ use crate::datanode::DatanodeInfo;
 use crate::figures::{Admitting, Batching, Commits, Replicating};
 use crate::op::{Located, Step, StepResult};
 use crate::ticket::{Claim, ReadTicket, Receipt, Signed, WriteTicket};
-use crate::{Error, FsPath, NodeName, Position, Reign, SessionId, TxnId, User, keeper, wire};
+use crate::{Error, FsPath, InodeId, NodeName, Position, Reign, SessionId, TxnId, User, keeper, wire};
 
 /// A session ends, and its transactions with it, when the coordinator has heard no renewal or other request of it for this long.
 /// A worker's lasts longer.
@@ -53,8 +53,8 @@ pub enum Request {
     /// A block found this way may be freed before it is read; the reader then asks again.
     Query { as_user: Option<User>, at: Option<String>, steps: Vec<Step> },
 
-    /// Answered by `Session`.
-    OpenSession { as_user: Option<User> },
+    /// Answered by `Session`. A client that has had others names its `first`, by which its file leases know it.
+    OpenSession { as_user: Option<User>, first: Option<SessionId> },
     /// Answered by `Ended`, or refused as expired.
     Renew(Renewal),
     /// Ends the session and aborts its open transactions.
@@ -92,6 +92,13 @@ pub enum Request {
 
     /// A datanode that finds no coordinator tells every namenode this about its disk. Answered by `Done`.
     Allegiance { has_filesystem: bool },
+
+    /// Waits until the client of `session` can have the file to itself. It takes the right to write. Answered by `Leased`.
+    TakeLease { session: SessionId, path: FsPath, inode: InodeId },
+    /// Answered by `Standing`.
+    CheckLease(FileLease),
+    /// Answered by `Done`.
+    ReturnLease(FileLease),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -123,6 +130,27 @@ pub enum Response {
 
     /// Transactions that are well are left out.
     Prognoses(Vec<(u64, Prognosis)>),
+
+    Leased(FileLease),
+    Standing(Standing),
+}
+
+/// While it stands, no other client's commit changes the file's bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileLease {
+    pub inode: InodeId,
+    /// The first session of its holder.
+    pub client: SessionId,
+    /// The batch that gave it, so that none which has ended can stand again.
+    pub since: Position,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    Held,
+    /// It stands, but another waits, and can have it broken after [`LEASE_MS`].
+    Recalled,
+    Ended,
 }
 
 /// From when a change to what a transaction has read dooms it.

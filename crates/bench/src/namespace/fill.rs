@@ -57,7 +57,8 @@ impl Tree {
 
     /// Keeps a session by hand, since the client library would insist on storing the bytes.
     async fn load(self: Arc<Self>, client: Client, next: Arc<AtomicUsize>, end: usize) -> Result<()> {
-        let Response::Session { id: session, .. } = client.request(&Request::OpenSession { as_user: None }).await?
+        let Response::Session { id: session, .. } =
+            client.request(&Request::OpenSession { as_user: None, first: None }).await?
         else {
             bail!("the coordinator opened no session");
         };

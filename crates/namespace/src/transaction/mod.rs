@@ -389,6 +389,11 @@ impl Transaction {
         }
     }
 
+    /// The files whose bytes the commit changes, other than those that it makes.
+    pub fn edited_files(&self) -> impl Iterator<Item = InodeId> {
+        self.writes.contents.keys().copied().filter(|&file| !self.made(file))
+    }
+
     /// The files whose bytes the commit changes.
     pub(crate) fn contents(&self) -> impl Iterator<Item = (InodeId, &Content)> {
         self.writes.contents.iter().map(|(&file, content)| (file, content)).filter(|&(file, _)| !self.discarded(file))

@@ -195,7 +195,7 @@ async fn each_role_has_only_its_own_operations() {
     for role in [Role::User, Role::Datanode, Role::Arbiter] {
         let peer = target.peer(role, "intruder");
         let mut requests = vec![
-            Request::OpenSession { as_user: root.clone() },
+            Request::OpenSession { as_user: root.clone(), first: None },
             Request::Query { as_user: root.clone(), at: None, steps: vec![] },
             Request::DeclareLost { namenode: None },
             Request::CompareReplicas,
@@ -206,7 +206,7 @@ async fn each_role_has_only_its_own_operations() {
             Request::Keeper(keeper::Request::Rebalance { within_percent: 0 }),
         ];
         requests.extend((role != Role::Datanode).then(|| Request::Report(fuzzer.invent())));
-        requests.extend((role != Role::User).then_some(Request::OpenSession { as_user: None }));
+        requests.extend((role != Role::User).then_some(Request::OpenSession { as_user: None, first: None }));
         for request in requests {
             assert_fails(ErrorKind::Denied, peer.ask(request).await);
         }

@@ -89,7 +89,7 @@ impl Peer<'_> {
     }
 
     async fn open_session(&self) -> SessionId {
-        match self.ask(Request::OpenSession { as_user: None }).await {
+        match self.ask(Request::OpenSession { as_user: None, first: None }).await {
             Ok(Response::Session { id, .. }) => id,
             other => panic!("{other:?}"),
         }
