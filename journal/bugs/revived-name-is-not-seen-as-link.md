@@ -11,4 +11,6 @@ folder with one of them was moved out between that step and its commit. The file
 
 **Cost.** Bringing a folder back writes one more row. If any does so at that moment, such a file is taken to have another link.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent one tried five other ways back, and broke it. A file that is itself moved out of what is kept gains a link, but a rename did not touch its row, so the
+commit still relied on the step's count. Such a rename now writes the row. `so_is_one_that_comes_back_by_any_other_way` failed before that. Its other ways are a hard link,
+the job's whole folder, a symbolic link, and a later change in the same batch.

@@ -148,6 +148,9 @@ impl Transaction {
         }
         if was_kept && moved.kind == Kind::Dir {
             self.revive(moved.inode)?;
+        } else if was_kept {
+            // It may gain a link by this, which its row must record.
+            self.writes.touch(moved);
         }
         if moved.kind == Kind::Dir && source.folder_id() != target.folder_id() {
             self.reparent(moved.inode, &target, from)?;

@@ -135,3 +135,23 @@ fn a_name_that_comes_back_with_its_tree_is_a_link_however_many_are_still_kept() 
         c commit"
     )));
 }
+
+#[test]
+fn so_is_one_that_comes_back_by_any_other_way() {
+    let spread = Vec::from_iter((0..1000).map(|nth| format!("mkdir /many/{nth}; ln /d/g /many/{nth}/g"))).join(";");
+    for way in [
+        "now/ann mv K/0/many/7/g /back",
+        "now/ann ln K/0/many/7/g /back",
+        "now/ann mv K /back",
+        "now/ann ln-s K/0/many /way\nnow/ann mv /way/7 /back",
+        "b/ann mv K/0/many/7 /back\nb commit\nc mkdir /.pactfs/removed/bob\nc commit",
+    ] {
+        check(&spelt_out(&format!(
+            "now/ann mkdir /many; {spread}
+            now/ann rm-r /many; keep K/0
+            a/ann last-link /d/g; unlink /d/g
+            {way}
+            a commit => exists"
+        )));
+    }
+}
