@@ -158,6 +158,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [ls-denies-dangling-link](ls-denies-dangling-link.md) | `ls` said that a link which leads nowhere does not exist |
 | [ls-hides-set-id-bits](ls-hides-set-id-bits.md) | `ls -l` and `stat` showed mode 2750 as `drwxr-x---` |
 | [ls-shows-early-time-as-1970](ls-shows-early-time-as-1970.md) | `ls -l` and `stat` showed any time before 1970 as its first second |
+| [made-folder-hides-missed-name](made-folder-hides-missed-name.md) | A job stayed up to date when a name appeared that a task on a mount had missed, if the job had made its folder |
 | [many-cats-in-one-pipeline-hang](many-cats-in-one-pipeline-hang.md) | Many `cat`s in one pipeline hung a transaction for ever |
 | [many-reads-bar-resume](many-reads-bar-resume.md) | A job could be neither resumed nor joined if one task had looked at 2,000 paths |
 | [mapped-page-races-with-pwrite](mapped-page-races-with-pwrite.md) | A busy mapping undid `pwrite`s to its page |
@@ -170,7 +171,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [mount-cannot-truncate-on-full-namenodes](mount-cannot-truncate-on-full-namenodes.md) | A mount could not truncate a file while the namenodes were in their reserve |
 | [mount-refuses-late-or-with-wrong-number](mount-refuses-late-or-with-wrong-number.md) | `touch` was refused with `EPERM`, and a closed folder could be opened |
 | [move-to-working-folder-loses-file](move-to-working-folder-loses-file.md) | A failed job lost a file that `mv` had taken from the mount into its `outputs` |
-| [moved-folder-hides-anothers-replacement](moved-folder-hides-anothers-replacement.md) | A job that has read a file and its replacement is called up to date, if its tasks moved the folder before and after |
+| [moved-folder-hides-anothers-replacement](moved-folder-hides-anothers-replacement.md) | A job that had read a file and its replacement was called up to date, if its tasks moved the folder before and after |
 | [moved-working-folder-is-stale](moved-working-folder-is-stale.md) | A path that started in a folder which another mount had moved gave `ESTALE` |
 | [nameless-file-grows-mount-memory](nameless-file-grows-mount-memory.md) | A mount's memory grew with every read of a file that had lost its name |
 | [namenodes-told-of-no-datanodes-ask-none](namenodes-told-of-no-datanodes-ask-none.md) | Blank namenodes made a new filesystem at once, if the cluster had been set up with no datanodes |
@@ -195,7 +196,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [outcome-stays-open-through-failovers](outcome-stays-open-through-failovers.md) | A dead client's transaction stayed open for as long as failovers went on |
 | [outputs-glob-skips-non-utf8-folder](outputs-glob-skips-non-utf8-folder.md) | A glob in `outputs` passed over a folder whose name was not UTF-8 |
 | [own-link-makes-job-stale](own-link-makes-job-stale.md) | A job was called stale for a link that it had made, copied or moved something through |
-| [own-move-onto-listed-name-makes-job-stale](own-move-onto-listed-name-makes-job-stale.md) | A job is called stale for moving an older folder to a name that it had listed |
+| [own-move-onto-listed-name-makes-job-stale](own-move-onto-listed-name-makes-job-stale.md) | A job was called stale for moving an older folder to a name that it had listed |
 | [own-write-through-link-makes-job-stale](own-write-through-link-makes-job-stale.md) | A job was called stale for its own write, if it made that through a link |
 | [pandas-2-writes-parquet-to-local-disk](pandas-2-writes-parquet-to-local-disk.md) | With pandas 2, `to_parquet` wrote to the local disk instead of the open file |
 | [passing-name-in-listed-folder-is-missed](passing-name-in-listed-folder-is-missed.md) | A job was called up to date though a name that it had listed was gone |
@@ -358,5 +359,6 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [worker-with-many-runs-never-enrols](worker-with-many-runs-never-enrols.md) | A worker that held very many runs could never enrol again |
 | [write-at-end-overwrites-append](write-at-end-overwrites-append.md) | A write at the end of a file overwrote a confirmed append |
 | [writer-waits-for-slow-link](writer-waits-for-slow-link.md) | A writer waited for a slow link though a fast datanode had come back |
+| [written-name-becomes-link](written-name-becomes-link.md) | A job stayed up to date though a name that it wrote to had become a link to a file that it read |
 | [young-namenode-folder-is-misread](young-namenode-folder-is-misread.md) | A young namenode folder of the last format was accepted, and misread |
 | [zarr-writes-outlive-abort](zarr-writes-outlive-abort.md) | Part of a zarr array was committed after its transaction had aborted |

@@ -20,4 +20,4 @@ the work of `--again`, which the refusal names.
 **Cost.** None.
 
 **Attempt to break it.** There is no fix to break. [An independent review](../reviews/staleness-fixes.md) 
-agrees with the argument.
+agrees with the argument. So does a second look, after records came to hold every operation in order: the two commands still send the same operations, so no record can part them.

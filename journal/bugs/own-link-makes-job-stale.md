@@ -10,7 +10,7 @@ known only by their real paths.
 link are left out, since the one that follows the link is there too.
 
 **Test.** `a_job_is_not_stale_for_links_that_it_copies_or_puts_in_place_of_what_it_read` failed without the fix. The same random jobs were then up to date,
-but for [those that remain](own-move-onto-listed-name-makes-job-stale.md).
+but for [some that were fixed later](own-move-onto-listed-name-makes-job-stale.md).
 
 **Cost.** None. As before, `cp -r` of a link counts as reading the tree that it leads to.
 

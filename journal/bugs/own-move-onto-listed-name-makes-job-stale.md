@@ -1,19 +1,18 @@
-# A job is called stale for moving an older folder to a name that it had listed (open)
+# A job was called stale for moving an older folder to a name that it had listed
 
-**Showed.** Random jobs found it, at about one in 300. `setup` tries to list `/final`, which is missing, and a map moves `/staging` there. `job run`
-then says that `/final` has changed. So it does if the job puts a link to a folder there. It also does if one task removes a file, and a later one
-removes a link to that and writes a file in the link's place. The error is always on the safe side.
+**Showed.** Random jobs found it, at about one in 300. `setup` tried to list `/final`, which was missing, and a map moved `/staging` there. `job run`
+then said that `/final` had changed. So it did if the job put a link to a folder there. It also did if one task removed a file, and a later one
+removed a link to that and wrote a file in the link's place.
 
-**Cause.** No task has seen what is in the moved folder, so the job cannot tell those names from ones that somebody else has added since. In the last
-case, a task's record does not say whether it wrote before or after it removed the link, so the link's target counts as written.
+**Cause.** No task had seen what was in the moved folder, so the job could not tell those names from ones that somebody else had added since. In the last
+case, a task's record did not say whether it wrote before or after it removed the link.
 
-**Fix.** None yet. [The commoner routes](own-link-makes-job-stale.md) were fixed. For this one two ways were worked through on paper, and neither was
-built. Forgetting the listing of a missing folder would miss names that others add to one that the job has made. Trusting a folder that has not changed
-since the move would miss its being swapped for another old one, since a record does not say which folder it saw. Both give wrong answers. Recording the
-whole tree of each folder that a task moves should be sound, but makes a rename cost as much as the tree, and any change in it a reason to run again.
+**Fix.** [Records now say whence each folder came, and operations are retraced in order](moved-folder-hides-anothers-replacement.md). The moved folder is expected to be as
+the job's pin shows it in its old place.
 
-**Test.** `bugs/open/own-move-onto-listed-name-makes-job-stale` is expected to fail.
+**Test.** `a_job_may_put_an_older_folder_or_a_link_where_it_has_listed` failed for all three stories without the fix. It also requires that a name which somebody adds there,
+during the job or after it, is noticed. The reproduction exits 0.
 
-**Cost.** None.
+**Cost.** That of the other fix. A change to the folder between the job's submission and the move counts too, though no task saw it.
 
-**Attempt to break it.** There is no fix to break.
+**Attempt to break it.** No independent one yet.

@@ -126,11 +126,11 @@ impl Driver {
     }
 
     pub async fn run(self: &Arc<Self>, steps: Vec<Step>) -> Result<Vec<StepResult>> {
-        self.submit(steps.into_iter().map(Edit::from).collect()).await
+        self.submit(steps.into_iter().map(Edit::from).collect(), || ()).await
     }
 
     pub async fn apply(self: &Arc<Self>, edit: Edit) -> Result<()> {
-        self.submit(vec![edit]).await?.pop().ok_or_else(unexpected)?.map(drop)
+        self.submit(vec![edit], || ()).await?.pop().ok_or_else(unexpected)?.map(drop)
     }
 
     /// A named snapshot is the one that its transaction reads. So it is right only if that does nothing else, and
@@ -148,7 +148,8 @@ impl Driver {
         Ok(())
     }
 
-    async fn submit(self: &Arc<Self>, edits: Vec<Edit>) -> Result<Vec<StepResult>> {
+    /// The steps of all callers run in the order in which their `queued` is called.
+    pub async fn submit(self: &Arc<Self>, edits: Vec<Edit>, queued: impl FnOnce()) -> Result<Vec<StepResult>> {
         check_size(&edits, REQUEST_VALUES_MAX)?;
         self.check_snapshots(&edits, false)?;
         let room = self.blocks.room_for(&edits).await;
@@ -157,6 +158,7 @@ impl Driver {
             let mut state = self.state.lock();
             self.check_open(&state)?;
             let steps = self.blocks.complete(edits, room)?;
+            queued();
             state.has_begun = true;
             state.untouched.note(&steps);
             let prospect = state.proven.judge(&steps);

@@ -1,25 +1,25 @@
-//! Where a task has looked and written, so that its job can later be told whether a fresh run would see the same.
+//! What a task has asked and changed, in order, so that its job can later be told whether a fresh run would see the same.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, VecDeque};
 
 use pactfs_types::FsPath;
-use pactfs_types::op::{Detail, Op, REMOVED_FOLDER, SYSTEM_FOLDER, is_held_path};
+use pactfs_types::op::{Detail, Op, REMOVED_FOLDER, Removal, SYSTEM_FOLDER, is_held_path};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-/// Of its looks and origins, and again of its writes.
-const BYTES_MAX: usize = 16 << 20;
-/// What an entry takes in memory beside its text.
-const ENTRY_BYTES: usize = 64;
+const BYTES_MAX: usize = 32 << 20;
+/// What a deed takes in memory beside its text.
+const DEED_BYTES: usize = 64;
 
 /// A question that has been put to the filesystem, whatever the answer was.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Look {
     At(FsPath, Aspect),
     /// At the snapshot of this name, or at the list of all.
     Snapshot(Option<String>),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Aspect {
     /// What has the name, if anything: a folder, a link with its target, or a file with its bytes.
     Name,
@@ -36,40 +36,68 @@ pub enum Aspect {
     Tree,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Write {
-    /// A folder has been made, or something has only been given attributes.
-    Folder,
-    /// Something has been put there, with all below it.
-    Name,
-    /// A file has been made or written there, or wherever a link there leads.
-    Bytes,
-    Removal,
+/// A look, or a change that has succeeded. Its paths are as the task spelt them.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Deed {
+    Look(Look),
+    /// What the path leads to has been changed, or made as a file.
+    Write(FsPath),
+    Mkdir {
+        path: FsPath,
+        parents: bool,
+    },
+    Remove(FsPath),
+    Symlink {
+        path: FsPath,
+        target: String,
+    },
+    Rename {
+        from: FsPath,
+        to: FsPath,
+    },
+    Clone {
+        from: FsPath,
+        to: FsPath,
+        /// A link at `from`.
+        follows: bool,
+    },
+    Link {
+        from: FsPath,
+        to: FsPath,
+    },
 }
 
-/// How a link may have come to be at a path.
-#[derive(Clone, Debug)]
-pub enum Origin {
-    /// It was made, with this target.
-    Link(String),
-    /// Something was moved or copied from there.
-    Brought(FsPath),
-}
-
-/// Its paths are as the task spelt them.
 #[derive(Clone, Debug, Default)]
 pub struct Footprint {
-    pub looks: BTreeSet<Look>,
-    /// In order. Nobody else can see these before the commit, and they may be gone by then.
-    pub origins: Vec<(FsPath, Origin)>,
-    /// Whether there were more of those than could be kept.
+    /// In the order in which they took effect.
+    pub deeds: Vec<Deed>,
+    /// Whether some could not be kept.
     pub is_partial: bool,
-    /// Those that are not internal, each with a number that is higher for a later one. Those that are too many are left
-    /// out, and so seem to be somebody else's doing.
-    pub writes: BTreeMap<(FsPath, Write), usize>,
-    write_count: usize,
-    look_bytes: usize,
-    write_bytes: usize,
+    /// Those that would add nothing if they were repeated, since their paths still lead where they did, and how often
+    /// each has been kept.
+    recent: BTreeMap<Deed, u8>,
+    bytes: usize,
+}
+
+impl Deed {
+    /// Whether it may alter where other paths lead.
+    fn redirects(&self) -> bool {
+        !matches!(self, Self::Look(_) | Self::Write(_))
+    }
+
+    fn bytes(&self) -> usize {
+        DEED_BYTES
+            + match self {
+                Self::Look(Look::Snapshot(name)) => name.as_ref().map_or(0, String::len),
+                Self::Look(Look::At(path, _)) | Self::Write(path) | Self::Mkdir { path, .. } | Self::Remove(path) => {
+                    path.as_str().len()
+                }
+                Self::Symlink { path, target } => path.as_str().len() + target.len(),
+                Self::Rename { from, to } | Self::Clone { from, to, .. } | Self::Link { from, to } => {
+                    from.as_str().len() + to.as_str().len()
+                }
+            }
+    }
 }
 
 impl Footprint {
@@ -79,123 +107,106 @@ impl Footprint {
         names.next() == Some(SYSTEM_FOLDER) && names.next() != Some(REMOVED_FOLDER)
     }
 
-    /// A held file has been looked at by its name before.
     pub fn note_look(&mut self, path: &FsPath, aspect: Aspect) {
-        if !is_held_path(path) {
-            self.note(Look::At(path.clone(), aspect), path.as_str());
-        }
+        self.note(look(path, aspect));
     }
 
-    pub(crate) fn note_snapshot(&mut self, name: Option<&str>) {
-        self.note(Look::Snapshot(name.map(str::to_owned)), name.unwrap_or_default());
+    pub fn note_step(&mut self, step: &[Op], has_succeeded: bool) {
+        self.note_trace(trace(step), has_succeeded);
     }
 
-    /// A write that fails tells its writer what is, or is not, at its path.
-    pub(crate) fn note_step(&mut self, trace: &Trace, has_succeeded: bool) {
-        let Trace { looks, writes, origins, lists_snapshots } = trace;
-        looks.iter().for_each(|(path, aspect)| self.note_look(path, *aspect));
-        for (path, origin) in origins {
-            if has_succeeded && !self.is_partial {
-                self.origins.push((path.clone(), origin.clone()));
-                self.count(path.as_str());
-                self.count(match origin {
-                    Origin::Link(target) => target,
-                    Origin::Brought(from) => from.as_str(),
-                });
+    /// A change that fails tells its maker what is, or is not, at its path.
+    fn note_trace(&mut self, trace: Trace, has_succeeded: bool) {
+        for deed in trace.deeds {
+            match deed {
+                deed if has_succeeded => self.note(deed),
+                Deed::Look(_) => self.note(deed),
+                Deed::Write(path) | Deed::Mkdir { path, .. } => self.note_look(&path, Aspect::Target),
+                Deed::Remove(path) | Deed::Symlink { path, .. } => self.note_look(&path, Aspect::Name),
+                Deed::Rename { to, .. } | Deed::Link { to, .. } => self.note_look(&to, Aspect::Name),
+                // A link is not copied over the file that it leads to.
+                Deed::Clone { from, to, .. } => {
+                    self.note_look(&from, Aspect::Target);
+                    self.note_look(&to, Aspect::Name);
+                }
             }
         }
-        if *lists_snapshots {
-            self.note_snapshot(None);
-        }
-        for (path, write) in writes.iter().filter(|(path, _)| !Self::is_internal(path.as_str())) {
-            self.write_count += 1;
-            if !has_succeeded {
-                self.note_look(path, Aspect::Name);
-            } else if self.write_bytes < BYTES_MAX
-                && self.writes.insert((path.clone(), *write), self.write_count).is_none()
-            {
-                self.write_bytes += path.as_str().len() + ENTRY_BYTES;
-            }
-        }
+        trace.must_be_empty.iter().filter(|_| !has_succeeded).for_each(|path| self.note_look(path, Aspect::Names));
     }
 
-    fn note(&mut self, look: Look, text: &str) {
-        if !self.is_partial && self.looks.insert(look) {
-            self.count(text);
+    fn note(&mut self, deed: Deed) {
+        // What is held has been looked at by its name before.
+        let is_held = matches!(&deed, Deed::Look(Look::At(path, _)) | Deed::Write(path) if is_held_path(path));
+        // A kernel looks once at a name that it is about to make. A second look shows that something else wanted it.
+        let times_max = if matches!(deed, Deed::Look(Look::At(_, Aspect::Name))) { 2 } else { 1 };
+        if self.is_partial || is_held || self.recent.get(&deed) == Some(&times_max) {
+            return;
         }
+        if deed.redirects() {
+            self.recent.clear();
+        }
+        if matches!(deed, Deed::Look(_) | Deed::Write(_) | Deed::Mkdir { .. }) {
+            *self.recent.entry(deed.clone()).or_default() += 1;
+        }
+        self.bytes += deed.bytes();
+        self.is_partial = self.bytes > BYTES_MAX;
+        self.deeds.push(deed);
     }
+}
 
-    fn count(&mut self, text: &str) {
-        self.look_bytes += text.len() + ENTRY_BYTES;
-        self.is_partial = self.look_bytes > BYTES_MAX;
-    }
+fn look(path: &FsPath, aspect: Aspect) -> Deed {
+    Deed::Look(Look::At(path.clone(), aspect))
 }
 
 /// What one step asks about, and what it changes if it succeeds.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Trace {
-    looks: Vec<(FsPath, Aspect)>,
-    writes: Vec<(FsPath, Write)>,
-    origins: Vec<(FsPath, Origin)>,
-    lists_snapshots: bool,
+    deeds: Vec<Deed>,
+    must_be_empty: Vec<FsPath>,
 }
 
-impl Trace {
-    pub fn of(step: &[Op]) -> Self {
-        let mut trace = Self::default();
-        step.iter().for_each(|op| trace.add(op));
-        trace
-    }
-
-    fn add(&mut self, op: &Op) {
-        use Aspect::{Entries, Name, Names, Note, Notes, Target, Tree};
-        let mut look =
-            |path: &FsPath, aspects: &[Aspect]| self.looks.extend(aspects.iter().map(|it| (path.clone(), *it)));
-        let mut write = |path: &FsPath, how| self.writes.push((path.clone(), how));
+pub(crate) fn trace(step: &[Op]) -> Trace {
+    use Aspect::{Entries, Name, Names, Note, Notes, Target, Tree};
+    let Trace { mut deeds, mut must_be_empty } = Trace::default();
+    for op in step {
         match op {
             Op::Stat { path, follow: false }
             | Op::Expect { path, .. }
             | Op::ExpectLastLink { path }
-            | Op::Hold { path } => look(path, &[Name]),
+            | Op::Find { seen_at: path, .. }
+            | Op::Hold { path } => deeds.push(look(path, Name)),
             Op::Stat { path, follow: true } | Op::Locate { path, .. } | Op::HasRead { path, .. } => {
-                look(path, &[Target])
+                deeds.push(look(path, Target));
             }
             // What is read below it has no path of its own.
-            Op::HoldFolder { path } => look(path, &[Target, Tree]),
-            Op::ReadNote { path } => look(path, &[Note]),
-            Op::List { path, detail: Detail::Names, .. } => look(path, &[Target, Names]),
-            Op::List { path, detail: Detail::Stats, .. } => look(path, &[Target, Entries]),
-            Op::List { path, detail: Detail::StatsAndNotes, .. } => look(path, &[Target, Notes]),
-            Op::Find { seen_at, .. } => look(seen_at, &[Name]),
-            Op::ListSnapshots => self.lists_snapshots = true,
-            Op::Mkdir { path, .. } | Op::SetAttributes { path, .. } => write(path, Write::Folder),
+            Op::HoldFolder { path } => deeds.push(look(path, Tree)),
+            Op::ReadNote { path } => deeds.push(look(path, Note)),
+            Op::List { path, detail: Detail::Names, .. } => deeds.push(look(path, Names)),
+            Op::List { path, detail: Detail::Stats, .. } => deeds.push(look(path, Entries)),
+            Op::List { path, detail: Detail::StatsAndNotes, .. } => deeds.push(look(path, Notes)),
+            Op::ListSnapshots => deeds.push(Deed::Look(Look::Snapshot(None))),
+            Op::Mkdir { path, parents, .. } => deeds.push(Deed::Mkdir { path: path.clone(), parents: *parents }),
             Op::Create { path, .. }
             | Op::Write { path, .. }
             | Op::Truncate { path, .. }
-            | Op::WriteNote { path, .. } => write(path, Write::Bytes),
-            Op::Remove { path, .. } => write(path, Write::Removal),
-            Op::Symlink { path, target } => {
-                write(path, Write::Name);
-                self.origins.push((path.clone(), Origin::Link(target.clone())));
+            | Op::SetAttributes { path, .. }
+            | Op::WriteNote { path, .. } => deeds.push(Deed::Write(path.clone())),
+            Op::Remove { path, what } => {
+                deeds.push(Deed::Remove(path.clone()));
+                must_be_empty
+                    .extend(matches!(what, Removal::EmptyFolder | Removal::FileOrEmptyFolder).then(|| path.clone()));
             }
-            Op::Rename { from, to, .. } => {
-                look(from, &[Name]);
-                write(from, Write::Removal);
-                write(to, Write::Name);
-                self.origins.push((to.clone(), Origin::Brought(from.clone())));
+            Op::Symlink { path, target } => deeds.push(Deed::Symlink { path: path.clone(), target: target.clone() }),
+            Op::Rename { from, to, replace } => {
+                deeds.extend([look(from, Name), Deed::Rename { from: from.clone(), to: to.clone() }]);
+                must_be_empty.extend(replace.then(|| to.clone()));
             }
-            Op::Clone { from, to, recursive: false } => {
-                look(from, &[Target]);
-                write(to, Write::Name);
-            }
-            Op::Clone { from, to, recursive: true } => {
-                look(from, &[Name, Tree]);
-                write(to, Write::Name);
-                self.origins.push((to.clone(), Origin::Brought(from.clone())));
+            Op::Clone { from, to, recursive } => {
+                let copy = Deed::Clone { from: from.clone(), to: to.clone(), follows: !recursive };
+                deeds.extend([look(from, if *recursive { Name } else { Target }), copy]);
             }
             Op::Link { target, path } => {
-                look(target, &[Target]);
-                write(path, Write::Name);
+                deeds.extend([look(target, Target), Deed::Link { from: target.clone(), to: path.clone() }]);
             }
             Op::CreateSnapshot { .. }
             | Op::DeleteSnapshot { .. }
@@ -204,5 +215,122 @@ impl Trace {
             | Op::ExpectLasting { .. }
             | Op::KeepRemoved { .. } => {}
         }
+    }
+    Trace { deeds, must_be_empty }
+}
+
+/// Makes a footprint of requests that overlap, and may be answered in another order than that in which they ran.
+#[derive(Default)]
+pub(crate) struct Tracker(Mutex<Line>);
+
+#[derive(Clone, Default)]
+struct Line {
+    footprint: Footprint,
+    /// From the first request that is still under way.
+    waiting: VecDeque<Waiting>,
+    passed: usize,
+}
+
+#[derive(Clone)]
+struct Waiting {
+    traces: Vec<Trace>,
+    /// Whether each succeeded, if that is known.
+    outcomes: Vec<bool>,
+    is_over: bool,
+    /// It only looks, and may do so at any time until it is over.
+    is_loose: bool,
+}
+
+/// A request's place in the order, until it is over.
+pub(crate) struct Turn<'a> {
+    tracker: &'a Tracker,
+    number: usize,
+}
+
+impl Tracker {
+    pub fn footprint(&self) -> Footprint {
+        let mut line = self.0.lock().clone();
+        line.waiting.iter_mut().for_each(|request| request.is_over = true);
+        line.advance();
+        line.footprint
+    }
+
+    pub fn note_snapshot(&self, name: &str) {
+        self.0.lock().footprint.note(Deed::Look(Look::Snapshot(Some(name.to_owned()))));
+    }
+
+    /// Call it in the order in which steps will run.
+    pub fn queue(&self, traces: Vec<Trace>) -> Turn<'_> {
+        let mut line = self.0.lock();
+        let redirects = traces.iter().flat_map(|trace| &trace.deeds).any(Deed::redirects);
+        let number = line.push(Waiting { traces, outcomes: Vec::new(), is_over: false, is_loose: false });
+        if redirects {
+            let loose = line.waiting.iter().filter(|request| request.is_loose && !request.is_over);
+            let traces = loose.flat_map(|request| request.traces.clone()).collect();
+            line.push(Waiting { traces, outcomes: Vec::new(), is_over: true, is_loose: false });
+        }
+        Turn { tracker: self, number }
+    }
+
+    pub fn reading<'p>(&self, paths: impl Iterator<Item = &'p FsPath>) -> Turn<'_> {
+        let traces = vec![Trace { deeds: paths.map(|path| look(path, Aspect::Target)).collect(), ..Trace::default() }];
+        let number = self.0.lock().push(Waiting { traces, outcomes: Vec::new(), is_over: false, is_loose: true });
+        Turn { tracker: self, number }
+    }
+}
+
+impl Line {
+    fn push(&mut self, request: Waiting) -> usize {
+        self.waiting.push_back(request);
+        self.passed + self.waiting.len() - 1
+    }
+
+    fn advance(&mut self) {
+        while self.waiting.front().is_some_and(|request| request.is_over) {
+            let Some(Waiting { traces, outcomes, .. }) = self.waiting.pop_front() else { return };
+            self.passed += 1;
+            for (step, trace) in traces.into_iter().enumerate() {
+                let changes = trace.deeds.iter().any(|deed| !matches!(deed, Deed::Look(_)));
+                self.footprint.is_partial |= changes && step >= outcomes.len();
+                self.footprint.note_trace(trace, outcomes.get(step) == Some(&true));
+            }
+        }
+    }
+}
+
+impl Turn<'_> {
+    /// Says whether each step succeeded.
+    pub fn end(self, outcomes: Vec<bool>) {
+        let line = &mut *self.tracker.0.lock();
+        line.waiting[self.number - line.passed].outcomes = outcomes;
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        let line = &mut *self.tracker.0.lock();
+        line.waiting[self.number - line.passed].is_over = true;
+        line.advance();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn deeds_are_in_the_order_in_which_they_ran_and_a_read_counts_on_each_side_of_a_move() {
+        let [from, to, file] = ["/d", "/e", "/e/f"].map(|path| path.parse::<FsPath>().unwrap());
+        let tracker = Tracker::default();
+        let reading = tracker.reading([&file].into_iter());
+        let moving = tracker.queue(vec![trace(&[Op::Rename { from: from.clone(), to: to.clone(), replace: false }])]);
+        tracker.queue(vec![trace(&[Op::Stat { path: to.clone(), follow: false }])]).end(vec![true]);
+        drop(reading);
+        assert!(tracker.footprint().is_partial, "nobody knows yet whether it was moved");
+        moving.end(vec![true]);
+        let (read, moved) = (look(&file, Aspect::Target), Deed::Rename { from: from.clone(), to: to.clone() });
+        let Footprint { deeds, is_partial, .. } = tracker.footprint();
+        assert_eq!(deeds, [read.clone(), look(&from, Aspect::Name), moved, read, look(&to, Aspect::Name)]);
+        assert!(!is_partial);
     }
 }

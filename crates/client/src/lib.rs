@@ -69,7 +69,7 @@ pub use config::{
     CLUSTER_VARIABLE, ClientConfig, Options, TRANSACTION_CLUSTER_VARIABLE, TRANSACTION_VARIABLE, check_joinable,
 };
 pub use files::{FileRange, Files, TO_THE_END};
-pub use footprint::{Aspect, Footprint, Look, Origin, Write};
+pub use footprint::{Aspect, Deed, Footprint, Look};
 pub use join::{Commands, Courier, JOIN_VERSION, Settler, Sharing};
 pub use pinned::PinnedFile;
 pub use reader::Reader;

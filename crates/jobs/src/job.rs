@@ -45,7 +45,7 @@ use crate::spec::Spec;
 
 /// Begins the note of a [`Win`]. A job may outlive the program that began it, and a note of another format may well
 /// decode, to something else.
-const WIN_FORMAT: &[u8] = b"win 5";
+const WIN_FORMAT: &[u8] = b"win 6";
 
 /// Names within a job's `work`.
 pub const PUBLISHED_PREFIX: &str = "published";
@@ -390,7 +390,7 @@ mod tests {
     #[test]
     fn a_win_of_an_older_format_is_refused() {
         let older = wire::encode(&Win { input_bytes: 1000, output_bytes: 300, ..Win::default() });
-        assert!(Win::from_note(&[b"win 4", &older[..]].concat()).is_err());
+        assert!(Win::from_note(&[b"win 5", &older[..]].concat()).is_err());
         assert!(Win::from_note(&older).unwrap_err().message.contains("another version"));
 
         let win: Win = wire::decode(&older).unwrap();

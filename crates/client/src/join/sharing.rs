@@ -23,9 +23,9 @@ use super::unfinished::Unfinished;
 use super::{Commands, Courier, Participant};
 use crate::backend::{Backend, Edit};
 use crate::change::HELD_BYTES_MAX;
-use crate::footprint::Trace;
+use crate::footprint::{Tracker, trace};
 use crate::read::{self, ROUND_RANGES_MAX};
-use crate::{Aspect, Files, Footprint, Transaction};
+use crate::{Files, Footprint, Transaction};
 
 /// Further participants wait in the socket's backlog.
 const CONNECTIONS_MAX: usize = 1024;
@@ -62,7 +62,7 @@ impl Sharing {
             places_to_stay: Semaphore::new(CONNECTIONS_KEPT_MAX),
             snapshots: Mutex::default(),
             activity: Mutex::default(),
-            footprint: Mutex::default(),
+            tracker: Tracker::default(),
         });
         Ok(Self {
             socket: socket.to_owned(),
@@ -90,7 +90,7 @@ impl Sharing {
 
     /// Where the participants have looked and written so far.
     pub fn footprint(&self) -> Footprint {
-        self.shared.footprint.lock().clone()
+        self.shared.tracker.footprint()
     }
 
     /// Fails if a participant still [owes](Files::owe) a file. Call it when their work has ended, before the commit.
@@ -140,7 +140,7 @@ pub(super) struct Shared {
     /// A transaction for each named snapshot being read, so that a name cannot change its meaning in mid-file.
     snapshots: Mutex<BTreeMap<String, Transaction>>,
     activity: Mutex<Activity>,
-    footprint: Mutex<Footprint>,
+    tracker: Tracker,
 }
 
 #[derive(Default)]
@@ -231,15 +231,21 @@ impl Shared {
         at.as_deref().map(pactfs_types::check_name).transpose()?;
         self.budget.log(&action).await?;
         // What a snapshot shows depends only on which snapshot has that name.
-        let note = |note: &mut dyn FnMut(&mut Footprint)| at.is_none().then(|| note(&mut self.footprint.lock()));
+        let tracker = at.is_none().then_some(&self.tracker);
         let txn = match &at {
             Some(snapshot) => {
-                self.footprint.lock().note_snapshot(Some(snapshot));
+                self.tracker.note_snapshot(snapshot);
                 self.reading(snapshot.clone()).await?
             }
             None => self.txn.clone(),
         };
         let driver = txn.driver();
+        let submit = async |edits: Vec<Edit>| {
+            let (traces, mut turn) = (edits.iter().map(|edit| trace(&edit.ops)).collect(), None);
+            let results = driver.submit(edits, || turn = tracker.map(|tracker| tracker.queue(traces))).await?;
+            turn.into_iter().for_each(|turn| turn.end(results.iter().map(Result::is_ok).collect()));
+            Ok::<_, Error>(results)
+        };
         let mut parts = Vec::new();
         let response = match action {
             Action::Describe => Response::Description(self.describe()),
@@ -253,11 +259,7 @@ impl Shared {
                 Response::Done
             }
             Action::Run(steps) => {
-                let traces = Vec::from_iter(steps.iter().map(|step| Trace::of(step)));
-                let mut results = driver.run(steps).await?;
-                for (trace, result) in traces.iter().zip(&results) {
-                    note(&mut |footprint| footprint.note_step(trace, result.is_ok()));
-                }
+                let mut results = submit(steps.into_iter().map(Edit::from).collect()).await?;
                 results.iter_mut().flatten().flatten().for_each(remove_tickets);
                 Response::Results(results)
             }
@@ -266,16 +268,14 @@ impl Shared {
                     small_writes.into_iter().map(|(place, bytes)| Some((place, take(&mut body, bytes)?)));
                 let small_writes =
                     small_writes.collect::<Option<_>>().ok_or_else(|| Error::invalid("a write lacks its bytes"))?;
-                let trace = Trace::of(&ops);
-                let applied = driver.apply(Edit { ops, small_writes }).await;
-                note(&mut |footprint| footprint.note_step(&trace, applied.is_ok()));
-                applied.map(|()| Response::Done)?
+                let applied = submit(vec![Edit { ops, small_writes }]).await?.pop();
+                applied.ok_or_else(|| Error::unavailable("an answer is missing"))?.map(|_| Response::Done)?
             }
             Action::Store { copies } => Response::Piece(driver.store(body, copies).await?),
             Action::Flush => driver.flush().await.map(|()| Response::Done)?,
             Action::Read(ranges) if ranges.len() > ROUND_RANGES_MAX => return Err(Error::invalid("too many ranges")),
             Action::Read(ranges) => {
-                note(&mut |footprint| ranges.iter().for_each(|range| footprint.note_look(&range.path, Aspect::Target)));
+                let _turn = tracker.map(|tracker| tracker.reading(ranges.iter().map(|range| &range.path)));
                 let portions = read::round(driver, &ranges).await?.into_iter().map(|portion| {
                     let portion = portion?;
                     let bytes = portion.parts.iter().map(Bytes::len).sum();

@@ -1,218 +1,222 @@
 //! Putting a task's questions again, and what is kept of the answers.
 
-use std::cmp::Ordering;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
+use std::num::Wrapping;
 
 use pactfs_client::{Aspect, Files, Look};
-use pactfs_types::op::{Answer, Detail, Entry, JOB_SNAPSHOT_PREFIX, Kind, Op, Stat, StepResult};
+use pactfs_types::op::{Answer, Detail, Entry, JOB_SNAPSHOT_PREFIX, Kind, Op, PAGE_MAX, Stat, Step, StepResult};
 use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Position, Result, TxnId, wire};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-pub(super) const LOOKS_AT_ONCE: usize = 256;
+const LOOKS_AT_ONCE: usize = 256;
 
-/// Of an answer. That of a listing is the sum of what its names [contribute](Self::under).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Digest {
-    /// Of a file, which one it is.
-    pub what: u64,
-    /// Of a file: the batch that last changed it, and the transaction.
-    pub version: Option<(Position, TxnId)>,
-    /// Of a name in a listing that has notes.
-    note: u64,
+/// Of an answer. That of a listing is a sum, in which each name has its share.
+pub type Digest = Wrapping<u64>;
+/// Of a name that nothing has, and of a listing with nothing in it.
+pub(super) const NOTHING: Digest = Wrapping(0);
+
+/// Whatever answers questions about files.
+pub trait Ask: Sync {
+    fn ask(&self, steps: Vec<Step>) -> impl Future<Output = Result<Vec<StepResult>>> + Send;
 }
 
-impl Digest {
-    /// Of a name that nothing has, and of a listing with nothing in it.
-    pub const NOTHING: Self = Self { what: 0, version: None, note: 0 };
-
-    /// Files are compared by version, never by time.
-    pub fn of(stat: &Stat) -> Self {
-        match stat.kind {
-            Kind::File => Self { version: Some((stat.changed, stat.changed_by)), ..Self::plain(&stat.inode) },
-            kind => Self::plain(&(kind, &stat.target)),
-        }
-    }
-
-    /// It sorts before every version of the same file.
-    pub fn without_version(self) -> Self {
-        Self { what: self.what, ..Self::NOTHING }
-    }
-
-    fn plain(answer: &impl Serialize) -> Self {
-        Self { what: hash(answer), ..Self::NOTHING }
-    }
-
-    fn of_refusal(error: Error) -> Result<Self> {
-        match error.kind {
-            kind if kind.ends_transaction() => Err(error),
-            ErrorKind::NotFound | ErrorKind::NotADirectory => Ok(Self::NOTHING),
-            kind => Ok(Self::plain(&("refused", kind))),
-        }
-    }
-
-    /// Of a listing, once what has `name` in it is `to` and no longer `from`.
-    pub fn with(self, name: &str, from: Self, to: Self) -> Self {
-        Self { what: self.what.wrapping_sub(from.under(name)).wrapping_add(to.under(name)), ..Self::NOTHING }
-    }
-
-    fn under(self, name: &str) -> u64 {
-        if self == Self::NOTHING { 0 } else { hash(&(name, self)) }
+impl Ask for Files {
+    fn ask(&self, steps: Vec<Step>) -> impl Future<Output = Result<Vec<StepResult>>> + Send {
+        self.run_steps(steps)
     }
 }
 
-fn hash(value: &impl Serialize) -> u64 {
-    xxh3_64(&wire::encode(value))
+/// What has a name. A folder is known only by what is in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Thing {
+    Nothing,
+    Folder,
+    /// With the digest of its target.
+    Link(Digest),
+    File(InodeId, Version),
+    Refusal(Digest),
+}
+
+/// Files are compared by version, never by time. See [`Stat`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Version {
+    pub changed_by: TxnId,
+    pub changed: Position,
+    pub changed_before_job: Position,
+}
+
+/// What has a name, or why that cannot be told.
+pub(super) type Found = Result<Stat, ErrorKind>;
+
+impl Thing {
+    pub(super) fn of(found: Result<&Stat, &ErrorKind>) -> Self {
+        match found {
+            Ok(&Stat { kind: Kind::File, inode, changed_by, changed, changed_before_job, .. }) => {
+                Self::File(inode, Version { changed_by, changed, changed_before_job })
+            }
+            Ok(Stat { kind: Kind::Dir, .. }) => Self::Folder,
+            Ok(Stat { kind: Kind::Symlink, target, .. }) => Self::Link(hash(target)),
+            Err(ErrorKind::NotFound | ErrorKind::NotADirectory) => Self::Nothing,
+            Err(kind) => Self::Refusal(hash(kind)),
+        }
+    }
+
+    pub(super) fn kind(self) -> Option<Kind> {
+        match self {
+            Self::Folder => Some(Kind::Dir),
+            Self::Link(_) => Some(Kind::Symlink),
+            Self::File(..) => Some(Kind::File),
+            Self::Nothing | Self::Refusal(_) => None,
+        }
+    }
+
+    /// The same for every version of a file.
+    pub(super) fn identity(self) -> Digest {
+        match self {
+            Self::Nothing => NOTHING,
+            Self::File(inode, _) => hash(&("file", inode)),
+            other => hash(&other),
+        }
+    }
+
+    /// A file's version is a share of its own, which is the same under any name.
+    pub(super) fn version(self) -> Digest {
+        if let Self::File(inode, version) = self { hash(&(inode, version.changed_by)) } else { NOTHING }
+    }
+
+    pub(super) fn digest(self) -> Digest {
+        self.identity() + self.version()
+    }
+
+    /// In a listing of names alone, and in one with more. A note's is apart.
+    pub(super) fn shares(self, name: &str) -> [Digest; 2] {
+        self.kind().map_or([NOTHING; 2], |kind| [hash(&(name, kind)), hash(&(name, self.identity())) + self.version()])
+    }
+}
+
+fn hash(value: &impl Serialize) -> Digest {
+    Wrapping(xxh3_64(&wire::encode(value)))
 }
 
 pub(super) fn is_listing(aspect: Aspect) -> bool {
     !matches!(aspect, Aspect::Name | Aspect::Target | Aspect::Note)
 }
 
+/// The answer to each operation, or what kind of refusal it met.
+async fn each(files: &impl Ask, ops: Vec<Op>) -> Result<Vec<Result<Answer, ErrorKind>>> {
+    let mut answers = Vec::with_capacity(ops.len());
+    for ops in ops.chunks(LOOKS_AT_ONCE) {
+        for result in files.ask(ops.iter().map(|op| vec![op.clone()]).collect()).await? {
+            answers.push(match result {
+                Ok(mut answers) => Ok(answers.pop().ok_or_else(missing)?),
+                Err(error) if error.kind.ends_transaction() => return Err(error),
+                Err(error) => Err(error.kind),
+            });
+        }
+    }
+    Ok(answers)
+}
+
+fn missing() -> Error {
+    Error::unavailable("an answer is missing")
+}
+
+/// Calls `visit` with what has each name, in order.
+pub(super) async fn find(files: &impl Ask, paths: &[FsPath], mut visit: impl FnMut(usize, Found)) -> Result<()> {
+    for (chunk, paths) in paths.chunks(LOOKS_AT_ONCE).enumerate() {
+        let ops = paths.iter().map(|path| Op::Stat { path: path.clone(), follow: false }).collect();
+        for (index, answer) in each(files, ops).await?.into_iter().enumerate() {
+            match answer {
+                Ok(Answer::Stat(stat)) => visit(chunk * LOOKS_AT_ONCE + index, Ok(stat)),
+                Ok(_) => return Err(missing()),
+                Err(kind) => visit(chunk * LOOKS_AT_ONCE + index, Err(kind)),
+            }
+        }
+    }
+    Ok(())
+}
+
 /// The digest of each look's answer. Listings leave out `output`, and the folders that lead to it.
-pub(super) async fn answers(files: &Files, looks: &[&Look], output: Option<&FsPath>) -> Result<Vec<Digest>> {
+pub(super) async fn answers(files: &impl Ask, looks: &[&Look], output: Option<&FsPath>) -> Result<Vec<Digest>> {
     let mut digests = Vec::with_capacity(looks.len());
     for looks in looks.chunks(LOOKS_AT_ONCE) {
-        let ask = |look: &Look| match look.clone() {
+        let ask = |look: &&Look| match (*look).clone() {
             Look::At(path, Aspect::Note) => Op::ReadNote { path },
             Look::At(path, aspect) => Op::Stat { path, follow: aspect != Aspect::Name },
             Look::Snapshot(_) => Op::ListSnapshots,
         };
-        let results = files.run_steps(looks.iter().map(|look| vec![ask(look)]).collect()).await?;
-        for (look, result) in looks.iter().zip(results) {
-            digests.push(match look {
-                Look::At(path, aspect) if is_listing(*aspect) => {
-                    Listing::new(files, path, *aspect, output).sum().await?
+        for (look, answer) in looks.iter().zip(each(files, looks.iter().map(ask).collect()).await?) {
+            digests.push(match (look, answer) {
+                (Look::At(path, Aspect::Tree), _) => sum_tree(files, path, output).await?,
+                (Look::At(path, aspect), _) if is_listing(*aspect) => {
+                    list(files, path, *aspect, output, |_| ()).await?
                 }
-                look => digest(look, result)?,
+                (_, Ok(Answer::Stat(stat))) => Thing::of(Ok(&stat)).digest(),
+                (_, Ok(Answer::Note(note))) => hash(&note),
+                (Look::Snapshot(wanted), Ok(Answer::Snapshots(all))) => {
+                    let is_wanted =
+                        |name: &String| wanted.as_ref().map_or(!name.starts_with(JOB_SNAPSHOT_PREFIX), |it| it == name);
+                    let positions = all.into_iter().map(|it| (it.name, it.position));
+                    hash(&BTreeMap::from_iter(positions.filter(|(name, _)| is_wanted(name))))
+                }
+                (_, Ok(_)) => return Err(missing()),
+                (_, Err(kind)) => Thing::of(Err(&kind)).digest(),
             });
         }
     }
     Ok(digests)
 }
 
-fn digest(look: &Look, result: StepResult) -> Result<Digest> {
-    Ok(match (result.map(|mut answers| answers.pop()), look) {
-        (Ok(Some(Answer::Stat(stat))), _) => Digest::of(&stat),
-        (Ok(Some(Answer::Note(note))), _) => Digest::plain(&note),
-        (Ok(Some(Answer::Snapshots(all))), Look::Snapshot(wanted)) => {
-            let is_wanted =
-                |name: &String| wanted.as_ref().map_or(!name.starts_with(JOB_SNAPSHOT_PREFIX), |it| it == name);
-            let positions = all.into_iter().map(|it| (it.name, it.position)).filter(|(name, _)| is_wanted(name));
-            Digest::plain(&BTreeMap::<String, Position>::from_iter(positions))
-        }
-        (Ok(_), _) => return Err(Error::unavailable("an answer is missing")),
-        (Err(error), _) => Digest::of_refusal(error)?,
-    })
-}
-
-/// What a look at a folder shows, name by name and a page at a time.
-pub(super) struct Listing<'a> {
-    files: &'a Files,
-    top: &'a FsPath,
-    aspect: Aspect,
-    output: Option<&'a FsPath>,
-    /// The folders that are being gone through, the innermost last.
-    open: Vec<Folder>,
-}
-
-struct Folder {
-    path: FsPath,
-    entries: VecDeque<Entry>,
-    after: Option<String>,
-    has_more: bool,
-}
-
-/// What a listing has under one name.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Listed {
-    pub digest: Digest,
-    pub inode: Option<InodeId>,
-}
-
-impl<'a> Listing<'a> {
-    pub fn new(files: &'a Files, top: &'a FsPath, aspect: Aspect, output: Option<&'a FsPath>) -> Self {
-        Self { files, top, aspect, output, open: vec![Folder::new(top.clone())] }
-    }
-
-    async fn sum(mut self) -> Result<Digest> {
-        let mut sum = Digest::NOTHING;
-        while let Some((name, listed)) = self.next().await? {
-            sum = sum.with(&name, Digest::NOTHING, listed.digest);
-        }
-        Ok(sum)
-    }
-
-    /// Calls `visit` with each name that is in either, and what this and `other` have there, while it returns true.
-    pub async fn beside(mut self, mut other: Self, mut visit: impl FnMut(&str, Listed, Listed) -> bool) -> Result<()> {
-        let (mut ours, mut theirs) = (self.next().await?, other.next().await?);
-        loop {
-            let (name, order) = match (&ours, &theirs) {
-                (None, None) => return Ok(()),
-                (Some((name, _)), None) => (name, Ordering::Less),
-                (None, Some((name, _))) => (name, Ordering::Greater),
-                (Some((our, _)), Some((their, _))) => match our.split('/').cmp(their.split('/')) {
-                    Ordering::Greater => (their, Ordering::Greater),
-                    order => (our, order),
-                },
-            };
-            let listed =
-                |it: &Option<(_, Listed)>, is_due| it.as_ref().filter(|_| is_due).map(|it| it.1).unwrap_or_default();
-            if !visit(name, listed(&ours, order.is_le()), listed(&theirs, order.is_ge())) {
-                return Ok(());
-            }
-            if order.is_le() {
-                ours = self.next().await?;
-            }
-            if order.is_ge() {
-                theirs = other.next().await?;
-            }
-        }
-    }
-
-    /// A name is a path below the top, with a slash before it. A folder that refuses has an empty one below it.
-    async fn next(&mut self) -> Result<Option<(String, Listed)>> {
-        let detail = match self.aspect {
-            Aspect::Names => Detail::Names,
-            Aspect::Entries => Detail::Stats,
-            _ => Detail::StatsAndNotes,
+async fn sum_tree(files: &impl Ask, top: &FsPath, output: Option<&FsPath>) -> Result<Digest> {
+    let (mut folders, mut sum) = (vec![top.clone()], NOTHING);
+    while let Some(folder) = folders.pop() {
+        let descend = |entry: &Entry| {
+            let below = folder.join(&entry.name).ok().filter(|_| entry.kind == Kind::Dir);
+            folders.extend(below.filter(|below| Some(below) != output));
         };
-        while let Some(folder) = self.open.last_mut() {
-            let below = folder.path.below(self.top).unwrap_or_default();
-            let prefix = if below.is_empty() { "/".to_owned() } else { format!("/{below}/") };
-            let Some(entry) = folder.entries.pop_front() else {
-                if !std::mem::take(&mut folder.has_more) {
-                    self.open.pop();
-                    continue;
-                }
-                match self.files.list_page(&folder.path, folder.after.take(), detail).await {
-                    Ok(page) => {
-                        folder.after = page.entries.last().map(|last| last.name.clone());
-                        (folder.entries, folder.has_more) = (page.entries.into(), page.more);
-                    }
-                    Err(error) => {
-                        return Ok(Some((prefix, Listed { digest: Digest::of_refusal(error)?, inode: None })));
-                    }
-                }
-                continue;
-            };
-            let path = folder.path.join(&entry.name).ok();
-            let to_output = path.as_ref().zip(self.output).and_then(|(path, output)| output.below(path));
-            let (is_output, is_listed) = (to_output == Some(""), to_output.is_none());
-            let descends = self.aspect == Aspect::Tree && entry.kind == Kind::Dir && !is_output;
-            self.open.extend(path.filter(|_| descends).map(Folder::new));
-            if is_listed {
-                let mut digest = entry.stat.as_ref().map_or(Digest::plain(&entry.kind), Digest::of);
-                digest.note = entry.note.filter(|note| !note.is_empty()).map_or(0, |note| hash(&note));
-                return Ok(Some((prefix + &entry.name, Listed { digest, inode: Some(entry.inode) })));
+        let listing = list(files, &folder, Aspect::Tree, output, descend).await?;
+        sum += if listing == NOTHING { NOTHING } else { hash(&(&folder, listing)) };
+    }
+    Ok(sum)
+}
+
+/// Gives the digest of one folder's listing, and calls `visit` with each entry.
+pub(super) async fn list(
+    files: &impl Ask,
+    folder: &FsPath,
+    aspect: Aspect,
+    output: Option<&FsPath>,
+    mut visit: impl FnMut(&Entry),
+) -> Result<Digest> {
+    let detail = match aspect {
+        Aspect::Names => Detail::Names,
+        Aspect::Entries => Detail::Stats,
+        _ => Detail::StatsAndNotes,
+    };
+    let (left_out, mut sum, mut after) = (way_to(output, folder), NOTHING, None);
+    loop {
+        let ask = Op::List { path: folder.clone(), after, limit: PAGE_MAX, detail };
+        let page = match each(files, vec![ask]).await?.pop() {
+            Some(Ok(Answer::Listing(page))) => page,
+            Some(Err(kind)) => return Ok(Thing::of(Err(&kind)).digest()),
+            _ => return Err(missing()),
+        };
+        for entry @ Entry { name, kind, inode, stat, note } in &page.entries {
+            visit(entry);
+            if left_out != Some(name) {
+                sum += stat.as_ref().map_or(hash(&(name, kind)), |stat| Thing::of(Ok(stat)).shares(name)[1]);
+                sum += note.as_ref().filter(|note| !note.is_empty()).map_or(NOTHING, |note| hash(&(inode, note)));
             }
         }
-        Ok(None)
+        after = page.entries.last().filter(|_| page.more).map(|last| last.name.clone());
+        if after.is_none() {
+            return Ok(sum);
+        }
     }
 }
 
-impl Folder {
-    fn new(path: FsPath) -> Self {
-        Self { path, entries: VecDeque::new(), after: None, has_more: true }
-    }
+/// The name in `folder` that is `output`, or leads to it.
+pub(super) fn way_to<'a>(output: Option<&'a FsPath>, folder: &FsPath) -> Option<&'a str> {
+    output?.below(folder)?.split('/').next().filter(|name| !name.is_empty())
 }

@@ -1,36 +1,43 @@
 //! What a job's tasks have seen of the filesystem, through `data` or their transactions, and whether it is still so.
 //!
-//! A task's [`Footprint`] holds only its questions. Its worker puts them again before the attempt commits, and keeps a
-//! digest of each answer. Those are the answers that the task had: `data` shows a snapshot, and a transaction commits
-//! only if what it read is unchanged. To tell whether a fresh run would see the same, a scheduler puts them once more.
+//! A task's [`Footprint`] holds only its questions and changes. Before the attempt commits, its worker [retraces](retracing)
+//! them, and records what the task found under each name that it used, and what it leaves under each that it changed. Those
+//! are the answers that the task had: `data` shows a snapshot, and a transaction commits only if what it read is unchanged.
 //!
-//! A job may change what it has seen, as by writing in a folder that it listed. So when it ends, its tasks' records are
-//! [settled](Settled::new) into one that allows for the job's own writes, and for nobody else's.
+//! When the job ends, its tasks' records are played in the order of their commits onto one [picture] of the filesystem.
+//! **Only the job's own changes alter the picture, so wherever a task or the present shows something else, somebody else has
+//! been at work.** The last picture is [settled](Settled::new) into questions with their answers. To tell whether a fresh run
+//! would see the same, a scheduler puts those once more.
 
 mod digests;
+mod picture;
+mod retracing;
 mod settling;
-mod ways;
+#[cfg(test)]
+mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use pactfs_client::{Aspect, Files, Footprint, Look, Write};
-use pactfs_types::{FsPath, PATH_BYTES_MAX, Position, Result, TxnId};
+use pactfs_client::{Aspect, Footprint, Look};
+use pactfs_types::{FsPath, Position, Result, TxnId};
 use serde::{Deserialize, Serialize};
 
-use digests::{Digest, Listed, Listing, answers, is_listing};
+use digests::{Ask, Digest, Thing};
 pub use settling::Settled;
-use ways::Places;
 
-/// Of the names in which one task's listings differ from the job's pin.
-const CHANGES_BYTES_MAX: usize = 16 << 20;
-/// What such a name takes in memory beside its text.
-const CHANGE_OVERHEAD_BYTES: usize = 64;
-
+/// Its paths have no link on the way, and none is [internal](Footprint::is_internal).
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Reads {
-    /// Tasks that had different answers each have an entry.
-    pub seen: BTreeSet<(Look, Finding)>,
-    pub writes: BTreeSet<(FsPath, Write)>,
+    /// What was there before the task's transaction, in order.
+    pub seen: Vec<Arc<Sighting>>,
+    /// Of that transaction.
+    pub snapshot: Position,
+    /// What `data` showed, likewise.
+    pub pinned: Vec<Arc<Sighting>>,
+    pub pinned_at: Position,
+    /// What has each name that its transaction changes, by the path that the name has afterwards.
+    pub left: BTreeMap<FsPath, Left>,
     /// There was too much to record, so any change may matter.
     pub is_partial: bool,
     /// If they were too many for a note, all of the above are in a file of their own, and this is its hash.
@@ -40,18 +47,40 @@ pub struct Reads {
     pub commit: Option<(TxnId, Position)>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Finding {
-    digest: Digest,
-    /// Of a listing: what it had under each name that the job's pin shows otherwise. So all of it can be told again, once
-    /// it is known which names are the job's own.
-    since_pin: BTreeMap<String, Digest>,
+/// The first two also say that each name on the way is a folder's.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Sighting {
+    Name(FsPath, Thing, Heed),
+    /// Of one folder. A tree has one for each.
+    Listing(FsPath, Aspect, Digest),
+    /// One that led past a missing name, or to what the task itself had put there.
+    Question(FsPath, Aspect),
+    /// Of snapshots, or of the note of what another sighting has found.
+    Other(Look, Digest),
 }
 
-impl Finding {
-    pub fn names(&self) -> usize {
-        self.since_pin.len()
-    }
+/// How much a task has made of a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Heed {
+    /// It has only written there, or further down.
+    Passed,
+    Looked,
+    /// It would have followed a link there.
+    Followed,
+    /// It has found it missing, other than in making it. A kernel stops there, so it may have wanted anything below.
+    Missed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Left {
+    /// Anything but a folder.
+    Thing(Thing),
+    /// A new one.
+    Folder,
+    /// A missing parent, which is merged with one that has been made meanwhile.
+    Parent,
+    /// The folder that had this path.
+    Moved(FsPath),
 }
 
 impl Reads {
@@ -60,44 +89,22 @@ impl Reads {
     }
 
     pub fn has_looked(&self) -> bool {
-        self.is_partial || self.filed.is_some() || !self.seen.is_empty()
+        let is_look = |sighting: &Arc<Sighting>| !matches!(**sighting, Sighting::Name(.., Heed::Passed));
+        self.is_partial || self.filed.is_some() || self.seen.iter().chain(&self.pinned).any(is_look)
     }
 
-    /// What one task has seen through `data`, which shows what is `pinned`, and in its transaction. `now` must be outside
-    /// that, where it adds nothing that could conflict.
-    pub async fn observe(pinned: &Files, now: &Files, data: Footprint, transaction: Footprint) -> Result<Self> {
-        let (Some(data), Some(live)) = (Places::as_spelt(data), Places::find(now, transaction).await?) else {
-            return Ok(Self::partial());
-        };
-        let (mut reads, mut bytes) = (Self { writes: live.writes, ..Self::default() }, 0);
-        let is_plain = |look: &Look| !matches!(look, Look::At(_, aspect) if is_listing(*aspect));
-        let (plain, listings) = live.looks.into_iter().partition(is_plain);
-        for (files, looks) in [(pinned, data.looks), (now, plain)] {
-            let digests = answers(files, &Vec::from_iter(&looks), None).await?;
-            let findings = digests.into_iter().map(|digest| Finding { digest, ..Finding::default() });
-            reads.seen.extend(looks.into_iter().zip(findings));
+    /// Of a transaction that is `own`. `now` must be outside that, where it adds nothing that could conflict.
+    pub async fn of_transaction(now: &impl Ask, own: &impl Ask, footprint: Footprint) -> Result<Self> {
+        Ok(retracing::retrace(now, own, footprint).await?.unwrap_or_else(Self::partial))
+    }
+
+    /// Adds what the task has seen through `data`, which shows what was `pinned` at `position`.
+    pub async fn add_pinned(&mut self, pinned: &impl Ask, position: Position, footprint: Footprint) -> Result<()> {
+        let Self { seen, is_partial, .. } = Self::of_transaction(pinned, pinned, footprint).await?;
+        if !seen.is_empty() {
+            (self.pinned, self.pinned_at) = (seen, position);
         }
-        for look in listings {
-            let Look::At(path, aspect) = &look else { continue };
-            let mut finding = Finding::default();
-            let note = |name: &str, seen: Listed, pinned: Listed| {
-                finding.digest = finding.digest.with(name, Digest::NOTHING, seen.digest);
-                if seen.digest != pinned.digest {
-                    finding.since_pin.insert(name.to_owned(), seen.digest);
-                    bytes += name.len() + CHANGE_OVERHEAD_BYTES;
-                }
-                // Nobody could ask again about what lies deeper than a path can reach.
-                if *aspect == Aspect::Tree && path.as_str().len() + name.len() > PATH_BYTES_MAX {
-                    bytes += CHANGES_BYTES_MAX + 1;
-                }
-                bytes <= CHANGES_BYTES_MAX
-            };
-            Listing::new(now, path, *aspect, None).beside(Listing::new(pinned, path, *aspect, None), note).await?;
-            if bytes > CHANGES_BYTES_MAX {
-                return Ok(Self::partial());
-            }
-            reads.seen.insert((look, finding));
-        }
-        Ok(reads)
+        self.is_partial |= is_partial;
+        Ok(())
     }
 }

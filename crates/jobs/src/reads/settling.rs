@@ -1,141 +1,113 @@
-//! Allowing for a job's own writes.
-//!
-//! Wherever the filesystem now differs from what a task saw, name by name, we ask who made the difference. If the job did,
-//! the name is from then on expected to stay as it is. If not, it is expected to be as the task saw it.
+//! Turning a job's last [`Picture`] into questions, with the answers that they must go on having.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use pactfs_client::{Aspect, Files, Look, Write};
-use pactfs_types::op::{Answer, Kind, Op, Stat};
-use pactfs_types::{FsPath, InodeId, Position, Result, TxnId};
+use pactfs_client::{Aspect, Footprint, Look};
+use pactfs_types::op::Kind;
+use pactfs_types::{FsPath, Position, Result};
 use serde::{Deserialize, Serialize};
 
-use super::digests::{Digest, LOOKS_AT_ONCE, Listed, Listing, answers, is_listing};
-use super::ways::Ways;
-use super::{CHANGE_OVERHEAD_BYTES, Finding, Reads};
+use super::digests::{Ask, Digest, NOTHING, Thing, answers, find, is_listing, way_to};
+use super::picture::{Answer, Holds, Picture, ROOT, Slot};
+use super::retracing::real_name;
+use super::{Heed, Reads, Sighting};
 
-/// Of the names that have changed in all the folders that a job has listed.
-const CHANGES_BYTES_MAX: usize = 64 << 20;
+/// What a path takes in memory beside its text.
+const PATH_OVERHEAD_BYTES: usize = 64;
 
 /// A job's reads when it ended.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Settled {
     expected: BTreeSet<(Look, Digest)>,
+    /// The names that were only written to, with the kind and identity of what they had. Each may lose that, or have another
+    /// of its kind, but must not come to lead a fresh run's writes to something else.
+    passed: Vec<(FsPath, Option<Kind>, Digest)>,
+    /// What somebody else changed between two tasks. No later change can mend that.
+    meddled: Option<Look>,
     /// What it was about to publish, with no link on the way.
     output: Option<FsPath>,
     is_partial: bool,
 }
 
-/// A look whose answer may no longer be what a task had.
-struct Doubt<'a> {
-    look: &'a Look,
-    path: &'a FsPath,
-    aspect: Aspect,
-    findings: Vec<&'a Finding>,
-    now: Digest,
-    /// Of a listing: what the pin has, and what there is now, under each name that some task may have seen otherwise.
-    names: BTreeMap<String, (Digest, Digest)>,
-}
-
-/// Enough to tell what a job's tasks have left at a path from what somebody else has made of it.
-#[derive(Default)]
-struct Authorship<'a> {
-    /// The last commit for each of the tasks' `writes`.
-    commits: BTreeMap<(&'a str, Write), Position>,
-    transactions: BTreeSet<TxnId>,
-    /// What tasks have seen anywhere. That which they have moved is known by these.
-    digests: BTreeSet<Digest>,
-    inodes: BTreeSet<InodeId>,
-    /// Where tasks have seen what others had changed under the job.
-    meddled: BTreeSet<&'a FsPath>,
-    /// Others' versions that were first seen where an earlier task had put something. No task has brought them, since it
-    /// would have seen them. So they are meddling, unless `data` showed them.
-    intruders: Vec<(&'a FsPath, Digest)>,
-}
-
 impl Settled {
     /// Allows for what the job's `tasks` have written, and for its `output` if it is about to publish one. `now` must show
-    /// one snapshot.
-    pub async fn new(tasks: &[Reads], pinned: &Files, now: &Files, output: Option<&FsPath>) -> Result<Self> {
+    /// one snapshot, and `pin` is the job's own, with its position.
+    pub async fn new(
+        tasks: &[Reads],
+        pin: (&impl Ask, Position),
+        now: &impl Ask,
+        output: Option<&FsPath>,
+    ) -> Result<Self> {
         let partial = || Ok(Self { is_partial: true, ..Self::default() });
-        if tasks.iter().any(|task| task.is_partial) {
-            return partial();
+        let Some(mut picture) = whole_picture(tasks, pin, now).await? else { return partial() };
+        let mut settled = Self::default();
+        if let Some(output) = output {
+            let output = real_name(now, output).await?;
+            learn_way_to(&output, &mut picture, now).await?;
+            settled.output = Some(output);
         }
-        let output = match output {
-            Some(output) => Some(Ways::new(now).real_name(output).await?),
-            None => None,
-        };
-        let mut seen = BTreeMap::<&Look, BTreeSet<&Finding>>::new();
-        for (look, finding) in tasks.iter().flat_map(|task| &task.seen) {
-            if !output.as_ref().is_some_and(|output| is_replaced(look, finding, output)) {
-                seen.entry(look).or_default().insert(finding);
-            }
+        if let Some(look) = picture.meddled() {
+            return Ok(Self { meddled: Some(look.clone()), ..settled });
         }
-        let digests = answers(now, &Vec::from_iter(seen.keys().copied()), output.as_ref()).await?;
-        let (mut expected, mut doubts) = (BTreeSet::new(), Vec::new());
-        for ((look, findings), now) in seen.into_iter().zip(digests) {
-            match look {
-                Look::At(path, aspect) if findings.iter().any(|it| it.digest != now) => {
-                    let (findings, names) = (Vec::from_iter(findings), BTreeMap::new());
-                    doubts.push(Doubt { look, path, aspect: *aspect, findings, now, names });
-                }
-                _ => expected.extend(findings.iter().map(|it| (look.clone(), it.digest))),
-            }
+        let Some(slots) = slots(&mut picture, settled.output.as_ref()).await else { return partial() };
+        follow_files(&slots, &mut picture, now).await?;
+        settled.add_contents(&picture, Holds::Folder(ROOT), &FsPath::root());
+        for (path, slot) in slots {
+            settled.add_name(&picture, path, slot);
+            tokio::task::consume_budget().await;
         }
-        let (mut authorship, mut bytes) = (Authorship::of(tasks), 0);
-        for intruders in authorship.intruders.chunks(LOOKS_AT_ONCE) {
-            let found = stats(pinned, intruders.iter().map(|&(path, _)| (Some(path.clone()), true))).await?;
-            let unpinned =
-                intruders.iter().zip(found).filter(|((_, seen), it)| it.as_ref().map(Digest::of) != Some(*seen));
-            authorship.meddled.extend(unpinned.map(|((path, _), _)| *path));
-        }
-        for doubt in doubts.iter_mut().filter(|doubt| is_listing(doubt.aspect)) {
-            let named = BTreeSet::from_iter(doubt.findings.iter().flat_map(|it| it.since_pin.keys().map(|it| &it[..])));
-            let note = |name: &str, pinned: Listed, now: Listed| {
-                if pinned.digest != now.digest || named.contains(name) {
-                    doubt.names.insert(name.to_owned(), (pinned.digest, now.digest));
-                    authorship.digests.insert(pinned.digest);
-                    authorship.inodes.extend(pinned.inode);
-                    bytes += name.len() + 2 * CHANGE_OVERHEAD_BYTES;
-                }
-                bytes <= CHANGES_BYTES_MAX
-            };
-            let listing = |files| Listing::new(files, doubt.path, doubt.aspect, output.as_ref());
-            listing(pinned).beside(listing(now), note).await?;
-            if bytes > CHANGES_BYTES_MAX {
-                return partial();
-            }
-            // These came after the pin, and have gone again.
-            let is_listed = |name: &&str| {
-                let path = doubt.path.join(name).ok().zip(output.as_ref());
-                path.is_none_or(|(path, output)| path.below(output).is_none() && output.below(&path).is_none())
-            };
-            named.into_iter().filter(is_listed).for_each(|name| _ = doubt.names.entry(name.to_owned()).or_default());
-        }
-        let (listings, plain): (Vec<_>, Vec<_>) = doubts.iter().partition(|doubt| is_listing(doubt.aspect));
-        for doubts in plain.chunks(LOOKS_AT_ONCE) {
-            let paths = doubts.iter().map(|doubt| (Some(doubt.path.clone()), doubt.aspect != Aspect::Name));
-            for (doubt, found) in doubts.iter().zip(stats(now, paths).await?) {
-                let is_own = |seen| authorship.has_left(doubt.path, doubt.aspect, seen, doubt.now, found.as_ref());
-                let digests = doubt.findings.iter().map(|it| if is_own(it.digest) { doubt.now } else { it.digest });
-                expected.extend(digests.map(|digest| (doubt.look.clone(), digest)));
-            }
-        }
-        for doubt in listings {
-            expected
-                .extend(doubt.settle_listing(&authorship, now).await?.into_iter().map(|it| (doubt.look.clone(), it)));
-        }
-        Ok(Self { expected, output, is_partial: false })
+        settled.add_questions(&picture, now).await?;
+        settled.expected.append(&mut picture.snapshots);
+        Ok(settled)
     }
 
-    /// For want of a settled record. It takes the job's own writes for changes.
-    pub fn as_seen(tasks: &[Reads]) -> Self {
-        let expected = tasks.iter().flat_map(|task| &task.seen).map(|(look, it)| (look.clone(), it.digest)).collect();
-        Self { expected, output: None, is_partial: tasks.iter().any(|task| task.is_partial) }
+    fn add_name(&mut self, picture: &Picture, path: FsPath, slot: Slot) {
+        self.add_contents(picture, slot.holds, &path);
+        match picture.thing(slot.holds) {
+            // Publishing will make it.
+            Thing::Nothing if way_to(self.output.as_ref(), &path).is_some() => {}
+            thing if picture.matters(slot) => _ = self.expected.insert((Look::At(path, Aspect::Name), thing.digest())),
+            thing => self.passed.push((path, thing.kind(), thing.identity())),
+        }
+    }
+
+    fn add_contents(&mut self, picture: &Picture, holds: Holds, path: &FsPath) {
+        self.expected.extend(picture.notes.get(&holds).map(|note| (Look::At(path.clone(), Aspect::Note), *note)));
+        let Holds::Folder(folder) = holds else { return };
+        for (aspect, digest) in picture.listings(folder, way_to(self.output.as_ref(), path)) {
+            // The folders in a tree have their own.
+            self.expected.insert((Look::At(path.clone(), aspect.min(Aspect::Notes)), digest));
+        }
+    }
+
+    /// A displaced question to which the picture has no answer must keep the one that it has now.
+    async fn add_questions(&mut self, picture: &Picture, now: &impl Ask) -> Result<()> {
+        let (output, mut unknown) = (self.output.as_ref(), Vec::new());
+        for question @ (text, aspect) in &picture.questions {
+            tokio::task::consume_budget().await;
+            let path: FsPath = text.parse()?;
+            let is_published = |path: &FsPath| way_to(output, path).is_some();
+            if output.is_some_and(|output| path.below(output).is_some())
+                || (is_published(&path) && !is_listing(*aspect))
+            {
+                continue;
+            }
+            match picture.answer(text, *aspect) {
+                Answer::Missing(name) if is_published(&name.parse()?) => {
+                    self.expected.insert((Look::At(path, *aspect), NOTHING));
+                }
+                Answer::Unknown if picture.displaced.contains(question) => unknown.push(Look::At(path, *aspect)),
+                _ => {}
+            }
+        }
+        let digests = answers(now, &Vec::from_iter(&unknown), output).await?;
+        self.expected.extend(unknown.into_iter().zip(digests));
+        Ok(())
     }
 
     /// The first thing that `files` shows otherwise, in words that name it.
-    pub async fn compare(&self, files: &Files) -> Result<Option<String>> {
+    pub async fn compare(&self, files: &impl Ask) -> Result<Option<String>> {
         if self.is_partial {
             return Ok(Some(
                 "its tasks looked at too many files, or too deep a tree, for a record of them to be kept".to_owned(),
@@ -144,202 +116,113 @@ impl Settled {
         let looks = Vec::from_iter(self.expected.iter().map(|(look, _)| look));
         let now = answers(files, &looks, self.output.as_ref()).await?;
         let changed = self.expected.iter().zip(now).find(|((_, then), now)| then != now);
-        Ok(changed.map(|((look, _), _)| {
-            let (what, verb) = match look {
-                Look::At(path, aspect) => (path.to_string(), if is_listing(*aspect) { "listed" } else { "looked at" }),
-                Look::Snapshot(Some(name)) => (format!("the snapshot {name}"), "read"),
-                Look::Snapshot(None) => ("the list of snapshots".to_owned(), "read"),
-            };
-            format!("{what} has changed, which a finished task {verb} through `data` or its transaction")
-        }))
+        let (what, verb) = match changed.map(|((look, _), _)| look).or(self.meddled.as_ref()) {
+            Some(Look::At(path, aspect)) => {
+                (path.to_string(), if is_listing(*aspect) { "listed" } else { "looked at" })
+            }
+            Some(Look::Snapshot(Some(name))) => (format!("the snapshot {name}"), "read"),
+            Some(Look::Snapshot(None)) => ("the list of snapshots".to_owned(), "read"),
+            None => match self.first_diverted(files).await? {
+                Some(path) => (path.to_string(), "wrote to"),
+                None => return Ok(None),
+            },
+        };
+        Ok(Some(format!("{what} has changed, which a finished task {verb} through `data` or its transaction")))
+    }
+
+    async fn first_diverted(&self, files: &impl Ask) -> Result<Option<&FsPath>> {
+        let (paths, mut first) = (Vec::from_iter(self.passed.iter().map(|(path, ..)| path.clone())), None);
+        find(files, &paths, |index, found| {
+            let ((path, kind, identity), thing) = (&self.passed[index], Thing::of(found.as_ref()));
+            let is_plain =
+                found.is_ok_and(|stat| stat.kind == Kind::Dir || (stat.kind == Kind::File && stat.links == 1));
+            let is_like = thing.kind().is_none() || (is_plain && kind.is_none_or(|kind| Some(kind) == thing.kind()));
+            first = first.or((!is_like && thing.identity() != *identity).then_some(path));
+        })
+        .await?;
+        Ok(first)
     }
 }
 
-/// Whether publishing is to put something else there: the output, or a missing folder above it.
-fn is_replaced(look: &Look, finding: &Finding, output: &FsPath) -> bool {
-    let Look::At(path, aspect) = look else { return false };
-    let is_missing = finding.digest == Digest::NOTHING && !is_listing(*aspect);
-    path.below(output).is_some() || (is_missing && output.below(path).is_some())
+/// Some questions now lead into a folder that the job has moved there, or through its link, to what no task may have seen.
+/// A fresh run would see that, so it counts as seen at the job's pin.
+async fn whole_picture(tasks: &[Reads], pin: (&impl Ask, Position), now: &impl Ask) -> Result<Option<Picture>> {
+    let mut tasks = Vec::from_iter(tasks);
+    let Some(picture) = Picture::of(&tasks).await else { return Ok(None) };
+    let (mut again, mut earlier) = (Footprint::default(), Footprint::default());
+    for (path, aspect) in &picture.displaced {
+        again.note_look(&path.parse()?, *aspect);
+        tokio::task::consume_budget().await;
+    }
+    if again.deeds.is_empty() {
+        return Ok(Some(picture));
+    }
+    let Reads { seen, is_partial, .. } = Reads::of_transaction(now, now, again).await?;
+    let looks = Vec::from_iter(seen.iter().filter_map(|sighting| match &**sighting {
+        Sighting::Name(path, _, heed) if *heed > Heed::Passed => Some((path, Aspect::Name)),
+        Sighting::Listing(path, aspect, _) => Some((path, Aspect::Notes.min(*aspect))),
+        _ => None,
+    }));
+    for &(path, aspect) in &looks {
+        // The folders on the way were left unsaid.
+        let above = std::iter::successors(path.parent(), FsPath::parent).map(|above| (above, Aspect::Name));
+        for (path, aspect) in above.chain([(path.clone(), aspect)]) {
+            picture.origin(&path, is_listing(aspect)).inspect(|origin| earlier.note_look(origin, aspect));
+            tokio::task::consume_budget().await;
+        }
+    }
+    drop(picture);
+    let mut unseen = Reads { is_partial, ..Reads::default() };
+    unseen.add_pinned(pin.0, pin.1, earlier).await?;
+    // These questions were put whole, so nothing beyond a missing name is in doubt.
+    for sighting in &mut unseen.pinned {
+        if let Sighting::Name(.., heed @ Heed::Missed) = Arc::make_mut(sighting) {
+            *heed = Heed::Looked;
+        }
+    }
+    tasks.push(&unseen);
+    let Some(mut picture) = Picture::of(&tasks).await else { return Ok(None) };
+    looks.into_iter().for_each(|(path, aspect)| picture.watch(path.as_str(), aspect));
+    Ok(Some(picture))
 }
 
-/// Each path comes with whether a link there is followed.
-async fn stats(files: &Files, paths: impl Iterator<Item = (Option<FsPath>, bool)>) -> Result<Vec<Option<Stat>>> {
-    let steps = paths.map(|(path, follow)| Vec::from_iter(path.map(|path| Op::Stat { path, follow }))).collect();
-    let results = files.run_steps(steps).await?.into_iter().map(|result| match result.map(|mut it| it.pop()) {
-        Ok(Some(Answer::Stat(stat))) => Ok(Some(stat)),
-        Err(error) if error.kind.ends_transaction() => Err(error),
-        _ => Ok(None),
+/// Listings are to leave out the names that lead to the output, so their shares must be known.
+async fn learn_way_to(output: &FsPath, picture: &mut Picture, now: &impl Ask) -> Result<()> {
+    let mut way = Vec::from_iter(std::iter::successors(Some(output.clone()), FsPath::parent));
+    way.retain(|path| {
+        let folder = path.parent().and_then(|parent| picture.folder_at(&parent));
+        let is_listed = folder.is_some_and(|folder| picture.listings(folder, None).next().is_some());
+        is_listed && matches!(picture.answer(path.as_str(), Aspect::Name), Answer::Unknown)
     });
-    results.collect()
+    find(now, &way, |index, found| _ = picture.see_at(&way[index], Thing::of(found.as_ref()), false)).await
 }
 
-impl Doubt<'_> {
-    /// For each finding: the listing as it is now, with what others have changed put back as that task saw it.
-    async fn settle_listing(&self, authorship: &Authorship<'_>, files: &Files) -> Result<Vec<Digest>> {
-        let mut expected = vec![self.now; self.findings.len()];
-        for names in Vec::from_iter(&self.names).chunks(LOOKS_AT_ONCE) {
-            let paths = Vec::from_iter(names.iter().map(|(name, _)| self.path.join(name).ok()));
-            let found = stats(files, paths.iter().map(|path| (path.clone(), false))).await?;
-            for ((&(name, &(pinned, now)), path), found) in names.iter().zip(paths).zip(found) {
-                let mut verdicts = BTreeMap::new();
-                for (finding, expected) in self.findings.iter().zip(&mut expected) {
-                    let seen = finding.since_pin.get(name).copied().unwrap_or(pinned);
-                    let has_left = |path| authorship.has_left(path, self.aspect, seen, now, found.as_ref());
-                    if seen != now && !*verdicts.entry(seen).or_insert_with(|| path.as_ref().is_some_and(has_left)) {
-                        *expected = expected.with(name, now, seen);
-                    }
+/// Every name in the picture but for the `output`, with its path. Gives nothing if they are too many or too deep.
+async fn slots(picture: &mut Picture, output: Option<&FsPath>) -> Option<Vec<(FsPath, Slot)>> {
+    let (mut slots, mut folders) = (Vec::new(), vec![(ROOT, FsPath::root())]);
+    while let Some((folder, above)) = folders.pop() {
+        for (name, &slot) in &picture.folders[folder].names {
+            let path = above.join(name).ok()?;
+            picture.bytes += path.as_str().len() + PATH_OVERHEAD_BYTES;
+            if Some(&path) != output {
+                if let Holds::Folder(below) = slot.holds {
+                    folders.push((below, path.clone()));
                 }
-                tokio::task::consume_budget().await;
+                slots.push((path, slot));
             }
+            picture.pause().await?;
         }
-        Ok(expected)
     }
+    Some(slots)
 }
 
-impl<'a> Authorship<'a> {
-    fn of(tasks: &'a [Reads]) -> Self {
-        let mut it = Self::default();
-        for task in tasks {
-            for (_, Finding { digest, since_pin }) in &task.seen {
-                it.digests.extend(since_pin.values().chain([digest]));
-            }
-            let Some((txn, position)) = task.commit else { continue };
-            it.transactions.insert(txn);
-            for (path, write) in &task.writes {
-                let last = it.commits.entry((path.as_str(), *write)).or_insert(position);
-                *last = position.max(*last);
-            }
+/// No record says what became of a file's bytes. The file itself says who has changed them, and since when.
+async fn follow_files(slots: &[(FsPath, Slot)], picture: &mut Picture, now: &impl Ask) -> Result<()> {
+    let files = slots.iter().filter(|(_, slot)| matches!(slot.holds, Holds::File(_)) && picture.matters(*slot));
+    find(now, &Vec::from_iter(files.map(|(path, _)| path.clone())), |_, found| {
+        if let Thing::File(inode, version) = Thing::of(found.as_ref()) {
+            picture.follow(inode, version);
         }
-        it.find_meddling(tasks);
-        it
-    }
-
-    fn find_meddling(&mut self, tasks: &'a [Reads]) {
-        let mut first_placed = BTreeMap::<&str, Position>::new();
-        for (task, (_, position)) in tasks.iter().filter_map(|task| Some((task, task.commit?))) {
-            for (path, _) in task.writes.iter().filter(|(_, write)| *write == Write::Name) {
-                let first = first_placed.entry(path.as_str()).or_insert(position);
-                *first = position.min(*first);
-            }
-        }
-        // Each path comes with whether it was seen there before any task had put anything there.
-        let mut places = BTreeMap::<Digest, BTreeMap<&FsPath, bool>>::new();
-        let mut first_seen = BTreeMap::<Digest, (Position, bool, &FsPath)>::new();
-        for task in tasks {
-            let committed = task.commit.map_or(Position::NEWEST, |(_, position)| position);
-            for (look, Finding { digest, .. }) in &task.seen {
-                if let (Look::At(path, _), Some((_, author))) = (look, digest.version)
-                    && !self.transactions.contains(&author)
-                {
-                    let is_untouched = first_placed.get(path.as_str()).is_none_or(|first| *first >= committed);
-                    *places.entry(*digest).or_default().entry(path).or_default() |= is_untouched;
-                    let sighting = (committed, !is_untouched, path);
-                    first_seen.entry(*digest).and_modify(|first| *first = sighting.min(*first)).or_insert(sighting);
-                }
-            }
-        }
-        // Two versions of one file show it, wherever they were seen.
-        let pairs = places.iter().zip(places.iter().skip(1)).filter(|(one, next)| one.0.what == next.0.what);
-        let mut meddled = BTreeSet::from_iter(pairs.flat_map(|(one, next)| one.1.keys().chain(next.1.keys())).copied());
-        // The job may have brought what it has seen elsewhere too, or what is in a folder that it has put there.
-        let found = places.into_values().flat_map(|paths| {
-            let is_only = paths.len() == 1;
-            paths.into_iter().filter(move |(_, is_untouched)| is_only || *is_untouched).map(|(path, _)| path)
-        });
-        let is_brought = |path: &FsPath| path.parent().is_some_and(|it| self.last_over(&it, Write::Name).is_some());
-        let mut once = BTreeSet::new();
-        meddled.extend(found.filter(|path| !is_brought(path) && !once.insert(*path)));
-        let intruders = first_seen.into_iter().filter(|(_, (_, is_touched, path))| *is_touched && !is_brought(path));
-        self.intruders = intruders.map(|(digest, (.., path))| (path, digest)).collect();
-        self.meddled = meddled;
-    }
-
-    /// Whether it is the tasks' doing that a path which was `seen` is as it is `now`, when it has `found`.
-    fn has_left(&self, path: &FsPath, aspect: Aspect, seen: Digest, now: Digest, found: Option<&Stat>) -> bool {
-        if self.meddled.contains(path) {
-            return false;
-        }
-        let (placed, removed) = (self.last_over(path, Write::Name), self.last_over(path, Write::Removal));
-        let written = placed.max(self.last_over(path, Write::Bytes));
-        let Some(stat) = found else { return now == Digest::NOTHING && removed.is_some() && removed >= written };
-        let (digest, is_written) = (Digest::of(stat), written.is_some() && written >= removed);
-        let has_made = self.transactions.contains(&stat.inode.txn);
-        if stat.kind == Kind::Dir {
-            let is_known = has_made || self.inodes.contains(&stat.inode) || !is_listing(aspect);
-            // Who was first to make a missing parent is no matter.
-            let is_parent = self.has_written_below(path) && (has_made || removed.is_none());
-            return is_parent
-                || (is_written && is_known)
-                || self.commits.get(&(path.as_str(), Write::Name)) > removed.as_ref();
-        }
-        // Writing to a file leaves it the same one, so somebody else has taken away what was seen.
-        let was_there = seen.version.is_some() || (aspect == Aspect::Name && seen != Digest::NOTHING);
-        if was_there && seen.what != digest.what && placed.or(removed).is_none() {
-            return false;
-        }
-        let first_seen = self.digests.range(digest.without_version()..).next().filter(|it| it.what == digest.what);
-        if aspect == Aspect::Names {
-            return is_written && (has_made || first_seen.is_some() || self.inodes.contains(&stat.inode));
-        }
-        // A task's change must not hide another's that came before it.
-        let known_from = if has_made { Some(Position(0)) } else { first_seen.and_then(|it| Some(it.version?.0)) };
-        let has_changed = self.transactions.contains(&stat.changed_by) && Some(stat.changed_before_job) <= known_from;
-        // A file that it has changed is its own by every name. One that it has moved is so only where it put that.
-        (has_changed && (is_written || seen.what == digest.what))
-            || (is_written && Some(stat.changed) < written && self.digests.contains(&digest))
-    }
-
-    /// The last such commit of the path, or of a folder above it.
-    fn last_over(&self, path: &FsPath, write: Write) -> Option<Position> {
-        let path = path.as_str();
-        let with_folders_above = path.match_indices('/').skip(1).map(|(slash, _)| &path[..slash]).chain([path]);
-        with_folders_above.filter_map(|path| self.commits.get(&(path, write)).copied()).max()
-    }
-
-    /// Or has made the folder itself.
-    fn has_written_below(&self, folder: &FsPath) -> bool {
-        let prefix = format!("{}/", folder.as_str().trim_end_matches('/'));
-        let mut from_there = self.commits.range((prefix.as_str(), Write::Folder)..);
-        from_there.next().is_some_and(|((path, _), _)| path.starts_with(&prefix))
-            || self.commits.contains_key(&(folder.as_str(), Write::Folder))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use pactfs_types::SessionId;
-
-    use super::*;
-
-    #[test]
-    fn a_change_in_the_very_batch_that_commits_a_task_is_not_the_tasks_own() {
-        let [maker, task, stranger] = [1, 2, 3].map(|session| TxnId { session: SessionId(session), seq: 0 });
-        let (path, batch) = ("/table".parse::<FsPath>().unwrap(), Position(7));
-        let version = |changed, changed_by| Stat {
-            inode: InodeId { txn: maker, index: 2 },
-            kind: Kind::File,
-            size: 1,
-            mode: 0o644,
-            owner: String::new(),
-            group: String::new(),
-            copies: 3,
-            target: None,
-            mtime_ns: 0,
-            links: 1,
-            changed,
-            changed_by,
-            changed_before_job: if changed_by == task { Position(0) } else { changed },
-        };
-        let seen = Digest::of(&version(Position(0), maker));
-        let reads = Reads {
-            seen: [(Look::At(path.clone(), Aspect::Target), Finding { digest: seen, ..Finding::default() })].into(),
-            writes: [(path.clone(), Write::Name)].into(),
-            commit: Some((task, batch)),
-            ..Reads::default()
-        };
-        for (last, is_own) in [(task, true), (stranger, false)] {
-            let (stat, authorship) = (version(batch, last), Authorship::of(std::slice::from_ref(&reads)));
-            assert_eq!(authorship.has_left(&path, Aspect::Target, seen, Digest::of(&stat), Some(&stat)), is_own);
-        }
-    }
+    })
+    .await
 }

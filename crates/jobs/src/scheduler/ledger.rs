@@ -32,7 +32,7 @@ use crate::waypoint::waypoint;
 use crate::{AttemptOutcome, AttemptReport, JobState, JobStatus};
 
 /// Begins each of the scheduler's records, since one of another form may well decode, to something else.
-const RECORD_FORMAT: &[u8] = b"jobs 4";
+const RECORD_FORMAT: &[u8] = b"jobs 5";
 const RETRY_GAP: Duration = Duration::from_millis(100);
 const ROOM_LOOK_GAP: Duration = Duration::from_secs(2);
 const ROOM_WAIT_MAX: Duration = Duration::from_secs(4 * 60);

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use pactfs_client::Files;
 use pactfs_types::op::Detail;
-use pactfs_types::{Error, Result};
+use pactfs_types::{Error, FsPath, Result};
 
 use super::active::{Active, now};
 use super::board::{Board, TICK};
@@ -19,7 +20,7 @@ use super::progress::{Chore, JobProgress};
 use super::provenance::{self, InputDigest, Manifest};
 use super::win_records::with_filed_reads;
 use crate::job::{Job, JobId, TaskId, Win};
-use crate::reads::Settled;
+use crate::reads::{Reads, Settled};
 use crate::shuffle::Seal;
 use crate::waypoint::waypoint;
 use crate::{JobState, JobStatus, Stage};
@@ -139,7 +140,8 @@ impl Active {
                     Some((finished, reads)) if finished == wins.len() => reads,
                     _ => {
                         let wins = wins.iter().map(|(_, win)| win.clone()).collect();
-                        Settled::as_seen(&with_filed_reads(&submitter, job, wins).await?)
+                        let tasks = with_filed_reads(&submitter, job, wins).await?;
+                        settle(&submitter, job, &tasks, None).await?
                     }
                 };
                 // A snapshot cannot tell when a file changed that has been removed since, so the present is asked too.
@@ -229,7 +231,7 @@ impl Active {
         let (finished, wins) = (wins.len(), wins.into_iter().map(|(_, win)| win).chain(sealed).collect());
         let tasks = with_filed_reads(&submitter, job, wins).await?;
         let output = is_publishing.then_some(&job.spec.output);
-        let reads = Settled::new(&tasks, &submitter.at(&job.pin), &submitter.consistent().await?, output).await?;
+        let reads = settle(&submitter, job, &tasks, output).await?;
         match is_publishing {
             true => self.ledger.store(job, &job.name().reads(), &reads).await,
             false => self.ledger.store(job, &job.name().kept_reads(), &(finished, reads)).await,
@@ -293,4 +295,9 @@ impl Active {
         });
         Ok(())
     }
+}
+
+async fn settle(submitter: &Files, job: &Job, tasks: &[Reads], output: Option<&FsPath>) -> Result<Settled> {
+    let pin = (&submitter.at(&job.pin), job.pinned_at.unwrap_or_default());
+    Settled::new(tasks, pin, &submitter.consistent().await?, output).await
 }

@@ -3,22 +3,22 @@
 //! The records and their folder belong to the submitter, who can forge, link or replace them. That may spoil their own job,
 //! but must neither fill the scheduler's memory nor lead it to what they cannot read themselves.
 
+use std::collections::HashSet;
+use std::sync::Arc;
+
 use pactfs_client::Files;
 use pactfs_types::op::{Answer, Detail, Entry, Kind, Listing, Op, PAGE_MAX};
-use pactfs_types::{Error, FsPath, Result, wire};
-use rustc_hash::FxHashSet;
+use pactfs_types::{Error, FsPath, Position, Result, wire};
 
 use super::ledger::stat;
 use crate::Stage;
 use crate::job::{Job, TaskId, Win};
-use crate::reads::Reads;
+use crate::reads::{Reads, Sighting};
 
 /// Of the paths that a job's tasks have looked at, each counted once, or written. Beyond it, the job has read too many.
 const PATHS_BYTES_MAX: usize = 64 << 20;
 /// What a path takes in memory beside its text.
 const PATH_OVERHEAD_BYTES: usize = 96;
-/// What a name in a listing counts for at least. A forged one can be encoded in a few bytes, and take far more in memory.
-const NAME_BYTES_MIN: usize = 32;
 /// Of one task's reads that are in a file. A forged one could take many times its size in memory.
 const FILED_BYTES_MAX: u64 = 32 << 20;
 const FILED_VALUES_MAX: usize = 6 << 20;
@@ -28,7 +28,7 @@ const SAMPLES_BYTES_MAX: usize = 64 << 20;
 const PAGE_BYTES: usize = 512 << 10;
 const FIRST_PAGE_RECORDS: u32 = 16;
 
-/// The wins of a job that has this many maps. A file that several have read is listed only by the first.
+/// The wins of a job that has this many maps. Those that have seen the same thing share one record of it.
 ///
 /// A record that cannot be read is an error, since its attempt has committed.
 pub(super) async fn read_wins(files: &Files, job: &Job, maps: u32) -> Result<Vec<(TaskId, Win)>> {
@@ -97,8 +97,9 @@ fn task_of(entry: &Entry, job: &Job, maps: u32) -> Option<TaskId> {
 /// How much of the large parts of records is in memory so far.
 #[derive(Default)]
 struct Kept {
-    /// Hashes of the looks.
-    known: FxHashSet<u128>,
+    known: HashSet<Arc<Sighting>>,
+    /// Those that were made at a pin, where it does not matter by how many tasks.
+    pinned: HashSet<(Position, Arc<Sighting>)>,
     path_bytes: usize,
     sample_bytes: usize,
 }
@@ -108,10 +109,13 @@ impl Kept {
         if self.is_full() {
             win.reads = Reads::partial();
         }
-        win.reads.seen.retain(|seen| self.is_new(&wire::encode(seen), seen.1.names()));
-        // Each task keeps its writes, since it matters which of them came last.
-        self.path_bytes +=
-            win.reads.writes.iter().map(|(path, _)| path.as_str().len() + PATH_OVERHEAD_BYTES).sum::<usize>();
+        let Reads { seen, pinned, pinned_at, left, .. } = &mut win.reads;
+        seen.iter_mut().chain(&mut *pinned).for_each(|sighting| self.share(sighting));
+        pinned.retain(|sighting| self.pinned.insert((*pinned_at, sighting.clone())));
+        pinned.shrink_to_fit();
+        seen.shrink_to_fit();
+        self.path_bytes += size_of_val(&seen[..]) + 3 * size_of_val(&pinned[..]);
+        self.path_bytes += left.iter().map(|left| wire::encode(&left).len() + PATH_OVERHEAD_BYTES).sum::<usize>();
         self.sample_bytes += win.run.as_ref().map_or(0, |run| run.sample.bytes());
         if self.sample_bytes > SAMPLES_BYTES_MAX { win.without_sample() } else { win }
     }
@@ -120,25 +124,30 @@ impl Kept {
         self.path_bytes > PATHS_BYTES_MAX
     }
 
-    fn is_new(&mut self, entry: &[u8], names: usize) -> bool {
-        let is_new = self.known.insert(xxhash_rust::xxh3::xxh3_128(entry));
-        self.path_bytes += if is_new { entry.len().max(names * NAME_BYTES_MIN) + PATH_OVERHEAD_BYTES } else { 0 };
-        is_new
+    fn share(&mut self, sighting: &mut Arc<Sighting>) {
+        match self.known.get(sighting) {
+            Some(known) => *sighting = known.clone(),
+            None => {
+                self.path_bytes += wire::encode(sighting).len() + PATH_OVERHEAD_BYTES;
+                self.known.insert(sighting.clone());
+            }
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use pactfs_client::Aspect;
+
     use super::*;
 
     #[test]
     fn names_that_are_encoded_in_a_few_bytes_still_fill_what_may_be_kept() {
-        let (mut kept, no_digest) = (Kept::default(), (0u64, None::<u8>, 0u64));
-        let names = Vec::from_iter((0..100_000).map(|name| (name.to_string(), no_digest)));
+        let mut kept = Kept::default();
         for task in 0..25 {
-            let seen = vec![((0u8, format!("/{task}"), 3u8), (no_digest, &names))];
-            let reads = wire::decode(&wire::encode(&(seen, 0u8, false, None::<u8>))).unwrap();
-            kept.trim(Win { reads, ..Win::default() });
+            let sighting = |name| Sighting::Question(format!("/{task}/{name}").parse().unwrap(), Aspect::Name);
+            let seen = (0..100_000).map(sighting).map(Arc::new).collect();
+            kept.trim(Win { reads: Reads { seen, ..Reads::default() }, ..Win::default() });
         }
         assert!(kept.is_full());
     }

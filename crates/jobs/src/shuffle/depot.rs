@@ -305,7 +305,7 @@ mod tests {
     #[test]
     fn an_inventory_fits_a_frame_and_names_every_job() {
         let mut win = Win::default();
-        win.reads.writes.insert(("/xxx".repeat(250).parse().unwrap(), pactfs_client::Write::Name));
+        win.reads.left.insert("/xxx".repeat(250).parse().unwrap(), crate::reads::Left::Folder);
         let win = Arc::new(win);
         let shelf = |job| (JobId(Term(1), job), Vec::from_iter((0..30_000).map(|map| (map, win.clone()))));
         let inventory = fit(Vec::from_iter((0..3).map(shelf)));

@@ -248,7 +248,10 @@ impl Attempt {
         self.report(Progress::Committing);
         let (client, data_folder) = (&self.job.client, data.as_ref().map(|view| view.path().to_owned()));
         let through_data = data.map(|view| view.footprint()).unwrap_or_default();
-        let reads = Reads::observe(&client.at(&self.job.job.pin), client, through_data, footprint).await?;
+        let Job { pin, pinned_at, .. } = &*self.job.job;
+        let mut reads = Reads::of_transaction(&client.files(), &txn.files(), footprint).await?;
+        reads.snapshot = txn.snapshot().filter(|_| !reads.left.is_empty()).unwrap_or_default();
+        reads.add_pinned(&client.at(pin), pinned_at.unwrap_or_default(), through_data).await?;
         Ok(Ran {
             txn,
             used_txn,

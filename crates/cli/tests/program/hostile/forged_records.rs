@@ -70,8 +70,8 @@ impl Forger {
 /// The note of a map whose run has one byte, and this sample of keys.
 fn note(sample: Option<&str>, filed: Option<[u8; 32]>) -> Bytes {
     let run = sample.map(|keys| ((0u32, 0u64), true, (1u64, keys)));
-    let reads = (0u8, 0u8, false, filed);
-    [b"win 5", &wire::encode(&(0u64, 1u64, run, None::<u32>, reads, false))[..]].concat().into()
+    let reads = (0u8, 0u8, 0u8, 0u8, 0u8, false, filed);
+    [b"win 6", &wire::encode(&(0u64, 1u64, run, None::<u32>, reads, false))[..]].concat().into()
 }
 
 #[tokio::test]
@@ -101,8 +101,8 @@ async fn samples_of_keys_do_not_add_up_in_the_scheduler() {
 async fn the_reads_of_many_jobs_that_end_together_do_not_add_up_in_the_scheduler() {
     let forger = Forger::new(1);
     let folder = format!("/{}", "a".repeat(250)).repeat(15);
-    let writes = Vec::from_iter((0..8000).map(|file| (format!("{folder}/{file}"), 0u8)));
-    let reads = wire::encode(&(0u8, writes, false, None::<u8>));
+    let writes = Vec::from_iter((0..8000).map(|file| (format!("{folder}/{file}"), 1u8)));
+    let reads = wire::encode(&(0u8, 0u8, 0u8, 0u8, writes, false, None::<u8>));
     forger.target.cluster.put("/reads", &reads);
     let names = Vec::from_iter((0..80).map(|job| format!("j{job}")));
     for name in &names {

@@ -18,6 +18,7 @@ mod lasting;
 mod late_cancelling;
 mod limits;
 mod lost_runs;
+mod moves;
 mod names;
 mod outputs;
 mod processes;

@@ -1,0 +1,95 @@
+//! Tasks that move folders and make links: what they have seen is known by what it is, and not by where it was.
+
+use super::data::can_mount;
+use super::rig::{Rig, WAYPOINT, check_says};
+
+/// Says whether a job is up to date, if somebody runs `during` after its `setup`, and `after` when it has ended.
+fn is_up_to_date(rig: &Rig, name: &str, [setup, during, map, reduce, after]: [&str; 5]) -> bool {
+    let sh = |script: &str| rig.sh(&format!("D=/{name}; {script}"));
+    sh("for file in old/f other; do echo $file | pactfs put - $D/$file; done");
+    let stages = format!(
+        "duplicates = false\nenv.D = '/{name}'\nsetup.command = 'set -e; {setup}'\n\
+         map.command = '''set -e; {WAYPOINT}; waypoint {name}; {map}'''\nreduce.command = 'set -e; {reduce}'"
+    );
+    let spec = rig.spec(name, "/in", &stages);
+    rig.arm(name);
+    sh(&format!("pactfs job submit {spec}"));
+    rig.reach(name);
+    sh(during);
+    rig.release(name);
+    sh(&format!("pactfs job wait {name}; {after}"));
+    let again = rig.try_sh(&format!("pactfs job run {spec}"));
+    let said = format!("{}{}", String::from_utf8_lossy(&again.stdout), again.stderr);
+    check_says(&said, &[if again.code == Some(0) { "up to date" } else { "has changed" }]);
+    again.code == Some(0)
+}
+
+fn check(stories: &[(&str, bool, [&str; 5])]) {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    let misjudged = stories.iter().filter(|(name, expected, story)| is_up_to_date(&rig, name, *story) != *expected);
+    let misjudged = Vec::from_iter(misjudged.map(|(name, ..)| name));
+    assert!(misjudged.is_empty(), "{misjudged:?}");
+}
+
+#[test]
+fn a_replacement_is_not_hidden_by_tasks_that_move_its_folder_before_and_after() {
+    let (first, then, last) = ("pactfs mv $D/old $D/b; pactfs cat $D/b/f", "pactfs mv $D/b $D/c", "pactfs cat $D/c/f");
+    let by_itself = "pactfs cat $D/other; pactfs mv $D/old/f $D/b; pactfs cat $D/b";
+    check(&[
+        ("alone", true, [first, "true", then, last, "true"]),
+        ("beside", true, [first, "pactfs mv $D/other $D/b/unread", then, last, "true"]),
+        ("replaced", false, [first, "pactfs mv $D/other $D/b/f", then, last, "true"]),
+        ("removed", false, [first, "pactfs rm $D/b/f", then, "true", "true"]),
+        ("known", false, [by_itself, "pactfs rm $D/b; pactfs ln $D/other $D/b", then, "pactfs cat $D/c", "true"]),
+    ]);
+}
+
+#[test]
+fn a_name_that_was_only_written_must_not_come_to_lead_to_what_was_read() {
+    let story = |after| ["echo own | pactfs put - $D/log", "true", "pactfs cat $D/other", "true", after];
+    check(&[
+        ("rewritten", true, story("echo more | pactfs put - $D/log")),
+        ("removed", true, story("pactfs rm $D/log")),
+        ("replaced", true, story("pactfs mv $D/old/f $D/log")),
+        ("symbolic", false, story("pactfs rm $D/log; pactfs ln -s other $D/log")),
+        ("hard", false, story("pactfs rm $D/log; pactfs ln $D/other $D/log")),
+    ]);
+}
+
+#[test]
+fn a_job_may_put_an_older_folder_or_a_link_where_it_has_listed() {
+    let (list, add) = ("! pactfs ls $D/new", "pactfs put /dev/null $D/new/stray");
+    let (moving, linking) = ("pactfs mv $D/old $D/new", "pactfs ln -s old $D/new");
+    let unlinking = "pactfs ln -s other $D/k; pactfs cat $D/other; pactfs rm $D/other";
+    check(&[
+        ("moved", true, [list, "true", moving, "true", "true"]),
+        ("moved-added", false, [list, "true", moving, "true", add]),
+        ("linked", true, [list, "true", linking, "true", "true"]),
+        ("linked-added", false, [list, "true", linking, "true", add]),
+        ("added-meanwhile", false, [&format!("{list} || exit 1; {moving}"), add, "true", "true", "true"]),
+        ("unlinked", true, [unlinking, "true", "pactfs rm $D/k; echo own | pactfs put - $D/k", "true", "true"]),
+    ]);
+}
+
+#[test]
+fn a_name_that_a_mount_missed_for_want_of_its_folder_counts_once_the_job_has_made_that() {
+    if !can_mount() {
+        return;
+    }
+    let rig = Rig::without_accounts(1, 1);
+    rig.put("/in", "x\n");
+    let mut misjudged = Vec::new();
+    for (name, command, is_stale) in [
+        ("missed", "cat $D/x; mkdir -p $D/own", true),
+        ("made", "mkdir -p $D/own", false),
+        ("tidied", "mkdir -p $D/own; pactfs ls /old; ls $PACTFS_MOUNT/old; rm -r $PACTFS_MOUNT/old", false),
+    ] {
+        let map = format!("map = {{ mount = true, command = 'D=$PACTFS_MOUNT/{name}; {command}' }}");
+        let run = format!("pactfs job run {}", rig.spec(name, "/in", &map));
+        check_says(&rig.sh(&format!("pactfs mkdir -p /old; {run}; {run}")), &["up to date"]);
+        rig.put(&format!("/{name}/x"), "");
+        misjudged.extend(((rig.try_sh(&run).code != Some(0)) != is_stale).then_some(name));
+    }
+    assert!(misjudged.is_empty(), "{misjudged:?}");
+}

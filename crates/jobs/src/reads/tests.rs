@@ -1,0 +1,331 @@
+//! Random jobs, with others' changes between and after their tasks, on a namespace with no network.
+//!
+//! The model knows nothing of records. It runs the same commands again, and compares what they print. `SEEDS=N` runs more seeds.
+
+use std::sync::Arc;
+
+use pactfs_client::{Deed, Footprint};
+use pactfs_namespace::{Sequencer, Snapshot, Transaction};
+use pactfs_store::Store;
+use pactfs_types::op::{Answer, Detail, IfExists, Op, Removal, Stat, Step, StepResult};
+use pactfs_types::{FilesystemId, FsPath, Position, Result, SessionId, TaskLabel, TxnId, User};
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::{Ask, Reads, Settled};
+
+/// Each size stands for some bytes.
+const START: &str = "put a 1; put b 2; put d/a 3; put d/b 4; put e/a 5; put d/s/a 6; \
+                     symlink d l; symlink d/a k; symlink ../b e/k; ln d/a h; ln b d/h";
+const FILES: [&str; 14] =
+    ["a", "b", "d/a", "d/b", "l/a", "e/a", "h", "k", "e/k", "d/c", "d/s/a", "f/a", "f/s/a", "d/h"];
+const FOLDERS: [&str; 6] = ["d", "e", "l", "d/s", "f", "e/s"];
+
+struct Open(Mutex<Transaction>);
+
+impl Ask for Open {
+    async fn ask(&self, steps: Vec<Step>) -> Result<Vec<StepResult>> {
+        Ok(steps.iter().map(|step| self.0.lock().run(step)).collect())
+    }
+}
+
+struct World {
+    store: Store,
+    sequencer: Sequencer,
+    transactions: u64,
+}
+
+/// Commands that are run in one transaction.
+struct Shell {
+    txn: Open,
+    footprint: Footprint,
+    printed: Vec<String>,
+}
+
+#[derive(Clone, Debug)]
+enum Event {
+    /// They begin together, and commit in one batch. One that loses a conflict runs again.
+    Tasks(Vec<String>),
+    /// It reads what was there when the job began.
+    Data(String),
+    Other(String),
+    End,
+}
+
+fn path(name: &str) -> FsPath {
+    format!("/top/x/{name}").parse().unwrap()
+}
+
+impl Shell {
+    fn step(&mut self, step: Step) -> StepResult {
+        let result = self.txn.0.lock().run(&step);
+        self.footprint.note_step(&step, result.is_ok());
+        result
+    }
+
+    fn print(&mut self, op: Op) {
+        let describe = |stat: &Stat| format!("{:?} {} {:?}", stat.kind, stat.size, stat.target);
+        let line = match self.step(vec![op]).map(|mut answers| answers.remove(0)) {
+            Ok(Answer::Stat(stat)) => describe(&stat),
+            Ok(Answer::Listing(page)) => {
+                page.entries.iter().map(|it| format!("{} {:?};", it.name, it.stat.as_ref().map(describe))).collect()
+            }
+            _ => "fails".to_owned(),
+        };
+        self.printed.push(line);
+    }
+
+    fn run(&mut self, script: &str) {
+        for command in script.split(';').filter(|command| !command.trim().is_empty()) {
+            let words = Vec::from_iter(command.split_whitespace());
+            let [at, to] = [1, 2].map(|word| path(words.get(word).filter(|it| !it.contains("..")).unwrap_or(&"")));
+            let list = |detail| Op::List { path: at.clone(), after: None, limit: 100, detail };
+            let make = |path: &FsPath| Op::Mkdir { path: path.clone(), parents: true, mode: None };
+            let step = match words[0] {
+                "cat" | "stat" | "ls" | "ls-l" => {
+                    if words[0] == "ls" {
+                        // As a mount does, to see whether it may.
+                        _ = self.step(vec![Op::ReadNote { path: at.clone() }]);
+                    }
+                    self.print(match words[0] {
+                        "ls" => list(Detail::Names),
+                        "ls-l" => list(Detail::Stats),
+                        verb => Op::Stat { path: at, follow: verb == "cat" },
+                    });
+                    continue;
+                }
+                "put" => vec![
+                    make(&at.parent().unwrap()),
+                    Op::Create { path: at.clone(), if_exists: IfExists::Truncate, mode: None },
+                    Op::Truncate { path: at, size: words[2].parse().unwrap() },
+                ],
+                "mkdir" => vec![Op::Mkdir { path: at, parents: false, mode: None }],
+                "rm" => vec![Op::Remove { path: at, what: Removal::FileOrEmptyFolder }],
+                "rm-r" => vec![Op::Remove { path: at, what: Removal::Tree }],
+                "mv" => vec![Op::Rename { from: at, to, replace: true }],
+                "cp" | "cp-r" => vec![Op::Clone { from: at, to, recursive: words[0] == "cp-r" }],
+                "ln" => vec![Op::Link { target: at, path: to }],
+                "symlink" => vec![Op::Symlink { target: words[1].to_owned(), path: to }],
+                other => panic!("there is no command {other}"),
+            };
+            _ = self.step(step);
+        }
+    }
+}
+
+impl World {
+    fn new(before: &str) -> Self {
+        let store = Store::in_memory();
+        let mut world = Self { sequencer: Sequencer::new(store.clone()), store, transactions: 0 };
+        world.sequencer.draft(0).format(FilesystemId(1), 3);
+        world.decide();
+        world.run(&format!("{START}; {before}"));
+        world
+    }
+
+    fn decide(&mut self) -> Position {
+        if let Some((position, batch)) = self.sequencer.seal() {
+            self.store.apply(position, &batch);
+            self.sequencer.decided(position);
+        }
+        self.store.applied()
+    }
+
+    fn at(&mut self, position: Position) -> Open {
+        self.transactions += 1;
+        let (id, user) = (TxnId { session: SessionId(1), seq: self.transactions }, "admin".to_owned());
+        let user = Arc::new(User { groups: vec![user.clone()], name: user, superuser: true });
+        Open(Mutex::new(Transaction::new(id, user, Snapshot::new(self.store.clone(), position), 0)))
+    }
+
+    fn now(&mut self) -> Open {
+        self.at(self.store.applied())
+    }
+
+    fn start(&mut self, position: Position, script: &str) -> Shell {
+        let mut shell = Shell { txn: self.at(position), footprint: Footprint::default(), printed: Vec::new() };
+        shell.run(script);
+        shell
+    }
+
+    fn run(&mut self, script: &str) -> Vec<String> {
+        let shell = self.start(self.store.applied(), script);
+        self.sequencer.draft(0).commit(&shell.txn.0.lock(), &[]).unwrap();
+        self.decide();
+        shell.printed
+    }
+
+    /// Gives the scripts that have committed, in order, with their records.
+    async fn run_tasks(&mut self, mut scripts: Vec<String>) -> Vec<(String, Reads)> {
+        let mut won = Vec::new();
+        while !scripts.is_empty() {
+            let (snapshot, mut batch) = (self.store.applied(), Vec::new());
+            for script in std::mem::take(&mut scripts) {
+                let Shell { txn, footprint, .. } = self.start(snapshot, &script);
+                let reads = Reads::of_transaction(&self.now(), &txn, footprint).await.unwrap();
+                let mut txn = txn.0.into_inner();
+                let record = format!("/.pactfs/{}", txn.id()).parse().unwrap();
+                let label = TaskLabel { job_id: "1".into(), job: "job".into(), task: "map".into() };
+                txn.run(&[Op::Mkdir { path: record, parents: true, mode: None }, Op::Label(label)]).unwrap();
+                match self.sequencer.draft(0).commit(&txn, &[]) {
+                    Ok(()) => batch.push((script, txn.id(), Reads { snapshot, ..reads })),
+                    Err(_) => scripts.push(script),
+                }
+            }
+            let position = self.decide();
+            won.extend(
+                batch
+                    .into_iter()
+                    .map(|(script, txn, reads)| (script, Reads { commit: Some((txn, position)), ..reads })),
+            );
+        }
+        won
+    }
+}
+
+/// Says why the job is stale, if it is, and gives the events in an order that has one task at a time.
+async fn judge(before: &str, events: &[Event]) -> (Option<String>, Vec<Event>) {
+    let (mut world, mut tasks, mut order, mut settled) = (World::new(before), Vec::new(), Vec::new(), None);
+    let pin = world.store.applied();
+    for event in events {
+        match event {
+            Event::Tasks(scripts) => {
+                for (script, reads) in world.run_tasks(scripts.clone()).await {
+                    order.push(Event::Tasks(vec![script]));
+                    // A scheduler has them in the order of their names.
+                    tasks.insert(0, reads);
+                }
+                continue;
+            }
+            Event::Data(script) => {
+                let (footprint, mut reads) = (world.start(pin, script).footprint, Reads::default());
+                assert!(footprint.deeds.iter().all(|deed| matches!(deed, Deed::Look(_))));
+                reads.add_pinned(&world.at(pin), pin, footprint).await.unwrap();
+                tasks.push(reads);
+            }
+            Event::Other(script) => _ = world.run(script),
+            Event::End => {
+                settled = Some(Settled::new(&tasks, (&world.at(pin), pin), &world.now(), None).await.unwrap())
+            }
+        }
+        order.push(event.clone());
+    }
+    (settled.unwrap().compare(&world.now()).await.unwrap(), order)
+}
+
+/// The lines that the job's tasks print.
+fn play<'a>(world: &mut World, events: impl IntoIterator<Item = &'a Event>) -> Vec<String> {
+    let (pin, mut printed) = (world.store.applied(), Vec::new());
+    for event in events {
+        match event {
+            Event::Tasks(scripts) => printed.extend(world.run(&scripts[0])),
+            Event::Data(script) => printed.extend(world.start(pin, script).printed),
+            Event::Other(script) => _ = world.run(script),
+            Event::End => {}
+        }
+    }
+    printed
+}
+
+/// Whether a fresh run prints some line otherwise because of the other's change, as the job would have had that come first.
+/// Either alone may be the job's own doing, since it changes what paths lead to.
+fn must_be_stale(before: &str, order: &[Event]) -> bool {
+    let (other, job): (Vec<_>, Vec<_>) = order.iter().partition(|event| matches!(event, Event::Other(_)));
+    let [mut real, mut alone, mut late] = [(); 3].map(|()| World::new(before));
+    let printed = play(&mut real, order);
+    play(&mut alone, job.clone());
+    play(&mut late, other);
+    let [fresh, alone, late] = [real, alone, late].map(|mut world| play(&mut world, job.clone()));
+    (0..printed.len()).any(|it| fresh[it] != printed[it] && fresh[it] != alone[it] && late[it] != printed[it])
+}
+
+struct Dice {
+    random: StdRng,
+    files: Vec<&'static str>,
+}
+
+impl Dice {
+    fn pick(&mut self, among: &[&'static str]) -> &'static str {
+        among.choose(&mut self.random).unwrap()
+    }
+
+    fn file(&mut self) -> &'static str {
+        if self.random.random_bool(0.8) { self.pick(&self.files.clone()) } else { self.pick(&FILES) }
+    }
+
+    fn read(&mut self) -> String {
+        match self.pick(&["cat", "cat", "cat", "cat", "stat", "ls", "ls-l"]) {
+            verb @ ("cat" | "stat") => format!("{verb} {}", self.file()),
+            verb if self.random.random_bool(0.1) => verb.to_owned(),
+            verb => format!("{verb} {}", self.pick(&FOLDERS)),
+        }
+    }
+
+    fn write(&mut self) -> String {
+        match self.random.random_range(0..14) {
+            0..3 => format!("put {} {}", self.file(), self.random.random_range(10..1_000_000)),
+            3 => format!("rm {}", self.file()),
+            4..8 => format!("{} {} {}", self.pick(&["mv", "mv", "ln", "cp", "cp-r"]), self.file(), self.file()),
+            8..11 => format!("{} {} {}", self.pick(&["mv", "mv", "cp-r"]), self.pick(&FOLDERS), self.pick(&FOLDERS)),
+            11 => format!("symlink {} {}", self.pick(&["a", "b", "../a", "d/a", "../e/b", "s/../a"]), self.file()),
+            12 => format!("symlink {} {}", self.pick(&["d", "e", "../d", "/top/x/d/s"]), self.pick(&FOLDERS)),
+            _ => format!("{} {}", self.pick(&["mkdir", "rm", "rm-r", "rm-r"]), self.pick(&FOLDERS)),
+        }
+    }
+
+    fn script(&mut self, commands_max: usize, reads: f64) -> String {
+        let count = self.random.random_range(1..=commands_max);
+        Vec::from_iter((0..count).map(|_| if self.random.random_bool(reads) { self.read() } else { self.write() }))
+            .join("; ")
+    }
+
+    /// With what is done before the job is submitted.
+    fn story(seed: u64, is_disturbed: bool) -> (String, Vec<Event>) {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut dice = Self { files: FILES.choose_multiple(&mut random, 4).copied().collect(), random };
+        let mut events = Vec::new();
+        for _ in 0..dice.random.random_range(1..5) {
+            events.push(match dice.random.random_range(0..8) {
+                0 => Event::Data(dice.script(3, 1.0)),
+                1 | 2 => Event::Tasks(vec![dice.script(3, 0.3), dice.script(3, 0.3), dice.script(2, 0.3)]),
+                _ => Event::Tasks(vec![dice.script(5, 0.45)]),
+            });
+        }
+        events.push(Event::End);
+        if is_disturbed {
+            let (place, script) = (dice.random.random_range(0..=events.len()), dice.script(2, 0.0));
+            events.insert(place, Event::Other(script));
+        }
+        (dice.script(2, 0.5), events)
+    }
+}
+
+fn seeds() -> std::ops::Range<u64> {
+    0..std::env::var("SEEDS").map_or(2000, |seeds| seeds.parse().unwrap())
+}
+
+#[tokio::test]
+async fn a_random_job_that_nobody_disturbs_is_up_to_date() {
+    let mut wrong = Vec::new();
+    for (before, story) in seeds().map(|seed| Dice::story(seed, false)) {
+        wrong.extend(judge(&before, &story).await.0.map(|why| format!("{before}, {story:?}: {why}")));
+    }
+    wrong.sort_by_key(String::len);
+    assert!(wrong.is_empty(), "{} are stale, such as\n{}", wrong.len(), wrong[..wrong.len().min(12)].join("\n"));
+}
+
+#[tokio::test]
+async fn a_random_job_is_stale_if_others_have_changed_what_it_would_read() {
+    let (mut wrong, mut fresh) = (Vec::new(), 0);
+    for (before, story) in seeds().map(|seed| Dice::story(seed, true)) {
+        if let (None, order) = judge(&before, &story).await {
+            fresh += 1;
+            wrong.extend(must_be_stale(&before, &order).then(|| format!("{before}, {order:?}")));
+        }
+    }
+    wrong.sort_by_key(String::len);
+    assert!(wrong.is_empty(), "{} are missed, such as\n{}", wrong.len(), wrong[..wrong.len().min(12)].join("\n"));
+    assert!(fresh > seeds().end / 4, "only {fresh} are up to date");
+}
