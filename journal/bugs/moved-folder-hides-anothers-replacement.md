@@ -22,3 +22,6 @@ the answer to a change had come. Another's change between two tasks can no longe
 that somebody removed and a task made again. After that, none of 30,000 disturbed jobs was missed. One of 30,000 undisturbed ones was stale: a task's missing parents had been merged with a
 listed folder that another task moved there in the same batch. That errs on the safe side, and is left. 400 random jobs on real processes showed that a mount's reading of a folder's note made a
 job stale if it then removed the folder. That was mended, and the same 400 then showed no error of either kind.
+
+With `SEEDS=100000` the model objects to seven disturbed jobs, which have not all been explained. In one, somebody removed a file that a task had read, and a later task could then replace
+its folder, now empty. That is the exception which job-life.md names, but taking away an empty folder could count as listing it. In another the model is wrong, since the change could not have come first.
