@@ -28,7 +28,7 @@ use crate::socket::Socket;
 use crate::visitor::{Approach, Stream, Visitor};
 
 /// The version of everything on the wire. Peers of different versions fail in the handshake.
-const WIRE_VERSION: &[u8] = b"pactfs/6";
+const WIRE_VERSION: &[u8] = b"pactfs/7";
 const OTHER_VERSION: &str = "it runs another version of pactfs; use the same one everywhere";
 const HTTP: &[u8] = b"http/1.1";
 /// HTTP on behalf of someone else.
