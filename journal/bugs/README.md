@@ -18,7 +18,9 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [asyncio-task-joins-anothers-transaction](asyncio-task-joins-anothers-transaction.md) | One asyncio task's write by URL was lost when another task's transaction aborted |
 | [bare-snapshot-in-transaction](bare-snapshot-in-transaction.md) | The Rust library could make a snapshot inside a transaction |
 | [batch-ignores-misspelt-field](batch-ignores-misspelt-field.md) | A `batch` request with a misspelt `txn` committed by itself |
+| [batch-rounds-long-numbers](batch-rounds-long-numbers.md) | `batch` rounded an `id` or a label that was a long number |
 | [batch-takes-a-final-dot](batch-takes-a-final-dot.md) | `batch` removed, and `mv` moved, a folder by a path that ends in a dot |
+| [batch-takes-txid-for-no-label](batch-takes-txid-for-no-label.md) | A `batch` request that had `txid` in place of `txn` committed by itself |
 | [block-ids-repeat-with-the-clock](block-ids-repeat-with-the-clock.md) | Block ids could come again if the clock was rolled back with the namenodes |
 | [brief-disk-error-erases-filesystem](brief-disk-error-erases-filesystem.md) | Two seconds of read errors under all three namenodes erased the filesystem |
 | [brief-full-datanodes-fail-job](brief-full-datanodes-fail-job.md) | Datanodes that were full for five seconds failed a job |
@@ -235,6 +237,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [rebalance-never-ends](rebalance-never-ends.md) | A rebalance that could move nothing never ended |
 | [records-of-reads-outlive-all-files](records-of-reads-outlive-all-files.md) | Each ended job that had used its transaction kept a block for 30 days |
 | [refusals-outgrow-a-frame](refusals-outgrow-a-frame.md) | Refusals of changes could outgrow a frame |
+| [refused-abort-leaves-work-to-commit](refused-abort-leaves-work-to-commit.md) | Work whose `abort` was refused was committed with the label's next transaction |
 | [refused-mkdirs-fill-coordinator](refused-mkdirs-fill-coordinator.md) | A refused `mkdir -p` stayed in the coordinator's memory, uncounted |
 | [refused-move-bars-own-removals](refused-move-bars-own-removals.md) | After a refused move of a folder, a task could not remove its own file there |
 | [refused-move-becomes-removal](refused-move-becomes-removal.md) | A failed job lost a file that Python had moved into its output |
@@ -298,6 +301,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [silent-datanodes-go-unheard](silent-datanodes-go-unheard.md) | Blank namenodes make a second filesystem, if all the datanodes that remember the first are silent |
 | [silent-namenode-delays-writes-after-full-disks](silent-namenode-delays-writes-after-full-disks.md) | After the namenodes had been full, one that was paused stalled writes for 2 s more |
 | [silent-sockets-delay-commands](silent-sockets-delay-commands.md) | A stranger's silent sockets delayed everybody's commands |
+| [slash-in-links-target-is-dropped](slash-in-links-target-is-dropped.md) | A link whose target ended in a slash led to a file |
 | [slow-namenode-is-admitted-while-idle](slow-namenode-is-admitted-while-idle.md) | A namenode whose disk was still slow was admitted again, and stalled writes for over a second |
 | [slow-pipe-into-put-fills-worker](slow-pipe-into-put-fills-worker.md) | A task that piped single bytes into `pactfs put` made its worker hold gigabytes |
 | [slow-put-blames-the-coordinator](slow-put-blames-the-coordinator.md) | A put that could not reach a datanode blamed the coordinator |

@@ -13,4 +13,6 @@ links itself, asks for a recursive copy of one that leads nowhere.
 
 **Cost.** To copy a link itself takes `-r`, or `recursive` in the libraries. `batch`'s `clone` is `cp -r`, and is unchanged.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review tried a loop, a link to the root, to a closed file and to a hard link of the target, and
+another user's link as an administrator. Each was refused. A job that had copied through a link was stale once the link or its file had
+changed. The recorders copy links only with `-r`. `cp` of a link onto itself replaces it by a copy of its file, where cp(1) refuses.

@@ -12,4 +12,4 @@ them.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read it and reran its test. It found nothing.

@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review tried whole and broken seconds before 1970, and its first moment, in `ls -l` and `stat`. Each
+was shown right.

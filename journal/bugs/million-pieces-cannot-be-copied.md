@@ -23,4 +23,8 @@ block was freed.
 and its commit counts as one of its user's long ones. It takes a round of commit for each 4,096 pieces, so a very large one needs a longer
 `--timeout`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reran the reproduction, and made over 350 copies of another user's files of 6,000 to 115,000
+pieces on real clusters, with edits, reads and copies of the copy in the same transaction. Before or during each commit the original was
+written, cut, moved, removed or closed, or a node was killed or paused. Every copy had the bytes of a plain model or was absent, none lost a
+conflict without cause, and no block was left at the end. It also tried `run --mount`, tasks, and namenodes that filled up during a copy.
+Copies of a file that was being appended to starved no more than with `4fc7029`. It found nothing.

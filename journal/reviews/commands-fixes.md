@@ -133,3 +133,30 @@ Not tried: several users in the random script, `run --mount`, failovers during t
 | The namespace's model | It follows a link in a copy that is not recursive, as the code now does. No comparison was lost. |
 | The namespace's harness | It gives its thresholds to transactions too, so that small files are borrowed. |
 | `a_file_of_more_pieces_than_a_commit_holds_can_be_copied_cut_and_replaced` | It only gained a step. |
+
+## A fourth review: loans, and the third review's other fixes
+
+An independent review of the six fixes above. Each bug's page says what was tried. The reproductions of all the earlier bugs in commands were run again, and none showed its bug.
+
+Nothing wrong was found in copies that borrow their extents. By reading, every way to a lender is a read that the commit validates, and only a commit, compaction and a change of copies alter the extents of a file
+that has a name. No transaction at a named snapshot can write, so none can copy.
+
+| bug | |
+|---|---|
+| [Work whose `abort` was refused was committed](../bugs/refused-abort-leaves-work-to-commit.md), which a fix had made likely | fixed |
+| [`txid` in place of `txn` committed by itself](../bugs/batch-takes-txid-for-no-label.md) | fixed |
+| [`batch` rounded long ids and labels](../bugs/batch-rounds-long-numbers.md) | fixed |
+| [A final slash in a link's target was passed over](../bugs/slash-in-links-target-is-dropped.md) | fixed |
+| [`get` to a thread's name for stdout was written over](../bugs/get-to-descriptor-is-written-over.md) | fixed |
+
+That `cp -r` of a folder replaces a file is what `cp --help` and the promises say, so it stays.
+
+Not tried: large copies from Python, which sends the same operation, and a disk that is damaged during a copy.
+
+| changed test | verdict |
+|---|---|
+| The namespace's model | As strict. It compares the same answers and trees, and still refuses a link onto its own file. It never calls the code that it judges. |
+| The namespace's harness | As strict. A test that sets no thresholds has the usual ones, as before. One that does would otherwise never borrow, and so never stage. Its demands for adopted and abandoned stagings are unchanged. |
+| `a_file_of_more_pieces_than_a_commit_holds_can_be_copied_cut_and_replaced` | As strict. The new step aborts, so those after it meet the same files. It shows only that the copies are accepted: no test commits a million pieces on real processes, as the reproduction did. |
+
+This review added a line to `what_get_adds_to_an_open_file_is_not_written_over_by_what_follows`, and changed no other test.

@@ -8,7 +8,6 @@ use pactfs_types::{Conflict, Error, ErrorKind, Result, TxnId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
-use serde_json::Value;
 
 use super::request::{Action, Edit, Request};
 use crate::commands::Description;
@@ -29,9 +28,9 @@ pub struct Executor {
 /// A label, and its transaction if it has one.
 pub type Labelled<'a> = (&'a str, &'a mut Option<Transaction>);
 
+/// All but its `id`.
 #[derive(Serialize)]
 struct Reply {
-    id: Value,
     ok: bool,
     #[serde(flatten)]
     body: Body,
@@ -88,7 +87,10 @@ impl Executor {
             let txid = concerned.filter(|_| kind == ErrorKind::Unknown).map(|txn| txn.to_string());
             Body::Failed { error: kind, message, txid, conflict }
         });
-        let mut line = serde_json::to_vec(&Reply { id: request.id, ok, body }).expect("a reply always encodes");
+        let mut line = [b"{\"id\":", request.id.as_bytes()].concat();
+        let second_brace = line.len();
+        serde_json::to_writer(&mut line, &Reply { ok, body }).expect("a reply always encodes");
+        line[second_brace] = b',';
         line.push(b'\n');
         line
     }
@@ -112,6 +114,12 @@ impl Executor {
             }
             (Action::Commit, Some(lane)) => self.commit(label, lane.take().ok_or_else(not_begun)?).await?,
             (Action::Abort, Some(lane)) => drop(lane.take().ok_or_else(not_begun)?.abort().await?),
+            (Action::RefusedEnd(error), lane) => {
+                if let Some(txn) = lane.and_then(Option::take) {
+                    txn.abort().await?;
+                }
+                return Err(error);
+            }
             (Action::Edit(edit), None) if self.joined.is_none() => {
                 let attempt = |txn: Transaction| {
                     *concerned = Some(txn.id());

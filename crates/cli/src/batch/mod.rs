@@ -49,7 +49,7 @@ Under `pactfs run` or in a task, a request with no label joins that transaction,
   create(path)  write(path, offset, data)  append(path, data)  truncate(path, size)
   mkdir(path, parents?)  rename(from, to)  clone(from, to)  remove(path, recursive?)
 
-Any other field is refused. `data` is base64.
+A field that no op has is refused. `data` is base64. `commit` and `abort` end the transaction, whatever the reply.
 After not_found, exists, not_a_directory, is_a_directory, not_empty, invalid, denied or corrupt the
 transaction goes on. After conflict, expired, no_space or unavailable it will never commit. After unknown it may have
 committed: ask `outcome` about the reply's `txid`. Retry a conflict under the same label: work that keeps losing

@@ -10,6 +10,7 @@ use pactfs_client::TO_THE_END;
 use pactfs_types::op::{IfExists, Op, Removal, WriteAt};
 use pactfs_types::{Error, FsPath, Result, TxnId};
 use serde::Deserialize;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::Value;
 
 /// Room for 96 MiB of data.
@@ -18,7 +19,8 @@ const LINE_BYTES_MAX: usize = 128 << 20;
 const SALVAGE_BYTES: usize = 8 << 10;
 
 pub struct Request {
-    pub id: Value,
+    /// As JSON.
+    pub id: String,
     pub label: Option<String>,
     pub action: Result<Action>,
 }
@@ -27,11 +29,17 @@ pub enum Action {
     Begin,
     Commit,
     Abort,
+    /// A commit or an abort that is refused. It aborts, or the label's next commit would keep what was to be given up.
+    RefusedEnd(Error),
     Outcome(TxnId),
     Flush,
     Stat(FsPath),
     List(FsPath),
-    Read { path: FsPath, offset: u64, length: u64 },
+    Read {
+        path: FsPath,
+        offset: u64,
+        length: u64,
+    },
     Edit(Edit),
 }
 
@@ -89,8 +97,8 @@ impl Request {
 
     fn parse(line: &[u8]) -> Request {
         match serde_json::from_slice::<Fields>(line) {
-            Ok(mut fields) => {
-                Request { id: fields.id.take(), label: label(fields.txn.take()), action: fields.action() }
+            Ok(fields) => {
+                Request { id: exact(&fields.id, line, "id"), label: label(&fields.txn, line), action: fields.action() }
             }
             // The error may quote a value of any length.
             Err(error) => Self::refuse(line, format!("{:.300}; see `pactfs batch --help`", error.to_string())),
@@ -104,15 +112,42 @@ impl Request {
             id: Value,
             #[serde(default)]
             txn: Value,
+            #[serde(default)]
+            op: Value,
         }
-        let salvaged = |_| Envelope { id: salvage(line, "\"id\""), txn: salvage(line, "\"txn\"") };
-        let Envelope { id, txn } = serde_json::from_slice(line).unwrap_or_else(salvaged);
-        Request { id, label: label(txn), action: Err(Error::invalid(why)) }
+        let salvaged =
+            |_| Envelope { id: salvage(line, "\"id\""), txn: salvage(line, "\"txn\""), op: salvage(line, "\"op\"") };
+        let Envelope { id, txn, op } = serde_json::from_slice(line).unwrap_or_else(salvaged);
+        let error = Error::invalid(why);
+        let action = if op == "commit" || op == "abort" { Ok(Action::RefusedEnd(error)) } else { Err(error) };
+        Request { id: exact(&id, line, "id"), label: label(&txn, line), action }
     }
 }
 
-fn label(txn: Value) -> Option<String> {
-    (!txn.is_null()).then(|| txn.to_string())
+fn label(txn: &Value, line: &[u8]) -> Option<String> {
+    (!txn.is_null()).then(|| exact(txn, line, "txn"))
+}
+
+/// The JSON of a field's value. A number that is no integer of 64 bits has been rounded, so it is taken from the line.
+fn exact(value: &Value, line: &[u8], field: &str) -> String {
+    value.is_f64().then(|| spelling(line, field)).flatten().unwrap_or_else(|| value.to_string())
+}
+
+fn spelling(mut line: &[u8], field: &str) -> Option<String> {
+    /// Takes a `{`, `:` or `,`, and the value after it.
+    fn take<'a, T: DeserializeOwned>(line: &mut &'a [u8]) -> Option<(T, &'a [u8])> {
+        let rest = line.trim_ascii_start().get(1..)?.trim_ascii_start();
+        let mut values = serde_json::Deserializer::from_slice(rest).into_iter();
+        let (value, text) = (values.next()?.ok()?, &rest[..values.byte_offset()]);
+        *line = &rest[text.len()..];
+        Some((value, text))
+    }
+    loop {
+        let ((name, _), (IgnoredAny, text)): ((String, _), _) = (take(&mut line)?, take(&mut line)?);
+        if name == field {
+            return Some(String::from_utf8_lossy(text).into_owned());
+        }
+    }
 }
 
 /// The value that follows `key` near the start of a line that is not JSON as a whole, or else null.
@@ -124,6 +159,9 @@ fn salvage(line: &[u8], key: &str) -> Value {
 
 impl Fields<'_> {
     fn action(self) -> Result<Action> {
+        if self.txid.is_some() && self.txn.is_null() && self.op != "outcome" {
+            return Err(Error::invalid("only `outcome` takes `txid`; give the transaction's label as `txn`"));
+        }
         let missing = |field: &str| Error::invalid(format!("{} needs `{field}`", self.op));
         let path = self.path.ok_or_else(|| missing("path"));
         let ends = self.from.zip(self.to).ok_or_else(|| missing("from` and `to"));

@@ -325,7 +325,10 @@ fn open_descriptor(descriptor: &Path, size: u64) -> Result<File> {
     let is_clear = size == 0 || is_at_end || flags & libc::O_APPEND != 0;
     ensure!(is_clear, "that is open before the end of what it holds; empty it, or name the file itself");
     // Opened anew, it would stay where it is, and whoever wrote to it next would write over what we had added.
-    let is_ours = folder.canonicalize().is_ok_and(|it| fs::canonicalize(OWN_DESCRIPTORS).is_ok_and(|own| it == own));
+    let is_own = |folder: PathBuf| {
+        folder.ends_with("fd") && fs::canonicalize("/proc/self").is_ok_and(|own| folder.starts_with(own))
+    };
+    let is_ours = folder.canonicalize().is_ok_and(is_own);
     let number = number.to_str().and_then(|number| number.parse::<RawFd>().ok());
     match number.filter(|_| is_ours && is_at_end && flags & libc::O_ACCMODE != libc::O_RDONLY) {
         // SAFETY: it is open, and nothing here closes a file that it has not opened.

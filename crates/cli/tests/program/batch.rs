@@ -135,3 +135,47 @@ fn a_request_with_a_misspelt_label_does_not_commit_by_itself() {
     batch.ok(json!({"op": "abort", "txn": "a"}));
     assert_eq!(cluster.cat("/f"), b"precious");
 }
+
+#[test]
+fn a_request_that_has_a_txid_for_its_label_does_not_commit_by_itself() {
+    let cluster = Cluster::new();
+    cluster.put("/f", b"precious");
+    let mut batch = cluster.batch();
+    let txid = batch.ok(json!({"op": "begin", "txn": "a"}))["txid"].clone();
+    batch.refused("invalid", json!({"op": "remove", "txid": txid, "path": "/f"}));
+    batch.ok(json!({"op": "abort", "txn": "a", "txid": txid}));
+    assert_eq!(cluster.cat("/f"), b"precious");
+}
+
+#[test]
+fn a_commit_or_abort_that_is_refused_still_ends_its_transaction() {
+    let cluster = Cluster::new();
+    let mut batch = cluster.batch();
+    for op in ["abort", "commit"] {
+        for field in ["why", "size"] {
+            let txid = batch.ok(json!({"op": "begin", "txn": "a"}))["txid"].clone();
+            batch.ok(json!({"op": "create", "txn": "a", "path": "/unwanted"}));
+            batch.refused("invalid", json!({"op": op, "txn": "a", field: "none"}));
+            assert_eq!(batch.ok(json!({"op": "outcome", "txid": txid}))["state"], "aborted");
+        }
+    }
+    batch.refused("invalid", json!({"op": "commit", "txn": "a"}));
+    assert_eq!(cluster.sh("pactfs ls /"), "");
+}
+
+#[test]
+fn ids_and_labels_that_are_long_numbers_are_not_rounded() {
+    let cluster = Cluster::new();
+    let (one, other) = ((1u128 << 100).to_string(), ((1u128 << 100) + 1).to_string());
+    let input = format!(
+        r#"{{"id": {one}, "op": "begin", "txn": {one}}}
+           {{ "path" : "/\"id\": 1.5" , "op":"create", "txn": {one}, "id" : -{one} }}
+           {{"txn": {other}, "op": "commit", "id": {other}}}
+           {{"id": 1799172480.123456789, "op": "list", "path": 7}}"#
+    );
+    let replies = String::from_utf8(finish(&mut cluster.command(["batch"]), input.as_bytes()).succeeded()).unwrap();
+    for (id, ok) in [(&*one, true), (&format!("-{one}"), true), (&other, false), ("1799172480.123456789", false)] {
+        assert!(replies.contains(&format!(r#"{{"id":{id},"ok":{ok}"#)), "{replies}");
+    }
+    assert_eq!(cluster.sh("pactfs ls /"), "");
+}

@@ -80,6 +80,7 @@ fn what_get_adds_to_an_open_file_is_not_written_over_by_what_follows() {
     cluster.put("/f", b"middle\n");
     let script = "(echo head; pactfs get /f /dev/stdout; pactfs get /f /dev/fd/3 3>&1; echo tail) > held; cat held";
     assert_eq!(cluster.sh(script), "head\nmiddle\nmiddle\ntail\n");
+    assert_eq!(cluster.sh("(pactfs get /f /proc/thread-self/fd/1; echo tail) > held; cat held"), "middle\ntail\n");
 }
 
 #[test]
@@ -118,4 +119,21 @@ fn a_time_before_1970_is_not_shown_as_that_year() {
     let cluster = Cluster::new();
     let listed = cluster.sh("touch -d @-86400 old; pactfs put old /old; pactfs ls -l /old");
     assert!(listed.contains(" @-86400 "), "{listed}");
+}
+
+#[test]
+fn a_link_whose_target_ends_in_a_slash_leads_only_to_a_folder() {
+    let cluster = Cluster::new();
+    cluster.put("/f", b"precious");
+    cluster.put("/d/g", b"below");
+    cluster.sh("pactfs ln -s f/ /slash; pactfs ln -s f/. /dot; pactfs ln -s f /plain; pactfs ln -s plain/ /chain");
+    cluster.sh("pactfs ln -s d/ /folder; pactfs ln -s done/ /unmade");
+    for link in ["/slash", "/dot", "/chain"] {
+        for command in ["cat $0", "put - $0", "truncate -s 0 $0", "cp $0 /copy"] {
+            cluster.try_sh(&format!("echo new | sh -c 'pactfs {command}' {link}")).failed(1, "is not a folder");
+        }
+    }
+    cluster.try_sh("echo new | pactfs put - /unmade").failed(1, "ends in a slash");
+    cluster.sh("echo new | pactfs put - /folder/h; pactfs rm /slash; pactfs mv /dot /moved");
+    assert_eq!(cluster.sh("pactfs cat /plain /folder/g; pactfs ls /folder"), "preciousbelowg\nh\n");
 }

@@ -132,6 +132,7 @@ impl Transaction {
             folder,
             name: None,
             entry: Some(entry),
+            must_be_folder: false,
             is_first_look: false,
             link_owners: Vec::new(),
             chosen: Vec::new(),

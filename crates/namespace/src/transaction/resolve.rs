@@ -48,6 +48,8 @@ pub(super) struct Place<'p> {
     /// `None` if the path ended at a folder that it did not name, as `/` and a link to `..` do.
     pub name: Option<Cow<'p, str>>,
     pub entry: Option<Entry>,
+    /// Whether the path ends in a slash, or the target of a link that was followed at its end does.
+    pub must_be_folder: bool,
     /// Whether a `mkdir -p` is the first to look up this name.
     pub is_first_look: bool,
     /// Who owns the symbolic links that were followed, and so chose where the path leads.
@@ -67,10 +69,10 @@ impl Place<'_> {
 
     /// Checks that something of this kind may be given the name.
     pub fn check_suits(&self, kind: Kind) -> Result<()> {
-        if self.path.must_be_folder() && kind != Kind::Dir {
-            let path = self.path;
+        if self.must_be_folder && kind != Kind::Dir {
+            let (path, which) = (self.path, if self.path.must_be_folder() { "" } else { " is a link whose target" });
             return Err(Error::not_a_directory(format!(
-                "{path} ends in a slash, so it cannot be a file's name; give the whole new name"
+                "{path}{which} ends in a slash, so it cannot be a file's name; give the whole new name"
             )));
         }
         Ok(())
@@ -96,7 +98,7 @@ pub(super) fn not_a_folder(path: &FsPath) -> Error {
 impl Transaction {
     pub(super) fn resolve<'p>(&mut self, path: &'p FsPath, walk: Walk) -> Result<Place<'p>> {
         let place = self.follow(path, walk)?;
-        if path.must_be_folder() && place.entry.is_some_and(|entry| entry.kind != Kind::Dir) {
+        if place.must_be_folder && place.entry.is_some_and(|entry| entry.kind != Kind::Dir) {
             return Err(not_a_folder(path));
         }
         if let Some(entry) = place.entry.filter(|_| walk != Walk::MakingFolders) {
@@ -111,8 +113,17 @@ impl Transaction {
         let (mut links_followed, mut names_followed) = (0, ancestors.len() - 1);
         let folder = self.read_folder(ancestors[names_followed])?;
         let (link_owners, chosen) = (Vec::new(), Vec::new());
-        let mut place =
-            Place { path, ancestors, folder, name: None, entry: None, is_first_look: false, link_owners, chosen };
+        let mut place = Place {
+            path,
+            ancestors,
+            folder,
+            name: None,
+            entry: None,
+            must_be_folder: path.must_be_folder(),
+            is_first_look: false,
+            link_owners,
+            chosen,
+        };
         // The names still to follow, the next one last.
         let mut names: SmallVec<[Cow<'p, str>; 8]> = path.names().rev().map(Cow::Borrowed).collect();
         names.truncate(names.len() - names_followed);
@@ -139,6 +150,7 @@ impl Transaction {
                 Some(Entry { inode, kind: Kind::Symlink }) if !last || walk != Walk::ToName => {
                     links_followed += 1;
                     let target = self.read_link(inode, &mut place)?;
+                    place.must_be_folder |= last && (target.ends_with('/') || target.ends_with("/."));
                     let parts = target.rsplit('/').filter(|part| !matches!(*part, "" | "."));
                     names.extend(parts.map(|part| Cow::Owned(part.to_owned())));
                     if links_followed > LINKS_FOLLOWED_MAX || names_followed + names.len() > NAMES_FOLLOWED_MAX {
