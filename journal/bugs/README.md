@@ -4,7 +4,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 
 | name | what went wrong |
 |---|---|
-| [account-passes-on-with-files](account-passes-on-with-files.md) | An account passes on with the files that it has left elsewhere |
+| [account-passes-on-with-files](account-passes-on-with-files.md) | An account passed on with the files that it had left elsewhere |
 | [account-passes-on-with-keys](account-passes-on-with-keys.md) | An account passed on with its keys |
 | [admin-cannot-list-users-link](admin-cannot-list-users-link.md) | An administrator's `ls -l` of a user's link was refused |
 | [admin-chown-follows-users-link](admin-chown-follows-users-link.md) | An administrator's `chown` gave a user whatever he had linked his folder to |
@@ -64,6 +64,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [emptied-datanode-passes-fsck](emptied-datanode-passes-fsck.md) | A datanode whose folder had been emptied signed receipts, and passed `fsck` |
 | [emptied-namenode-fills-up-again](emptied-namenode-fills-up-again.md) | A namenode that gave up its store to make room filled its disk again, for good |
 | [emptied-namenode-passes-wait-safe](emptied-namenode-passes-wait-safe.md) | A namenode whose folder was emptied while it ran passed `wait-safe` and `fsck` |
+| [empty-eras-slow-the-sequencer](empty-eras-slow-the-sequencer.md) | A file's empty eras multiplied the work of a commit |
 | [empty-restart-makes-new-filesystem](empty-restart-makes-new-filesystem.md) | Namenodes that all started empty made a new filesystem, if the arbiters had restarted too |
 | [example-sum-rounds-large-counts](example-sum-rounds-large-counts.md) | The k-mer example rounded counts of 2^31 and more |
 | [expired-tickets-starve-retries](expired-tickets-starve-retries.md) | Uploads whose tickets had expired together gave up on healthy datanodes |
@@ -83,6 +84,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [forged-publication-defeats-cancel](forged-publication-defeats-cancel.md) | A submitter could pass a job off as published, and so defeat an administrator's cancellation |
 | [forget-gives-up-last-copies](forget-gives-up-last-copies.md) | `forget` let go of a datanode that had the last copies of many blocks |
 | [forget-passes-unmounted-disk](forget-passes-unmounted-disk.md) | `forget` let go of a datanode whose unmounted disk had a block's last copy |
+| [freed-account-brings-leftovers](freed-account-brings-leftovers.md) | A task account that the operator had freed brought its last owner's things, or had two owners |
 | [fsck-destroys-the-only-good-chunk](fsck-destroys-the-only-good-chunk.md) | `fsck` turned a readable file into a lost one |
 | [fsck-forgets-corrupt-copies](fsck-forgets-corrupt-copies.md) | `fsck`, run again and again, kept corrupt copies from being replaced |
 | [fsck-hangs-on-hung-disk](fsck-hangs-on-hung-disk.md) | `fsck` never ended while a datanode's disk hung |
@@ -138,6 +140,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [large-read-never-ends-on-slow-link](large-read-never-ends-on-slow-link.md) | One large read over a slow link never ended |
 | [large-records-swell-scheduler](large-records-swell-scheduler.md) | Reading a job's large records took nearly all the memory that its test allows |
 | [last-link-of-many-is-not-seen](last-link-of-many-is-not-seen.md) | A file's last link was taken for one of several, if thousands had gone with a tree |
+| [last-links-stall-all-commits](last-links-stall-all-commits.md) | One commit that ruled out other links stalled all commits for a minute |
 | [last-transaction-number-commits-twice](last-transaction-number-commits-twice.md) | The last transaction number of a session could commit twice, and so free a block of another user's file |
 | [late-mount-destroys-copies](late-mount-destroys-copies.md) | A disk that was mounted under a running datanode lost its segments |
 | [late-submission-revives-cancelled-job](late-submission-revives-cancelled-job.md) | A job that had been cancelled came back and published |
@@ -345,6 +348,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [unequal-namenode-disks-stop-all-commits](unequal-namenode-disks-stop-all-commits.md) | With disks of unequal size, a user could fill two namenodes, and then nothing committed |
 | [unfinished-uploads-bar-large-writes](unfinished-uploads-bar-large-writes.md) | One user's unfinished uploads barred everybody's large blocks |
 | [unknown-sessions-stall-all-commits](unknown-sessions-stall-all-commits.md) | Requests about a session that does not exist stalled everybody's commits |
+| [unpaid-steps-hold-the-coordinator](unpaid-steps-hold-the-coordinator.md) | Steps that paid nothing for their work held the coordinator's shared threads |
 | [unprinted-answer-exits-0](unprinted-answer-exits-0.md) | A command whose answer went nowhere exited 0 |
 | [unprivileged-worker-shows-commands](unprivileged-worker-shows-commands.md) | A worker that may not mount let tasks see other users' commands |
 | [unreachable-scheduler-keeps-lease](unreachable-scheduler-keeps-lease.md) | A scheduler that nobody could call kept its lease |

@@ -13,4 +13,6 @@ It replaces three tests of when an id may pass on. Two of those wanted a refusal
 **Cost.** Availability. Once a machine's range is used up, new users' jobs wait until an operator acts. The default range has 1,000 ids. A script that makes a new cluster with the same ten ids each time
 stops working after five or ten runs on one machine, until those ids are freed.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review could get no id to pass on by itself: not while its cluster had a worker, nor with a process, a key or nothing left. Following the runbook,
+it found that [a freed id brought leftovers, and could have two owners](freed-account-brings-leftovers.md), which is fixed. It also met the cost: a reproduction with a fixed range of ten ids could not tell until those were freed.
+The one test was [weaker than the three](../reviews/security-fixes.md#a-third-review-what-is-new-since-4b73d99), and their refusals have been restored.

@@ -17,7 +17,7 @@ the freeing of blocks, and two of the random workloads also run with every trunc
 
 **Cost.** The store's format changes. Each scan of a file's extents first looks up its size. Space that such a truncation frees comes back a
 little later, and one that leaves the size as it was still conflicts with whoever has read the size. A file keeps at most 64 eras, which
-takes 64 such truncations, each further out than the last. One still further out then works as before. To overwrite more than 200,000 pieces
+takes 64 such truncations, each further out than the last. One still further out then works as before. [Only the first two now come cheap](empty-eras-slow-the-sequencer.md). To overwrite more than 200,000 pieces
 in one transaction, without truncating, is still refused.
 
 **Attempt to break it.** An independent review cut a file of 150,000 pieces twice in a row on a real cluster, killed the coordinator,

@@ -74,3 +74,38 @@ Another independent review read these parts, and then attacked a cluster on loop
 - Many records can name one file of reads, which the scheduler then reads again for each, within one of that user's turns.
 
 **Not tried.** Segments' recovery, a worker's handling of tasks' local files, the page's scripts in a browser, and crowds of connections to the dashboard.
+
+## A third review: what is new since `4b73d99`
+
+An independent review read the new operations, staging and eras, the coordinator's commit loop, the scheduler's settling of reads, the join protocol, uploads and the tidying of accounts.
+It then attacked clusters on loopback as an ordinary user. With her key it read and destroyed nothing of another's, and panicked no node. Times are of a debug build on a very busy machine.
+
+| found | |
+|---|---|
+| [A freed account brought its last owner's things, or had two owners](../bugs/freed-account-brings-leftovers.md) | fixed |
+| [One commit stalled all others for a minute](../bugs/last-links-stall-all-commits.md) | fixed |
+| [Unpaid steps held the coordinator's threads](../bugs/unpaid-steps-hold-the-coordinator.md) | fixed |
+| [Empty eras multiplied a commit's work](../bugs/empty-eras-slow-the-sequencer.md) | fixed |
+
+| sent, and held | |
+|---|---|
+| operations | 11,727 random transactions, three at a time, of which 8,072 committed. They aimed `KeepRemoved`, `Find`, `HoldFolder`, `ExpectLasting`, moves, links and copies at her own and another's job folder, folder of removals and closed files, also in snapshots. No answer showed a closed file, and his files were as before. |
+| staging | While copies of 150,000 pieces were being committed she hung up, sent other steps under the same number and the next, aborted, closed the session, withheld a receipt, took the name, and cut and removed the original. Each ended as it should, `fsck` was healthy, and others waited 0.6 s at most. |
+| the join protocol | A task sent 6,000 random frames, and then held 3,000 connections: silent, of another version, half sent or never read. Another's job on that worker took 0.1 s meanwhile, and the worker's peak was 47 MiB. |
+| a revoked key | After the runbook's first step, the transaction that she had open could not commit, and six commands failed. The second step cancelled her job. |
+
+**The reproductions.** Sixteen of the twenty exit 0. `new-scratch-disk-hands-on-accounts` could not tell until its ten ids had been freed by the runbook, and then exits 0. Three speak an old wire format.
+A copy of `burst-of-submissions-blocks-all-jobs` with the new field exits 0. The other two were not carried over again, and have [their tests](#tests-that-changed).
+
+**Undoing the passing on of accounts.** `an_account_passes_on_only_when_the_operator_frees_it` had replaced three tests. It was not as strict: its account owns a file, so a worker that searched for files and ignored
+running workers, processes and keys would pass it. Nor did anything still check what a killed worker's task had left. `no_account_passes_on_for_having_no_worker_process_or_key_nor_while_it_has_one` restores the three refusals,
+and `a_freed_account_brings_nothing_that_a_killed_worker_would_have_removed` the rest. That an id passes on by itself is rightly no longer demanded. The same commit's change to `mount/moved_folders.rs` only renames a folder.
+The runbook's `grep` also printed a line for each cluster's own file, and now does not.
+
+**Only read.** Uploads in parts and their renewal, the frames that say that another is still arriving, an administrator's cancelling, and the rights with which a job is retired. No link was found that any of them follows. These were not measured:
+
+- Removing many names within one kept tree, behind 32 closed folders, can make a commit write several times its limit before it is taken back.
+- An upload holds the room of its whole block from its first byte, so a user can make a datanode look full more cheaply than fill it. There are no quotas for either.
+- A user's eight long requests and four settlings can each keep a processor busy for as long as she likes.
+
+**Not tried.** A failover during staging, forged runs in the shuffle, a worker that may not mount, the dashboard, and anything under systemd.

@@ -1,6 +1,7 @@
 //! Committing a transaction into the open batch: validate, work out its edits against the newest rows, and write.
 
 use std::borrow::Cow;
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use pactfs_types::{BlockId, Error, InodeId, Result, TxnId};
 
 use crate::blocks::{NewBlock, References};
 use crate::chores::Chore;
-use crate::eras::Shape;
+use crate::eras::{CHEAP_ERAS_MAX, ERAS_MAX, Shape};
 use crate::extents::{Extent, ExtentRow, StoredExtent};
 use crate::key::{Key, Table};
 use crate::rows::{Activity, Entry, Inode, add, size_key};
@@ -81,7 +82,9 @@ impl Draft {
                 }
             }
             self.check_blocks(transaction, &change, &blocks)?;
-            allowance -= change.replaced.len();
+            let is_dear = change.era_from.is_some_and(|cut| change.old.eras_before(cut) >= CHEAP_ERAS_MAX);
+            let scanned = change.replaced.len() + if is_dear { self.thresholds.cut_extents_max } else { 0 };
+            allowance = allowance.saturating_sub(scanned);
             // Finding a cut too long has taken all of it.
             cut_allowance = change.era_from.map_or(cut_allowance.saturating_sub(change.replaced.len()), |_| 0);
             files.insert(file, change);
@@ -169,8 +172,12 @@ impl Draft {
         })?;
         let holes = patch.hides(old_size);
         let mut replaced: Vec<StoredExtent> = Vec::new();
-        let is_long = |cut| self.newest_extents(file, cut..old_size).nth(cut_allowance).is_some();
-        let era_from = patch.cut().filter(|&cut| old.has_room_for_era(cut) && is_long(cut));
+        let cuts_more = |cut, extents| self.newest_extents(file, cut..old_size).nth(extents).is_some();
+        let most = self.thresholds.cut_extents_max;
+        let era_from = patch.cut().filter(|&cut| match old.eras_before(cut) {
+            ..CHEAP_ERAS_MAX => cuts_more(cut, cut_allowance),
+            eras => eras < ERAS_MAX && most <= allowance && cuts_more(cut, most),
+        });
         let met = holes.iter().flat_map(|hole| self.newest_extents(file, hole.clone()));
         for stored in met.take_while(|stored| era_from.is_none_or(|cut| stored.row.extent.offset < cut)) {
             if replaced.last().is_none_or(|last| last.row != stored.row) {
@@ -194,7 +201,7 @@ impl Draft {
 
     fn check_last_links(&self, transaction: &Transaction) -> Result<()> {
         let mut doomed = transaction.writes.touches.iter().filter(|(_, touch)| touch.expects_no_links);
-        let mut census = Census::default();
+        let (mut census, revives) = (Census::default(), LazyCell::new(|| transaction.writes.revives()));
         let lives_on = |(&file, touch): (_, &Touch)| match census.links(transaction, self.view(), file, CENSUS_WORK_MAX)
         {
             Some(links) => links > 0,
@@ -202,7 +209,7 @@ impl Draft {
                 // A change to a folder's names replaces its `linked`.
                 let keep = self.view().keep().map(|keep| self.view().activity(keep)).unwrap_or_default();
                 let linked = self.view().activity(file).linked.max(keep.linked).max(keep.changed);
-                let is_linking = transaction.writes.gives_name(file) || transaction.writes.revives();
+                let is_linking = transaction.writes.gives_name(file) || *revives;
                 linked > transaction.snapshot() || is_linking || !touch.had_no_other_link || touch.links >= 0
             }
         };
@@ -251,6 +258,7 @@ impl Draft {
             self.begin_era(file, &mut shape, offset);
         } else if let Some(Staged { era, .. }) = *staged {
             self.remove(staged_key(file, era));
+            self.extent_cache.borrow_mut().adopted();
             shape = Shape::all_in(era);
         }
         shape.size = patch.size_over(old.size);

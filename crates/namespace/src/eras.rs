@@ -19,7 +19,10 @@ use crate::sequencer::Draft;
 use crate::view::View;
 
 /// Every read of the file decodes them all. Only a truncation further out than all the others adds to them.
-const ERAS_MAX: usize = 64;
+pub(crate) const ERAS_MAX: usize = 64;
+/// So many may begin because their commit has cut much from other files. Each further one takes a long cut of its own, or a
+/// user could cheaply make many files that are all slow to search.
+pub(crate) const CHEAP_ERAS_MAX: usize = 2;
 
 /// The row of a file's size.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,8 +59,9 @@ impl Shape {
         all.filter(|stretch| stretch.after < stretch.until)
     }
 
-    pub fn has_room_for_era(&self, offset: u64) -> bool {
-        self.eras.partition_point(|&(_, after)| after < offset) < ERAS_MAX
+    /// How many a cut at `offset` would leave, besides era 0 and its own.
+    pub fn eras_before(&self, offset: u64) -> usize {
+        self.eras.partition_point(|&(_, after)| after < offset)
     }
 }
 

@@ -6,9 +6,13 @@
 //! Whatever is here is one of the newest extents, exactly as its row has it: the sequencer writes all rows, and reports
 //! each extent that it adds or removes. Extents never overlap, so one that holds an offset is the whole answer for that
 //! offset. Absence means nothing, which makes it safe to drop anything at any time.
+//!
+//! It also knows the last gap that a scan has crossed. That can take a seek in each of a file's [eras](crate::eras), and a
+//! commit's next range may well lie there too.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::Range;
 
 use pactfs_types::InodeId;
 use rustc_hash::FxHashMap;
@@ -26,12 +30,27 @@ pub(crate) struct ExtentCache {
     files: FxHashMap<InodeId, BTreeMap<u64, StoredExtent>>,
     oldest_first: VecDeque<InodeId>,
     extents: usize,
+    /// No extent of this file meets this range.
+    gap: Option<(InodeId, Range<u64>)>,
 }
 
 impl ExtentCache {
     pub fn holding(&self, file: InodeId, offset: u64) -> Option<StoredExtent> {
         let (_, next) = self.files.get(&file)?.range((Excluded(offset), Unbounded)).next()?;
         (next.row.extent.offset <= offset).then_some(*next)
+    }
+
+    pub fn is_gap(&self, file: InodeId, range: &Range<u64>) -> bool {
+        self.gap.as_ref().is_some_and(|(other, gap)| *other == file && gap.start <= range.start && range.end <= gap.end)
+    }
+
+    pub fn found_gap(&mut self, file: InodeId, gap: Range<u64>) {
+        self.gap = Some((file, gap));
+    }
+
+    /// A file has gained all that was staged for it.
+    pub fn adopted(&mut self) {
+        self.gap = None;
     }
 
     /// A scan has found this among the newest extents.
@@ -45,6 +64,7 @@ impl ExtentCache {
 
     /// Most files are written once and never looked into, so this keeps only the extents of those that are here.
     pub fn added(&mut self, file: InodeId, stored: StoredExtent) {
+        self.gap = None;
         let Some(extents) = self.files.get_mut(&file) else { return };
         self.extents += usize::from(extents.insert(stored.row.extent.end(), stored).is_none());
         while self.extents + FILE_WEIGHT * self.files.len() > EXTENTS_MAX {

@@ -105,6 +105,11 @@ impl<'a> View<'a> {
     }
 
     pub(crate) fn stored_extents(self, file: InodeId, range: Range<u64>) -> impl Iterator<Item = StoredExtent> + 'a {
+        self.extents_reaching(file, range.clone()).take_while(move |stored| stored.row.extent.offset < range.end)
+    }
+
+    /// Those that meet `range`, and if it ends in a gap, the one after that.
+    fn extents_reaching(self, file: InodeId, range: Range<u64>) -> impl Iterator<Item = StoredExtent> + 'a {
         let shape = (!range.is_empty()).then(|| self.shape(file)).flatten();
         let stretches = shape.into_iter().flat_map(move |shape| shape.stretches(range.start));
         // Most short ranges lie within one extent, and a map's split meets two or three. Each fetch costs a seek.
@@ -115,7 +120,7 @@ impl<'a> View<'a> {
             let (_, row) = if reached < range.end { rows.next()? } else { return None };
             let stored = StoredExtent::from(row);
             reached = stored.row.extent.end();
-            (stored.row.extent.offset < range.end).then_some(stored)
+            Some(stored)
         })
     }
 }
@@ -126,14 +131,18 @@ impl Draft {
         let mut scan = None;
         iter::from_fn(move || {
             let mut cache = self.extent_cache.borrow_mut();
-            let stored = if range.is_empty() {
+            let stored = if range.is_empty() || cache.is_gap(file, &range) {
                 return None;
             } else if let Some(cached) = cache.holding(file, range.start).filter(|_| scan.is_none()) {
                 debug_assert_eq!(Some(cached), self.view().stored_extents(file, range.clone()).next());
                 cached
             } else {
-                let scan = scan.get_or_insert_with(|| self.view().stored_extents(file, range.clone()).enumerate());
-                let (nth, found) = scan.next()?;
+                let scan = scan.get_or_insert_with(|| self.view().extents_reaching(file, range.clone()).enumerate());
+                let next = scan.next();
+                let Some((nth, found)) = next.filter(|(_, it)| it.row.extent.offset < range.end) else {
+                    cache.found_gap(file, range.start..next.map_or(u64::MAX, |(_, it)| it.row.extent.offset));
+                    return None;
+                };
                 if nth < CACHED_OF_SCAN_MAX {
                     cache.found(file, found);
                 }
@@ -142,6 +151,7 @@ impl Draft {
             range.start = stored.row.extent.end();
             Some(stored)
         })
+        .fuse()
     }
 
     /// Adds an extent where the file has none.

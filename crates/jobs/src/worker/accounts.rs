@@ -7,7 +7,7 @@
 //! Each cluster has a file too, which says whether its running workers hide processes. Each keeps a shared lock on it.
 //!
 //! A worker keeps a shared lock on an account's file for as long as it has a job or a process of that account. Whoever
-//! lets go last gets the lock alone, and removes the account's `leftovers`.
+//! lets go last, or comes first, gets the lock alone, and removes the account's `leftovers`.
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
@@ -54,13 +54,17 @@ impl Accounts {
     pub fn enter(&self, user: &str) -> io::Result<Tenancy> {
         let id = self.id_of(user)?;
         let entry = File::open(entry_path(id))?;
+        // The operator may have freed it, after a worker was killed that nobody has tidied after.
+        if entry.try_lock().is_ok() {
+            leftovers::remove(id);
+        }
         entry.lock_shared()?;
         Ok(Tenancy { host: self.host.clone(), id, entry })
     }
 
     fn id_of(&self, user: &str) -> io::Result<u32> {
         let mut known = self.known.lock();
-        if !known.contains_key(user) {
+        if !known.get(user).is_some_and(|&id| self.is_of(user, id)) {
             let id = with_table_locked(|| self.take(user))?;
             // Only now, since all the machine's workers wait for that lock. A crash before this loses an account that
             // nobody has used yet.
@@ -71,24 +75,32 @@ impl Accounts {
         Ok(known[user])
     }
 
+    fn owner(&self, user: &str) -> String {
+        format!("{} {user}\n", self.cluster)
+    }
+
+    fn is_of(&self, user: &str, id: u32) -> bool {
+        self.ids.contains(&id) && fs::read(entry_path(id)).is_ok_and(|it| it == self.owner(user).as_bytes())
+    }
+
     /// The user's own, or else a new one. A namesake in another cluster is somebody else.
     fn take(&self, user: &str) -> io::Result<u32> {
-        let ours = format!("{} {user}\n", self.cluster);
         let entries = fs::read_dir(TABLE)?.map(|entry| Ok(entry?.file_name().to_str().and_then(|it| it.parse().ok())));
         let taken: Vec<Option<u32>> = entries.collect::<io::Result<_>>()?;
-        let is_ours =
-            |id: &u32| self.ids.contains(id) && fs::read(entry_path(*id)).is_ok_and(|it| it == ours.as_bytes());
-        if let Some(id) = taken.into_iter().flatten().filter(is_ours).min() {
+        if let Some(id) = taken.into_iter().flatten().filter(|&id| self.is_of(user, id)).min() {
             return Ok(id);
         }
         for id in self.ids.clone() {
             let mut entry = File::options().append(true).create(true).open(entry_path(id))?;
             if entry.metadata()?.len() == 0 {
-                return entry.write_all(ours.as_bytes()).map(|()| id);
+                return entry.write_all(self.owner(user).as_bytes()).map(|()| id);
             }
         }
         let advice = "give this worker more, or free some as the runbooks say";
-        Err(io::Error::other(format!("out of task accounts, as {TABLE} shows; {advice}")))
+        Err(io::Error::other(format!(
+            "out of task accounts, as {TABLE} shows, where this cluster is {}; {advice}",
+            self.cluster
+        )))
     }
 }
 

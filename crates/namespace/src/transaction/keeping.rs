@@ -46,7 +46,7 @@ impl Transaction {
                 return Ok(false);
             }
             if entry.kind == Kind::Dir {
-                unseen.extend(self.entries(entry.inode, None, usize::MAX).into_iter().map(|(_, child)| child));
+                unseen.extend(self.children(entry.inode)?);
             }
         }
         Ok(true)
@@ -129,10 +129,15 @@ impl Transaction {
             if folder == top || self.is_kept_tree(folder) {
                 self.writes.turn(Entry { inode: folder, kind: Kind::Dir }, Turn::Revived);
             }
-            let entries = self.entries(folder, None, usize::MAX);
-            self.spend(entries.len() + 1)?;
-            folders.extend(entries.into_iter().filter(|(_, it)| it.kind == Kind::Dir).map(|(_, it)| it.inode));
+            folders.extend(self.children(folder)?.into_iter().filter(|it| it.kind == Kind::Dir).map(|it| it.inode));
         }
         Ok(())
+    }
+
+    /// All that a folder holds, unless the step's budget ends first.
+    fn children(&mut self, folder: InodeId) -> Result<Vec<Entry>> {
+        let entries = self.entries(folder, None, self.work_left.unwrap_or(0).saturating_add(1));
+        self.spend(entries.len() + 1)?;
+        Ok(entries.into_iter().map(|(_, entry)| entry).collect())
     }
 }

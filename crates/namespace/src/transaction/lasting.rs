@@ -8,7 +8,7 @@
 use std::mem::{replace, take};
 
 use pactfs_types::op::{JOBS_FOLDER, Kind, SYSTEM_FOLDER};
-use pactfs_types::{Error, FsPath, InodeId, Result};
+use pactfs_types::{Error, FsPath, InodeId, PATH_BYTES_MAX, Result};
 use rustc_hash::FxHashSet;
 
 use super::Transaction;
@@ -18,6 +18,8 @@ use crate::key::Key;
 use crate::rows::{Entry, Inode};
 
 const TRANSIENT_FOLDERS_MAX: usize = 16;
+/// Comparing so much of a path takes about as long as looking up a row.
+const PATH_BYTES_PER_ROW: usize = 64;
 
 impl Transaction {
     pub(super) fn expect_lasting(
@@ -26,8 +28,8 @@ impl Transaction {
         replaced: Option<&FsPath>,
         transient: &[String],
     ) -> Result<()> {
-        if transient.len() > TRANSIENT_FOLDERS_MAX {
-            return Err(Error::invalid("that is too many folders"));
+        if transient.len() > TRANSIENT_FOLDERS_MAX || transient.iter().any(|folder| folder.len() > PATH_BYTES_MAX) {
+            return Err(Error::invalid("those folders are too many, or their paths too long"));
         }
         self.spend(self.writes.rows.rows.len())?;
         let given = self.names_among(self.writes.rows.rows.keys());
@@ -37,9 +39,10 @@ impl Transaction {
     }
 
     fn check_links(&mut self, given: &[(Key, Entry)], transient: &[String]) -> Result<()> {
-        let mut elsewhere = FxHashSet::default();
+        let (mut elsewhere, folders_bytes) = (FxHashSet::default(), transient.iter().map(String::len).sum::<usize>());
         for (key, link) in given.iter().filter(|(_, entry)| entry.kind == Kind::Symlink) {
             let target = self.view().get::<Inode>(&Inode::key(link.inode)).and_then(|it| it.target).unwrap_or_default();
+            self.spend((folders_bytes + transient.len() * target.len()) / PATH_BYTES_PER_ROW)?;
             if transient.iter().any(|folder| is_spelt_within(&target, folder))
                 && let Some(jobs) = self.jobs_folder()
                 && self.lies_in(key, jobs, &mut elsewhere)?

@@ -21,4 +21,5 @@ mod removal;
 mod scattered;
 mod script;
 mod snapshots;
+mod stalls;
 mod versions;

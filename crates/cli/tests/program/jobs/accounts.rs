@@ -1,8 +1,9 @@
 //! No two submitters' tasks get one user id on a machine.
 
 use std::ops::Range;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::Child;
+use std::process::{Child, Command, Stdio};
 
 use pactfs_cluster::Settings;
 use pactfs_types::Role;
@@ -132,6 +133,68 @@ fn an_account_passes_on_only_when_the_operator_frees_it() {
     old.rig.sh(&format!("find local -user {id} -delete; rm /var/lib/pactfs-accounts/{id}"));
     new.rig.sh("pactfs --cluster bob.toml job wait bob");
     assert_eq!(new.rig.output("bob"), format!("{id}\n"));
+}
+
+/// It owns no file here, so a search for those would find nothing.
+#[test]
+fn no_account_passes_on_for_having_no_worker_process_or_key_nor_while_it_has_one() {
+    let Some(id) = unused_accounts().map(|accounts| accounts.start) else { return };
+    let [mut old, mut new] = [(); 2].map(|()| Machine::new(id..id + 1));
+    old.start("worker1", "data");
+    assert_eq!(old.account_of("ann", "a"), id);
+    let mut assert_refused = |job: &str| {
+        new.start("worker1", "data");
+        new.rig.sh(&format!("pactfs --cluster ann.toml job submit {}", new.rig.spec(job, "/in", "map.command = 'id'")));
+        let has_run = |new: &Machine| new.rig.exists(&format!("/out/{job}"));
+        let why = |new: &Machine| new.rig.json(&format!("--cluster ann.toml job logs {job}")).to_string();
+        eventually("it runs or not", || has_run(&new) || why(&new).contains("out of task accounts"));
+        new.stop();
+        assert!(!has_run(&new), "{job}");
+        new.rig.sh(&format!("pactfs --cluster ann.toml job cancel {job}"));
+    };
+    assert_refused("worker");
+    old.stop();
+    let mut stray = Command::new("cat").stdin(Stdio::piped()).uid(id).spawn().unwrap();
+    assert_refused("process");
+    stray.kill().and_then(|()| stray.wait()).unwrap();
+    assert_refused("nothing");
+    let add_key = format!(
+        "import ctypes, os; os.setuid({id}); call = {{'x86_64': 248, 'aarch64': 217}}[os.uname().machine]; \
+         exit(ctypes.CDLL(None).syscall(call, b'user', b'ticket', b'secret', 6, -4) < 0)"
+    );
+    if Command::new("python3").args(["-c", &add_key]).status().is_ok_and(|it| it.success()) {
+        assert_refused("key");
+    }
+}
+
+/// The worker that is out of accounts is running already, so it has not tidied after the one that is killed.
+#[test]
+fn a_freed_account_brings_nothing_that_a_killed_worker_would_have_removed() {
+    let Some(id) = unused_accounts().map(|accounts| accounts.start) else { return };
+    let [mut old, mut new] = [(); 2].map(|()| Machine::new(id..id + 1));
+    old.start("worker1", "data");
+    let count_left = leave_things(&old);
+    new.start("worker1", "data");
+    let look = format!("ls -d /tmp/pactfs-test-{id} /dev/shm/pactfs-test-{id}; cat /proc/sysvipc/* | grep -w {id}");
+    let pry = new.rig.spec("pry", "/in", &format!("map.command = 'id -u; {{ {look}; }} || true'"));
+    new.rig.sh(&format!("pactfs --cluster bob.toml job submit {pry}"));
+    eventually("it is refused", || new.rig.sh("pactfs --cluster bob.toml job logs pry").contains("out of task"));
+    old.stop();
+    eventually("its task has gone", || rustix::process::getpriority_user(rustix::process::Uid::from_raw(id)).is_err());
+    assert_eq!(count_left(), 5);
+    new.rig.sh(&format!("rm /var/lib/pactfs-accounts/{id}; pactfs --cluster bob.toml job wait pry"));
+    assert_eq!(new.rig.output("pry"), format!("{id}\n"));
+}
+
+/// The table shows clusters only by their ids, so an operator may take a running one for an old one.
+#[test]
+fn a_worker_does_not_go_on_using_an_account_that_has_been_freed() {
+    let Some(mut machine) = unused_accounts().map(Machine::new) else { return };
+    machine.start("worker1", "data");
+    let freed = machine.account_of("ann", "a");
+    machine.rig.sh(&format!("rm /var/lib/pactfs-accounts/{freed}"));
+    assert_eq!(machine.account_of("bob", "b"), freed);
+    assert_ne!(machine.account_of("ann", "c"), freed);
 }
 
 /// Programs keep caches under fixed names in `/tmp`, in a folder that the first to come opens to all.
