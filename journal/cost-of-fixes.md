@@ -97,6 +97,7 @@ Jobs whose tasks look at over 2,000 paths can be resumed again, and snapshots no
 | wire | `pactfs/5` to `pactfs/6`: new requests of clients and datanodes, two more fields in `Stat`, messages between namenodes, datanodes' reports, and requests to the scheduler | [moved-working-folder-is-stale](bugs/moved-working-folder-is-stale.md), [file-moved-in-two-steps-is-lost](bugs/file-moved-in-two-steps-is-lost.md), [deep-tree-stops-walks](bugs/deep-tree-stops-walks.md), [empty-restart-makes-new-filesystem](bugs/empty-restart-makes-new-filesystem.md), [late-submission-revives-cancelled-job](bugs/late-submission-revives-cancelled-job.md) and others |
 | namenodes' store | format 5 to 6: rows from a file to its folders, fates, eras of extents, staged copies, who changed a file, and a row for each epoch that is never dropped | [link-count-counts-removed-tree](bugs/link-count-counts-removed-tree.md), [scattered-file-cannot-be-truncated](bugs/scattered-file-cannot-be-truncated.md), [scattered-file-cannot-be-copied](bugs/scattered-file-cannot-be-copied.md), [rewritten-file-changed-in-same-batch](bugs/rewritten-file-changed-in-same-batch.md), [older-backups-overtake-newer-namenode](bugs/older-backups-overtake-newer-namenode.md) |
 | namenodes' log | format 3 to 4 | [young-namenode-folder-is-misread](bugs/young-namenode-folder-is-misread.md) |
+| truncations | one commit may cut at most 200,000 pieces from files that have each been cut twice nearer to their start, counting at most 8,192 for each | [empty-eras-slow-the-sequencer](bugs/empty-eras-slow-the-sequencer.md) |
 | namenodes' disks | 32 MiB are held back | [full-namenodes-take-no-removal](bugs/full-namenodes-take-no-removal.md) |
 | datanodes' folders | format 2 | [old-datanode-folder-is-touched](bugs/old-datanode-folder-is-touched.md) |
 | jobs' records | `jobs 3` to `jobs 4`, and `win 4` to `win 5` | [passing-name-in-listed-folder-is-missed](bugs/passing-name-in-listed-folder-is-missed.md), [many-reads-bar-resume](bugs/many-reads-bar-resume.md), [forged-publication-defeats-cancel](bugs/forged-publication-defeats-cancel.md) |

@@ -227,6 +227,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [python-missing-snapshot-looks-empty](python-missing-snapshot-looks-empty.md) | A snapshot that did not exist looked like an empty filesystem |
 | [python-rename-splits-open-file](python-rename-splits-open-file.md) | A file that was renamed while open was split in two |
 | [python-run-commits-without-a-file](python-run-commits-without-a-file.md) | Under `pactfs run`, a script lost a file and the rest committed |
+| [queued-leases-outlast-the-right-to-write](queued-leases-outlast-the-right-to-write.md) | A user who had lost the right to write a file was still given its lease |
 | [queued-work-outlives-failed-transaction](queued-work-outlives-failed-transaction.md) | Work on a queue can commit after its transaction has failed |
 | [rack-returns-and-its-copies-are-deleted](rack-returns-and-its-copies-are-deleted.md) | A machine came back after 42 s, and its copies were deleted |
 | [read-through-own-link-is-forgotten](read-through-own-link-is-forgotten.md) | A job was called up to date though a file had changed that it read through a link of its own |
@@ -363,6 +364,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [wait-safe-passes-with-dead-disk](wait-safe-passes-with-dead-disk.md) | `wait-safe` passed over a datanode whose disk was dead |
 | [wait-silent-about-stale-job](wait-silent-about-stale-job.md) | After a refused submission, `job wait` reported yesterday's job as if it were today's |
 | [waiting-block-has-no-time-left](waiting-block-has-no-time-left.md) | A block that had waited long for its turn failed without being tried |
+| [wide-tree-fills-the-scheduler](wide-tree-fills-the-scheduler.md) | Checking a tree kept the whole path of every folder that was still to be listed |
 | [wiped-promise-passes-wait-safe](wiped-promise-passes-wait-safe.md) | `wait-safe` passed though a running namenode's promise had been wiped |
 | [worker-with-many-runs-never-enrols](worker-with-many-runs-never-enrols.md) | A worker that held very many runs could never enrol again |
 | [write-at-end-overwrites-append](write-at-end-overwrites-append.md) | A write at the end of a file overwrote a confirmed append |

@@ -85,7 +85,11 @@ It then attacked clusters on loopback as an ordinary user. With her key it read 
 | [A freed account brought its last owner's things, or had two owners](../bugs/freed-account-brings-leftovers.md) | fixed |
 | [One commit stalled all others for a minute](../bugs/last-links-stall-all-commits.md) | fixed |
 | [Unpaid steps held the coordinator's threads](../bugs/unpaid-steps-hold-the-coordinator.md) | fixed |
+| [Queued leases outlasted the right to write](../bugs/queued-leases-outlast-the-right-to-write.md) | fixed |
+| [A wide tree could fill the scheduler](../bugs/wide-tree-fills-the-scheduler.md) | fixed |
 | [Empty eras multiplied a commit's work](../bugs/empty-eras-slow-the-sequencer.md) | fixed |
+
+Forged records also made the scheduler grow by 492 MiB, for a deep tree of large notes, and held its threads for 3 s, for long paths. That code was replaced during the review, and its successor was only read.
 
 | sent, and held | |
 |---|---|
@@ -100,12 +104,14 @@ A copy of `burst-of-submissions-blocks-all-jobs` with the new field exits 0. The
 **Undoing the passing on of accounts.** `an_account_passes_on_only_when_the_operator_frees_it` had replaced three tests. It was not as strict: its account owns a file, so a worker that searched for files and ignored
 running workers, processes and keys would pass it. Nor did anything still check what a killed worker's task had left. `no_account_passes_on_for_having_no_worker_process_or_key_nor_while_it_has_one` restores the three refusals,
 and `a_freed_account_brings_nothing_that_a_killed_worker_would_have_removed` the rest. That an id passes on by itself is rightly no longer demanded. The same commit's change to `mount/moved_folders.rs` only renames a folder.
+The one test could also hang, and did so once: an attempt of the job that it had cancelled took the freed id. It now restarts the worker after cancelling, and demands the same. That change is yet to be checked independently.
 The runbook's `grep` also printed a line for each cluster's own file, and now does not.
 
-**Only read.** Uploads in parts and their renewal, the frames that say that another is still arriving, an administrator's cancelling, and the rights with which a job is retired. No link was found that any of them follows. These were not measured:
+**Only read.** Uploads in parts and their renewal, the frames that say that another is still arriving, an administrator's cancelling, and the rights with which a job is retired. No link was found that any of them follows. So were the borrowing of a large copy's pieces, most of the leases on files, and the new picture of a job's reads, which all came during the review. These were not measured:
 
 - Removing many names within one kept tree, behind 32 closed folders, can make a commit write several times its limit before it is taken back.
 - An upload holds the room of its whole block from its first byte, so a user can make a datanode look full more cheaply than fill it. There are no quotas for either.
+- Every change to a file's lease wakes all who wait for it, and one user may have very many requests waiting. One who may write a file can delay its other writers for as long as she likes.
 - A user's eight long requests and four settlings can each keep a processor busy for as long as she likes.
 
 **Not tried.** A failover during staging, forged runs in the shuffle, a worker that may not mount, the dashboard, and anything under systemd.

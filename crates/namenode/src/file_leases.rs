@@ -226,6 +226,10 @@ impl Coordinator {
             File { lease: Some(own), .. } => return lease(own.row.since),
             File { lease: None, .. } => {}
         }
+        // One user's claims may have waited for each other for hours.
+        if draft.view().bars_writer(inode, &session.user) {
+            return Err(Error::denied(format!("{user} may no longer write this file")));
+        }
         // As many as there can be open files, each of which has a transaction.
         if table.leases_by_user.get(user).is_some_and(|&leases| leases >= self.config.user_transactions_max) {
             return Err(Error::unavailable(format!("{user} has too many files mapped for writing")));

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 const LOOKS_AT_ONCE: usize = 256;
+/// Of the folders in a tree that have been seen and not yet listed. No tree that a record holds has so many.
+const UNLISTED_BYTES_MAX: usize = 64 << 20;
 
 /// Of an answer. That of a listing is a sum, in which each name has its share.
 pub type Digest = Wrapping<u64>;
@@ -169,13 +171,22 @@ pub(super) async fn answers(files: &impl Ask, looks: &[&Look], output: Option<&F
 }
 
 async fn sum_tree(files: &impl Ask, top: &FsPath, output: Option<&FsPath>) -> Result<Digest> {
-    let (mut folders, mut sum) = (vec![top.clone()], NOTHING);
+    let weight = |path: &FsPath| path.as_str().len() + 2 * size_of::<FsPath>();
+    let (mut folders, mut sum, mut bytes) = (vec![top.clone()], NOTHING, weight(top));
     while let Some(folder) = folders.pop() {
+        bytes -= weight(&folder);
         let descend = |entry: &Entry| {
             let below = folder.join(&entry.name).ok().filter(|_| entry.kind == Kind::Dir);
-            folders.extend(below.filter(|below| Some(below) != output));
+            if let Some(below) = below.filter(|below| Some(below) != output && bytes <= UNLISTED_BYTES_MAX) {
+                bytes += weight(&below);
+                folders.push(below);
+            }
         };
         let listing = list(files, &folder, Aspect::Tree, output, descend).await?;
+        if bytes > UNLISTED_BYTES_MAX {
+            let why = "has too many folders to tell whether it has changed; submit the job with --again";
+            return Err(Error::invalid(format!("{top:.200}, which a task has looked at, {why}")));
+        }
         sum += if listing == NOTHING { NOTHING } else { hash(&(&folder, listing)) };
     }
     Ok(sum)
@@ -219,4 +230,31 @@ pub(super) async fn list(
 /// The name in `folder` that is `output`, or leads to it.
 pub(super) fn way_to<'a>(output: Option<&'a FsPath>, folder: &FsPath) -> Option<&'a str> {
     output?.below(folder)?.split('/').next().filter(|name| !name.is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use pactfs_types::op::Listing;
+
+    use super::*;
+
+    /// A folder with this many empty ones in it.
+    struct Wide(FsPath, usize);
+
+    impl Ask for Wide {
+        async fn ask(&self, steps: Vec<Step>) -> Result<Vec<StepResult>> {
+            let count = if matches!(&steps[0][0], Op::List { path, .. } if *path == self.0) { self.1 } else { 0 };
+            let entry =
+                |nth| Entry { name: format!("{nth}"), kind: Kind::Dir, inode: InodeId::ROOT, stat: None, note: None };
+            Ok(vec![Ok(vec![Answer::Listing(Listing { entries: (0..count).map(entry).collect(), more: false })])])
+        }
+    }
+
+    /// Its owner can make it grow after her job has ended, and each name of a few bytes has a path of thousands.
+    #[tokio::test]
+    async fn a_tree_is_not_gone_through_if_its_folders_would_fill_the_memory() {
+        let top: FsPath = format!("/{}", "a".repeat(250)).repeat(16).parse().unwrap();
+        sum_tree(&Wide(top.clone(), 1000), &top, None).await.unwrap();
+        assert_eq!(sum_tree(&Wide(top.clone(), 20_000), &top, None).await.unwrap_err().kind, ErrorKind::Invalid);
+    }
 }

@@ -7,11 +7,12 @@ use std::borrow::Cow;
 use std::iter;
 
 use pactfs_types::op::{Kind, SYSTEM_FOLDER};
-use pactfs_types::{Error, FsPath, InodeId, PATH_BYTES_MAX, Result};
+use pactfs_types::{Error, FsPath, InodeId, PATH_BYTES_MAX, Result, User};
 use smallvec::SmallVec;
 
 use super::Transaction;
 use crate::rows::{Entry, Inode};
+use crate::view::View;
 
 pub(super) const READ: u16 = 4;
 pub(super) const WRITE: u16 = 2;
@@ -287,12 +288,7 @@ impl Transaction {
     }
 
     pub(super) fn may(&self, inode: &Inode, access: u16) -> bool {
-        let shift = match () {
-            () if self.user.name == inode.owner => 6,
-            () if self.user.is_in(&inode.group) => 3,
-            () => 0,
-        };
-        self.user.superuser || (inode.mode >> shift) & access == access
+        allows(inode, &self.user, access)
     }
 
     pub(super) fn require(&self, inode: &Inode, access: u16, path: &FsPath) -> Result<()> {
@@ -322,6 +318,22 @@ impl Transaction {
             self.require_owner_in_sticky(entry.inode, place.path)?;
         }
         Ok(name)
+    }
+}
+
+fn allows(inode: &Inode, user: &User, access: u16) -> bool {
+    let shift = match () {
+        () if user.name == inode.owner => 6,
+        () if user.is_in(&inode.group) => 3,
+        () => 0,
+    };
+    user.superuser || (inode.mode >> shift) & access == access
+}
+
+impl View<'_> {
+    /// Whether a file's own mode keeps somebody other than its owner from writing it.
+    pub fn bars_writer(self, file: InodeId, user: &User) -> bool {
+        self.get::<Inode>(&Inode::key(file)).is_some_and(|it| it.owner != user.name && !allows(&it, user, WRITE))
     }
 }
 

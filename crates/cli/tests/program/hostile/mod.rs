@@ -6,6 +6,7 @@ mod detours;
 mod exhaustion;
 mod forged_records;
 mod forgery;
+mod leases;
 mod ledger;
 mod nonsense;
 mod repeats;

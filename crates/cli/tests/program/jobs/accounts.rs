@@ -118,18 +118,22 @@ fn an_account_passes_on_only_when_the_operator_frees_it() {
     old.stop();
 
     let mut new = Machine::new(id..id + 1);
-    new.start("worker1", "data");
     for user in ["ann", "bob"] {
+        new.start("worker1", "data");
         let pry = new.rig.spec(user, "/in", &format!("map.command = 'id -u; cat {secret} || true'"));
         new.rig.sh(&format!("pactfs --cluster {user}.toml job submit {pry}"));
         let why = || new.rig.json(&format!("--cluster {user}.toml job logs {user}")).to_string();
         let has_run = || new.rig.exists(&format!("/out/{user}"));
         eventually("it runs or not", || has_run() || why().contains("out of task accounts"));
         assert!(!has_run(), "{user} has read {}", new.rig.output(user));
+        if user == "ann" {
+            // An attempt that is still on its worker could take the id, though its job has been cancelled.
+            new.rig.sh("pactfs --cluster ann.toml job cancel ann");
+            new.stop();
+        }
     }
 
     // As the runbook says.
-    new.rig.sh("pactfs --cluster ann.toml job cancel ann");
     old.rig.sh(&format!("find local -user {id} -delete; rm /var/lib/pactfs-accounts/{id}"));
     new.rig.sh("pactfs --cluster bob.toml job wait bob");
     assert_eq!(new.rig.output("bob"), format!("{id}\n"));

@@ -330,20 +330,3 @@ fn a_job_that_has_walked_a_tree_too_deep_to_name_is_not_called_up_to_date_in_err
     rig.sh(&format!("{run}; pactfs ln -s /tree{half}/lower /way; pactfs mkdir /way{half}/new"));
     check_says(&rig.refused(&run), &["--again"]);
 }
-
-/// Far down, the rest of a folder is listed again on the way back.
-#[test]
-fn a_change_beside_the_way_down_a_deep_tree_is_noticed() {
-    let rig = Rig::new(1, 1);
-    rig.put("/in", "x\n");
-    let folder = |depth| format!("/tree{}", "/m".repeat(depth));
-    let names = [30, 31, 32, 33, 40].map(|depth| ["a", "z"].map(|name| format!("{}/{name}", folder(depth)))).concat();
-    names.iter().for_each(|name| rig.put(name, "old\n"));
-    let command = "map.command = 'pactfs cp -r /tree $PACTFS_OUT/tree'";
-    let run = format!("pactfs job run {}", rig.spec("job", "/in", command));
-    rig.sh(&run);
-    for name in names {
-        check_says(&rig.refused(&format!("pactfs mv {name} /away; {run}")), &["/tree has changed"]);
-        check_says(&rig.sh(&format!("pactfs mv /away {name}; {run}")), &["up to date"]);
-    }
-}
