@@ -176,16 +176,16 @@ fn no_account_passes_on_for_having_no_worker_process_or_key_nor_while_it_has_one
 fn a_freed_account_brings_nothing_that_a_killed_worker_would_have_removed() {
     let Some(id) = unused_accounts().map(|accounts| accounts.start) else { return };
     let [mut old, mut new] = [(); 2].map(|()| Machine::new(id..id + 1));
+    new.start("worker1", "data");
     old.start("worker1", "data");
     let count_left = leave_things(&old);
-    new.start("worker1", "data");
     let look = format!("ls -d /tmp/pactfs-test-{id} /dev/shm/pactfs-test-{id}; cat /proc/sysvipc/* | grep -w {id}");
     let pry = new.rig.spec("pry", "/in", &format!("map.command = 'id -u; {{ {look}; }} || true'"));
     new.rig.sh(&format!("pactfs --cluster bob.toml job submit {pry}"));
     eventually("it is refused", || new.rig.sh("pactfs --cluster bob.toml job logs pry").contains("out of task"));
+    assert_eq!(count_left(), 5);
     old.stop();
     eventually("its task has gone", || rustix::process::getpriority_user(rustix::process::Uid::from_raw(id)).is_err());
-    assert_eq!(count_left(), 5);
     new.rig.sh(&format!("rm /var/lib/pactfs-accounts/{id}; pactfs --cluster bob.toml job wait pry"));
     assert_eq!(new.rig.output("pry"), format!("{id}\n"));
 }
