@@ -19,9 +19,15 @@ from load.transaction import Transaction
 NUMBERS_PER_TASK = 1000
 
 
+def print_line(**fields):
+    """In one write, since a doomed attempt is killed at any moment. Unbuffered, `print` would write the newline apart."""
+    sys.stdout.write(json.dumps(fields) + "\n")
+    sys.stdout.flush()
+
+
 class Printer:
     def add(self, _event, number, ops, **_fields):
-        print(json.dumps({"number": number, "ops": ops}), flush=True)
+        print_line(number=number, ops=ops)
 
 
 class Caller:
@@ -65,7 +71,7 @@ def main():
     number = int(sys.argv[2]) + task * NUMBERS_PER_TASK + draw.randrange(NUMBERS_PER_TASK)
     if task == 0 and "PACTFS_OUT" in os.environ:
         seen = do_chores(f"{os.environ['PACTFS_OUT']}/chores", number)
-        print(json.dumps({"number": number, "seen": seen}), flush=True)
+        print_line(number=number, seen=seen)
     steps = Table(sys.argv[1]).shared_steps(draw)
     result = Joined(Printer(), Caller(draw), "joined", number).perform(lambda txn: [step(txn, draw) for step in steps])
     sys.exit(result != "ready")
