@@ -10,4 +10,4 @@
 
 **Cost.** Two more system calls for each file that is removed or measured.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read it, and found nothing.

@@ -8,6 +8,6 @@
 
 **Test.** `a_missing_slash_loses_neither_results_nor_the_files_that_they_were_made_of` failed without the fix.
 
-**Cost.** It shares [the new operation](replacing-destroys-what-tasks-put-there.md). What a task puts in `$PACTFS_OUT/..` under another name is still thrown away.
+**Cost.** It shares [the new operation](replacing-destroys-what-tasks-put-there.md).
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review found that [other names in that folder were still thrown away](results-above-the-output-are-lost.md). Tasks that write there and then move the file into the output were not refused.

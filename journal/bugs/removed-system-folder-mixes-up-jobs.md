@@ -12,4 +12,5 @@ It can still rename within a running job's own folder, which is how it cancels w
 
 **Cost.** The records of ended jobs go only when their time is up. An administrator who sets out to can still overwrite a file there, or change its mode.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review tried `rm`, `mv` and `cp` of and onto those folders, through links, a mount, `pactfs run` and `batch`. All were refused, and kept files could still be brought back and cleared.
+It did not try Python. It found [two ways to stop jobs for good](lost-or-crowded-lease-stops-jobs-for-good.md).

@@ -10,6 +10,6 @@ Tasks may still read the old output, and remove or move things out of it.
 **Test.** `a_job_that_replaces_its_output_destroys_nothing_that_its_tasks_put_there` failed without the fix. `crates/namespace/tests/namespace/lasting.rs` has more routes.
 
 **Cost.** The protocol has one more operation, `ExpectLasting`, in each task's commit. A task can no longer leave scratch files in an output that is to be replaced.
-It is not caught if a task moves a folder above the output's path into place, with something at that path in it.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran every example twice, and a job that copies its old output, reads it through a link and opens it for writing on a mount. None was refused.
+It found [a way round](moved-folder-brings-files-under-replaced-output.md), and [a cost that a hostile client could impose](unpaid-steps-hold-the-coordinator.md).

@@ -11,10 +11,10 @@ Two ways round were thought through, and neither was built. If the scheduler ren
 If the attempt went on in a second transaction it would not be one, and since an aborted transaction's blocks go within seconds, the worker would need its own copy of every byte that a task has written.
 
 So one promise has to give, and the fix stays because the bug before it was worse: a pause of 20 to 30 s threw away all of a worker's work, which may be hours. This one holds
-blocks and old versions for 20 s longer, and no lock. The argument does not cover a worker that has been killed, whose transactions last 40 s too: the coordinator does not tell it from a silent one.
+blocks and old versions for 20 s longer, and no lock. A worker that a scheduler has seen end [gets the usual 20 s](killed-workers-transactions-last-longer.md).
 
 **Test.** `bugs/open/silent-workers-transactions-last-longer` exits 1.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review found the argument sound: at 20 s nobody can know whether a silent worker will speak by 30 s. It fixed the case of a killed worker, which the argument had left out.

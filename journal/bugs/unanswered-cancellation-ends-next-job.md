@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read it, and found nothing. A request that names no job ends none, so the command knows of every job that it may have cancelled.

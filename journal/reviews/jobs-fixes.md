@@ -69,3 +69,25 @@ many back takes a loop.
 | `what_is_kept_outlasts_a_jobs_work_and_goes_only_if_resuming_publishes_it` | By the reviewer. The published job had to name no kept folder, and must now name exactly those of the two earlier jobs. | As strict, by a third reviewer's reading. Both messages must equal a list that lacks the job's own folder, and the earlier folders' bytes are still read. The old form required the bug. Only a mention of `/.pactfs/removed` with no folder after it would now pass. |
 
 **Only read.** `KeepRemoved` sent by hand, which gives its user no more than `mv` would, but for another's empty folder. Named snapshots, beyond the tests that there are.
+
+## Indexes, the job system's folders, and what publication would spoil
+
+Another independent review, by one who wrote none of those fixes. Each bug's file says what was tried against it.
+
+**Run again.** The 26 reproductions of bugs in jobs, and that of the indexes, showed each bug gone. Every example ran twice, the second time over its own output.
+
+| found | |
+|---|---|
+| [Results in the folder above `$PACTFS_OUT` were thrown away](../bugs/results-above-the-output-are-lost.md) | fixed |
+| [A moved folder brought files under an output that was then replaced](../bugs/moved-folder-brings-files-under-replaced-output.md) | fixed |
+| [An administrator's slip could stop all jobs for good](../bugs/lost-or-crowded-lease-stops-jobs-for-good.md) | fixed |
+| [A hostile `ExpectLasting` could hold the coordinator](../bugs/unpaid-steps-hold-the-coordinator.md) | found by reading, and fixed by another review that found it too |
+| [A killed worker's transactions lasted 40 s](../bugs/killed-workers-transactions-last-longer.md) | fixed |
+
+| test | change | verdict |
+|---|---|---|
+| `a_damaged_page_is_an_error`, `a_run_that_does_not_fit_in_memory_reads_the_same_from_its_file` | Their shelves leave none of the disk free, and have a budget for indexes. | As strict. The runs, the limits on memory and every assertion are the same, and neither was about the reserve. |
+| `a_chain_of_duplicates_that_find_no_room_ends` | Attempts report how long they really ran, in place of 50 ms, and the whole time is bounded. | Stricter. It still demands no failure after 17 attempts and one after 18. The old durations contradicted the script's own clock. |
+| The scheduler's `Script::pass` | The wall clock advances with the other. | As strict. It stood still before, which no real one does. No limit, seed or assertion changed. |
+
+**Not tried.** Datanodes that stay full for four minutes, on real processes. The guard on `/.pactfs` from Python, which sends the same operations.

@@ -57,7 +57,7 @@ Another independent review read these parts, and then attacked a cluster on loop
 | [A forged index filled a worker](../bugs/forged-index-fills-a-worker.md) | fixed |
 | [Copied samples filled the scheduler](../bugs/copied-samples-fill-the-scheduler.md) | fixed |
 | [So did the reads of many jobs](../bugs/reads-of-many-jobs-fill-the-scheduler.md) | fixed |
-| [Honest indexes can fill a worker](../bugs/indexes-of-runs-fill-a-worker.md) | open |
+| [Honest indexes can fill a worker](../bugs/indexes-of-runs-fill-a-worker.md) | left open, and fixed since |
 
 | sent, and held | |
 |---|---|

@@ -158,6 +158,13 @@ impl Coordinator {
                 }
                 Ok(Response::Done)
             }
+            Request::WorkerEnded { .. } if peer.role != Role::Scheduler => {
+                Err(Error::denied("only a scheduler may say").into())
+            }
+            Request::WorkerEnded { worker } => {
+                self.sessions.presume_dead(&Identity::new(Role::Worker, &worker.to_string()));
+                Ok(Response::Done)
+            }
             Request::Execute(request) => {
                 if peer.role == Role::User {
                     request.steps.iter().flatten().try_for_each(Op::check_user_note)?;

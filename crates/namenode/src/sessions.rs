@@ -73,6 +73,8 @@ struct State {
     silence: Duration,
     /// What earlier reigns had counted, in quarters of the lease. Otherwise each failover would renew a dead client.
     inherited_quarters: u32,
+    /// A worker's longer lease is for attempts that may yet go on. Any word from it ends the presumption, so a mistake ends nothing.
+    is_presumed_dead: bool,
     /// Held until the client has told this reign of every snapshot that an earlier one gave it.
     inheritance: Option<Arc<Inheritance>>,
     txns: FxHashMap<u64, Arc<OpenTxn>>,
@@ -105,6 +107,7 @@ impl Sessions {
             marks: row.marks,
             ended: false,
             silence: Duration::ZERO,
+            is_presumed_dead: false,
             inheritance,
             txns: FxHashMap::default(),
         };
@@ -140,6 +143,11 @@ impl Sessions {
 
     pub fn all(&self) -> Vec<Arc<Session>> {
         self.open.read().values().cloned().collect()
+    }
+
+    pub fn presume_dead(&self, opener: &Identity) {
+        let opener = Bearer::of(opener);
+        self.all().iter().filter(|it| it.opener == opener).for_each(|it| it.state.lock().is_presumed_dead = true);
     }
 
     pub fn open_transactions(&self) -> usize {
@@ -224,25 +232,31 @@ impl Session {
         Some(open)
     }
 
-    fn lease(&self, config: &Config) -> Duration {
-        if self.role == Role::Worker { config.lease.max(config.worker_lease_min) } else { config.lease }
+    fn lease(&self, state: &State, config: &Config) -> Duration {
+        if self.role == Role::Worker && !state.is_presumed_dead {
+            config.lease.max(config.worker_lease_min)
+        } else {
+            config.lease
+        }
     }
 
     /// Adds to the time for which the client has been silent, and says whether that is now too long.
     pub fn add_silence(&self, time: Duration, config: &Config) -> bool {
-        let (mut state, lease) = (self.state.lock(), self.lease(config));
+        let mut state = self.state.lock();
+        let lease = self.lease(&state, config);
         state.silence += time;
         state.silence + lease / 4 * state.inherited_quarters > lease
     }
 
     fn end_silence(&self) {
         let mut state = self.state.lock();
-        (state.silence, state.inherited_quarters) = (Duration::ZERO, 0);
+        (state.silence, state.inherited_quarters, state.is_presumed_dead) = (Duration::ZERO, 0, false);
     }
 
     /// What its row should say of its silence, if that is not what it says. A successor always allows the last quarter.
     pub fn unrecorded_silence(&self, config: &Config) -> Option<u32> {
-        let (state, lease) = (self.state.lock(), self.lease(config));
+        let state = self.state.lock();
+        let lease = self.lease(&state, config);
         let quarters = (state.inherited_quarters + state.silence.div_duration_f64(lease / 4) as u32).min(3);
         (quarters != state.marks.silent_quarters && !state.ended).then_some(quarters)
     }

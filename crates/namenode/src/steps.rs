@@ -110,7 +110,7 @@ impl Coordinator {
         let (granted, now_ns) = (open.snapshot.lock(), self.host.wall_clock().as_nanos() as i64);
         Transaction::new(open.id, open.session.user.clone(), granted.pin.snapshot.clone(), now_ns)
             .with_hindsight(granted.grant.claim.hindsight)
-            .of_administrator(open.session.role == pactfs_types::Role::Admin)
+            .opened_by(open.session.role)
             .with_thresholds(self.config.thresholds)
     }
 

@@ -99,6 +99,10 @@ pub enum Request {
     CheckLease(FileLease),
     /// Answered by `Done`.
     ReturnLease(FileLease),
+
+    /// A scheduler has seen this worker's process end. Until each is next heard from, its sessions have only the usual lease.
+    /// Answered by `Done`.
+    WorkerEnded { worker: NodeName },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

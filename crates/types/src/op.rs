@@ -174,8 +174,8 @@ pub enum Op {
         seen_at: FsPath,
     },
     /// Fails if the transaction has so far done what its job's publication would spoil: put or written anything but a new
-    /// folder at or below `replaced`, given a name beside `unpublished` that begins with that one's, or made a link in
-    /// [`JOBS_FOLDER`] whose target lies in one of the `transient` folders. What it finds is not validated.
+    /// folder at or below `replaced`, left in the folder above `unpublished` a file or a name that begins with that one's,
+    /// or made a link in [`JOBS_FOLDER`] whose target lies in one of the `transient` folders. What it finds is not validated.
     ExpectLasting {
         unpublished: FsPath,
         replaced: Option<FsPath>,

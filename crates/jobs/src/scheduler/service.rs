@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use pactfs_net::{Call, Caller};
-use pactfs_types::{Error, NAME_BYTES_MAX, NodeName, Role, User};
+use pactfs_types::{Error, NAME_BYTES_MAX, NodeName, Role, User, coordinator};
 
 use super::active::Active;
 use super::admission::Submitted;
@@ -114,6 +114,7 @@ impl Active {
                 return;
             }
             active.step(|board| board.give_up(enrolment));
+            _ = active.ledger.client.request(&coordinator::Request::WorkerEnded { worker: enrolment.worker }).await;
         });
         Ok(Response::Enrolled(enrolment))
     }

@@ -34,7 +34,7 @@ impl Transaction {
         self.spend(self.writes.rows.rows.len())?;
         let given = self.names_among(self.writes.rows.rows.keys());
         self.check_links(&given, transient)?;
-        self.check_no_near_miss(&given, unpublished)?;
+        self.check_nothing_beside(&given, unpublished)?;
         replaced.map_or(Ok(()), |path| self.check_nothing_put(given, path))
     }
 
@@ -57,20 +57,40 @@ impl Transaction {
         Ok(())
     }
 
-    /// Such a name comes of `$PACTFS_OUT$name`, or `$PACTFS_OUT.log`. Others beside it are the job system's own.
-    fn check_no_near_miss(&mut self, given: &[(Key, Entry)], unpublished: &FsPath) -> Result<()> {
-        let Some((meant, _)) = self.glance_at(unpublished) else { return Ok(()) };
-        let beside = given.iter().filter(|(key, _)| Entry::folder(key) == Entry::folder(&meant) && *key != meant);
-        match beside.filter_map(|(key, _)| Entry::name(key).strip_prefix(Entry::name(&meant))).next() {
-            Some(rest) => Err(Error::invalid(format!(
+    /// Such a name comes of `$PACTFS_OUT$name`, or of `$PACTFS_OUT/..`. Other links and new folders there hold no results.
+    fn check_nothing_beside(&mut self, given: &[(Key, Entry)], unpublished: &FsPath) -> Result<()> {
+        let Some((meant, out)) = self.glance_at(unpublished) else { return Ok(()) };
+        let (above, mut elsewhere) = (Entry::folder(&meant), FxHashSet::from_iter([out.inode]));
+        let others = || given.iter().filter(|(key, _)| *key != meant);
+        let mut beside = others().filter(|(key, _)| Entry::folder(key) == above);
+        if let Some(rest) = beside.find_map(|(key, _)| Entry::name(key).strip_prefix(Entry::name(&meant))) {
+            return Err(Error::invalid(format!(
                 "${{PACTFS_OUT}}{rest} lies beside the output and not in it, so it would be thrown away; is a slash missing?"
-            ))),
-            None => Ok(()),
+            )));
         }
+        for (key, entry) in others() {
+            if let Some(above) = above
+                && (entry.kind == Kind::File || entry.kind == Kind::Dir && !self.made(entry.inode))
+                && self.lies_in(key, above, &mut elsewhere)?
+            {
+                return Err(Error::invalid(format!(
+                    "{} was put in the folder above $PACTFS_OUT, which is the job's own, so it would be thrown away; \
+                     put it in $PACTFS_OUT, or give its lasting path in pactfs",
+                    Entry::name(key)
+                )));
+            }
+        }
+        Ok(())
     }
 
     fn check_nothing_put(&mut self, mut names: Vec<(Key, Entry)>, path: &FsPath) -> Result<()> {
         let Some((top_key, top)) = self.glance_at(path) else { return Ok(()) };
+        // It may have come with a folder or a link further up, and have kept its own name.
+        let mut before =
+            Self { work_left: self.work_left, ..Self::for_query(self.user.clone(), self.snapshot.clone()) };
+        let former = before.glance_at(path);
+        self.work_left = before.work_left;
+        names.extend(former.is_none_or(|(_, former)| former != top).then(|| (top_key.clone(), top)));
         names.retain(|(_, entry)| entry.kind != Kind::Dir || !self.made(entry.inode));
         // A file that was written in place has been reached by a name, and so that was read.
         if self.contents().any(|(file, _)| !self.made(file)) {

@@ -79,8 +79,8 @@ pub struct Transaction {
     /// A copy of more extents has a [`Loan`] of them.
     unborrowed_extents_max: usize,
     hindsight: bool,
-    /// Whether it is an administrator's own, and not one that a scheduler or a worker runs with such rights.
-    is_administrators: bool,
+    /// If it has an administrator's rights: the role of its client.
+    superuser_of: Option<pactfs_types::Role>,
     /// What hindsight goes by.
     present: Option<Arc<Snapshot>>,
     label: Option<TaskLabel>,
@@ -116,7 +116,7 @@ impl Transaction {
             work_left: Some(usize::MAX),
             unborrowed_extents_max: Thresholds::USUAL.round_extents_max,
             hindsight: false,
-            is_administrators: false,
+            superuser_of: None,
             present: None,
             label: None,
             held: Held::default(),

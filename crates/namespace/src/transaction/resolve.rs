@@ -314,6 +314,9 @@ impl Transaction {
             return Err(Error::denied(format!("/{SYSTEM_FOLDER} belongs to pactfs itself; choose another name")));
         }
         self.check_not_a_keep(place)?;
+        if place.entry.is_none() {
+            self.check_jobs_can_take(place)?;
+        }
         if let Some(entry) = place.entry.filter(|_| place.folder.mode & STICKY != 0 && !self.owns(&place.folder)) {
             self.require_owner_in_sticky(entry.inode, place.path)?;
         }

@@ -1,21 +1,39 @@
 //! What not even an administrator may take from the job system.
 //!
 //! Jobs' ids are unique only while the lease lasts, and a job trusts that what its tasks have committed is still there.
-//! A tree may be removed at once or a name at a time, so every name in it is guarded.
+//! A tree may be removed at once or a name at a time, so every name in it is guarded. What could not be removed
+//! must not be made, since schedulers cannot read a stranger among their records.
 
 use pactfs_types::op::{JOBS_FOLDER, SYSTEM_FOLDER};
-use pactfs_types::{Error, Result};
+use pactfs_types::{Error, Result, Role};
 
 use super::Transaction;
 use super::resolve::{Place, is_system_folder};
+use crate::rows::Entry;
 
 /// How many ancestors a name in a running job's own folder has.
 const IN_JOBS_OWN_FOLDER: usize = 5;
+const LEASES: &str = "lease";
 
 impl Transaction {
-    /// Says whether the client is an administrator's own.
-    pub fn of_administrator(self, is_so: bool) -> Self {
-        Self { is_administrators: is_so && self.user.superuser, ..self }
+    /// Says whose client it is.
+    pub fn opened_by(self, role: Role) -> Self {
+        Self { superuser_of: self.user.superuser.then_some(role), ..self }
+    }
+
+    /// Call this for a name that is made.
+    pub(super) fn check_jobs_can_take(&self, place: &Place<'_>) -> Result<()> {
+        let is_among_records = || match place.ancestors[..] {
+            [_, _, jobs, folder, _, ..] => {
+                self.view().get::<Entry>(&Entry::key(jobs, LEASES)).is_some_and(|leases| leases.inode == folder)
+            }
+            _ => true,
+        };
+        let is_stranger = matches!(self.superuser_of, Some(Role::Admin | Role::Worker));
+        if is_stranger && self.is_in_system(JOBS_FOLDER, place) && is_among_records() {
+            return Err(Error::denied(format!("{} would lie among the schedulers' own records", place.path)));
+        }
+        Ok(())
     }
 
     /// Call this for a name that is removed or replaced, or moved to `target`.
@@ -25,9 +43,11 @@ impl Transaction {
             1 => is_system_folder(place.folder_id(), name),
             2 => name == JOBS_FOLDER && self.is_below_system_folder(place),
             3 => self.is_in_system(JOBS_FOLDER, place),
+            // An administrator's task works further down.
+            ..=IN_JOBS_OWN_FOLDER if self.superuser_of == Some(Role::Worker) => self.is_in_system(JOBS_FOLDER, place),
             // That is how an administrator cancels a job while no scheduler runs.
             IN_JOBS_OWN_FOLDER if target.is_some_and(|target| target.folder_id() == place.folder_id()) => false,
-            _ => self.is_administrators && self.is_in_system(JOBS_FOLDER, place),
+            _ => self.superuser_of == Some(Role::Admin) && self.is_in_system(JOBS_FOLDER, place),
         };
         if is_needed {
             return Err(Error::denied(format!(

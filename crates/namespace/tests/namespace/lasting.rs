@@ -19,6 +19,7 @@ fn nothing_may_be_put_or_written_in_an_output_that_is_to_be_replaced() {
         "ln /raw/f /way/f; rm /raw/f",
         "rm-r /p/out; mv /raw /p/out",
         "rm-r /p/out; mv /raw/f /p/out",
+        "mkdir /t; mv /raw /t/out; mv /p /former; mv /t /p",
     ] {
         check(&format!("{BEFORE}t {step}\nt lasting /p/out => invalid"));
     }
@@ -53,4 +54,34 @@ fn no_link_in_a_jobs_folder_may_lead_to_what_is_about_to_go() {
     {
         check(&format!("{BEFORE}t {step}\nt lasting /none\nt commit").replace("OUT", "/.pactfs/jobs/work/out"));
     }
+}
+
+/// An earlier task may have filled it.
+#[test]
+fn nothing_may_be_brought_to_the_outputs_path_with_a_folder_or_link_above_it() {
+    for (step, output) in [("mv /raw /new", "/new/d"), ("ln-s /raw /new", "/new/f"), ("rm-r /p; mv /raw /p", "/p/d")] {
+        check(&format!("{BEFORE}t {step}\nt lasting {output} => invalid"));
+    }
+    for (step, output) in [("mv /raw /new", "/new/out"), ("mv /p /q; ln-s /q /p", "/p/out"), ("mkdirs /n/o", "/n/o")] {
+        check(&format!("{BEFORE}t {step}\nt lasting {output}\nt commit"));
+    }
+}
+
+#[test]
+fn no_file_may_be_left_in_a_jobs_folder_outside_its_output() {
+    let play = |step: &str, end: &str| {
+        check(&format!("{BEFORE}t {step}\nt lasting /none{end}").replace("WORK", "/.pactfs/jobs/work"));
+    };
+    for step in ["put WORK/a x", "mkdirs WORK/qc/a; put WORK/qc/a/b x", "put WORK/out/a x; mv WORK/out/a WORK/a"] {
+        play(step, " => invalid");
+    }
+    for step in ["put WORK/a x; mv WORK/a WORK/out/a", "mkdirs WORK/out/qc; put WORK/out/qc/a x; put /raw/b x"] {
+        play(step, "\nt commit");
+    }
+}
+
+/// Each is compared with every link.
+#[test]
+fn the_folders_that_are_about_to_go_are_few_and_have_short_names() {
+    check(&format!("{BEFORE}t lasting /none {} => invalid", "/".repeat(5000)));
 }

@@ -132,7 +132,7 @@ pub fn parse(text: &str) -> Vec<Action> {
         "lasting" => Op::ExpectLasting {
             unpublished: "/.pactfs/jobs/work/out".parse().unwrap(),
             replaced: Some(path(1)),
-            transient: vec!["/gone/soon".into()],
+            transient: vec![words.get(2).map_or("/gone/soon", |folder| folder).into()],
         },
         "hold" => Op::Hold { path: path(1) },
         "ln-s" => Op::Symlink { target: words[1].into(), path: path(2) },

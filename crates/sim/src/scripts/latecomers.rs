@@ -6,6 +6,7 @@ use std::time::Duration;
 use pactfs_client::Options;
 use pactfs_jobs::{JobState, JobStatus, Stage, Submission};
 use pactfs_types::Role;
+use pactfs_types::coordinator::Request;
 
 use super::{SECOND, path, play_adjusted, until};
 use crate::dice::Dice;
@@ -105,4 +106,56 @@ fn the_attempts_of_a_worker_that_speaks_before_it_is_given_up_go_on() {
             assert_eq!((status.state, status.counters.interrupted_attempts), (JobState::Published, 0));
         });
     }
+}
+
+#[test]
+fn the_transactions_of_a_killed_worker_last_no_longer_than_any_clients() {
+    let adjust = |knobs: &mut Knobs| {
+        with_one_task(knobs, 60_000, Some((Stage::Map, 0)));
+        (knobs.namenode.lease, knobs.options.renew_every) = (20 * SECOND, Options::default().renew_every);
+        knobs.namenode.worker_lease_min = 40 * SECOND;
+    };
+    play_adjusted(4, adjust, |world| async move {
+        let (jobs, job) = (world.job_client(), prepare(&world, "max_attempts = 1000").await);
+        let admin = world.client(Role::Admin);
+        let has_old_one = async || admin.transactions().await.unwrap().iter().any(|open| open.age_ms > 2000);
+        jobs.submit(&job).await.unwrap();
+        // Only some attempts use their transaction before they end.
+        while !has_old_one().await {
+            world.host.sleep(SECOND / 10).await;
+        }
+        world.all(Role::Worker).for_each(|machine| machine.kill());
+        // Others of the same names take their places at once.
+        Vec::from_iter(world.all(Role::Worker).map(|machine| machine.name)).into_iter().for_each(|it| world.start(it));
+        jobs.cancel("job0").await.unwrap();
+        assert!(has_old_one().await);
+        let slowest = world.machines.iter().map(|machine| machine.environment.clock_rate).min().unwrap();
+        world.host.sleep(22 * SECOND * 1000 / slowest).await;
+        assert!(!has_old_one().await);
+    });
+}
+
+/// So it seems of one whose lines to the scheduler were reset, or whose name another process had before.
+#[test]
+fn a_worker_that_was_wrongly_said_to_have_ended_has_its_long_lease_again() {
+    let adjust = |knobs: &mut Knobs| {
+        with_one_task(knobs, 60_000, None);
+        (knobs.namenode.lease, knobs.options.renew_every) = (20 * SECOND, Options::default().renew_every);
+        knobs.namenode.worker_lease_min = 40 * SECOND;
+    };
+    play_adjusted(4, adjust, |world| async move {
+        let (jobs, job) = (world.job_client(), prepare(&world, "").await);
+        jobs.submit(&job).await.unwrap();
+        until(&world, || world.counted("executions") > 0).await;
+        for worker in Vec::from_iter(world.all(Role::Worker).map(|machine| machine.name)) {
+            world.client(Role::Scheduler).request(&Request::WorkerEnded { worker }).await.unwrap();
+        }
+        world.host.sleep(4 * SECOND).await;
+        let workers = Vec::from_iter(world.all(Role::Worker).flat_map(|machine| machine.process()));
+        workers.iter().for_each(|process| process.pause());
+        world.host.sleep(25 * SECOND).await;
+        workers.iter().for_each(|process| process.resume());
+        let status = jobs.wait("job0", |_| {}).await.unwrap();
+        assert_eq!((status.state, status.counters.interrupted_attempts), (JobState::Published, 0));
+    });
 }

@@ -199,6 +199,7 @@ async fn each_role_has_only_its_own_operations() {
             Request::Query { as_user: root.clone(), at: None, steps: vec![] },
             Request::DeclareLost { namenode: None },
             Request::CompareReplicas,
+            Request::WorkerEnded { worker: dn1 },
             Request::Keeper(keeper::Request::Fsck { id: 1 }),
             Request::Keeper(keeper::Request::Drain(dn1)),
             Request::Keeper(keeper::Request::Undrain(dn1)),

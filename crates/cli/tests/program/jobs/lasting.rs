@@ -43,3 +43,13 @@ fn a_missing_slash_loses_neither_results_nor_the_files_that_they_were_made_of() 
     let command = "pactfs put - $PACTFS_OUT.tmp && pactfs mv $PACTFS_OUT.tmp $PACTFS_OUT/outcome";
     assert_eq!(rig.run("job", "/raw", &format!("map.command = '{command}'")), "only copy\n");
 }
+
+#[test]
+fn what_is_meant_for_the_folder_above_the_output_is_not_thrown_away() {
+    let rig = Rig::new(1, 2);
+    rig.put("/raw/a", "only copy");
+    let command = "pactfs put - $(dirname $PACTFS_OUT)/qc/a.txt && pactfs rm /raw/a";
+    let spec = rig.spec("job", "/raw", &format!("max_attempts = 1\nmap.command = '{command}'"));
+    check_says(&rig.refused(&format!("pactfs job run {spec}")), &["a.txt", "thrown away"]);
+    assert_eq!(rig.cat("/raw/a"), b"only copy");
+}

@@ -30,3 +30,18 @@ fn an_administrator_can_neither_remove_nor_move_what_jobs_rest_on() {
     assert_eq!(rig.output("job"), "a\nb\n");
     rig.await_tidiness();
 }
+
+/// No scheduler could take the lease again, and nobody could put that right.
+#[test]
+fn an_administrators_task_cannot_remove_the_lease_and_nothing_can_be_left_beside_it() {
+    let rig = Rig::new(1, 2);
+    rig.put("/in", "x\n");
+    let lease = "/.pactfs/jobs/lease/$(pactfs ls /.pactfs/jobs/lease)";
+    let strays = ["", "/lease", "/active", "/named"].map(|folder| format!("/.pactfs/jobs{folder}"));
+    let strays = Vec::from_iter(strays.iter().map(String::as_str).chain([lease]));
+    let mut tries = Vec::from_iter(strays.iter().map(|folder| format!("pactfs cp /in {folder}/.DS_Store")));
+    tries.iter().for_each(|command| check_says(&rig.refused(command), &["own records"]));
+    tries.extend([format!("pactfs rm -r {lease}"), format!("pactfs mv {lease} /aside")]);
+    let command = format!("{} || cat", tries.join(" || "));
+    assert_eq!(rig.run("job", "/in", &format!("map.command = '{command}'")), "x\n");
+}

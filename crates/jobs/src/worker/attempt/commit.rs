@@ -108,11 +108,12 @@ impl Attempt {
 
     async fn commit_record(&self, txn: Transaction, win: &Win, ops: Vec<Op>) -> Fallible<()> {
         let (attempt, record) = (self.assignment.attempt, self.win_path());
+        // This comes first, so that it sees only what the task has done.
+        let mut step = vec![self.expect_lasting()];
         // Whichever attempt comes second finds this name taken, or conflicts on having seen it free.
-        let mut step = vec![create(record.clone())];
+        step.push(create(record.clone()));
         step.extend(ops);
         step.push(Op::WriteNote { path: record, note: win.to_note() });
-        step.push(self.expect_lasting());
         step.push(Op::KeepRemoved { folder: self.job.job.removed_by(attempt.task)? });
         let (job_id, job) = (attempt.job.to_string(), self.job.job.spec.name.clone());
         step.push(Op::Label(TaskLabel { job_id, job, task: format!("{} {}", attempt.task.stage, attempt.task.index) }));

@@ -1,0 +1,13 @@
+# What a task wrote in the folder above `$PACTFS_OUT` was thrown away
+
+**Showed.** A task stored its result as `$(dirname $PACTFS_OUT)/qc/a.txt`, meaning a folder beside the published one, and removed its input. The job exited 0.
+
+**Cause.** That is the job's own folder, which goes when the job ends. [The earlier fix](missing-slash-loses-results.md) went by the spelling of the name.
+
+**Fix.** A task's commit is refused if it leaves a file, or moves an older folder, anywhere in that folder but the output. The check runs before the worker adds its own records there.
+
+**Test.** `what_is_meant_for_the_folder_above_the_output_is_not_thrown_away` and `no_file_may_be_left_in_a_jobs_folder_outside_its_output` failed without the fix.
+
+**Cost.** Tasks can no longer pass scratch files to each other there, which no document offered. A symbolic link or an empty folder that is left there still goes in silence.
+
+**Attempt to break it.** None yet.
