@@ -135,6 +135,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [job-output-ignores-set-copies](job-output-ignores-set-copies.md) | A job's output ignored its folder's number of copies |
 | [joined-build-mismatch](joined-build-mismatch.md) | A process of another build could join a transaction, and fail after it had changed something |
 | [killed-daemon-leaves-cut-output](killed-daemon-leaves-cut-output.md) | A job published a file that a killed daemon had only half written |
+| [killed-workers-transactions-last-longer](killed-workers-transactions-last-longer.md) | The transactions of a killed worker stayed open for 40 s |
 | [large-block-never-repaired-from-slow-source](large-block-never-repaired-from-slow-source.md) | A block that took over 10 s to fetch was never repaired |
 | [large-block-never-stored-on-slow-link](large-block-never-stored-on-slow-link.md) | A block that took over 10 s to send was never stored |
 | [large-read-never-ends-on-slow-link](large-read-never-ends-on-slow-link.md) | One large read over a slow link never ended |
@@ -159,6 +160,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [long-read-fails-on-slow-link](long-read-fails-on-slow-link.md) | A long read over a slow link failed while bytes were arriving |
 | [long-snapshot-name-cuts-off-worker](long-snapshot-name-cuts-off-worker.md) | A task could break its worker's connection with a huge name of a snapshot |
 | [lookup-answered-from-earlier-call](lookup-answered-from-earlier-call.md) | A name in a moved folder was looked up as an earlier call had seen it |
+| [lost-or-crowded-lease-stops-jobs-for-good](lost-or-crowded-lease-stops-jobs-for-good.md) | An administrator's slip could stop all jobs for good |
 | [lost-page-write-reads-as-zeros](lost-page-write-reads-as-zeros.md) | A page whose write the disk had lost passed its checksum, and files read as zeros |
 | [ls-denies-dangling-link](ls-denies-dangling-link.md) | `ls` said that a link which leads nowhere does not exist |
 | [ls-hides-set-id-bits](ls-hides-set-id-bits.md) | `ls -l` and `stat` showed mode 2750 as `drwxr-x---` |
@@ -176,6 +178,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [mount-cannot-truncate-on-full-namenodes](mount-cannot-truncate-on-full-namenodes.md) | A mount could not truncate a file while the namenodes were in their reserve |
 | [mount-refuses-late-or-with-wrong-number](mount-refuses-late-or-with-wrong-number.md) | `touch` was refused with `EPERM`, and a closed folder could be opened |
 | [move-to-working-folder-loses-file](move-to-working-folder-loses-file.md) | A failed job lost a file that `mv` had taken from the mount into its `outputs` |
+| [moved-folder-brings-files-under-replaced-output](moved-folder-brings-files-under-replaced-output.md) | A job with `replace = true` destroyed what its task had moved into place with a folder further up |
 | [moved-folder-hides-anothers-replacement](moved-folder-hides-anothers-replacement.md) | A job that had read a file and its replacement was called up to date, if its tasks moved the folder before and after |
 | [moved-working-folder-is-stale](moved-working-folder-is-stale.md) | A path that started in a folder which another mount had moved gave `ESTALE` |
 | [nameless-file-grows-mount-memory](nameless-file-grows-mount-memory.md) | A mount's memory grew with every read of a file that had lost its name |
@@ -267,6 +270,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [restored-live-backup-gives-wrong-answers](restored-live-backup-gives-wrong-answers.md) | A namenode that was restored from a backup of its running self gave wrong answers |
 | [restored-namenodes-swap-in-anothers-bytes](restored-namenodes-swap-in-anothers-bytes.md) | After the namenodes were restored, a file turned into another user's bytes |
 | [restored-namenodes-take-empty-filesystem](restored-namenodes-take-empty-filesystem.md) | Namenodes that were given their real folders back overwrote them with an empty filesystem |
+| [results-above-the-output-are-lost](results-above-the-output-are-lost.md) | What a task wrote in the folder above `$PACTFS_OUT` was thrown away |
 | [resume-mixes-old-and-new](resume-mixes-old-and-new.md) | A resumed job published samples of which some had seen the old reference and some the new |
 | [resumed-jobs-use-up-reserve](resumed-jobs-use-up-reserve.md) | A user could use up the namenodes' reserve by resuming a job that kept failing |
 | [retired-job-taken-for-running](retired-job-taken-for-running.md) | A job that was retired while its name was being looked up was joined as if it still ran |
