@@ -8,7 +8,7 @@
 So a mistake, or a successor of the same name, loses nothing, as it would if the scheduler aborted the attempts.
 
 **Test.** `the_transactions_of_a_killed_worker_last_no_longer_than_any_clients` failed without the fix. On real processes they then lasted 20 s.
-`a_worker_that_was_wrongly_said_to_have_ended_has_its_long_lease_again` has the other side.
+`a_worker_that_was_wrongly_said_to_have_ended_has_its_long_lease_again` has the other side, and failed when a request did not bring the longer lease back.
 
 **Cost.** The protocol has one more request, `WorkerEnded`. A worker that dies while no scheduler is active, or with its machine, is merely [silent](silent-workers-transactions-last-longer.md). A failover forgets what was said.
 

@@ -6,7 +6,7 @@
 
 **Fix.** Neither an administrator's client nor an administrator's task can make a name among the schedulers' records. Such a task can remove or move nothing in `/.pactfs/jobs` that lies higher than what is in a job's `work`.
 
-**Test.** `an_administrators_task_cannot_remove_the_lease_and_nothing_can_be_left_beside_it`. Both faults were seen by script without the fix, and the stray file was refused in that script with it.
+**Test.** `an_administrators_task_cannot_remove_the_lease_and_nothing_can_be_left_beside_it` failed without the guard on new names. Both faults were seen by script without the fix, and the stray file was refused in that script with it.
 
 **Cost.** None. An administrator's task that sets out to can still remove what another running job has in its `work`.
 
