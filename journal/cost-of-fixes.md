@@ -102,7 +102,8 @@ Jobs whose tasks look at over 2,000 paths can be resumed again, and snapshots no
 | datanodes' folders | format 2 | [old-datanode-folder-is-touched](bugs/old-datanode-folder-is-touched.md) |
 | jobs' records | `jobs 3` to `jobs 4`, and `win 4` to `win 5` | [passing-name-in-listed-folder-is-missed](bugs/passing-name-in-listed-folder-is-missed.md), [many-reads-bar-resume](bugs/many-reads-bar-resume.md), [forged-publication-defeats-cancel](bugs/forged-publication-defeats-cancel.md) |
 | participants' protocol | version 1 to 2 | [joined-build-mismatch](bugs/joined-build-mismatch.md) |
-| a first start | waits for two datanodes, and nodes' files have the key `datanodes` | [empty-restart-makes-new-filesystem](bugs/empty-restart-makes-new-filesystem.md) |
+| a first start | waits for every datanode, and namenodes' files list them | [silent-datanodes-go-unheard](bugs/silent-datanodes-go-unheard.md) |
+| a store too damaged to name its last commit | takes its room until an operator removes it | [short-log-speaks-for-unreadable-store](bugs/short-log-speaks-for-unreadable-store.md) |
 | repair | reads another copy before a corrupt one goes, and `fsck` waits for that | [three-rotten-copies-lose-a-good-chunk](bugs/three-rotten-copies-lose-a-good-chunk.md), [second-fsck-finds-the-same-copy](bugs/second-fsck-finds-the-same-copy.md) |
 | what tasks remove | keeps its space until the job publishes, or its user removes it; one task can remove 120,000 files one by one, where it could 240,000 | [file-moved-in-two-steps-is-lost](bugs/file-moved-in-two-steps-is-lost.md) |
 | a job on datanodes that stay full | may take 45 minutes to fail, not four, if a task had duplicates | [duplicates-use-up-retries](bugs/duplicates-use-up-retries.md) |

@@ -305,8 +305,9 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [sendfile-zeros-after-truncate](sendfile-zeros-after-truncate.md) | `sendfile` gave zeros after a file was cut and grew again |
 | [setup-overwrites-keys](setup-overwrites-keys.md) | Setting up replaced keys that cannot be made again |
 | [shipped-folders-spin-worker-after-cancel](shipped-folders-spin-worker-after-cancel.md) | A job that shipped many deep folders kept its worker busy long after it was cancelled |
+| [short-log-speaks-for-unreadable-store](short-log-speaks-for-unreadable-store.md) | A store that could not be read was deleted on the word of a log that had lost its end |
 | [short-store-stops-every-start](short-store-stops-every-start.md) | A namenode whose store had lost its last pages panicked at every start |
-| [silent-datanodes-go-unheard](silent-datanodes-go-unheard.md) | Blank namenodes make a second filesystem, if all the datanodes that remember the first are silent |
+| [silent-datanodes-go-unheard](silent-datanodes-go-unheard.md) | Blank namenodes made a second filesystem, if all the datanodes that remembered the first were silent |
 | [silent-namenode-delays-writes-after-full-disks](silent-namenode-delays-writes-after-full-disks.md) | After the namenodes had been full, one that was paused stalled writes for 2 s more |
 | [silent-sockets-delay-commands](silent-sockets-delay-commands.md) | A stranger's silent sockets delayed everybody's commands |
 | [slash-in-links-target-is-dropped](slash-in-links-target-is-dropped.md) | A link whose target ended in a slash led to a file |
@@ -341,6 +342,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [three-rotten-copies-lose-a-good-chunk](three-rotten-copies-lose-a-good-chunk.md) | With all three copies of a block damaged, repair deleted the only good instance of a chunk |
 | [tidying-kept-tree-changes-snapshot](tidying-kept-tree-changes-snapshot.md) | Removing part of a kept tree gave a closed file away in a snapshot, and refused an open one |
 | [tidying-removes-others-folders](tidying-removes-others-folders.md) | Removing an account's leftovers also removed other people's folders |
+| [tight-namenode-takes-needless-checkpoints](tight-namenode-takes-needless-checkpoints.md) | A namenode on a tight disk took a checkpoint for a backlog that it had room for |
 | [tracking-of-late-work-harms-sound-programs](tracking-of-late-work-harms-sound-programs.md) | Keeping track of a block's late work slowed or stopped sound programs |
 | [trailing-slash-replaces-file](trailing-slash-replaces-file.md) | Two moves to `/done/` destroyed the first file |
 | [trial-file-outlives-power-cut](trial-file-outlives-power-cut.md) | A datanode that had been sick kept 1 MiB of its disk for good after a power cut |

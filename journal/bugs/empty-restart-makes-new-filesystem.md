@@ -7,10 +7,10 @@
 **Fix.** A datanode that finds no coordinator tells every namenode whether its disk belongs to a filesystem. Nobody proposes a view of blank disks once one has said so, nor until
 all have said that theirs do not, or two have and 3 s have passed (`commit/founding.rs`). The namenodes' files say how many datanodes there are. Nothing is written meanwhile, so
 putting back one real folder is enough.
-A new filesystem is still made if no running node has any trace of the old one: every namenode and two datanodes are empty, the other datanodes are down, and the arbiters have restarted.
+Two were [not enough](silent-datanodes-go-unheard.md), and now all must speak.
 
 **Test.** `namenodes_on_empty_folders_make_no_filesystem_while_the_datanodes_have_one` in `cli/tests/program/namenode_history.rs`, which failed without the fix. The reproduction then exited 0.
-`status_says_when_the_datanodes_have_known_another_filesystem` relied on the bug to make its second filesystem. It now empties two datanodes too, and checks the same advice.
+`status_says_when_the_datanodes_have_known_another_filesystem` relied on the bug to make its second filesystem. It now empties the datanodes too, and checks the same advice.
 
 **Cost.** A first start waits for two datanodes. There is a new request, and a new key `datanodes` in each node's file.
 

@@ -10,4 +10,4 @@
 
 **Cost.** The first start of a cluster with no datanodes takes 3 s.
 
-**Attempt to break it.** [A second independent review](../reviews/late-fixes.md) only read it. A datanode that is silent for those 3 s [still goes unheard](silent-datanodes-go-unheard.md).
+**Attempt to break it.** [A second independent review](../reviews/late-fixes.md) only read it. A datanode that is silent for those 3 s still went unheard. Now [adding one says to hand out files that name it](silent-datanodes-go-unheard.md).

@@ -1,16 +1,17 @@
-# Blank namenodes make a second filesystem, if all the datanodes that remember the first are silent
+# Blank namenodes made a second filesystem, if all the datanodes that remembered the first were silent
 
-**Showed.** It is open, and is what [an earlier fix](empty-restart-makes-new-filesystem.md) left. The namenodes and two datanodes started on empty folders, the arbiters restarted, and the other two datanodes were paused.
-After 3 s an empty filesystem was served. Nothing is deleted: those datanodes refuse it when they wake, and `status` then says so.
+**Showed.** It is what [an earlier fix](empty-restart-makes-new-filesystem.md) left. The namenodes and two datanodes started on empty folders, the arbiters restarted, and the other two datanodes were paused.
+After 3 s an empty filesystem was served.
 
-**Cause.** A first start waits for only two datanodes, and for 3 s more. If the cluster was set up with none, it waits only for the 3 s.
+**Cause.** A first start waited for only two datanodes, and for 3 s more. It also counted them, so one that had been added could stand in for one that was silent.
 
-**Fix.** None. Take a true first start at which those two datanodes are never started. Every process that runs has the same files, and gets the same messages, as here, and it must make a filesystem
-(`a_first_start_does_not_wait_for_every_datanode`). So no rule tells the two apart, and a longer wait only moves the limit. Waiting for every datanode would let one dead machine of 500 bar a first start, and would still miss
-those added since the namenodes' files were written. Only a command that an operator gives once could settle it, and the way to start a cluster has no such step.
+**Fix.** A namenode's file names every datanode, and no filesystem is made until each has said that it has none (`commit/founding.rs`). `status` names those that are awaited. To go without one, an operator removes it from the keys' folder.
+Adding a datanode rewrites the namenodes' files, and says to hand them out. They are read at a start, which is the only time that they matter.
+A filesystem is now made only if every disk of every namenode and datanode in those files is empty, and no arbiter remembers a view. That is a first start in every byte that any of them holds, and is how the runbook says to begin anew.
 
-**Test.** `bugs/open/silent-datanodes-go-unheard`.
+**Test.** `namenodes_on_empty_folders_make_no_filesystem_while_a_datanode_is_silent` in `cli/tests/program/namenode_history.rs`, which failed without the fix. Its only witness is a datanode that was added later. The reproduction then exited 0.
+`a_first_start_does_not_wait_for_every_datanode` demanded the bug, and is replaced by `a_first_start_goes_on_without_a_datanode_once_that_has_been_removed`.
 
-**Cost.** None.
+**Cost.** A first start waits for every datanode that has a key. `datanodes` in a node's file is a list of names where it was a count, and only namenodes have it. A file with a count is refused, until `pactfs node rewrite`.
 
 **Attempt to break it.** None yet.

@@ -63,7 +63,7 @@ one. If it is hit, the store is set aside at the start, and `rows` lacks the com
 ## A third review, of what had only been read
 
 **Reproduced and fixed.** [damaged-store-without-log-is-deleted](../bugs/damaged-store-without-log-is-deleted.md), [emptied-namenode-fills-up-again](../bugs/emptied-namenode-fills-up-again.md) in four more ways,
-[old-import-hides-lost-store](../bugs/old-import-hides-lost-store.md) and [submitted-jobs-use-up-reserve](../bugs/submitted-jobs-use-up-reserve.md). **Reproduced and open:** [silent-datanodes-go-unheard](../bugs/silent-datanodes-go-unheard.md).
+[old-import-hides-lost-store](../bugs/old-import-hides-lost-store.md) and [submitted-jobs-use-up-reserve](../bugs/submitted-jobs-use-up-reserve.md). **Reproduced, and fixed since:** [silent-datanodes-go-unheard](../bugs/silent-datanodes-go-unheard.md).
 
 **Did not reproduce.** `fsck` does not check the tables of names against each other, but no stale or damaged page of them passed it. The page that held a new name was put back to its former content together with its checksum,
 rotted, and zeroed, under a running namenode and a stopped one. Six times of seven `fsck` exited 1. The seventh time the namenode had logged the damage at its start, and `fsck` exited 0; the name was in its store afterwards.
@@ -80,3 +80,26 @@ In the other it had lost only its store, and the room that this had taken was fi
 | `open_store` in `replica/tests/harness/stallable.rs` takes a disk | It was slightly weaker. The store went from the real disk to a wrapper that dropped `write_back`, so these tests no longer ran a flush's writing in pieces. The wrapper now passes that on, and `identity`, `forget_cached` and `is_in_place`. |
 | `namespace/tests/namespace/harness.rs` has `thresholds`, another type of checksum, and one more answer that cannot come | As strict. The thresholds are the usual ones unless a test sets them, and the checksums are still zero. |
 | `namespace/tests/namespace/random.rs` stages before it commits, unstages after, and has the workload `Copies` | As strict. With the usual thresholds nothing is staged, so the four old workloads draw the same numbers from the same seeds. The model still judges the two that it did, and every assertion is kept. |
+
+## A fourth review, of the third's fixes
+
+**Reproduced and fixed.** [silent-datanodes-go-unheard](../bugs/silent-datanodes-go-unheard.md), [short-log-speaks-for-unreadable-store](../bugs/short-log-speaks-for-unreadable-store.md)
+and [tight-namenode-takes-needless-checkpoints](../bugs/tight-namenode-takes-needless-checkpoints.md).
+
+**Tests that were lacking.** A damaged source that sends batches, a restart after a store was given up, and a job's waits for its manifest and its start. All passed as the code stood.
+The first and the last two failed once the code that they are for was taken out. The jobs' tests of resuming and sealing passed with no credit at all, so the two writers' records serve alike.
+
+**Runbooks,** followed on a local cluster before these fixes. Each acknowledged file was read back after each, and `wait-safe` and `fsck` passed. No step failed.
+
+- Writes wait: each of the three remedies after a member and the arbiter went together; a declaration after a cold start, with an arbiter down and then up; a restart after it; declaring again; withdrawing.
+- Only one left: the others lost in turn and together; their disks destroyed, beside each of two survivors; and beside one that had been evicted. As the runbook says, the later commit was then gone. Nothing said so.
+- The roster: a namenode and an arbiter added; the coordinator removed, twice; the view's arbiter removed; a third namenode added to two; a cold start.
+
+**Not tried.** Several machines, real loss of power, and a store so large that its checkpoint outlasts many flushes.
+
+| change | verdict |
+|---|---|
+| `replica/tests/harness/fillable.rs` passes on `is_in_place`, `identity`, `forget_cached` and `write_back` | Stricter. The defaults did nothing or said that all was well, so more of the real code now runs. It fails and hangs the same calls as before. `write_back` makes no file grow, so a full disk need not refuse it. |
+| `a_first_start_does_not_wait_for_every_datanode` is replaced | This review's own change, which nobody else has checked. The old one demanded the bug. The new one still demands a filesystem without that datanode, once it has been removed. |
+| `status_says_when_the_datanodes_have_known_another_filesystem` empties every datanode, and puts one back | This review's own change too. The bug made its second filesystem. It demands the same advice. |
+| The test in `last_copy.rs` that ruins all three headers | This review's own change too. It demanded that those stores be deleted, which is the bug. It now demands that they stay byte for byte, and that the logs still go. |

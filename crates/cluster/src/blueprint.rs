@@ -213,9 +213,10 @@ impl Blueprint {
             _ => None,
         };
         let credentials = self.authority.issue(&Identity::new(node.role, &node.name))?;
+        let datanodes = self.nodes_of(Role::Datanode).filter(|_| node.role == Role::Namenode);
         Ok(NodeConfig {
             name: node.name,
-            datanodes: self.nodes_of(Role::Datanode).count() as u32,
+            datanodes: datanodes.map(|datanode| datanode.name).collect(),
             layout: self.layout,
             roster: roster.clone(),
             credentials,

@@ -15,9 +15,9 @@ use crate::TimeoutsTable;
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
     pub name: NodeName,
-    /// How many the cluster had when this was written. Only a namenode's first start goes by it.
-    #[serde(default)]
-    pub datanodes: u32,
+    /// Only in a namenode's file. No filesystem is made until all of these have said that they have none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub datanodes: Vec<NodeName>,
     pub layout: Layout,
     pub roster: Roster,
     /// These state the node's role.

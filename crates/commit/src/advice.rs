@@ -177,7 +177,7 @@ impl Namenode {
             )),
             Fitness::Full => Some(format!(
                 "{name} has a full disk: free some space, and it rejoins by itself. If there is none to free, remove \
-                 the file `spare-room` in its data folder."
+                 the file `spare-room` in its data folder, and any `store/*.kept` once you miss nothing."
             )),
             Fitness::Slow => Some(format!("{name} is much slower than the others, or losing packets: see its log.")),
             _ if is_outside && disk.write_time > self.planner(None).stall_limit / 2 => Some(format!(

@@ -57,9 +57,9 @@ pub struct Settings {
     pub in_flight_bytes: usize,
     /// Decided batches kept in memory. A namenode that lacks no more than half of them can be admitted.
     pub recent_bytes: usize,
-    /// How many the cluster was set up with. Blank namenodes hear from them before they make a filesystem.
+    /// Blank namenodes hear from all of these before they make a filesystem.
     /// With `None` they do not listen for any.
-    pub datanodes: Option<u32>,
+    pub datanodes: Option<Vec<NodeName>>,
 }
 
 impl Default for Settings {

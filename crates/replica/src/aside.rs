@@ -1,7 +1,7 @@
 //! When the stores and logs that were set aside may go: only once a view is known to hold the last batch of each.
 //!
-//! A log names its batches. Most of a damaged store is sound, so it can usually name its last too. If it cannot, the log
-//! that was found beside it speaks for it. If there was none, nothing ever can, and it is left to the operator.
+//! A log names its batches. Most of a damaged store is sound, so it can usually name its last too. If it cannot, it is
+//! left to the operator. The log beside it is no witness, since nothing would show that a log had lost its end.
 
 use std::io;
 use std::sync::Arc;
@@ -21,15 +21,13 @@ pub fn take_stock(log: &DiskLog, store: &Store, stored: &mut Stored) -> io::Resu
     if !store.was_damaged() {
         return Ok(marks);
     }
-    let logged = stored.undecided.after;
-    let has_log = !marks.is_empty() || logged.born != Epoch::default();
     let last = lineage::last_of_damaged(store);
     let last = last.inspect_err(|error| tracing::warn!("cannot read a store that was set aside: {error}")).ok();
-    if last.as_ref().is_none_or(|last| last.contains(&None) && !has_log) {
+    if last.as_ref().is_none_or(|last| last.contains(&None)) {
         store.keep_damaged()?;
     }
-    for mark in last.into_iter().flatten().map(|last| last.unwrap_or(logged)) {
-        if !Past::from(logged).and(stored.set_aside).is_foreign_to(mark.into()) {
+    for mark in last.into_iter().flatten().flatten() {
+        if !Past::from(stored.undecided.after).and(stored.set_aside).is_foreign_to(mark.into()) {
             stored.set_aside = stored.set_aside.and(mark.into());
         }
         marks.push(mark);

@@ -4,8 +4,9 @@
 //! bounded piece at a time. The state machine may refuse any piece, if things have moved on. Once we lack only what the
 //! coordinator still has in memory it admits us, and that last part comes with INSTALL.
 //!
-//! Batches take room twice, in the log and in the store, and a log is trimmed only once the store has been flushed. So we
-//! tell the source how long a backlog we have room for, and take a checkpoint in place of a longer one.
+//! Batches take room twice, in the log and in the store, and a log is trimmed only once the store has been flushed. So on a
+//! tight disk we wait for flushes. With no room even so, or no store to lose, we tell the source how long a backlog we have
+//! room for, and take a checkpoint in place of a longer one.
 //!
 //! A checkpoint destroys our store, so its source must first find our last batch in its own [`lineage`].
 
@@ -65,7 +66,7 @@ async fn step(shared: &Arc<Shared>, caller: &mut Caller, ours: &Standing) -> Opt
     // A checkpoint takes less only if it may have the room of what we hold.
     let is_blank = ours.decided.position == Position(0) && shared.set_aside.is_empty();
     let has_choice = is_blank || shared.with(|core| core.node.is_outlived());
-    let backlog_bytes_max = if has_choice { shared.blocking(backlog_bytes_max).await } else { None };
+    let backlog_bytes_max = if has_choice { backlog_bytes_max(shared, ours).await } else { None };
     match caller.call(&Request::Fetch { standing: *ours, backlog_bytes_max }, shared.config.fetch_timeout).await? {
         Response::Batches(tail) if tail.entries.is_empty() => shared.host.sleep(shared.config.settings.tick).await,
         Response::Batches(tail) => shared.with(|core| core.node.learn(ours, &tail)),
@@ -76,10 +77,24 @@ async fn step(shared: &Arc<Shared>, caller: &mut Caller, ours: &Standing) -> Opt
 }
 
 /// `None` if any backlog will do, since the log is trimmed before it runs short.
-fn backlog_bytes_max(Shared { log, store, config, .. }: &Shared) -> Option<u64> {
-    let bytes = (log.free_bytes().ok()? / DISK_BYTES_PER_BYTE).saturating_sub(store.unflushed_bytes());
+async fn backlog_bytes_max(shared: &Arc<Shared>, ours: &Standing) -> Option<u64> {
+    let Shared { host, config, store, .. } = &**shared;
+    // The next piece, and the rest if we are then admitted.
+    let step_bytes = (config.fetch_bytes + config.settings.recent_bytes) as u64;
+    let mut bytes = shared.blocking(room_for_batches).await?;
+    if bytes < step_bytes && store.unflushed_bytes() >= config.fetch_bytes as u64 {
+        let applied = store.applied();
+        _ = host.timeout(2 * config.flush_interval, shared.until(|_| (store.flushed() >= applied).then_some(()))).await;
+        bytes = shared.blocking(room_for_batches).await?;
+    }
+    // Under load each checkpoint leaves a backlog, so a store that can go on must not be given up for another.
+    let enough_bytes = if ours.decided.position == Position(0) { 2 * config.flush_bytes } else { step_bytes };
     // So short a one is no more than a member must be able to take.
-    (bytes < 2 * config.flush_bytes).then_some(bytes.max(2 * config.reserve_bytes))
+    (bytes < enough_bytes).then_some(bytes.max(2 * config.reserve_bytes))
+}
+
+fn room_for_batches(Shared { log, store, .. }: &Shared) -> Option<u64> {
+    Some((log.free_bytes().ok()? / DISK_BYTES_PER_BYTE).saturating_sub(store.unflushed_bytes()))
 }
 
 fn refused(shared: &Shared, caller: &Caller, ours: &Standing, refusal: &Response) -> Option<()> {

@@ -274,7 +274,7 @@ impl Node {
         tracing::info!(?timeouts);
         (config.replica, config.lease) = (self.replica_config()?, timeouts.session_lease);
         (config.replica.ballast_bytes_max, config.replica.settings.datanodes) =
-            (BALLAST_BYTES, Some(self.config.datanodes));
+            (BALLAST_BYTES, Some(self.config.datanodes.clone()));
         (config.keeper.silence_max, config.keeper.grace) = (timeouts.datanode_silence, timeouts.repair_grace);
         config.keeper.fetch_bytes_per_second = timeouts.repair_bytes_per_second;
         Ok(config)

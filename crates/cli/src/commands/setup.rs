@@ -220,6 +220,9 @@ impl Node {
             advice += "Every node's file has changed. Hand them out, and restart the other nodes one at a time before \
                 starting a new one. Users need new files too.";
         }
+        if node.role == Role::Datanode && !blueprint.local {
+            advice += "The namenodes' files have changed. Hand them out too; nothing need be restarted.";
+        }
         context.announce(&node, || advice)
     }
 }

@@ -64,14 +64,18 @@ fn namenodes_that_are_all_damaged_keep_what_they_have_and_make_no_new_filesystem
     done");
     start_all_but(&cluster, &[]);
     await_advice(&cluster, "had commits that no namenode can now supply");
-    cluster.sh("for n in 1 2 3; do cmp damaged$n cluster/nn$n/store/rows.aside-0; ls cluster/nn$n/log/*02.aside; done");
+    let is_kept = "cmp damaged$n cluster/nn$n/store/rows.aside-0.kept";
+    cluster.sh(&format!("for n in 1 2 3; do {is_kept}; ls cluster/nn$n/log/*02.aside; done"));
 
-    // One good copy is enough, and then what was set aside goes.
+    // One good copy is enough, and then the logs go. Nothing can tell what stores without headers hold.
     cluster.kill("nn2").unwrap();
     cluster.sh("rm -r cluster/nn2; mv sound2 cluster/nn2");
     cluster.start("nn2").unwrap();
     assert_eq!(genome(&cluster), "precious\n");
-    eventually("nothing is set aside", || cluster.sh("find cluster/nn? -name '*aside*'").is_empty());
+    eventually("nothing else is set aside", || {
+        cluster.sh("find cluster/nn? -name '*aside*' ! -name '*.kept'").is_empty()
+    });
+    cluster.sh(&format!("for n in 1 3; do {is_kept}; done"));
 }
 
 #[test]
@@ -116,9 +120,10 @@ fn namenodes_on_empty_folders_make_no_filesystem_while_an_arbiter_remembers_one(
 fn status_says_when_the_datanodes_have_known_another_filesystem() {
     let cluster = with_genome();
     cluster.down().unwrap();
-    cluster.sh("rm -r cluster/nn? cluster/dn{1,2}");
-    start_all_but(&cluster, &["dn3", "dn4"]);
-    cluster.sh("pactfs ls / --timeout 100s");
+    cluster.sh("mv cluster/dn3 real; rm -r cluster/nn? cluster/dn?");
+    cluster.up().unwrap();
+    cluster.kill("dn3").unwrap();
+    cluster.sh("rm -r cluster/dn3; mv real cluster/dn3");
     // A datanode may stop as soon as it is refused.
     _ = cluster.start("dn3");
     await_advice(&cluster, "belong to another filesystem");

@@ -21,6 +21,7 @@ mod namenode_aside;
 mod namenode_catching_up;
 mod namenode_disks;
 mod namenode_history;
+mod namenode_jobs;
 mod namenode_room;
 mod namesakes;
 mod old_folders;

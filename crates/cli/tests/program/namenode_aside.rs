@@ -34,6 +34,15 @@ fn a_damaged_store_that_has_lost_its_log_is_kept_if_the_others_lack_its_commits(
 }
 
 #[test]
+fn a_log_that_has_lost_its_end_does_not_speak_for_a_store_that_cannot_be_read() {
+    let cluster = overtaken();
+    cluster.sh(&format!("rm -r cluster/nn1; cp -r newer cluster/nn1; cd cluster/nn1; {RUIN_HEADER}"));
+    cluster.sh("rm $(ls cluster/nn1/log/*.segment | tail -n +2)");
+    assert!(keeps(&cluster, "store/*aside*"));
+    cluster.sh("grep -q the-newer-commit cluster/nn1/store/*aside*");
+}
+
+#[test]
 fn a_damaged_store_that_has_lost_its_log_goes_if_the_others_hold_its_commits() {
     let cluster = with_genome();
     commit_and_flush(&cluster, "a-later-commit");

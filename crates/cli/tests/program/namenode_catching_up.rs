@@ -1,7 +1,10 @@
 //! A namenode with room for its store, but not for a log of the same too, catches up and can go on flushing.
 
-use crate::last_copy::{await_advice, await_flush};
-use crate::namenode_disks::SmallDisks;
+use pactfs_types::FsPath;
+use pactfs_types::op::{Op, USER_NOTE_BYTES_MAX};
+
+use crate::last_copy::{await_advice, await_flush, rot, start_all_but};
+use crate::namenode_disks::{SmallDisks, add_notes, connect};
 use crate::namenode_room::{add_junk, leave_free};
 use crate::support::{Cluster, eventually, small};
 
@@ -76,4 +79,63 @@ async fn one_with_no_room_even_for_a_checkpoint_says_so_and_rejoins_when_it_has(
     // Batches that it had taken meanwhile would have left too little.
     cluster.sh(&format!("truncate -s -{}M cluster/nn1/filler", store_mib(cluster) + 6 - 10));
     rejoins_and_flushes(cluster);
+}
+
+#[tokio::test]
+async fn after_a_restart_with_its_store_given_up() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
+    cluster.sh("pactfs mkdir /genome-of-a-patient; pactfs admin wait-safe");
+    await_flush(cluster);
+    cluster.kill("nn1").unwrap();
+    add_junk(cluster, JUNK_MIB).await;
+    leave_free(cluster, "nn1", 6);
+    cluster.start("nn1").unwrap();
+    let is_given_up = "! grep -q genome-of-a-patient cluster/nn1/store/rows";
+    eventually("it has given up its store", || cluster.try_sh(is_given_up).code == Some(0));
+    cluster.kill("nn1").unwrap();
+    cluster.sh("rm cluster/nn1/filler; rm -f cluster/nn1/store/rows.next-*");
+    leave_free(cluster, "nn1", store_mib(cluster) + 6);
+    cluster.start("nn1").unwrap();
+    rejoins_and_flushes(cluster);
+}
+
+#[tokio::test]
+async fn by_batches_if_its_only_source_knows_of_damage() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
+    // Among so many other notes that its page holds nothing which a start needs.
+    let (client, path) = (connect(cluster, "eve"), "/notes/100".parse::<FsPath>().unwrap());
+    add_notes(&client, "/notes", USER_NOTE_BYTES_MAX).await.unwrap();
+    let note = bytes::Bytes::from_static(b"genome-of-a-patient");
+    client.run(vec![Op::WriteNote { path: path.clone(), note: note.clone() }]).await.unwrap();
+    add_junk(cluster, JUNK_MIB).await;
+    flushes(cluster, "nn2");
+    cluster.down().unwrap();
+    assert!(rot(cluster, "nn2/store/rows"));
+    cluster.sh("rm -r cluster/nn{1,3}/{log,store}");
+    leave_free(cluster, "nn{1,3}", 44);
+    start_all_but(cluster, &[]);
+    let is_ended = || cluster.node("nn2").unwrap().pid.is_none();
+    eventually("they serve, or it stops", || is_ended() || cluster.try_sh("pactfs ls / --timeout 1s").code == Some(0));
+    assert!(!is_ended(), "a checkpoint met the bad page");
+    cluster.sh("rm cluster/nn?/filler; timeout 120 pactfs admin wait-safe; pactfs fsck");
+    assert_eq!(client.read_note(&path).await.unwrap(), note);
+}
+
+/// If it took a checkpoint for this, it would take another for what a heavy load commits during that one, and so on.
+#[tokio::test]
+async fn by_batches_if_a_long_backlog_fits_a_piece_at_a_time() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
+    cluster.sh("for n in 1 2 3; do mount -o remount,size=1g cluster/nn$n; done");
+    cluster.sh("pactfs mkdir /genome-of-a-patient; pactfs admin wait-safe");
+    await_flush(cluster);
+    cluster.kill("nn1").unwrap();
+    let eve = connect(cluster, "eve");
+    for _ in 0..64 {
+        add_notes(&eve, "/junk", USER_NOTE_BYTES_MAX).await.unwrap();
+    }
+    leave_free(cluster, "nn1", 240);
+    cluster.sh(": > cluster/logs/nn1.log");
+    cluster.start("nn1").unwrap();
+    rejoins_and_flushes(cluster);
+    cluster.sh("df -m cluster/nn1 >&2; ! grep 'fetching a checkpoint' cluster/logs/nn1.log");
 }

@@ -131,9 +131,38 @@ fn is_writable(cluster: &Cluster) -> bool {
     status.is_ok_and(|status| status["writable"] == true)
 }
 
+/// Waits until the namenodes have heard every datanode but `name`, and have made nothing.
+fn awaits_only(cluster: &Cluster, name: &str) {
+    let advice = format!("first start, start {name}:");
+    let is_decided = || cluster.sh("pactfs status --json || true").contains(&advice) || is_writable(cluster);
+    eventually("they wait, or do not", is_decided);
+    assert!(!is_writable(cluster));
+}
+
 #[test]
-fn a_first_start_does_not_wait_for_every_datanode() {
+fn namenodes_on_empty_folders_make_no_filesystem_while_a_datanode_is_silent() {
+    let cluster = with_genome();
+    cluster.sh("pactfs node add --dir cluster datanode; pactfs cluster start --dir cluster dn5");
+    eventually("it has joined", || cluster.json("status")["datanodes"]["live"] == 5);
+    cluster.sh("pactfs admin wait-safe; pactfs cluster down --dir cluster");
+    cluster.sh("mkdir real; mv cluster/nn? cluster/dn{1,2,3,4} real");
+    start_all_but(&cluster, &["dn5"]);
+    awaits_only(&cluster, "dn5");
+    cluster.sh("pactfs cluster start --dir cluster dn5");
+    await_advice(&cluster, "dn5 holds blocks of a filesystem");
+
+    cluster.sh("pactfs cluster down --dir cluster; rm -r cluster/nn? cluster/dn{1,2,3,4}; mv real/* cluster");
+    cluster.sh("pactfs cluster up --dir cluster");
+    assert_eq!(genome(&cluster), "precious\n");
+}
+
+#[test]
+fn a_first_start_goes_on_without_a_datanode_once_that_has_been_removed() {
     let cluster = Cluster::stopped(small());
-    start_all_but(&cluster, &["dn3", "dn4"]);
+    start_all_but(&cluster, &["dn4"]);
+    awaits_only(&cluster, "dn4");
+    cluster.sh("pactfs node remove --dir cluster dn4");
+    ["nn1", "nn2", "nn3"].iter().for_each(|name| cluster.kill(name).unwrap());
+    start_all_but(&cluster, &["dn4"]);
     eventually("a filesystem is made", || is_writable(&cluster));
 }
