@@ -71,6 +71,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [failed-get-empties-linked-file](failed-get-empties-linked-file.md) | A `get` that failed had emptied the file behind a link |
 | [failed-get-leaves-read-only-draft](failed-get-leaves-read-only-draft.md) | A `get -r` that failed left its draft behind, if the tree had a read-only folder |
 | [failed-job-destroys-moved-files](failed-job-destroys-moved-files.md) | A failed job destroyed older files that its tasks had moved into its output |
+| [failed-jobs-statuses-use-up-reserve](failed-jobs-statuses-use-up-reserve.md) | The final statuses of failed jobs used up the namenodes' reserve |
 | [failed-run-keeps-batch-commits](failed-run-keeps-batch-commits.md) | A failed `run` kept what `batch` had committed under a label |
 | [failed-steps-are-not-charged](failed-steps-are-not-charged.md) | A short request could hold one of the coordinator's shared threads for seconds |
 | [failover-leaves-fates-behind](failover-leaves-fates-behind.md) | A failover could leave the records of removed files behind |

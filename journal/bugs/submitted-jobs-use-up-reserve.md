@@ -15,4 +15,4 @@ The credit is renewed whenever lines are saved in such a commit, which shows tha
 to store what it read, and then goes without. Each job's final status still goes into the reserve, since a job must be able to end. That replaces a record, and frees its pin.
 
 **Attempt to break it.** An independent review had more of a user's jobs wait for their starts and manifests than there was credit for, and cancelled one. The rest published once there was room, and no pin was left.
-By reading, one user can spend all of the credit, but that holds up others only while no task could commit anyway.
+By reading, one user can spend all of the credit, but that holds up others only while no task could commit anyway. The credit [missed the errors in final statuses](failed-jobs-statuses-use-up-reserve.md).

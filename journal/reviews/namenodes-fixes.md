@@ -83,8 +83,10 @@ In the other it had lost only its store, and the room that this had taken was fi
 
 ## A fourth review, of the third's fixes
 
-**Reproduced and fixed.** [silent-datanodes-go-unheard](../bugs/silent-datanodes-go-unheard.md), [short-log-speaks-for-unreadable-store](../bugs/short-log-speaks-for-unreadable-store.md)
-and [tight-namenode-takes-needless-checkpoints](../bugs/tight-namenode-takes-needless-checkpoints.md).
+**Reproduced and fixed.** [silent-datanodes-go-unheard](../bugs/silent-datanodes-go-unheard.md), [short-log-speaks-for-unreadable-store](../bugs/short-log-speaks-for-unreadable-store.md),
+[failed-jobs-statuses-use-up-reserve](../bugs/failed-jobs-statuses-use-up-reserve.md) and [tight-namenode-takes-needless-checkpoints](../bugs/tight-namenode-takes-needless-checkpoints.md).
+
+All 19 reproductions exited 0 after the fixes, but for that of the statuses, which came later.
 
 **Tests that were lacking.** A damaged source that sends batches, a restart after a store was given up, and a job's waits for its manifest and its start. All passed as the code stood.
 The first and the last two failed once the code that they are for was taken out. The jobs' tests of resuming and sealing passed with no credit at all, so the two writers' records serve alike.

@@ -220,6 +220,10 @@ fn many_jobs_that_were_submitted_in_time_cannot_use_up_the_reserve() {
     let kept_bytes =
         cluster.sh("for n in {0..199}; do pactfs job logs --failed loud-$n; done").matches('\u{fffd}').count() * 3;
     assert!((1..=2 << 20).contains(&kept_bytes), "{kept_bytes} bytes went into the reserve");
+    // Each job's status quotes the same.
+    let statuses = cluster.sh("for n in {0..199}; do pactfs job status --json loud-$n; done");
+    let quoted_bytes = statuses.matches('\u{fffd}').count() * 3;
+    assert!((1..=2 << 20).contains(&quoted_bytes), "{quoted_bytes} bytes went into the reserve with statuses");
 }
 
 #[test]

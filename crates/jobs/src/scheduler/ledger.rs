@@ -45,6 +45,8 @@ const RIDING_BYTES_MAX: usize = 128 << 10;
 const RIDING_TEXT_BYTES_MAX: usize = 8 << 10;
 /// Of all jobs' records together, what may be written with no regard to the namenodes' reserve, since they last had room.
 const CREDIT_BYTES: usize = 1 << 20;
+/// Of why a job failed, what is kept though there is neither credit nor room.
+const BRIEF_ERROR_CHARS: usize = 300;
 /// What a record takes besides its own bytes.
 const RECORD_BYTES: usize = 1 << 10;
 /// Of one job's lines that wait for the namenodes to have room.
@@ -97,10 +99,27 @@ impl Ledger {
         &[]
     }
 
+    /// Returns `status`, with its error cut short if there is neither credit nor room for it. That quotes a task's stderr.
+    async fn affordable(&self, job: &Job, mut status: JobStatus) -> Result<JobStatus> {
+        let Some(error) = &mut status.error else { return Ok(status) };
+        let Some((brief_bytes, _)) = error.char_indices().nth(BRIEF_ERROR_CHARS) else { return Ok(status) };
+        if !self.take_credit(error.len()) {
+            // Only an addition can tell. It goes with the job's folder.
+            let trial = job.id.folder().join(&format!("room-{}", status.ended_ms.unwrap_or(0)))?;
+            let adding = || self.clerk.run(vec![stat(job::lease(self.term)), folder(trial.clone(), 0o700)]);
+            if persist(&self.host, adding).await.is_err_and(|refusal| refusal.is_namenodes_full()) {
+                error.truncate(brief_bytes);
+                error.push_str("... (the namenodes had no room for the rest)");
+            }
+        }
+        Ok(status)
+    }
+
     /// Ends a job as `status` says, unless it has been published, cancelled or retired, and returns how it did end.
     /// Its pin goes in the same commit, and so does its folder, which is set aside if the job may be resumed. What its tasks
     /// removed goes only if it has been published.
     pub async fn retire(&self, job: &Job, status: &JobStatus, unsaved: &Timeline) -> Result<Option<JobStatus>> {
+        let status = &self.affordable(job, status.clone()).await?;
         let unsaved = self.save_texts(job, self.save_excess(job, unsaved).await).await;
         let unsaved = self.riding(job, &unsaved).await;
         let (id, name) = (job.id, &job.name());
