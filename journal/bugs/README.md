@@ -323,6 +323,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [snapshot-refuses-tree-being-removed](snapshot-refuses-tree-being-removed.md) | A snapshot refused a tree that was being removed |
 | [snapshot-shows-later-link-counts](snapshot-shows-later-link-counts.md) | A snapshot showed each file's present count of links |
 | [snapshot-shows-later-times](snapshot-shows-later-times.md) | A snapshot showed each file's present time |
+| [spare-room-is-given-up-in-vain](spare-room-is-given-up-in-vain.md) | Namenodes gave up half of `spare-room`, and still could not vote |
 | [spent-allowance-bars-removals](spent-allowance-bars-removals.md) | On full namenodes a user who had kept trying could not remove his own files |
 | [splice-to-stdout-freezes-worker](splice-to-stdout-freezes-worker.md) | A task that spliced from a quiet socket to its stdout stopped its worker for everybody |
 | [stale-declare-lost-loses-commits](stale-declare-lost-loses-commits.md) | A declaration that had ended still let a namenode go on from its old log |

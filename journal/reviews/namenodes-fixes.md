@@ -86,7 +86,7 @@ In the other it had lost only its store, and the room that this had taken was fi
 **Reproduced and fixed.** [silent-datanodes-go-unheard](../bugs/silent-datanodes-go-unheard.md), [short-log-speaks-for-unreadable-store](../bugs/short-log-speaks-for-unreadable-store.md),
 [failed-jobs-statuses-use-up-reserve](../bugs/failed-jobs-statuses-use-up-reserve.md) and [tight-namenode-takes-needless-checkpoints](../bugs/tight-namenode-takes-needless-checkpoints.md).
 
-All 19 reproductions exited 0 after the fixes, but for that of the statuses, which came later.
+[spare-room-is-given-up-in-vain](../bugs/spare-room-is-given-up-in-vain.md) was found in the logs of a test that failed, and fixed too. All 19 reproductions exited 0, before that fix and the one for statuses.
 
 **Tests that were lacking.** A damaged source that sends batches, a restart after a store was given up, and a job's waits for its manifest and its start. All passed as the code stood.
 The first and the last two failed once the code that they are for was taken out. The jobs' tests of resuming and sealing passed with no credit at all, so the two writers' records serve alike.

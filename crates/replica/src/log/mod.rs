@@ -190,9 +190,12 @@ impl DiskLog {
         if splices.is_empty() { Ok(()) } else { self.noting_fullness(self.append(&mut appender, &splices)) }
     }
 
-    /// Makes room for more records, or fails if the disk is full.
+    /// Makes room for more records, or fails if the disk is full. Room that has been found since it last was is enough.
     pub fn reserve(&self) -> io::Result<()> {
         let mut appender = self.appender.lock();
+        if appender.segment.is_some() && !self.is_full() {
+            return Ok(());
+        }
         let segment = self.segment_with_room(&mut appender);
         self.noting_fullness(segment.and_then(|segment| {
             let spare_bytes = segment.file_bytes - segment.used_bytes;

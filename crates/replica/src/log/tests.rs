@@ -191,3 +191,14 @@ fn a_log_that_has_gone_on_since_its_store_was_given_up_is_set_aside_when_the_nex
     let stored = folder.open(0, 1).stored().unwrap();
     assert_eq!((stored.log_epoch, stored.set_aside.position), (Epoch::default(), Position(2)));
 }
+
+#[test]
+fn room_that_has_been_found_is_not_looked_for_again() {
+    let folder = Folder::new();
+    let log = folder.open(0, 1 << 20);
+    let file_bytes = || log.appender.lock().segment.as_ref().map(|segment| segment.file_bytes);
+    log.reserve().unwrap();
+    let found = file_bytes();
+    log.reserve().unwrap();
+    assert_eq!(file_bytes(), found);
+}
