@@ -84,6 +84,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [forged-index-fills-a-worker](forged-index-fills-a-worker.md) | A forged index of a saved run filled a worker's memory |
 | [forged-publication-defeats-cancel](forged-publication-defeats-cancel.md) | A submitter could pass a job off as published, and so defeat an administrator's cancellation |
 | [forget-gives-up-last-copies](forget-gives-up-last-copies.md) | `forget` let go of a datanode that had the last copies of many blocks |
+| [forget-passes-drained-unmounted-disk](forget-passes-drained-unmounted-disk.md) | `forget` let go of a datanode whose unmounted disk had a block's last copy, if it had been drained since |
 | [forget-passes-unmounted-disk](forget-passes-unmounted-disk.md) | `forget` let go of a datanode whose unmounted disk had a block's last copy |
 | [freed-account-brings-leftovers](freed-account-brings-leftovers.md) | A task account that the operator had freed brought its last owner's things, or had two owners |
 | [fsck-destroys-the-only-good-chunk](fsck-destroys-the-only-good-chunk.md) | `fsck` turned a readable file into a lost one |
@@ -234,6 +235,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [queued-leases-outlast-the-right-to-write](queued-leases-outlast-the-right-to-write.md) | A user who had lost the right to write a file was still given its lease |
 | [queued-work-outlives-failed-transaction](queued-work-outlives-failed-transaction.md) | Work on a queue can commit after its transaction has failed |
 | [rack-returns-and-its-copies-are-deleted](rack-returns-and-its-copies-are-deleted.md) | A machine came back after 42 s, and its copies were deleted |
+| [read-of-changing-file-never-ends](read-of-changing-file-never-ends.md) | A read of a file that kept changing could go on for ever |
 | [read-through-own-link-is-forgotten](read-through-own-link-is-forgotten.md) | A job was called up to date though a file had changed that it read through a link of its own |
 | [reader-discards-unclosed-writes](reader-discards-unclosed-writes.md) | After writes were lost, everybody was shown the old file with no error |
 | [reader-gets-estale](reader-gets-estale.md) | A reader got `ESTALE` |

@@ -10,4 +10,4 @@
 
 **Cost.** To forget an empty datanode that was not drained takes a look at every block.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review drained the empty datanode first, and [it was forgotten as before](forget-passes-drained-unmounted-disk.md).

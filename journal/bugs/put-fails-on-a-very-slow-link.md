@@ -18,4 +18,6 @@ With the kernel limiting a client's whole link, puts ended well at 8, 20, 30, 50
 after 15 to 20 s of silence instead of 5 s, though other datanodes are asked as soon as before. Progress shows only in TLS records of 16 KiB, so each connection still needs about 3 KB/s.
 A client whose own link is slow may send spare copies: 2 MiB took 14 MiB of a link of 50 KB/s, with six datanodes and three copies wanted. A copy whose connection breaks begins again.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the gate for a way to store or overwrite with an old, revoked or another's ticket, and found none. The rest was on real processes. A put at 40 KB/s whose transaction was aborted
+failed 12 s later, when its part had arrived, and left nothing on the disks. One whose only other datanode was paused failed 49 s later. At 700 bytes a second a put failed after 76 s, and changed nothing.
+One user sent 23 GiB of the new frames, empty and not, to three namenodes and a datanode, and dripped bytes into 200 connections to each. None grew by more than 21 MB, and a put of 6 MiB took 0.5 s instead of 0.2 s.

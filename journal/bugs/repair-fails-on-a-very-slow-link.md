@@ -10,4 +10,4 @@
 
 **Cost.** None. A fetch still begins again when the coordinator changes.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read it, and reran its test. The parts are kept no longer than the fetch lives, and that ends when its tickets are no longer renewed.

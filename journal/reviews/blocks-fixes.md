@@ -128,3 +128,30 @@ This review also made those fixes, and that of [put-fails-on-a-very-slow-link](.
 
 Real disks that hang, or are unmounted: folders were renamed instead. A rebalance over a slow link. The mount, Python and jobs over a slow link. Links with a long round trip but no queue.
 The speed of fast links.
+
+# A fifth independent review: renewed tickets, slow connections and the four false "safe"s
+
+It covers `be04203`, `1b2adc0` and `9b2e76c`. Each fix's own file says how it was attacked. All 21 reproductions for blocks and the one that had been open were rerun, and passed.
+The new tests of the client, the keeper and the connections passed in each of 12 runs on 2 cores of a very busy machine.
+
+## What was found, and fixed
+
+| bug | |
+|---|---|
+| [forget-passes-drained-unmounted-disk](../bugs/forget-passes-drained-unmounted-disk.md) | left over; could have led to wiping a last copy |
+| [read-of-changing-file-never-ends](../bugs/read-of-changing-file-never-ends.md) | new, from the fix for slow reads |
+
+The runbook said that a transfer goes on while its bytes cross, and left out that a failover restarts a repair, that a broken connection restarts a copy, and that a slow transfer's
+silence comes on top of `--timeout`. It now says so. Each costs time after a fault, and no answer. No attempt was made to carry a repair through a failover.
+
+## Tests that had changed
+
+| test | verdict |
+|---|---|
+| the client's scripted stage | As strict. The new delays and refusals are off unless a test sets them, and no older test does. It answers every renewal with yes, so it says nothing of the gate, which has a test of its own. |
+| the keeper's rig and scripted datanode | As strict. Splitting on whitespace differs only for an empty list, and a disk is full only if a test says so. |
+| `hostile/nonsense.rs` | As strict. The new request gets a good ticket half of the time, like the two others that carry one, and must be answered. No count or limit changed, though the same draws now make other requests. |
+
+## What was not tried
+
+The runbooks were not followed again. Nor were the mount, Python or jobs tried over a slow link, or a cut by the kernel just after a connection was slow.

@@ -109,3 +109,13 @@ An independent reader, who wrote none of them, compared these with `e9bd3a6` at 
 | Later: the rig of the mount's `late_answers.rs` holds an answer, and runs the rival's turn as a task of its own (`aab6213`). | As strict. No assertion changed. The plan's lock still keeps every answer back until the turn is over. A panic in the rival no longer ends the connection's own task, but the plan then stays undone, and each test looks for its effect. |
 | Later: the second recorder asks for the outcome of the id that follows the last "retrying" in a message. | As strict, by another reader. With no retry it reads the whole message, as before. An earlier try has been aborted, so its id says nothing of the command's end. |
 | Later: the new probe of S7 lets up to nine altered passes be honoured, after its first form had failed. | Sound, by another reader. Each must still be its maker's, and the promise does not say that every byte of a pass matters. It does not check when an altered pass ends. |
+
+## The second recorder's links and disks
+
+An independent reader, who wrote none of it, judged `8266962`, and tried the model on chains, loops and links that lead nowhere. No recorder was run for it.
+
+| change | verdict |
+|---|---|
+| The model follows symbolic links in `ln`, `truncate`, `chmod` and `set-copies`, and refuses `ln` of one on a mount. | The old model was wrong, and this one is as strict. Each step still has exactly one right outcome, and one that must fail and succeeds is a breach. `EPERM` is excused only for the refusal that docs/mount.md names. A loop's `ELOOP` is not excused, which could only raise a false alarm. |
+| The datanodes' disks grow between scenes to three times their mean use. | The old test was wrong: it demanded that a drain end with no room, where the runbook says that it waits. This one is as strict. Nothing changes until the disks hold 300 MiB on average, no draw or time limit changed, and the scenes of full disks still fill them. A leak cannot hide, since the last check allows each disk 4 MiB. But long runs no longer meet disks that are over a third full by chance. |
+| The slack in the check of `rebalance` shrinks as the disks grow. | As strict. It is 4.5 MiB as before, above the one percent that was asked for. |

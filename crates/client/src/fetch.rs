@@ -60,11 +60,18 @@ pub struct Want {
 #[derive(Default)]
 pub struct Kept {
     had: HashMap<Want, Vec<Bytes>>,
-    has_tried: bool,
+    /// The fewest wants that any try has missed. To get some is no progress in a file that keeps gaining others.
+    missed_min: Option<usize>,
+    got_further: bool,
     time_well_spent: Duration,
 }
 
 impl Kept {
+    /// Whether the last try came nearer to the end than any before it.
+    pub fn got_further(&self) -> bool {
+        self.got_further
+    }
+
     /// How long the last try took, if that should not count against the timeout: it got further, or it was the first
     /// and bytes kept it going for longer than its tickets lived.
     pub fn time_well_spent(&self) -> Duration {
@@ -102,8 +109,10 @@ pub async fn fetch(
     let (began, had) = (cluster.host.now(), std::mem::take(&mut kept.had));
     let lacking = Vec::from_iter(wants.iter().filter(|want| !had.contains_key(want)).cloned());
     let fetched = fetch_all(cluster, sources, &lacking).await?;
-    let (took, is_first) = (cluster.host.now() - began, !std::mem::replace(&mut kept.has_tried, true));
-    let is_well_spent = fetched.iter().any(Result::is_ok) || (is_first && took > TICKET_LIFE);
+    let (took, is_first) = (cluster.host.now() - began, kept.missed_min.is_none());
+    let (missed, before) = (fetched.iter().filter(|it| it.is_err()).count(), kept.missed_min.unwrap_or(wants.len()));
+    (kept.got_further, kept.missed_min) = (missed < before, Some(missed.min(before)));
+    let is_well_spent = kept.got_further || (is_first && took > TICKET_LIFE);
     kept.time_well_spent = if is_well_spent { took } else { Duration::ZERO };
 
     let mut fetched = fetched.into_iter();

@@ -81,7 +81,8 @@ pub async fn whole(backend: &Backend, ranges: &[FileRange]) -> Result<Vec<Result
     Ok(results)
 }
 
-/// All of each range, with no session; or `None` if they exceed `bytes_max` or a block seems to be gone.
+/// All of each range, with no session; or `None` if they exceed `bytes_max`, a block seems to be gone, or they change
+/// faster than they cross the link.
 pub async fn unpinned(
     outside: &Outside,
     ranges: &[FileRange],
@@ -116,6 +117,7 @@ pub async fn unpinned(
                 return Ok(Some(read));
             }
             Err((Miss::NoGoodCopy, _)) => return Ok(None),
+            Err((Miss::Queued, _)) if tries > 0 && !kept.got_further() => return Ok(None),
             Err((Miss::Queued, _)) => (patience, tries) = (cluster.patience(), tries + 1),
             Err((miss, range)) if patience.has_run_out() => return Err(out_of_reach(range, &miss)),
             // A pin would not help, and under overload a session for every reader would only add to it.

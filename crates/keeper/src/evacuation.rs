@@ -166,12 +166,13 @@ impl Shared {
         kept
     }
 
-    /// Stops listing a copy that a written-off datanode may well hold still.
-    pub fn unlist(&self, draft: &mut Draft, name: NodeName, copy: CopyId) {
-        let mut registry = self.registry.write();
-        if draft.drop_copy(name, copy) && registry.is(name, |datanode| !datanode.row.has_unlisted) {
+    /// Stops listing a copy that may well be on the datanode's disk still. Returns whether it was listed.
+    pub fn unlist(&self, draft: &mut Draft, name: NodeName, copy: CopyId) -> bool {
+        let (mut registry, was_listed) = (self.registry.write(), draft.drop_copy(name, copy));
+        if was_listed && registry.is(name, |datanode| !datanode.row.has_unlisted) {
             registry.edit_row(draft, name, |row| row.has_unlisted = true);
         }
+        was_listed
     }
 
     /// Keeps a rebalance going, and says how much is still out of place.

@@ -1,8 +1,9 @@
 //! Forgetting a datanode, after which its operator is free to wipe it.
 //!
 //! The rows do not show all that it holds: a written-off datanode's copies are dropped from them as soon as another
-//! datanode has the block, and that other may have been lost since. So unless all its copies were moved off it, it is
-//! forgotten only when *every* block has an intact copy on a disk that has just been probed.
+//! datanode has the block, and that other may have been lost since. So are those of a disk that is not mounted. So unless
+//! all its copies were moved off it, it is forgotten only when *every* block has an intact copy on a disk that has just
+//! been probed.
 
 use std::sync::Arc;
 

@@ -42,7 +42,8 @@ pub struct DatanodeRow {
     pub draining: bool,
     /// It stayed down for the whole grace, so its copies are being taken out of the rows.
     pub written_off: bool,
-    /// Some have been taken out since it last reported, so it may hold a copy of any block.
+    /// Copies have at some time left the rows without being deleted. So it may hold one of any block, if only on a disk
+    /// that is not mounted, which no drain would empty.
     pub has_unlisted: bool,
 }
 

@@ -139,14 +139,9 @@ impl Shared {
             tracing::info!(datanode = %name, addr = location.addr, "datanode has joined; taking its inventory");
             let mut registry = shared.registry.write();
             let draining = registry.is(name, |datanode| datanode.row.draining);
-            let row = DatanodeRow {
-                location,
-                incarnation,
-                inventoried: false,
-                draining,
-                written_off: false,
-                has_unlisted: false,
-            };
+            let has_unlisted = registry.is(name, |datanode| datanode.row.has_unlisted);
+            let row =
+                DatanodeRow { location, incarnation, inventoried: false, draining, written_off: false, has_unlisted };
             registry.write_row(draft, name, row);
             registry.heard(name, gauges);
         })

@@ -72,7 +72,7 @@ impl Shared {
     /// The datanode does not hold this copy.
     pub fn note_missing(&self, draft: &mut Draft, datanode: NodeName, copy: CopyId) {
         self.bad_copies.lock().rotten.remove(&(copy, datanode));
-        if !draft.drop_copy(datanode, copy) && !self.has_ended(copy.block.txn) {
+        if !self.unlist(draft, datanode, copy) && !self.has_ended(copy.block.txn) {
             self.bad_copies.lock().void_receipt(draft, (copy, datanode));
         }
     }

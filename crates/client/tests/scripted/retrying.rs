@@ -1,12 +1,13 @@
 //! Reads and writes that take several tries, as on a slow link.
 
+use std::future::pending;
 use std::time::Duration;
 
 use bytes::Bytes;
 use pactfs_client::Options;
 use pactfs_types::datanode::Refusal;
 
-use crate::stage::{BLOCK_BYTES, Mood, NEVER, Stage, patient};
+use crate::stage::{BLOCK_BYTES, Mood, NEVER, Stage, World, patient};
 use crate::{noise, path};
 
 /// Stores `/a`, whose first block every datanode will refuse in these ways, last first.
@@ -39,6 +40,53 @@ async fn a_block_that_moves_late_in_a_long_read_is_not_called_corrupt() {
     let (stage, data) = stage(patient(), 1, &[Refusal::NoCopy, Refusal::OldTicket, Refusal::OldTicket]).await;
     let txn = stage.client.begin().await.unwrap();
     assert_eq!(txn.read(&path("/a")).await.unwrap(), data);
+}
+
+/// Each try gets the block that has just been appended, and is no nearer its end for that.
+#[tokio::test]
+async fn a_read_of_a_growing_file_gives_up_in_time_on_a_block_that_cannot_be_had() {
+    let options = Options { timeout: Duration::from_secs(12), probe_timeout: NEVER, ..patient() };
+    let (stage, _) = stage(options, 1, &vec![Refusal::Busy; 60]).await;
+    stage.world().disks.iter_mut().for_each(|disk| disk.refusal_time = Duration::from_secs(1));
+    let (file, refusals_left) = (path("/a"), |world: &World| world.disks[0].read_refusals.values().flatten().count());
+    let append = async {
+        loop {
+            let left = refusals_left(&stage.world());
+            // The stage adds whatever is written to the end.
+            _ = stage.client.put(&file, noise(10)).await;
+            stage.until(|world| refusals_left(world) < left).await;
+        }
+    };
+    let error = tokio::select! {
+        read = stage.client.read(&file) => read.map(drop).expect_err("it outlasted every refusal"),
+        never = append => never,
+    };
+    assert!(error.message.contains("can be reached"), "{error}");
+}
+
+/// So it is with a file that is replaced more often than it can cross a slow link.
+#[tokio::test]
+async fn a_read_that_gets_no_further_before_its_tickets_expire_takes_a_snapshot() {
+    let datanode_timeout = Duration::from_millis(500);
+    let options = Options { datanode_timeout, timeout: NEVER, probe_timeout: NEVER, ..patient() };
+    let (stage, data) = stage(options, 1, &vec![Refusal::OldTicket; 20]).await;
+    let (file, other) = (path("/a"), path("/b"));
+    stage.client.put(&other, noise(BLOCK_BYTES)).await.unwrap();
+    stage.world().disks.iter_mut().for_each(|disk| disk.refusal_time = 2 * datanode_timeout);
+    let executed = stage.world().executed.len();
+    let is_pinned = || stage.world().executed.len() > executed;
+    let keep_bytes_crossing = async {
+        while !is_pinned() {
+            stage.client.read(&other).await.unwrap();
+        }
+        stage.world().disks.iter_mut().for_each(|disk| disk.read_refusals.clear());
+        pending().await
+    };
+    tokio::select! {
+        read = stage.client.read(&file) => assert_eq!(read.unwrap(), data),
+        () = keep_bytes_crossing => {}
+    }
+    assert!(is_pinned());
 }
 
 #[tokio::test]

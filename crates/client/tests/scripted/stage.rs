@@ -65,6 +65,8 @@ pub struct Disk {
     pub refused: BTreeSet<BlockId>,
     /// How to refuse the next reads of each block, last first.
     pub read_refusals: BTreeMap<BlockId, Vec<datanode::Refusal>>,
+    /// How long those refusals take.
+    pub refusal_time: Duration,
     pub ranges_served: usize,
     /// How long a put takes to reach it.
     pub put_time: Duration,
@@ -184,6 +186,10 @@ async fn act_datanode(world: Arc<Mutex<World>>, place: usize, call: Call<Datanod
     if matches!(call.request, datanode::Request::Put(_)) && !put_time.is_zero() {
         tokio::time::sleep(put_time).await;
     }
+    let refusal_time = world.lock().disks[place].time_to_refuse(&call.request);
+    if !refusal_time.is_zero() {
+        tokio::time::sleep(refusal_time).await;
+    }
     match mood {
         _ if mood != Mood::Paused && matches!(&call.request, datanode::Request::Get(none) if none.is_empty()) => {
             return Reply::new(Ok(datanode::Response::Ranges { tables: Vec::new(), is_sick }));
@@ -216,7 +222,22 @@ async fn act_datanode(world: Arc<Mutex<World>>, place: usize, call: Call<Datanod
     }
 }
 
+fn block_of(range: &datanode::BlockRange) -> BlockId {
+    match &range.permit {
+        ReadPermit::Reader(tickets) => tickets[0].claim.block,
+        ReadPermit::Writer(ticket) => ticket.claim.block,
+    }
+}
+
 impl Disk {
+    fn time_to_refuse(&self, request: &datanode::Request) -> Duration {
+        let is_refused = |range| self.read_refusals.get(&block_of(range)).is_some_and(|left| !left.is_empty());
+        match request {
+            datanode::Request::Get(ranges) if ranges.iter().any(is_refused) => self.refusal_time,
+            _ => Duration::ZERO,
+        }
+    }
+
     fn sign(&self, datanode: NodeName, block: BlockId) -> Result<datanode::Response, datanode::Refusal> {
         let stored = self.blocks.get(&block).ok_or(datanode::Refusal::NoCopy)?;
         let checksum = checksum::BlockSum::of([checksum::PartSum::of(&stored.table, &stored.body)]);
@@ -229,10 +250,7 @@ impl Disk {
         self.gets += 1;
         let (mut body, is_sick) = (Vec::new(), self.is_sick);
         let tables = ranges.iter().map(|range| {
-            let block = match &range.permit {
-                ReadPermit::Reader(tickets) => tickets[0].claim.block,
-                ReadPermit::Writer(ticket) => ticket.claim.block,
-            };
+            let block = block_of(range);
             self.read_refusals.get_mut(&block).and_then(Vec::pop).map_or(Ok(()), Err)?;
             self.ranges_served += 1;
             let stored = self.blocks.get(&block).ok_or(datanode::Refusal::NoCopy)?;

@@ -79,3 +79,42 @@ async fn a_datanode_that_came_back_empty_is_not_forgotten_while_a_block_is_missi
     assert!(refusal(&mut rig, forget("a", false)).await.contains("--force"));
     rig.ask_until(forget("a", true)).await;
 }
+
+async fn drain_and_stop(rig: &mut Rig, datanode: &str) {
+    rig.ask(Request::Drain(name(datanode))).await.unwrap();
+    rig.ask_until(Request::Survey { only: Some(name(datanode)), so_far: None }).await;
+    rig.stop(datanode).await;
+}
+
+/// The drain has moved nothing off the disk that is not mounted.
+#[tokio::test]
+async fn a_datanode_that_came_back_empty_is_not_forgotten_for_having_been_drained_since() {
+    let mut rig = Rig::start(FOUR).await;
+    let block = rig.committed_block("a b c").await;
+    for datanode in ["a", "b", "c"] {
+        rig.stop(datanode).await;
+        rig.wipe(datanode);
+    }
+    ["a", "b", "c"].into_iter().for_each(|datanode| rig.restart(datanode));
+    rig.until("the block is missing", |rig| rig.listed(block).is_empty()).await;
+    rig.stop("a").await;
+    rig.restart("a");
+    rig.fail_over();
+    rig.rounds(10).await;
+    drain_and_stop(&mut rig, "a").await;
+    assert!(refusal(&mut rig, forget("a", false)).await.contains("--force"));
+    rig.ask_until(forget("a", true)).await;
+}
+
+#[tokio::test]
+async fn a_datanode_that_was_written_off_is_not_forgotten_for_having_come_back_empty_and_been_drained() {
+    let mut rig = write_off_a().await;
+    for datanode in ["a", "b"] {
+        rig.stop(datanode).await;
+        rig.wipe(datanode);
+        rig.restart(datanode);
+    }
+    rig.rounds(10).await;
+    drain_and_stop(&mut rig, "a").await;
+    assert!(refusal(&mut rig, forget("a", false)).await.contains("--force"));
+}
