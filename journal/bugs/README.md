@@ -51,6 +51,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [cp-ignores-folders-copies](cp-ignores-folders-copies.md) | `cp` ignored the number of copies of the folder that it copied into |
 | [cp-of-link-destroys-its-target](cp-of-link-destroys-its-target.md) | `cp` of a link onto its own target destroyed that file |
 | [ctrl-c-leaves-fsspec-transaction-open](ctrl-c-leaves-fsspec-transaction-open.md) | Ctrl-C left `with spec.transaction` open, and later writes were lost in it |
+| [ctrl-c-leaves-started-transaction-open](ctrl-c-leaves-started-transaction-open.md) | Ctrl-C can leave open an fsspec transaction that no `with` of its own ends |
 | [damaged-namenode-is-admitted](damaged-namenode-is-admitted.md) | A namenode that knew its store to be damaged was admitted to a view that did not need it |
 | [damaged-sort-spill-is-published](damaged-sort-spill-is-published.md) | A byte that changed on a worker's scratch disk was published |
 | [damaged-store-without-log-is-deleted](damaged-store-without-log-is-deleted.md) | A store that had been set aside was deleted unasked, if its log was lost too |
@@ -80,6 +81,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [file-published-beneath-open-writer](file-published-beneath-open-writer.md) | A file was published without the end that its Parquet, ORC or compressing writer still owed |
 | [folder-swap-gives-enoent](folder-swap-gives-enoent.md) | A path that existed in every commit was not found |
 | [follower-advised-to-resume](follower-advised-to-resume.md) | A job that had only waited for a failed one gave advice that is refused |
+| [footer-through-a-layer-is-missed](footer-through-a-layer-is-missed.md) | A whole Parquet or ORC file was refused if a layer lay between it and its writer |
 | [foreign-store-joins-beside-own-log](foreign-store-joins-beside-own-log.md) | A namenode ran on another filesystem's store, if its own log reached that position |
 | [forged-index-fills-a-worker](forged-index-fills-a-worker.md) | A forged index of a saved run filled a worker's memory |
 | [forged-publication-defeats-cancel](forged-publication-defeats-cancel.md) | A submitter could pass a job off as published, and so defeat an administrator's cancellation |
@@ -94,6 +96,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [fsck-misses-ruined-segment-tables](fsck-misses-ruined-segment-tables.md) | Ruined segment tables passed `fsck`, and cost their copies at the next restart |
 | [fsck-skips-open-transactions-copies](fsck-skips-open-transactions-copies.md) | Rot in the copies of an open transaction passed `fsck`, and was signed for |
 | [fsspec-cache-acts-on-wrong-cluster](fsspec-cache-acts-on-wrong-cluster.md) | fsspec's cached instance went on using the first cluster |
+| [fsspec-cache-uploads-dropped-file](fsspec-cache-uploads-dropped-file.md) | fsspec's caches uploaded a text file that had been dropped half way |
 | [fsspec-cache-uploads-half-a-file](fsspec-cache-uploads-half-a-file.md) | fsspec's caches uploaded half a file after a failure |
 | [fsspec-closed-compressor-saves-nothing](fsspec-closed-compressor-saves-nothing.md) | Closing a compressed file from `fsspec.open(...).open()` saved nothing |
 | [fsspec-commit-publishes-half-a-file](fsspec-commit-publishes-half-a-file.md) | The end of `with spec.transaction` published files without their ends |
@@ -113,6 +116,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [full-disk-deletes-what-was-set-aside](full-disk-deletes-what-was-set-aside.md) | A namenode with a full disk deleted the last copy of commits that it had set aside |
 | [full-namenodes-drop-timeline-lines](full-namenodes-drop-timeline-lines.md) | A job's timeline lost the attempts that ended while the namenodes were full |
 | [full-namenodes-take-no-removal](full-namenodes-take-no-removal.md) | Namenodes whose disks were filled to the last byte could commit no removal |
+| [generator-closed-in-except-loses-file](generator-closed-in-except-loses-file.md) | A generator that was closed in an `except` block still discarded its file in silence |
 | [generator-discards-file-in-silence](generator-discards-file-in-silence.md) | A generator that was closed discarded its file, and nobody was told |
 | [get-appends-to-open-file](get-appends-to-open-file.md) | `get` to an open descriptor added the file to what that held before |
 | [get-to-descriptor-is-written-over](get-to-descriptor-is-written-over.md) | What `get` wrote to `/dev/stdout` was written over by the next command |
@@ -382,3 +386,4 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [written-name-becomes-link](written-name-becomes-link.md) | A job stayed up to date though a name that it wrote to had become a link to a file that it read |
 | [young-namenode-folder-is-misread](young-namenode-folder-is-misread.md) | A young namenode folder of the last format was accepted, and misread |
 | [zarr-writes-outlive-abort](zarr-writes-outlive-abort.md) | Part of a zarr array was committed after its transaction had aborted |
+| [zip-filesystem-never-saves](zip-filesystem-never-saves.md) | Closing fsspec's zip filesystem did not save its archive |

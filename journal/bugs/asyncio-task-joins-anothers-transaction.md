@@ -11,4 +11,5 @@ may begin its own transaction, and is otherwise refused.
 
 **Cost.** Such a task makes a new connection for each URL while the other's transaction is open. For unrelated writes it needs `join=False`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read it and ran its test under load. A task that took the cached filesystem before the transaction began holds `spec`
+itself, which the guide says is covered.

@@ -11,4 +11,5 @@ point. Two such labels that differed only in their last digits were one transact
 
 **Cost.** The labels `1.0` and `1.00` now differ.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review tried `-0`, `1e400`, an escaped and a doubled field, an array, a cut line, and a long label on a broken line. No id was
+rounded, and no label mistaken.

@@ -10,4 +10,4 @@
 
 **Cost.** None. An op still passes over the other fields of other ops.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review tried it with a `txn` of null, which was refused too.

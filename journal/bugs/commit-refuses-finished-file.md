@@ -18,4 +18,5 @@ Without the check half a file would be published, which is worse. The same holds
 
 **Cost.** A commit now closes a file whose `CSVWriter` is still open, with all the rows that it was given, as it does a file that the program itself has left open.
 
-**Attempt to break it.** An independent review only read the fix for `write_metadata_file`, and ran its test repeatedly. None yet of the fix for CSV.
+**Attempt to break it.** An independent review only read the fix for `write_metadata_file`, and ran its test repeatedly.
+Another read the fix for CSV, ran its tests under load, and committed a CSV dataset. It found nothing.

@@ -12,4 +12,5 @@ and a leaked descriptor is empty, and counts for nothing. An `ExitStack` takes t
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review interrupted the end of `with spec.start_transaction()`, of an `ExitStack` and of `end_transaction`. The first is fixed, and
+[the others are open](ctrl-c-leaves-started-transaction-open.md).

@@ -12,4 +12,5 @@ Python's are looked for among the file's holders. [Writers in general](pyarrow-p
 
 **Cost.** Closing a binary file from `open` that is empty, or begins as one of those four formats does, scans the heap: 11 ms with pandas loaded. `put` and `pipe` do not.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review wrote in 33 sound ways, with `tarfile`, NumPy, joblib, pandas, h5py and encrypted Parquet among them, and ended each file
+in four ways. [A layer beneath Arrow's writers](footer-through-a-layer-is-missed.md) caused a false refusal, which is fixed.

@@ -12,4 +12,4 @@ because of another failure leaves that one to be seen. `sys.exit(0)` gets the wa
 
 **Cost.** A program that lets `StopIteration` leave a file's block now gets `Invalid`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review found that [it did not hold inside an `except` block](generator-closed-in-except-loses-file.md), which is fixed.

@@ -10,4 +10,5 @@
 
 **Cost.** The `seek` is needed even if the buffer happened to be empty.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review made 600 random reads of four kinds against a model, interrupting some and seeking after each of those. None was wrong or
+refused.

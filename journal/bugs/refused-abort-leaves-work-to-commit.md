@@ -12,4 +12,5 @@ that included lines which had worked before.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review tried an `abort` with a doubled field, with a trailing comma, with no label and with an unknown one. Nothing that had been
+given up was committed.

@@ -101,3 +101,22 @@ unsound one that look the same from here. Their files name them.
 **Existing tests.** The `CSVWriter` case of `test_a_commit_closes_a_finished_file_whatever_holds_it` is no longer expected to fail. No other was changed.
 
 **Not tried.** Python 3.14, other versions of fsspec, and cuts in the network. Nobody else has yet tried to break this review's fixes.
+
+## A fifth review, of the fourth's fixes
+
+The reviewer wrote none of them. Before any change the suite passed against the program of that hour, with its new wire format: 566 tests, and 4 expected failures. Each fix's file says what was tried on it.
+A file of 6,000 scattered writes was also copied by the client and by fsspec, in and out of transactions, and every copy was right.
+
+| found | |
+|---|---|
+| [A generator closed in an `except` block lost its file](../bugs/generator-closed-in-except-loses-file.md) | fixed |
+| [A cache uploaded a dropped file](../bugs/fsspec-cache-uploads-dropped-file.md) | fixed |
+| [fsspec's zip filesystem saved nothing](../bugs/zip-filesystem-never-saves.md) | fixed |
+| [Ctrl-C left other kinds of transaction open](../bugs/ctrl-c-leaves-started-transaction-open.md) | one fixed, two open |
+| False refusals of [Parquet and ORC behind a layer](../bugs/footer-through-a-layer-is-missed.md), and of [a mapper's `getitems`](../bugs/mapper-takes-key-for-pattern.md) | fixed |
+| pytest crashed once on Python 3.11, with a `SystemError` from `ast.parse`, when a finalizer raised while a failure was being shown | the collector now waits while a report is made |
+
+**Existing tests.** The `CSVWriter` case of `test_a_commit_closes_a_finished_file_whatever_holds_it` is stricter. Its steps and its check are the same, and it must now pass where it had to fail. The case with
+NumPy is still a strict expected failure, and no test that demanded a refusal was removed. This review changed no existing test.
+
+**Not tried.** Failing nodes, and other versions of Python, fsspec or pyarrow. Nobody else has yet tried to break this review's fixes.

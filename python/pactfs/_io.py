@@ -71,7 +71,7 @@ class Raw(io.RawIOBase):
         with self._lock:
             origin = self.size() if whence == os.SEEK_END else self._position if whence == os.SEEK_CUR else 0
             if origin + offset < 0:
-                raise ValueError(f"cannot seek before the start of {self.name}")
+                raise errors._of("invalid", f"cannot seek before the start of {self.name}")
             self._position = origin + operator.index(offset)
             self._has_lost_place &= whence == os.SEEK_CUR
             return self._position
@@ -138,9 +138,16 @@ class Raw(io.RawIOBase):
     def _speak_up(self, failure: BaseException | None) -> None:
         """The exception for which a file is discarded usually tells the program so. These would not."""
         message = f"{self.name} is discarded because of {failure!r}; close it outside that exception"
-        if isinstance(failure, _QUIET) and not (failure.__context__ and self._first_new([failure.__context__])):
+        if isinstance(failure, _QUIET):
             # Nobody hears even this from a generator that is being collected.
             self.spoils = True
+            cause: BaseException | None = failure
+            while isinstance(cause, _QUIET):
+                cause = cause.__context__
+            # It must not hide the failure for which a generator is closed, nor count on that being raised again.
+            if cause and self._first_new([cause]):
+                self._speak_up(cause)
+                raise cause
             raise errors._of("invalid", message) from failure
         if isinstance(failure, SystemExit) and not failure.code:
             # An error in its place could be caught, and keep the process from ending.

@@ -120,7 +120,9 @@ class Loan:
             # The same bytes from the program, or from a stream that it writes to, come of no writer.
             calls = [] if any(map(_HOLDS_BACK.search, calls)) else calls
             self._first_writes.append(mark if calls else None)
-            self.lacks_footer |= self._first_writes == _IPC_FIRST_WRITES or any(map(_OWES_FOOTER.search, calls))
+            # Through a layer that gathers or changes the bytes, the last write could not be known either.
+            owes_footer = bool(mark) and any(map(_OWES_FOOTER.search, calls))
+            self.lacks_footer |= self._first_writes == _IPC_FIRST_WRITES or owes_footer
         elif self.lacks_footer and mark:
             self.lacks_footer = mark != _IPC_MAGIC and not any(map(_COMPLETES.search, _arrow_calls()))
         if self.may_be_left_open and self._may_hold_back and (calls := _arrow_calls()):
@@ -179,7 +181,17 @@ def _is_garbage(stream: object) -> bool:
 
 def called_by_a_cache() -> bool:
     """fsspec's caches write to a local file, and upload that as it closes, for whatever reason."""
-    return any(frame.f_globals.get("__name__") == "fsspec.implementations.cached" for frame in frames())
+    return any(map(_is_a_caches, frames()))
+
+
+def cached_file_was_dropped() -> bool:
+    """The text layer above it closes it as that is collected."""
+    files = [frame.f_locals["self"] for frame in frames() if _is_a_caches(frame) and frame.f_code.co_name == "close"]
+    return any(_is_dropped(file) or _is_garbage(file) for file in files)
+
+
+def _is_a_caches(frame: FrameType) -> bool:
+    return frame.f_globals.get("__name__") == "fsspec.implementations.cached"
 
 
 def called_by_pyarrow() -> bool:

@@ -15,6 +15,7 @@ import re
 import shutil
 import sys
 import uuid
+import warnings
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import PurePosixPath
@@ -25,8 +26,9 @@ from fsspec import AbstractFileSystem, FSMap
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr, register_compression
 from fsspec.config import apply_config
-from fsspec.core import get_compression
+from fsspec.core import OpenFile, get_compression
 from fsspec.implementations.local import LocalFileSystem
+from fsspec.implementations.zip import ZipFileSystem
 from fsspec.utils import isfilelike, stringify_path
 
 from . import _io, _native, _signs, _workers, errors
@@ -53,6 +55,17 @@ for _name in filter(None, list(compr)):
     register_compression(_name, functools.partial(_compress, compr[_name]), [], force=True)
 
 
+def _close_archive(archive: Any, theirs: Callable[[Any], None] = ZipFileSystem.close) -> None:
+    """fsspec leaves the file that it has opened for an archive to the garbage collector too."""
+    theirs(archive)
+    if isinstance(archive.of, OpenFile) and _io.is_writer(archive.fo):
+        archive.of.fobjects.clear()
+        archive.fo.close()
+
+
+ZipFileSystem.close = functools.wraps(ZipFileSystem.close)(_close_archive)
+
+
 class _SureExit:
     """Ctrl-C can be raised as `__exit__` begins, and a transaction that stayed open would swallow all later writes.
 
@@ -64,7 +77,7 @@ class _SureExit:
         if transaction is None:
             return theirs
         held = functools.partial(theirs, transaction)
-        if not transaction.is_open:
+        if not transaction.is_open or transaction.awaits_block:
             weakref.finalize(held, transaction.abandon).atexit = False
         return held
 
@@ -102,7 +115,7 @@ class _RealTransaction(fsspec.transaction.Transaction):
             self.watch.note_commit()
 
     def abandon(self) -> None:
-        if self._must_leave:
+        if self._must_leave and not self.awaits_block:
             self._leave()
         if self.failed:
             self.txn.abort()
@@ -166,6 +179,20 @@ def _get(mapper: Any, key: str, default: Any = None) -> Any:
         if default is None:
             raise KeyError(key) from error
         return default
+
+
+@_in_place_of(FSMap.getitems)
+def _get_all(mapper: Any, keys: Iterable[str], on_error: str = "raise") -> dict[str, Any]:
+    found = {}
+    for key in keys:
+        try:
+            found[key] = mapper[key]
+        except KeyError as error:
+            if on_error == "raise":
+                raise
+            if on_error == "return":
+                found[key] = error
+    return found
 
 
 class _CachedByCluster(type(AbstractFileSystem)):  # type: ignore[misc]
@@ -582,6 +609,8 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
         for failure in _signs.failures() if _signs.called_by_a_cache() else []:
             message = f"{rpath} is not uploaded: its cached copy was closed during {failure!r}, and may not be whole"
             raise errors._of("invalid", message) if isinstance(failure, (Exception, GeneratorExit)) else failure
+        if _signs.cached_file_was_dropped():
+            return warnings.warn(f"{rpath} was never closed, so what was written to it is discarded", RuntimeWarning)
         with open(lpath, "rb") as source, self._open(rpath, "xb" if mode == "create" else "wb") as target:
             callback.set_size(os.fstat(source.fileno()).st_size)
             while data := source.read(self.blocksize):

@@ -1,5 +1,6 @@
 """A real local cluster, which `scripts/test` has built the program for."""
 
+import gc
 import json
 import os
 import shutil
@@ -19,6 +20,16 @@ PATIENCE_S = 120
 
 class StillThere(Exception):
     """An open bug has shown itself. Any other failure of its test is a broken set-up."""
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport():
+    """Python 3.11 crashes pytest if a finalizer's error is shown while a failure, even an expected one, is parsed."""
+    gc.disable()
+    try:
+        return (yield)
+    finally:
+        gc.enable()
 
 
 class Cluster:

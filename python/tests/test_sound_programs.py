@@ -1,0 +1,202 @@
+"""Programs that the guards against half a file must neither refuse nor cheat."""
+
+import base64
+import contextlib
+import gc
+import io
+import itertools
+import sys
+import zipfile
+from concurrent.futures import ThreadPoolExecutor
+
+import fsspec
+import pyarrow
+import pyarrow.orc
+import pyarrow.parquet
+import pytest
+from conftest import StillThere
+
+from pactfs import errors
+
+TABLE = pyarrow.table([[30, 31]], ["depth"])
+
+
+def sink(files, path):
+    with files.open(path, "w") as file:
+        while True:
+            file.write((yield))
+
+
+def relay(target):
+    try:
+        while True:
+            target.send((yield))
+    except GeneratorExit:
+        target.close()
+
+
+def started(generator):
+    next(generator)
+    return generator
+
+
+def test_a_generator_that_another_closes_does_not_discard_its_file_in_silence(client, home):
+    lines = started(relay(started(sink(client, f"{home}/f"))))
+    lines.send("line\n")
+    with pytest.raises(errors.Invalid, match="GeneratorExit"):
+        lines.close()
+
+
+@pytest.mark.parametrize("end, told", [(StopIteration, errors.Invalid), (EOFError, EOFError)])
+def test_nor_does_one_that_is_closed_where_the_end_of_its_input_is_caught(client, home, end, told):
+    txn = client.transaction()
+    lines = started(sink(txn, f"{home}/f"))
+    with pytest.raises(told):
+        try:
+            lines.send("line\n")
+            raise end
+        except end:
+            lines.close()
+    with pytest.raises(errors.Invalid, match="unfinished"):
+        txn.commit()
+
+
+class Encoded:
+    """As a layer that encrypts would, it passes on other bytes than it is given."""
+
+    def __init__(self, file):
+        self.file = file
+
+    def __getattr__(self, name):
+        return getattr(self.file, name)
+
+    def write(self, data):
+        self.file.write(base64.b16encode(data) + b"\n" * 8)
+        return len(data)
+
+
+def test_a_footer_counts_though_it_comes_through_a_buffer(client, home):
+    with client.open(f"{home}/f", "wb") as file, io.BufferedWriter(file, 2) as buffered:
+        pyarrow.parquet.write_table(TABLE, buffered)
+    assert pyarrow.parquet.read_table(pyarrow.BufferReader(client.read(f"{home}/f"))) == TABLE
+
+
+@pytest.mark.parametrize("module", [pyarrow.parquet, pyarrow.orc])
+def test_a_footer_counts_though_a_layer_has_changed_its_bytes(client, home, module):
+    with client.open(f"{home}/f", "wb") as file:
+        module.write_table(TABLE, Encoded(file))
+    data = base64.b16decode(client.read(f"{home}/f").replace(b"\n", b""))
+    assert module.read_table(pyarrow.BufferReader(data)) == TABLE
+
+
+@pytest.mark.parametrize("is_in_a_cycle", [False, True])
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+def test_a_cache_of_fsspecs_uploads_no_file_that_was_dropped(client, home, cache, is_in_a_cycle):
+    client.put(f"{home}/f", b"old")
+    spec = fsspec.filesystem(cache, target_protocol="pactfs")
+    with pytest.warns(RuntimeWarning, match="never closed"):
+        file = spec.open(f"{home}/f", "w")
+        file.write("half")
+        file.cycle = is_in_a_cycle and file
+        del file
+        gc.collect()
+        assert client.read(f"{home}/f") == b"old"
+
+    with spec.open(f"{home}/f", "w") as file:
+        file.write("whole")
+    assert client.read(f"{home}/f") == b"whole"
+
+
+@pytest.mark.parametrize("mode", ["w", "a"])
+def test_closing_fsspecs_zip_filesystem_saves_its_archive(client, home, mode):
+    def write(data, divisor):
+        with contextlib.closing(fsspec.filesystem("zip", fo=f"pactfs://{home}/f", mode=mode)) as archive:
+            archive.pipe(data.decode(), data)
+            1 / divisor
+
+    write(b"whole", 1)
+    with pytest.raises(ZeroDivisionError):
+        write(b"half", 0)
+    assert zipfile.ZipFile(io.BytesIO(client.read(f"{home}/f"))).namelist() == ["whole"]
+
+
+def test_fsspecs_zip_filesystem_leaves_alone_a_file_that_it_was_given(client, home):
+    with client.open(f"{home}/f", "wb") as file:
+        archive = fsspec.filesystem("zip", fo=file, mode="w")
+        archive.close()
+        assert not file.closed
+
+
+def test_zipfile_can_look_at_a_short_file(client, home):
+    client.put(f"{home}/f", b"short")
+    with client.open(f"{home}/f", "rb") as file, pytest.raises(zipfile.BadZipFile):
+        zipfile.ZipFile(file)
+
+
+def test_a_mapper_can_omit_a_missing_key_that_looks_like_a_pattern(client, home):
+    mapper = fsspec.get_mapper(f"pactfs://{home}")
+    mapper["a1"] = b"kept"
+    assert mapper.getitems(["a[1]", "a1"], on_error="omit") == {"a1": b"kept"}
+    assert isinstance(mapper.getitems(["b*"], on_error="return")["b*"], KeyError)
+    with pytest.raises(KeyError):
+        mapper.getitems(["a[1]"])
+
+
+def in_a_started_block(spec, arm):
+    with spec.start_transaction():
+        arm()
+
+
+def on_a_stack(spec, arm):
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(spec.transaction)
+        arm()
+
+
+def by_two_calls(spec, arm):
+    spec.start_transaction()
+    arm()
+    spec.end_transaction()
+
+
+UNSEEN = pytest.mark.xfail(strict=True, raises=StillThere, reason="nothing shows that the program meant to end it")
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+@pytest.mark.parametrize(
+    "transact", [in_a_started_block, pytest.param(on_a_stack, marks=UNSEEN), pytest.param(by_two_calls, marks=UNSEEN)]
+)
+def test_ctrl_c_leaves_no_transaction_open_however_it_was_begun(client, home, transact):
+    def interrupt(frame, event, _):
+        nonlocal events_left
+        if event == "call" and (events_left := events_left - 1) == -1:
+            raise KeyboardInterrupt
+
+    def session():
+        spec = fsspec.filesystem("pactfs")
+        try:
+            transact(spec, lambda: sys.setprofile(interrupt))
+        except KeyboardInterrupt:
+            pass
+        finally:
+            sys.setprofile(None)
+        spec.touch(f"{home}/{events}")
+        if not client.exists(f"{home}/{events}"):
+            spec.transaction.complete(commit=False)
+            raise StillThere
+
+    for events in itertools.count():
+        events_left = events
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(session).result()
+        if events_left >= 0:
+            break
+
+
+def test_a_look_at_a_started_transaction_does_not_end_it(client, home):
+    spec = fsspec.filesystem("pactfs")
+    assert hasattr(spec.start_transaction(), "__exit__")
+    spec.touch(f"{home}/f")
+    assert client.listdir(home) == []
+    spec.end_transaction()
+    assert client.listdir(home) == ["f"]
