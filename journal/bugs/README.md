@@ -240,6 +240,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [queued-work-outlives-failed-transaction](queued-work-outlives-failed-transaction.md) | Work on a queue can commit after its transaction has failed |
 | [rack-returns-and-its-copies-are-deleted](rack-returns-and-its-copies-are-deleted.md) | A machine came back after 42 s, and its copies were deleted |
 | [read-of-changing-file-never-ends](read-of-changing-file-never-ends.md) | A read of a file that kept changing could go on for ever |
+| [read-into-a-mapping-is-lost](read-into-a-mapping-is-lost.md) | A `read` straight into a writable mapping can be lost |
 | [read-through-own-link-is-forgotten](read-through-own-link-is-forgotten.md) | A job was called up to date though a file had changed that it read through a link of its own |
 | [reader-discards-unclosed-writes](reader-discards-unclosed-writes.md) | After writes were lost, everybody was shown the old file with no error |
 | [reader-gets-estale](reader-gets-estale.md) | A reader got `ESTALE` |
@@ -322,6 +323,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [slow-pipe-into-put-fills-worker](slow-pipe-into-put-fills-worker.md) | A task that piped single bytes into `pactfs put` made its worker hold gigabytes |
 | [slow-put-blames-the-coordinator](slow-put-blames-the-coordinator.md) | A put that could not reach a datanode blamed the coordinator |
 | [slow-read-has-no-second-try](slow-read-has-no-second-try.md) | A slow read failed at its first mishap, and fetched much of its data twice |
+| [slow-thread-refuses-a-store](slow-thread-refuses-a-store.md) | A store to bytes that another had just appended was refused if a thread stalled for 10 ms |
 | [small-blocks-fail-on-slow-link](small-blocks-fail-on-slow-link.md) | `put` always failed on a slow link if its blocks were small |
 | [snapshot-forgets-ninth-way-to-file](snapshot-forgets-ninth-way-to-file.md) | A snapshot refused a file to some of those who had lost it with one tree |
 | [snapshot-in-run-lacks-saved-data](snapshot-in-run-lacks-saved-data.md) | A snapshot made inside a transaction lacked what had been saved |
@@ -368,6 +370,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [unprivileged-worker-shows-commands](unprivileged-worker-shows-commands.md) | A worker that may not mount let tasks see other users' commands |
 | [unreachable-scheduler-keeps-lease](unreachable-scheduler-keeps-lease.md) | A scheduler that nobody could call kept its lease |
 | [unreported-change-exits-1](unreported-change-exits-1.md) | A command exited 1 after its change, if it could not print |
+| [unsynced-store-mixes-with-later-write](unsynced-store-mixes-with-later-write.md) | A store that was not yet synced was mixed with another's later write |
 | [unwritten-file-leaves-fate](unwritten-file-leaves-fate.md) | A file that one transaction made, linked and removed left a row behind |
 | [up-to-date-ignores-listings-and-transaction](up-to-date-ignores-listings-and-transaction.md) | A job was called up to date though what its tasks had listed, missed or read in their transactions had changed |
 | [valid-gzip-called-damaged](valid-gzip-called-damaged.md) | A sound gzip file was called damaged if it began as BGZF |

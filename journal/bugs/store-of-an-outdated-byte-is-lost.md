@@ -12,10 +12,8 @@ program stored `AACC` or only `CC`. So no rule at the write-back can be right. T
 failover, and takes the right to write the file. It is broken if somebody waits while its holder has no session, or has ignored that for 20 s. After each write-back the mount asks whether
 its lease still stands, and if not `msync` fails with `ESTALE`, so nothing rests on a clock. The guessing is gone.
 
-Three things keep two mounts from waiting for each other. A file has one holder, whose own commits never wait. Giving a lease up takes no commit of stores, and no lock of the mount's.
+Three things keep two mounts from waiting for each other. A file has one holder, whose own commits never wait. The [commit of its stores](unsynced-store-mixes-with-later-write.md) does not wait for renames.
 And pages are dropped around the reads that wait for the next lease, since the kernel would wait for those.
-
-Stores still take effect when they commit, as writes do. One that has not been synced can thus land on top of another mount's later write to the same bytes.
 
 **Test.** `mount::outdated_pages` has the reproduction's cases, a broken lease, a failover, and random calls by nine processes on three mounts against a plain model. On the program before the fix that
 model met lost stores and `ESTALE` within five seconds. With it, 9,000 calls on two mounts met neither, nor did 14,400 on three through 22 kills and pauses of the coordinator and 11 pauses of a mount.
@@ -35,8 +33,9 @@ Two harsh fault runs of three minutes held every promise, one of them with fault
   A commit that waits for one file keeps the other files that it edits from being leased meanwhile.
 - The kernel does not say what is mapped, so a `sendfile` or a read-only mapping takes the lease too, if anybody on its mount has the file open for both reading and writing. Two such mounts take turns, and read their pages again each time.
   Each lease costs two commits, and a request every 20 ms. While no commit is possible, the first fault waits for `--timeout`.
-- A store to bytes that another has just appended is refused with `ESTALE` if the thread that raises the kernel's size stalls for 10 ms on entering the kernel.
+- While a commit waits for a stopped mount, a rename on the waiting mount stops all its other calls too. A `--timeout` under 20 s fails that commit, and so loses its writes, with `EIO`.
 
 Other files take no lease, and their commits cost one look in a table.
 
-**Attempt to break it.** None by an independent review yet. A first form let a file that the kernel had forgotten get a second node, whose lease the first then returned, so that `msync` was refused. That has a test, whose program failed before.
+**Attempt to break it.** An [independent review](../reviews/mount-fixes.md#a-third-review-leases) found [mixed bytes](unsynced-store-mixes-with-later-write.md), [a refusal that rested on a clock](slow-thread-refuses-a-store.md)
+and [leases after a `chmod`](queued-leases-outlast-the-right-to-write.md), which are fixed. A first form let a file that the kernel had forgotten get a second node, whose lease the first then returned, so that `msync` was refused. That has a test, whose program failed before.

@@ -69,3 +69,31 @@ No byte, size or name differed. The errors are a difference that the documents d
 | planted bugs 8 and 11 | As strict. Only a line of context changed, and both apply. They were not run. |
 
 This review changed how the rival in `late_answers.rs` is told when to strike, to add a third condition. The two older tests use the same conditions as before.
+
+## A third review: leases
+
+**The leases stay.** No synced byte was lost to them, and nothing hung.
+
+**Random calls** by nine processes on three mounts, against a plain model of three files: stores, `pwrite`, either of them from another file's mapping, loads, `sendfile`, `ftruncate` to the same size, `fchmod`, links, renames of other files,
+eviction, reopening, `pactfs write`, and transactions that write two of the files.
+
+| run | calls | differences | slowest call |
+|---|---|---|---|
+| before this review's fixes, with every store synced | over 2,000 | none | 0.2 s |
+| before them, with stores left unsynced | few | all nine processes met wrong bytes | |
+| after them, likewise | 11,700 | none | 0.3 s |
+| after them, through 34 kills and pauses of the coordinator, pauses of a mount and restarts of the cluster | 9,400 | none | 2.1 s |
+
+- Fixed: [mixed bytes](../bugs/unsynced-store-mixes-with-later-write.md), [a refusal that rested on a clock](../bugs/slow-thread-refuses-a-store.md) and [leases after a `chmod`](../bugs/queued-leases-outlast-the-right-to-write.md).
+- Narrowed, and open: [a `read` into a mapping](../bugs/read-into-a-mapping-is-lost.md), which is older than the leases.
+- These worked: SQLite in four processes with `mmap_size`, with and without its log; running a program; 200 processes that store all over 64 MiB on two mounts; mapping and removing on full namenodes.
+- A paused holder kept that file's writers, and `put` over it, waiting for 20 s, and for 25 s across a failover. Its `msync` then failed, as it should. Other commits and a snapshot did not wait.
+  But a writer with a `--timeout` of 10 s got `EIO`, and on a waiting mount a rename made an unrelated `stat` wait 18 s. The documents now say so.
+- **Only read:** a user has at most 20,000 leases. On full namenodes each one taken counts against his allowance, as a transaction does. A commit that waits for one lease keeps its other files from being leased, even if its user has since lost the right to write them.
+- **Not tried:** leases beside jobs, repair or compaction; random appends and truncations beyond those of `mapped_at_random.py`.
+
+| changed test | verdict |
+|---|---|
+| `a_store_that_may_have_been_missed_is_reported` | Its replacement was weaker. It stored after the other's write, where the old one stored before it, and in the old order two cases gave mixed bytes and no error. All five are back, in `a_store_that_was_not_synced_comes_before_anothers_later_write`, which demands the right bytes. |
+| the other new tests of `outdated_pages.rs` | The programs of four were run on `4fc7029`, and fail there. That of the forgotten file passes there, since it guards against a mistake in the leases themselves. |
+| planted bugs 6, 8 and 11 | As strict: only context changed. The mount's five apply, and still break what they say. They were read, and not run. |

@@ -109,6 +109,10 @@ impl State {
         self.loss.filter(|&(_, fault)| is_hidden && fault != Fault::STALE).map_or(Ok(()), |(_, fault)| Err(fault))
     }
 
+    pub fn has_stores(&self) -> bool {
+        !self.stores.is_empty()
+    }
+
     fn add_author(&mut self, file: &OpenFile) {
         if !self.authors.iter().any(|author| Arc::ptr_eq(author, &file.knows_of_loss)) {
             self.authors.push(file.knows_of_loss.clone());
@@ -565,11 +569,17 @@ impl Tree {
                 state.version = Some(Arc::new(self.version_at(same, &state.stat)));
             }
             // By their next read the file may have gone. If all this fails, that read tries again.
-            _ if state.readers > 0 => {
-                if let (Err(Fault::STALE), Some(old)) = (self.renew_version(node, state).await, old) {
-                    _ = self.catch_up_nameless(node, state, old, done).await;
+            _ if state.readers > 0 => match (self.find_version(node, state, Access::default()).await, old) {
+                (Ok((version, stat)), _) => {
+                    // The pages have those already. To drop them would lose what a read(2) is about to put in one.
+                    if matches!(done, Done::Stores(_)) && node.tenure.is_leased() {
+                        state.stat = stat.clone();
+                    }
+                    state.adopt(node, version, stat);
                 }
-            }
+                (Err(Fault::STALE), Some(old)) => _ = self.catch_up_nameless(node, state, old, done).await,
+                (Err(_), _) => {}
+            },
             _ => {}
         }
     }

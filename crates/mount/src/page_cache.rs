@@ -17,6 +17,7 @@
 //! The kernel never says when a thread has finished with a page. One that stalls in sendfile(2), between taking the last
 //! page and reading the size, can thus still copy padding.
 
+use std::ffi::CStr;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
@@ -33,6 +34,7 @@ use rustix::param::page_size;
 use rustix::process::{Pid, test_kill_process};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use crate::fault::{Fault, Result};
 use crate::nodes::Node;
@@ -40,7 +42,8 @@ use crate::stores::{Stores, Twins};
 
 /// How long a thread is given to take in an answer that the kernel cannot disregard.
 const TAKING_TIME_MAX: Duration = Duration::from_secs(1);
-const RAISING_TIME: Duration = Duration::from_millis(10);
+/// How long a thread is given to enter the kernel, where `/proc` does not say whether it has.
+const ENTERING_TIME: Duration = Duration::from_millis(100);
 const TAKING_POLL_TIME: Duration = Duration::from_millis(2);
 
 /// What we know of the kernel's copy of one file.
@@ -128,7 +131,6 @@ impl Filling {
         }
         if facts.updaters > 0 {
             facts.twins.note_served(self.pages.clone(), &parts.concat());
-            facts.is_stale |= facts.twins.are_too_many();
         }
         Ok(())
     }
@@ -310,14 +312,20 @@ impl PageCache {
             (facts.sound_bytes, facts.told_bytes) = (facts.size, facts.told_bytes.max(facts.size));
             facts.size
         };
-        let (device, number, (begin, has_begun)) = (self.device.clone(), node.number, oneshot::channel::<()>());
-        let raising = spawn_blocking(move || {
-            drop(begin);
+        let (device, number, (begin, has_begun)) = (self.device.clone(), node.number, oneshot::channel());
+        let mut raising = spawn_blocking(move || {
+            _ = begin.send(rustix::fs::readlink("/proc/thread-self", []));
             device.get().is_some_and(|device| raise_size(device, number, size))
         });
-        _ = has_begun.await;
+        let thread = has_begun.await.ok().and_then(|thread| thread.ok());
         // With the size raised, it goes on to wait for the last page. If we are too early, a write-back shows it.
-        _ = tokio::time::timeout(RAISING_TIME, raising).await;
+        while timeout(TAKING_POLL_TIME, &mut raising).await.is_err() {
+            match thread.as_deref().and_then(sleeps_in_writev) {
+                Some(false) => {}
+                Some(true) => return,
+                None => return drop(timeout(ENTERING_TIME, raising).await),
+            }
+        }
     }
 
     /// Has the kernel write back what was stored through mappings.
@@ -344,6 +352,11 @@ impl PageCache {
         } else if may_have_pages && sound_bytes < size && !must_wait {
             self.drop_pages(node, sound_bytes, 0).await;
         }
+        let evicted = facts().twins.begin_evicting();
+        for pages in evicted {
+            self.drop_pages(node, pages.start, pages.end - pages.start).await;
+        }
+        facts().twins.end_dropping();
         if must_wait {
             return false;
         }
@@ -373,6 +386,12 @@ impl PageCache {
             _ = notifier.inval_inode(node.number, -1, 0);
         }
     }
+}
+
+/// `thread` is its folder's path within `/proc`. One that is only waiting for a processor is called running there.
+fn sleeps_in_writev(thread: &CStr) -> Option<bool> {
+    let call = std::fs::read_to_string(format!("/proc/{}/syscall", thread.to_str().ok()?)).ok()?;
+    Some(call.split(' ').next()?.parse() == Ok(libc::SYS_writev))
 }
 
 /// Sends a `FUSE_NOTIFY_STORE` of the last byte, from an address that cannot be read. The kernel raises the size before

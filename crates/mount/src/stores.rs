@@ -20,7 +20,7 @@ use rustix::param::page_size;
 
 use crate::attributes::now_ns;
 
-/// For one file. Beyond this its pages are dropped, so that their twins can be.
+/// For one file. Beyond this its oldest pages are dropped, so that their twins can be.
 const TWIN_BYTES_MAX: usize = 256 << 20;
 /// As many edits as a draft may have, at worst.
 const STORED_PAGES_MAX: usize = 4096;
@@ -28,23 +28,27 @@ const STORED_PAGES_MAX: usize = 4096;
 /// Pages as the kernel last had them from us, or we from it, by offset.
 #[derive(Default)]
 pub struct Twins {
-    pages: BTreeMap<u64, Vec<u8>>,
+    pages: BTreeMap<u64, Twin>,
     /// Of the pages that are being dropped, which the kernel may write back first.
-    leaving: BTreeMap<u64, Vec<u8>>,
+    leaving: BTreeMap<u64, Twin>,
+    pages_served: usize,
+}
+
+struct Twin {
+    bytes: Vec<u8>,
+    /// How many pages were served before it.
+    serial: usize,
 }
 
 impl Twins {
-    pub fn are_too_many(&self) -> bool {
-        self.pages.len() * page_size() > TWIN_BYTES_MAX
-    }
-
     /// `data` is what was read of `pages`. The kernel pads it with zeros.
     pub fn note_served(&mut self, pages: Range<u64>, data: &[u8]) {
         let mut served = data.chunks(page_size());
         for offset in pages.step_by(page_size()) {
-            let mut twin = served.next().unwrap_or_default().to_vec();
-            twin.resize(page_size(), 0);
-            self.pages.insert(offset, twin);
+            let mut bytes = served.next().unwrap_or_default().to_vec();
+            bytes.resize(page_size(), 0);
+            self.pages.insert(offset, Twin { bytes, serial: self.pages_served });
+            self.pages_served += 1;
         }
     }
 
@@ -55,7 +59,7 @@ impl Twins {
             let stored = match twin {
                 Some(twin) => {
                     let stored = |(old, &new): (&mut u8, &u8)| (std::mem::replace(old, new) != new).then_some(new);
-                    twin.iter_mut().zip(page).map(stored).collect()
+                    twin.bytes.iter_mut().zip(page).map(stored).collect()
                 }
                 None => Vec::from_iter(page.iter().copied().map(Some)),
             };
@@ -67,6 +71,26 @@ impl Twins {
     /// Call this before all pages are dropped, and [`Self::end_dropping`] afterwards.
     pub fn begin_dropping(&mut self) {
         self.leaving = std::mem::take(&mut self.pages);
+    }
+
+    /// As [`Self::begin_dropping`], for the pages that must go if there are too many. The newest stay, since a read(2) may be
+    /// about to put bytes in them.
+    pub fn begin_evicting(&mut self) -> Vec<Range<u64>> {
+        let (pages_max, mut runs) = (TWIN_BYTES_MAX / page_size(), Vec::<Range<u64>>::new());
+        if self.pages.len() <= pages_max {
+            return runs;
+        }
+        let is_old = |(_, twin): &(u64, Twin)| twin.serial + pages_max / 4 < self.pages_served;
+        (self.leaving, self.pages) = std::mem::take(&mut self.pages).into_iter().partition(is_old);
+        // Where no page stays in between, one notification does.
+        for &offset in self.leaving.keys() {
+            let end = offset + page_size() as u64;
+            match runs.last_mut() {
+                Some(run) if self.pages.range(run.end..offset).next().is_none() => run.end = end,
+                _ => runs.push(offset..end),
+            }
+        }
+        runs
     }
 
     pub fn end_dropping(&mut self) {

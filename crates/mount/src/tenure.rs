@@ -2,9 +2,9 @@
 //!
 //! A store of the value that a byte already has leaves no trace. That is harmless only if the page was up to date, so:
 //!
-//! **While a file can be mapped for writing, its pages are served only under its lease, and are all gone before that is
-//! returned.** No other client changes the file in between. If the lease was broken, or could not be had, a page that comes
-//! back is *in doubt*: its differences commit as ever, and the program is told.
+//! **While a file can be mapped for writing, its pages are served only under its lease. Before that is returned they are all
+//! gone, and their stores have committed.** No other client changes the file in between. If the lease was broken first, or
+//! could not be had, a page that comes back is *in doubt*: its differences commit as ever, and the program is told.
 //!
 //! One task, the [`Tenant`], goes round the [phases](Phase) for each such file. Giving a lease up must wait for nothing
 //! that may wait for another mount, or two mounts could wait for each other:
@@ -13,6 +13,7 @@
 //! |---|---|
 //! | Dropping a page waits for the read that is filling it, which may be waiting for the next lease. | Only the gaps between unanswered fills are dropped. Those fills are made again under the next lease. |
 //! | Dropping a page waits for its write-back, which waits for the node's lock. | A write-back is then answered as soon as it is in that lock's queue. |
+//! | A commit waits for a rename here, which waits for a commit to a file that another mount has leased. | Renames and removals [make way](Tree::with_priority), unless they take the name of a file that has a tenant. |
 //! | Unanswered fills count against the kernel's limit on requests, as write-backs do. | That limit is as high as it can be. |
 
 use std::collections::BTreeMap;
@@ -66,7 +67,7 @@ struct Terms {
     fills: BTreeMap<u64, Range<u64>>,
     fills_begun: u64,
     write_backs: u64,
-    /// How many of those came before the lease was last found to stand.
+    /// How many of those had committed before the lease was last found to stand.
     vouched: u64,
     doubts: u64,
     /// Whether there has been a doubt since the pages were last dropped.
@@ -105,7 +106,7 @@ impl Tenure {
         Fill { tenure: self, number, round: 0, has_waited: false }
     }
 
-    /// `is_cropped` if the kernel left out bytes that the file has.
+    /// Call this once it is in the queue for the node's lock. `is_cropped` if the kernel left out bytes that the file has.
     pub fn note_write_back(&self, is_cropped: bool) {
         self.change(|terms| match terms.cover {
             Cover::Needless => {}
@@ -118,30 +119,41 @@ impl Tenure {
         self.until(|terms| terms.phase == Phase::Shut).await;
     }
 
+    pub fn is_vacant(&self) -> bool {
+        self.0.borrow().phase == Phase::Vacant
+    }
+
+    /// If so, another's commit has outdated no page, or the tenant is about to hear of it.
+    pub fn is_leased(&self) -> bool {
+        matches!(self.0.borrow().cover, Cover::Lease(_))
+    }
+
     /// How often a store may have been missed.
     pub fn doubts(&self) -> u64 {
         self.0.borrow().doubts
     }
 
-    /// Makes [`Self::doubts`] count all write-backs so far. Whoever then stores again does so to new pages.
-    pub async fn vouch(&self, client: &Client) -> Result<()> {
-        if let Some(lease) = self.unvouched() {
-            self.check(client, lease).await?;
+    /// Makes [`Self::doubts`] count all write-backs so far, which `settle` commits. Whoever then stores again does so to new pages.
+    pub async fn vouch(&self, client: &Client, settle: impl Future<Output = Result<()>>) -> Result<()> {
+        let unvouched = self.unvouched();
+        settle.await?;
+        if let Some((lease, write_backs)) = unvouched {
+            self.check(client, lease, write_backs).await?;
         }
         self.until(|terms| !terms.is_void).await;
         Ok(())
     }
 
-    fn unvouched(&self) -> Option<FileLease> {
+    fn unvouched(&self) -> Option<(FileLease, u64)> {
         let terms = self.0.borrow();
         match terms.cover {
-            Cover::Lease(lease) if terms.vouched < terms.write_backs => Some(lease),
+            Cover::Lease(lease) if terms.vouched < terms.write_backs => Some((lease, terms.write_backs)),
             _ => None,
         }
     }
 
-    async fn check(&self, client: &Client, lease: FileLease) -> Result<Standing> {
-        let write_backs = self.0.borrow().write_backs;
+    /// So many `write_backs` have been settled.
+    async fn check(&self, client: &Client, lease: FileLease, write_backs: u64) -> Result<Standing> {
         let standing = client.check_lease(lease).await?;
         self.change(|terms| match standing {
             // The tenant settles a lease's account before it returns it.
@@ -298,7 +310,7 @@ impl Tenant {
         let polling = async {
             while let Some(gap) = self.transfers.upgrade().map(|transfers| transfers.poll_gap()) {
                 sleep(gap).await;
-                let check = async |lease| self.node.tenure.check(&self.client, lease).await;
+                let check = async |lease| self.node.tenure.check(&self.client, lease, self.settled()).await;
                 if !self.is_needed()
                     || matches!(cover, Cover::Lease(lease) if check(lease).await.is_ok_and(|it| it != Standing::Held))
                 {
@@ -312,12 +324,27 @@ impl Tenant {
         }
     }
 
+    /// How many write-backs are known to have been settled, as they are in time even if nobody syncs.
+    fn settled(&self) -> u64 {
+        let write_backs = self.node.tenure.0.borrow().write_backs;
+        if self.node.state.try_lock().is_ok_and(|state| !state.has_stores()) { write_backs } else { 0 }
+    }
+
     async fn give_up(&self, cover: Cover) {
         let tenure = &self.node.tenure;
         tenure.change(|terms| terms.enter(Phase::Shut));
-        self.drop_pages().await;
-        if let Some(lease) = tenure.unvouched() {
-            _ = tenure.check(&self.client, lease).await;
+        let emptying = async {
+            self.drop_pages().await;
+            let unvouched = tenure.unvouched()?;
+            // Not even a mount that is ending lets another in first. If this fails, the writers hear of their loss.
+            let state = &mut *self.node.state.lock().await;
+            if state.has_stores() {
+                _ = self.tree.settle(&self.node, state).await;
+            }
+            Some(unvouched)
+        };
+        if let Some((lease, write_backs)) = self.tree.with_priority(emptying).await {
+            _ = tenure.check(&self.client, lease, write_backs).await;
         }
         let had_doubts = tenure.change(|terms| {
             if terms.vouched < terms.write_backs {

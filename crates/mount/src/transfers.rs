@@ -174,12 +174,13 @@ impl Transfers {
 
     async fn take_stores(&self, file: &Arc<OpenFile>, offset: u64, written_back: &[u8]) -> Result<()> {
         let (stores, is_cropped) = file.node.pages.find_stores(offset, written_back);
-        file.node.tenure.note_write_back(is_cropped);
         let (tree, taker) = (self.tree.clone(), file.clone());
         let storing = async move { tree.store(&taker, &mut *tree.lock(&taker.node).await?, stores).await };
         // Polled once, it is ahead of whoever asks for the node's lock after our answer. They hear if it fails.
         let mut storing = Box::pin(unconstrained(storing));
-        if let Poll::Ready(stored) = futures::poll!(&mut storing) {
+        let polled = futures::poll!(&mut storing);
+        file.node.tenure.note_write_back(is_cropped);
+        if let Poll::Ready(stored) = polled {
             return stored;
         }
         tokio::select! {
@@ -192,8 +193,7 @@ impl Transfers {
     pub async fn sync(&self, file: &OpenFile) -> Result<()> {
         match &self.tree.scope {
             Scope::Everyday(client) if file.access.may_store() => {
-                let (synced, vouched) = tokio::join!(self.tree.sync(file), file.node.tenure.vouch(client));
-                synced.and(vouched).and(file.check_no_doubt())
+                file.node.tenure.vouch(client, self.tree.sync(file)).await.and(file.check_no_doubt())
             }
             _ => self.tree.sync(file).await,
         }

@@ -3,8 +3,10 @@
 //! Nothing here reads a folder's listing unless a program does. That is why transactions that make different files in
 //! one folder do not conflict: a folder's stat holds nothing that they change, but for its time.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use fuser::{Errno, INodeNo};
 use futures::future::join_all;
@@ -12,7 +14,7 @@ use pactfs_client::Files;
 use pactfs_types::op::{Answer, Detail, Entry, Op, PAGE_MAX, Removal, Stat, Step, StepResult};
 use pactfs_types::{ErrorKind, FsPath};
 use parking_lot::Mutex;
-use tokio::sync::{MutexGuard, RwLock};
+use tokio::sync::{MutexGuard, RwLock, RwLockWriteGuard, watch};
 
 use crate::Scope;
 use crate::fault::{Fault, Result};
@@ -21,6 +23,8 @@ use crate::nodes::{Name, Node, Nodes, join};
 use crate::read_ahead::Budget;
 
 const STICKY_AND_OPEN: u16 = 0o1002;
+/// After this, work [with priority](Tree::with_priority) is overdue.
+const PATIENCE: Duration = Duration::from_millis(250);
 
 pub struct Tree {
     pub scope: Scope,
@@ -29,6 +33,8 @@ pub struct Tree {
     /// Held for reading while a path from `nodes` is in use, and for writing while the cluster and `nodes` disagree
     /// because we are moving or removing a name.
     pub names: RwLock<()>,
+    /// Each work [with priority](Self::with_priority) that is overdue holds a receiver.
+    overdue: watch::Sender<()>,
     pub read_ahead_budget: Budget,
     ticks: AtomicU64,
     has_ended: AtomicBool,
@@ -61,6 +67,7 @@ impl Tree {
             scope,
             files,
             names: RwLock::default(),
+            overdue: watch::Sender::default(),
             read_ahead_budget: Budget::default(),
             ticks: AtomicU64::new(1),
             has_ended: AtomicBool::new(false),
@@ -90,6 +97,32 @@ impl Tree {
     pub async fn lock<'a>(&self, node: &'a Node) -> Result<MutexGuard<'a, State>> {
         let state = node.state.lock().await;
         if self.has_ended.load(Ordering::SeqCst) { Err(Fault(Errno::ENOTCONN)) } else { Ok(state) }
+    }
+
+    /// For work that other mounts wait for. If it is slow, whoever waits to write `names` lets readers pass until it is done.
+    pub async fn with_priority<T>(&self, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        if let Ok(done) = tokio::time::timeout(PATIENCE, &mut work).await {
+            return done;
+        }
+        let _overdue = self.overdue.subscribe();
+        work.await
+    }
+
+    async fn lock_names(&self, doomed: Option<&Doomed<'_>>) -> RwLockWriteGuard<'_, ()> {
+        // The overdue work could be waiting for that file's lock.
+        let may_make_way = doomed.is_none_or(|doomed| doomed.node.tenure.is_vacant());
+        let mut locking = pin!(self.names.write());
+        loop {
+            match tokio::time::timeout(PATIENCE, &mut locking).await {
+                Ok(names) => return names,
+                Err(_) if may_make_way && !self.overdue.is_closed() => {
+                    locking.set(self.names.write());
+                    self.overdue.closed().await;
+                }
+                Err(_) => {}
+            }
+        }
     }
 
     /// For something that a program was told had been done.
@@ -278,7 +311,7 @@ impl Tree {
     pub async fn remove(&self, name: &Name, what: Removal) -> Result<()> {
         let node = self.node_at(name).await?;
         let mut doomed = self.doom(node.as_deref()).await?;
-        let _names = self.names.write().await;
+        let _names = self.lock_names(doomed.as_ref()).await;
         let mut checks = Step::new();
         let path = self.locate(name, &mut checks)?;
         self.run_removal(doomed.as_mut(), &path, checks, Op::Remove { path: path.clone(), what }).await?;
@@ -292,7 +325,7 @@ impl Tree {
             self.settle_for_new_name(moved).await?;
         }
         let mut doomed = self.doom(replaced.as_deref().filter(|_| replace)).await?;
-        let _names = self.names.write().await;
+        let _names = self.lock_names(doomed.as_ref()).await;
         let mut checks = Step::new();
         let (from, to) = (self.locate(old, &mut checks)?, self.locate(&new, &mut checks)?);
         self.run_removal(doomed.as_mut(), &to, checks, Op::Rename { from, to: to.clone(), replace }).await?;

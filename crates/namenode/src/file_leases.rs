@@ -11,9 +11,11 @@
 //! Each lease is a row, so that a successor honours it. The table here mirrors those, and changes with them in the sequencer.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use pactfs_namespace::{Draft, Transaction, View};
 use pactfs_replica::Deposed;
@@ -195,19 +197,15 @@ impl Coordinator {
             return Err(Error::expired(format!("session {session} has expired")).into());
         };
         self.check_ledger_room(&session.user, 1)?;
-        let mut permit = Some(self.commit_admission.admit(applicant, &session.user.name).await?);
-        let write = Op::Write { path: path.clone(), at: WriteAt::Offset(0), pieces: Vec::new() };
-        let (pin, probe) = (self.pins.newest(), [vec![Op::Expect { path, inode }, write]]);
-        let transaction = Transaction::new(TxnId::default(), session.user.clone(), pin.snapshot.clone(), 0);
-        let probed = self.run_steps(transaction, probe.into(), false, &mut permit).await.results.remove(0);
-        drop((pin, permit));
-        if let Err(error) = probed {
-            self.leadership.confirm().await?;
-            return Err(error.into());
-        }
+        self.check_may_write(&session, applicant, &path, inode).await?;
         let claim = Arc::new(self.file_leases.claim([inode], session.holder()));
         loop {
-            self.unless_deposed(claim.wait_for(inode, |file| file.is_next(&claim))).await?;
+            let mut is_next = pin!(claim.wait_for(inode, |file| file.is_next(&claim)));
+            if is_next.as_mut().now_or_never().is_none() {
+                self.unless_deposed(is_next).await?;
+                // Or a user who had queued many claims could keep a file long after he had lost that right.
+                self.check_may_write(&session, applicant, &path, inode).await?;
+            }
             if applicant.caller.has_gone() {
                 return Err(Refusal::Busy("nobody waits for this lease any more".into()));
             }
@@ -216,6 +214,25 @@ impl Coordinator {
                 return Ok(lease);
             }
         }
+    }
+
+    async fn check_may_write(
+        self: &Arc<Self>,
+        session: &Session,
+        applicant: Applicant<'_>,
+        path: &FsPath,
+        inode: InodeId,
+    ) -> Result<(), Refusal> {
+        let mut permit = Some(self.commit_admission.admit(applicant, &session.user.name).await?);
+        let write = Op::Write { path: path.clone(), at: WriteAt::Offset(0), pieces: Vec::new() };
+        let (pin, probe) = (self.pins.newest(), [vec![Op::Expect { path: path.clone(), inode }, write]]);
+        let transaction = Transaction::new(TxnId::default(), session.user.clone(), pin.snapshot.clone(), 0);
+        let probed = self.run_steps(transaction, probe.into(), false, &mut permit).await.results.remove(0);
+        drop((pin, permit));
+        if probed.is_err() {
+            self.leadership.confirm().await?;
+        }
+        Ok(probed.map(drop)?)
     }
 
     fn give(&self, draft: &mut Draft, claim: &Claim, session: &Session) -> Result<Option<FileLease>, Error> {

@@ -358,6 +358,22 @@ async fn only_one_who_may_write_a_file_can_take_recall_or_return_its_lease() {
 }
 
 #[tokio::test]
+async fn one_who_loses_the_right_to_write_while_he_waits_gets_no_lease() {
+    let namenodes = Namenodes::start(|_| ());
+    let (ada, eve) = (namenodes.session(Role::User, "ada").await, namenodes.session(Role::User, "eve").await);
+    let inode = ada.make_file(0o666).await;
+    let lease = ada.take_lease(inode).await.unwrap();
+    let owner = async {
+        while ada.standing(lease).await != Standing::Recalled {}
+        let close = Op::Mkdir { path: path("/closed"), parents: false, mode: Some(0o700) };
+        let hide = Op::Rename { from: path("/f"), to: path("/closed/f"), replace: false };
+        ada.begin(1, vec![close, hide], true).await.unwrap();
+        ada.ask(Request::ReturnLease(lease)).await.unwrap();
+    };
+    assert_eq!(tokio::join!(owner, eve.take_lease(inode)).1, Err(ErrorKind::NotFound));
+}
+
+#[tokio::test]
 async fn a_lease_holds_back_all_commits_but_its_clients_and_never_stands_again() {
     let namenodes = Namenodes::start(|_| ());
     let (ada, other) = (namenodes.session(Role::User, "ada").await, namenodes.session(Role::User, "ada").await);

@@ -72,9 +72,13 @@ impl Mounted {
     }
 
     fn with_flags(cluster: &Cluster, name: &str, flags: &[&str]) -> Self {
+        Self::by(cluster, name, cluster.command(["mount", name]).args(flags))
+    }
+
+    fn by(cluster: &Cluster, name: &str, command: &mut Command) -> Self {
         let folder = cluster.scratch().join(name);
         std::fs::create_dir_all(&folder).unwrap();
-        let mut process = cluster.command(["mount", name]).args(flags).stderr(Stdio::piped()).spawn().unwrap();
+        let mut process = command.stderr(Stdio::piped()).spawn().unwrap();
         let mut said = BufReader::new(process.stderr.take().unwrap()).lines().map_while(Result::ok);
         assert_eq!(said.next(), Some(format!("mounted on {name}")));
         std::thread::spawn(move || said.for_each(|line| eprintln!("{line}")));

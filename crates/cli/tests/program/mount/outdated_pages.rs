@@ -2,7 +2,7 @@
 
 use super::{Mounted, cluster, python};
 
-/// `mapped` gives a mapping whose page is in the kernel's cache. `freeze` returns when all of a mount's threads have stopped.
+/// `mapped` gives a mapping whose page is in the kernel's cache. `freeze` returns when all of a process's threads have stopped.
 const HELPERS: &str = r#"
         import ctypes, glob, signal
 
@@ -19,9 +19,15 @@ const HELPERS: &str = r#"
             with open(f"there/{name}", "r+b", 0) as other:
                 os.pwrite(other.fileno(), data, offset)
 
-        def freeze(mount):
-            os.kill(mount, signal.SIGSTOP)
-            while any(") T " not in open(stat).read() for stat in glob.glob(f"/proc/{mount}/task/*/stat")):
+        def runs(stat):
+            try:
+                return ") T " not in open(stat).read()
+            except (FileNotFoundError, ProcessLookupError):
+                return False
+
+        def freeze(process):
+            os.kill(process, signal.SIGSTOP)
+            while any(runs(stat) for stat in glob.glob(f"/proc/{process}/task/*/stat")):
                 time.sleep(0.01)
 "#;
 
@@ -46,6 +52,129 @@ fn a_store_of_bytes_that_another_has_just_overwritten_is_kept() {
                     pages.flush()
                 assert open("there/f", "rb").read() == stored, (write, stored)"#;
     cluster.sh(&python(&cluster, &format!("{HELPERS}{program}")));
+}
+
+/// Were the stores to commit after the other's write, those that changed nothing would be missing, and the rest would undo it.
+#[test]
+fn a_store_that_was_not_synced_comes_before_anothers_later_write() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = [Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there")];
+    let program = r#"
+        cases = [(b"ACAC", b"BBBB"), (b"AAAA", b"B"), (b"AACC", b"BB"), (b"CCCC", b"BB"), (b"CCCC", b"BABA")]
+        for name, (stored, written) in enumerate(cases * 2):
+            file, pages = mapped(name, b"AAAA")
+            pages[:] = stored
+            overwrite(name, 0, written)
+            pages.flush() if name < len(cases) else os.close(os.dup(file.fileno()))
+            print(open(f"there/{name}").read())"#;
+    assert_eq!(
+        cluster.sh(&python(&cluster, &format!("{HELPERS}{program}"))),
+        "BBBB\nBAAA\nBBCC\nBBCC\nBABA\n".repeat(2)
+    );
+}
+
+/// Each mount commits to the file that the other has stored to, while renames queue up behind those commits.
+#[test]
+fn two_mounts_that_rename_do_not_wait_for_each_others_leases() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = [Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there")];
+    cluster.sh("printf AAAA | tee here/here >here/there; mkdir -p here/here.d/0 here/there.d/0");
+    let program = r#"
+        import ctypes, concurrent.futures
+        def work(own, other):
+            with open(f"{own}/{own}", "r+b", 0) as file, open(f"{own}/{other}", "ab", 0) as theirs:
+                pages = (ctypes.c_char * 4).from_buffer(mmap.mmap(file.fileno(), 4))
+                for count in range(15):
+                    ctypes.memmove(pages, b"%4d" % count, 4)
+                    theirs.write(b"B")
+                    together.wait()
+                    os.fsync(theirs.fileno())
+                os.fsync(file.fileno())
+        def rename(own):
+            count = 0
+            while not all(worker.done() for worker in workers):
+                os.rename(f"{own}/{own}.d/{count}", f"{own}/{own}.d/{(count := count + 1)}")
+        together, pool = threading.Barrier(2, timeout=100), concurrent.futures.ThreadPoolExecutor(4)
+        workers = [pool.submit(work, "here", "there"), pool.submit(work, "there", "here")]
+        for thread in workers + [pool.submit(rename, own) for own in ("here", "there")]:
+            thread.result()
+        print(open("here/there").read(), open("there/here").read())"#;
+    assert_eq!(cluster.sh(&python(&cluster, program)), "  14BBBBBBBBBBBBBBB   14BBBBBBBBBBBBBBB\n");
+}
+
+/// The kernel puts what is read in the pages that the buffer had when the call began, even if they have been dropped since.
+#[test]
+fn what_is_read_into_a_mapping_outlasts_the_commit_of_its_earlier_stores() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = Mounted::new(&cluster, "here");
+    let program = r#"
+        data, step = os.urandom(24 << 20), 1 << 20
+        with open("here/source", "wb") as source:
+            source.write(data)
+        with open("here/source", "rb", 0) as source, open("here/copy", "w+b", 0) as copy:
+            copy.truncate(len(data))
+            pages = mmap.mmap(copy.fileno(), len(data))
+            for start in range(0, len(data), step):
+                assert source.readinto(memoryview(pages)[start : start + step]) == step
+                if start // step % 4 == 3:
+                    pages.flush()
+        assert open("here/copy", "rb").read() == data"#;
+    cluster.sh(&python(&cluster, program));
+}
+
+/// The read waits for its datanodes while the mount comes to have too many of the file's pages, which are holes.
+#[test]
+fn what_is_read_into_a_mapping_outlasts_the_dropping_of_its_oldest_pages() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = Mounted::with_flags(&cluster, "here", &["--timeout", "300s"]);
+    cluster.put("/source", b"DATA");
+    let program = r#"
+        import json
+        nodes = json.loads(subprocess.check_output("pactfs cluster ps --dir cluster --json".split()))
+        datanodes, place = [node["pid"] for node in nodes if node["role"] == "datanode"], 240 << 20
+        with open("here/source", "rb", 0) as source, open("here/copy", "w+b", 0) as copy:
+            copy.truncate(270 << 20)
+            pages = mmap.mmap(copy.fileno(), 0)
+            pages[: place + 1 : mmap.PAGESIZE]
+            reader = threading.Thread(target=source.readinto, args=[memoryview(pages)[place : place + 4]])
+            try:
+                [freeze(datanode) for datanode in datanodes]
+                reader.start()
+                while open(f"/proc/self/task/{reader.native_id}/syscall").read().split()[3:4] != ["0x4"]:
+                    time.sleep(0.01)
+                pages[place :: mmap.PAGESIZE]
+                os.fstat(copy.fileno())
+            finally:
+                [os.kill(datanode, signal.SIGCONT) for datanode in datanodes]
+            reader.join()
+            pages.flush()
+            print(os.pread(copy.fileno(), 4, place))"#;
+    assert_eq!(cluster.sh(&python(&cluster, &format!("{HELPERS}{program}"))), "b'DATA'\n");
+}
+
+/// The library delays the one call by which a mount raises the kernel's size.
+#[test]
+fn a_store_to_what_another_has_appended_is_kept_however_slow_the_mount_is() {
+    let Some(cluster) = cluster(&["python3", "cc"]) else { return };
+    let slow = "#include <sys/syscall.h>\n#include <sys/uio.h>\n#include <unistd.h>
+        ssize_t writev(int file, const struct iovec *parts, int count) {
+            if (count == 2 && !parts[1].iov_base) usleep(300000);
+            return syscall(SYS_writev, file, parts, count);
+        }";
+    std::fs::write(cluster.scratch().join("slow.c"), slow).unwrap();
+    cluster.sh("cc -shared -fPIC -o slow.so slow.c");
+    let mut mount = cluster.command(["mount", "here"]);
+    mount.env("LD_PRELOAD", cluster.scratch().join("slow.so"));
+    let _mounted = [Mounted::by(&cluster, "here", &mut mount), Mounted::new(&cluster, "there")];
+    let program = r#"
+        file, pages = mapped("f", b"AAAA")
+        start = ctypes.addressof(ctypes.c_char.from_buffer(pages))
+        for end in 4, 6, 8:
+            overwrite("f", end, b"BB")
+            ctypes.memmove(start + end, b"C", 1)
+            pages.flush()
+        print(open("there/f").read())"#;
+    assert_eq!(cluster.sh(&python(&cluster, &format!("{HELPERS}{program}"))), "AAAACBCBCB\n");
 }
 
 #[test]
