@@ -13,6 +13,7 @@ import functools
 import gc
 import inspect
 import io
+import operator
 import os
 import re
 import sys
@@ -20,7 +21,7 @@ import tarfile
 import threading
 import weakref
 import zipfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from types import AsyncGeneratorType, CoroutineType, FrameType, GeneratorType, TracebackType
 from typing import Any
 
@@ -62,7 +63,7 @@ class Opener:
         """The exceptions that it is cleaning up after, if it runs on another thread than this."""
         if self._thread == threading.get_ident():
             return []
-        found: list[object] = [sys._current_exceptions().get(self._thread)]
+        found: list[object] = [_uncollected(sys._current_exceptions).get(self._thread)]
         task = self._task and self._task()
         waiting: Any = task and task.get_coro()
         while inspect.iscoroutine(waiting):
@@ -238,7 +239,7 @@ def held_by_c(files: list[object]) -> bool:
 
     counted: set[tuple[int, int]] = set()
     counts = {id(files[index]): unexplained(index) for index in range(len(files))}
-    for frame in (frame for top in sys._current_frames().values() for frame in frames(top)):
+    for frame in (frame for top in _uncollected(sys._current_frames).values() for frame in frames(top)):
         # Reading a function's variables can keep them alive for longer, so no more are read than need be.
         if not any(count > 0 for count in counts.values()):
             break
@@ -265,6 +266,14 @@ def _is_open_writer(holder: object) -> bool:
     if isinstance(holder, (io.IOBase, tarfile.TarFile)) or (hasattr(kind, "write") and hasattr(kind, "close")):
         return not getattr(holder, "closed", False) and getattr(holder, "is_open", True)
     return False
+
+
+def _uncollected(ask: Callable[[], Any]) -> Any:
+    """Before 3.12, a collection can start while Python has its list of threads locked, and freeze the process."""
+    if not gc.isenabled():
+        return ask()
+    # In one call into C, so that no other thread and no interrupt comes between them.
+    return list(map(operator.methodcaller("__call__"), [gc.disable, ask, gc.enable]))[1]
 
 
 def frames(top: FrameType | None = None) -> Iterator[FrameType]:

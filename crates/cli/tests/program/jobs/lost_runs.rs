@@ -180,6 +180,10 @@ fn a_new_scheduler_learns_where_the_runs_are() {
 #[test]
 fn runs_that_rot_on_a_workers_disk_are_recomputed() {
     let rig = Rig::without_accounts(1, 1);
+    let disk = rustix::fs::statvfs(&rig.local).unwrap();
+    if disk.f_bavail * disk.f_frsize < (disk.f_blocks * disk.f_frsize / 10).min(16 << 30) + (1 << 30) {
+        return eprintln!("not checked: a worker keeps no runs on a disk that is as full as this one");
+    }
     (0..2).for_each(|map| rig.put(&format!("/in/{map}"), "x\n"));
     // The first run is too large for the worker's memory, and the second map damages it.
     let stages = "max_attempts = 1\nduplicates = false\n\
