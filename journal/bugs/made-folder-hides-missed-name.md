@@ -12,4 +12,4 @@
 **Cost.** `[ -d new ] || mkdir new` asks the same as the script above, and so do Python's `os.makedirs`, and `mv` or `ln -sf` to a free name. Whatever others then change in that folder, or behind that link,
 makes the job stale.
 
-**Attempt to break it.** No independent one yet.
+**Attempt to break it.** An independent review ran pipelines that test for a folder before making it. They are up to date when left alone, but [the cost](test-for-folder-counts-as-listing.md) is real.

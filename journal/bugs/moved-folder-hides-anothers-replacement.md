@@ -15,13 +15,13 @@ copies, removals, listings and tasks that commit in one batch. It requires that 
 
 **Cost.** Jobs' records go from `jobs 4` to `jobs 5`, and from `win 5` to `win 6`. A task that makes files outside its job's output asks its transaction about them before it commits,
 and its record names each, those in a copied tree included. A tree that was walked or copied counts as one path for each folder, where it was one in all. Paths that several tasks
-use in their transactions take 8 bytes for each task. So a very large job reaches the limit beyond which it can only be run afresh sooner. So does one in which a command was killed before
-the answer to a change had come. Another's change between two tasks can no longer be undone to make the job up to date again.
+use in their transactions take 8 bytes for each task. So a very large job reaches the limit beyond which it can only be run afresh sooner.
+Another's change between two tasks can no longer be undone to make the job up to date again.
 
-**Attempt to break it.** No independent one yet. Random jobs in one process broke its first forms in several ways, which were mended: among them a link that the job replaced after reading through it, and a folder
+**Attempt to break it.** Random jobs in one process broke its first forms in several ways, which were mended: among them a link that the job replaced after reading through it, and a folder
 that somebody removed and a task made again. After that, none of 30,000 disturbed jobs was missed. One of 30,000 undisturbed ones was stale: a task's missing parents had been merged with a
-listed folder that another task moved there in the same batch. That errs on the safe side, and is left. 400 random jobs on real processes showed that a mount's reading of a folder's note made a
+listed folder that another task moved there in the same batch. That [has been mended](merged-parent-makes-job-stale.md). 400 random jobs on real processes showed that a mount's reading of a folder's note made a
 job stale if it then removed the folder. That was mended, and the same 400 then showed no error of either kind.
 
-With `SEEDS=100000` the model objects to seven disturbed jobs, which have not all been explained. In one, somebody removed a file that a task had read, and a later task could then replace
-its folder, now empty. That is the exception which job-life.md names, but taking away an empty folder could count as listing it. In another the model is wrong, since the change could not have come first.
+An independent review found that [removing a folder](removed-folder-hides-anothers-change.md) hid others' changes, and that [a killed command](killed-command-makes-job-stale.md) spoilt the record.
+With `SEEDS=100000` the model still objects to six disturbed jobs, [in each of which it is wrong](../reviews/staleness-fixes.md#the-pictures-of-a-job).

@@ -51,3 +51,44 @@ cancels its job. The simulator's random runs set the new `worker_lease_min` to z
 ## Not tried
 
 Records forged with a matching hash, two commits aimed at one batch beyond the old script, client libraries inside tasks, and jobs at the limits of the record's size.
+
+## The pictures of a job
+
+A second independent review, of the design in which tasks' records are played in order.
+
+| found | state |
+|---|---|
+| [Removing a folder hid others' changes](../bugs/removed-folder-hides-anothers-change.md) | fixed, but [across a resumption](../bugs/resume-misses-file-taken-from-removed-folder.md) |
+| [A killed command spoilt the record](../bugs/killed-command-makes-job-stale.md) | fixed |
+| [A merged parent made a job stale](../bugs/merged-parent-makes-job-stale.md) | fixed |
+| [Testing for a folder counts as listing it](../bugs/test-for-folder-counts-as-listing.md) | open |
+
+The model objected to seven of 100,000 disturbed jobs. One was the first bug above. In the other six it asks what the job would have printed had the other's commands come first, but there
+they make another change. No task in them saw anything both before and after the change that was really made. The model is left as it is, so a long run still reports them.
+
+| the other's commands | had they come first |
+|---|---|
+| `mv a d/c` | It fails, since the job makes `d`. |
+| `mv d e/s; put e/a` | The move succeeds. Really it failed, since the job had put a link there. |
+| `cp d/c l/a` | It fails, since the job makes `d/c`. |
+| `put e/a` | It writes another file. Really it went through the job's link to `a`, which no task read. |
+| `cp-r a k` | It copies other bytes, since the job rewrites `a`. |
+| `put d/a` | It writes another file, since the job moves `d` away and makes a new one. |
+
+None of 100,000 undisturbed jobs is stale now. The model misses a job that has seen both states where a fresh run reads neither. A further check for that, tried on the same seeds, found the file that is moved out of a removed folder. Its
+other objections were of the kind above, so it was not kept.
+
+Pipelines were run on real processes, on this code and on `4fc7029`: guarded `mkdir`, `head` and `timeout` on commands, `find`, `du` and `tar` of a tree of 240 folders, scratch copies, Python's `shutil`, `gzip`, and
+lock folders. They differed only as listed above. On this code, four verdicts were the same after both schedulers had been killed in turn.
+
+The README's limits were worked out again from the constants, and lowered: a folder takes two or three times a file's memory, and a mount asks up to three questions for a file. Only one was tried: a task read 80,000 files through its mount, and its job was up to date.
+
+| changed test | verdict |
+|---|---|
+| `hostile/forged_records.rs` | As strict. The forged fields match the new record, it has the same 8,000 paths of 3,770 bytes, and the bound is the same. |
+| `an_inventory_fits_a_frame_and_names_every_job` | As strict. Its path still has 1,000 bytes. |
+| `a_win_of_an_older_format_is_refused` | As strict. It tries the format just before this one. |
+| `names_that_are_encoded_in_a_few_bytes_still_fill_what_may_be_kept` | As strict. Listings hold no names now, so it gives the same 2.5 million short ones as sightings. Without the overhead for each they would not fill the bound. |
+| planted bug 19 | The same change to the same line. It applies. |
+
+Not tried: new forgeries, the other limits of the record's size, and a folder of the older format on real processes. By reading, the scheduler's memory and steps are bounded for any record.

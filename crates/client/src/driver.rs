@@ -81,6 +81,9 @@ struct Waiting {
     answer: Option<oneshot::Sender<Vec<StepResult>>>,
 }
 
+/// Steps that will run, whether or not anybody waits for their [results](Driver::results).
+pub struct Queued(oneshot::Receiver<Vec<StepResult>>, Prospect);
+
 enum Work {
     Run(Vec<Waiting>),
     Commit(Vec<Step>),
@@ -126,11 +129,11 @@ impl Driver {
     }
 
     pub async fn run(self: &Arc<Self>, steps: Vec<Step>) -> Result<Vec<StepResult>> {
-        self.submit(steps.into_iter().map(Edit::from).collect(), || ()).await
+        self.results(self.queue(steps.into_iter().map(Edit::from).collect(), || ()).await?).await
     }
 
     pub async fn apply(self: &Arc<Self>, edit: Edit) -> Result<()> {
-        self.submit(vec![edit], || ()).await?.pop().ok_or_else(unexpected)?.map(drop)
+        self.results(self.queue(vec![edit], || ()).await?).await?.pop().ok_or_else(unexpected)?.map(drop)
     }
 
     /// A named snapshot is the one that its transaction reads. So it is right only if that does nothing else, and
@@ -149,7 +152,7 @@ impl Driver {
     }
 
     /// The steps of all callers run in the order in which their `queued` is called.
-    pub async fn submit(self: &Arc<Self>, edits: Vec<Edit>, queued: impl FnOnce()) -> Result<Vec<StepResult>> {
+    pub async fn queue(self: &Arc<Self>, edits: Vec<Edit>, queued: impl FnOnce()) -> Result<Queued> {
         check_size(&edits, REQUEST_VALUES_MAX)?;
         self.check_snapshots(&edits, false)?;
         let room = self.blocks.room_for(&edits).await;
@@ -163,14 +166,18 @@ impl Driver {
             state.untouched.note(&steps);
             let prospect = state.proven.judge(&steps);
             if matches!(prospect, Prospect::Certain) && state.queue.len() < UNSENT_STEPS_MAX {
-                let results = steps.iter().map(|step| Ok(vec![Answer::Done; step.len()])).collect();
+                _ = answer.send(steps.iter().map(|step| Ok(vec![Answer::Done; step.len()])).collect());
                 state.queue.push_back(Waiting { steps, answer: None });
-                return Ok(results);
+            } else {
+                state.queue.push_back(Waiting { steps, answer: Some(answer) });
+                self.wake(&mut state);
             }
-            state.queue.push_back(Waiting { steps, answer: Some(answer) });
-            self.wake(&mut state);
             prospect
         };
+        Ok(Queued(answered, prospect))
+    }
+
+    pub async fn results(&self, Queued(answered, prospect): Queued) -> Result<Vec<StepResult>> {
         let results = answered.await.map_err(|oneshot::Canceled| self.refusal())?;
         if let (Prospect::Trial(trial), [Ok(_)]) = (prospect, &results[..]) {
             self.state.lock().proven.confirm(trial);

@@ -1,6 +1,7 @@
 //! What a task has asked and changed, in order, so that its job can later be told whether a fresh run would see the same.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use pactfs_types::FsPath;
 use pactfs_types::op::{Detail, Op, REMOVED_FOLDER, Removal, SYSTEM_FOLDER, is_held_path};
@@ -46,7 +47,11 @@ pub enum Deed {
         path: FsPath,
         parents: bool,
     },
-    Remove(FsPath),
+    Remove {
+        path: FsPath,
+        /// A folder need not have been empty.
+        is_recursive: bool,
+    },
     Symlink {
         path: FsPath,
         target: String,
@@ -89,9 +94,10 @@ impl Deed {
         DEED_BYTES
             + match self {
                 Self::Look(Look::Snapshot(name)) => name.as_ref().map_or(0, String::len),
-                Self::Look(Look::At(path, _)) | Self::Write(path) | Self::Mkdir { path, .. } | Self::Remove(path) => {
-                    path.as_str().len()
-                }
+                Self::Look(Look::At(path, _))
+                | Self::Write(path)
+                | Self::Mkdir { path, .. }
+                | Self::Remove { path, .. } => path.as_str().len(),
                 Self::Symlink { path, target } => path.as_str().len() + target.len(),
                 Self::Rename { from, to } | Self::Clone { from, to, .. } | Self::Link { from, to } => {
                     from.as_str().len() + to.as_str().len()
@@ -122,7 +128,7 @@ impl Footprint {
                 deed if has_succeeded => self.note(deed),
                 Deed::Look(_) => self.note(deed),
                 Deed::Write(path) | Deed::Mkdir { path, .. } => self.note_look(&path, Aspect::Target),
-                Deed::Remove(path) | Deed::Symlink { path, .. } => self.note_look(&path, Aspect::Name),
+                Deed::Remove { path, .. } | Deed::Symlink { path, .. } => self.note_look(&path, Aspect::Name),
                 Deed::Rename { to, .. } | Deed::Link { to, .. } => self.note_look(&to, Aspect::Name),
                 // A link is not copied over the file that it leads to.
                 Deed::Clone { from, to, .. } => {
@@ -192,7 +198,7 @@ pub(crate) fn trace(step: &[Op]) -> Trace {
             | Op::SetAttributes { path, .. }
             | Op::WriteNote { path, .. } => deeds.push(Deed::Write(path.clone())),
             Op::Remove { path, what } => {
-                deeds.push(Deed::Remove(path.clone()));
+                deeds.push(Deed::Remove { path: path.clone(), is_recursive: matches!(what, Removal::Tree) });
                 must_be_empty
                     .extend(matches!(what, Removal::EmptyFolder | Removal::FileOrEmptyFolder).then(|| path.clone()));
             }
@@ -242,8 +248,8 @@ struct Waiting {
 }
 
 /// A request's place in the order, until it is over.
-pub(crate) struct Turn<'a> {
-    tracker: &'a Tracker,
+pub(crate) struct Turn {
+    tracker: Arc<Tracker>,
     number: usize,
 }
 
@@ -260,7 +266,7 @@ impl Tracker {
     }
 
     /// Call it in the order in which steps will run.
-    pub fn queue(&self, traces: Vec<Trace>) -> Turn<'_> {
+    pub fn queue(self: &Arc<Self>, traces: Vec<Trace>) -> Turn {
         let mut line = self.0.lock();
         let redirects = traces.iter().flat_map(|trace| &trace.deeds).any(Deed::redirects);
         let number = line.push(Waiting { traces, outcomes: Vec::new(), is_over: false, is_loose: false });
@@ -269,13 +275,13 @@ impl Tracker {
             let traces = loose.flat_map(|request| request.traces.clone()).collect();
             line.push(Waiting { traces, outcomes: Vec::new(), is_over: true, is_loose: false });
         }
-        Turn { tracker: self, number }
+        Turn { tracker: self.clone(), number }
     }
 
-    pub fn reading<'p>(&self, paths: impl Iterator<Item = &'p FsPath>) -> Turn<'_> {
+    pub fn reading<'p>(self: &Arc<Self>, paths: impl Iterator<Item = &'p FsPath>) -> Turn {
         let traces = vec![Trace { deeds: paths.map(|path| look(path, Aspect::Target)).collect(), ..Trace::default() }];
         let number = self.0.lock().push(Waiting { traces, outcomes: Vec::new(), is_over: false, is_loose: true });
-        Turn { tracker: self, number }
+        Turn { tracker: self.clone(), number }
     }
 }
 
@@ -298,7 +304,7 @@ impl Line {
     }
 }
 
-impl Turn<'_> {
+impl Turn {
     /// Says whether each step succeeded.
     pub fn end(self, outcomes: Vec<bool>) {
         let line = &mut *self.tracker.0.lock();
@@ -306,7 +312,7 @@ impl Turn<'_> {
     }
 }
 
-impl Drop for Turn<'_> {
+impl Drop for Turn {
     fn drop(&mut self) {
         let line = &mut *self.tracker.0.lock();
         line.waiting[self.number - line.passed].is_over = true;
@@ -321,7 +327,7 @@ mod tests {
     #[test]
     fn deeds_are_in_the_order_in_which_they_ran_and_a_read_counts_on_each_side_of_a_move() {
         let [from, to, file] = ["/d", "/e", "/e/f"].map(|path| path.parse::<FsPath>().unwrap());
-        let tracker = Tracker::default();
+        let tracker = Arc::new(Tracker::default());
         let reading = tracker.reading([&file].into_iter());
         let moving = tracker.queue(vec![trace(&[Op::Rename { from: from.clone(), to: to.clone(), replace: false }])]);
         tracker.queue(vec![trace(&[Op::Stat { path: to.clone(), follow: false }])]).end(vec![true]);

@@ -12,7 +12,7 @@ use pactfs_types::op::{Answer, Op};
 use pactfs_types::{Error, Result, wire};
 use parking_lot::Mutex;
 use tokio::net::UnixListener;
-use tokio::sync::Semaphore;
+use tokio::sync::{RwLock, Semaphore, oneshot};
 use tokio::task::JoinSet;
 
 use super::budget::Budget;
@@ -62,7 +62,8 @@ impl Sharing {
             places_to_stay: Semaphore::new(CONNECTIONS_KEPT_MAX),
             snapshots: Mutex::default(),
             activity: Mutex::default(),
-            tracker: Tracker::default(),
+            tracker: Arc::default(),
+            noting: Arc::default(),
         });
         Ok(Self {
             socket: socket.to_owned(),
@@ -88,8 +89,9 @@ impl Sharing {
         activity.busy_since.max(activity.last_answer).filter(|_| activity.in_progress > 0)
     }
 
-    /// Where the participants have looked and written so far.
-    pub fn footprint(&self) -> Footprint {
+    /// Where the participants have looked and written so far. It waits to hear what has become of steps that are under way.
+    pub async fn footprint(&self) -> Footprint {
+        let _noted = self.shared.noting.write().await;
         self.shared.tracker.footprint()
     }
 
@@ -140,7 +142,9 @@ pub(super) struct Shared {
     /// A transaction for each named snapshot being read, so that a name cannot change its meaning in mid-file.
     snapshots: Mutex<BTreeMap<String, Transaction>>,
     activity: Mutex<Activity>,
-    tracker: Tracker,
+    tracker: Arc<Tracker>,
+    /// Held for reading until the tracker has heard what became of some steps.
+    noting: Arc<RwLock<()>>,
 }
 
 #[derive(Default)]
@@ -242,9 +246,19 @@ impl Shared {
         let driver = txn.driver();
         let submit = async |edits: Vec<Edit>| {
             let (traces, mut turn) = (edits.iter().map(|edit| trace(&edit.ops)).collect(), None);
-            let results = driver.submit(edits, || turn = tracker.map(|tracker| tracker.queue(traces))).await?;
-            turn.into_iter().for_each(|turn| turn.end(results.iter().map(Result::is_ok).collect()));
-            Ok::<_, Error>(results)
+            let noting = self.noting.clone().read_owned().await;
+            let queued = driver.queue(edits, || turn = tracker.map(|tracker| tracker.queue(traces))).await?;
+            // The steps run though their participant is killed, so their outcome is noted apart from its request.
+            let (driver, (answer, answered)) = (driver.clone(), oneshot::channel());
+            Host::current().detach(async move {
+                let results = driver.results(queued).await;
+                if let (Some(turn), Ok(results)) = (turn, &results) {
+                    turn.end(results.iter().map(Result::is_ok).collect());
+                }
+                drop(noting);
+                _ = answer.send(results);
+            });
+            answered.await.map_err(|_| Error::unavailable("an answer is missing"))?
         };
         let mut parts = Vec::new();
         let response = match action {

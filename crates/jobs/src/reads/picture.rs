@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use pactfs_client::{Aspect, Look};
+use pactfs_client::{Aspect, Footprint, Look};
 use pactfs_types::op::SYSTEM_FOLDER;
 use pactfs_types::{FsPath, InodeId, PATH_BYTES_MAX, Position, TxnId};
 
@@ -34,6 +34,10 @@ pub(super) struct Picture {
     transactions: HashSet<TxnId>,
     /// In the order in which they were met.
     meddling: Vec<(Look, Meddled)>,
+    /// Missing parents that may have been merged with a folder that no task has seen.
+    doubtful_parents: Vec<usize>,
+    /// A folder for which only an earlier pin could speak.
+    pub earlier_doubt: Option<Look>,
     now: Position,
     pub bytes: usize,
     steps: usize,
@@ -46,8 +50,16 @@ pub(super) struct Folder {
     known: [Digest; 2],
     /// For each way in which it has been listed, the sum of all other names. No change of the job's alters that.
     rest: BTreeMap<Aspect, Digest>,
-    /// The folder in which it was first seen, and its name there.
+    /// The folder in which it was at the job's pin, or else was first seen, and its name there.
     origin: Option<(usize, String)>,
+    /// When a task first looked into it, and when one last did.
+    looked_into: Option<(Position, Position)>,
+    /// When it lost its name, unless it was moved.
+    left_at: Option<Position>,
+    /// A path by which it has been listed, or an older name has been found in it.
+    seen_as: Option<FsPath>,
+    /// A task has found something there that the job had not put there.
+    has_older_names: bool,
     /// The job has made it, so there are no other names.
     is_new: bool,
 }
@@ -86,7 +98,7 @@ enum Meddled {
 
 impl Picture {
     /// Gives nothing if it is too large, or a record makes no sense.
-    pub async fn of(tasks: &[&Reads]) -> Option<Self> {
+    pub async fn of(tasks: &[&Reads], pin: Position) -> Option<Self> {
         let transactions = tasks.iter().filter_map(|task| Some(task.commit?.0)).collect();
         let mut picture = Self { folders: vec![Folder::default()], transactions, ..Self::default() };
         // No task has seen what another in its batch changed, and a pin shows all of its batch.
@@ -101,6 +113,9 @@ impl Picture {
         }
         events.sort_unstable();
         for (position, event, index) in events {
+            if picture.now <= pin && pin < position {
+                picture.start_from_here();
+            }
             picture.now = position;
             let task = &tasks[index];
             match event {
@@ -115,7 +130,110 @@ impl Picture {
                 }
             }
         }
+        if picture.now <= pin {
+            picture.start_from_here();
+        }
         (!tasks.iter().any(|task| task.is_partial)).then_some(picture)
+    }
+
+    /// A resumed job has a pin that is newer than some of its tasks. What they left in doubt was settled before that.
+    fn start_from_here(&mut self) {
+        // A listing is only a sum, so its rest hides how it differs from what another task saw there.
+        let is_in_doubt = |Folder { looked_into, rest, .. }: &&Folder| {
+            looked_into.is_some_and(|(first, last)| first != last) && rest.values().any(|rest| *rest != NOTHING)
+        };
+        let doubted = self.removed().filter(is_in_doubt).find_map(|folder| folder.seen_as.clone());
+        self.earlier_doubt = doubted.map(|path| Look::At(path, Aspect::Names));
+        let places = self.places();
+        for (index, (folder, place)) in self.folders.iter_mut().zip(places).enumerate() {
+            folder.looked_into = folder.looked_into.filter(|_| place.is_some() || index == ROOT);
+            folder.origin = place;
+        }
+    }
+
+    /// The folder in which each one is, and its name there, unless it is the root or has been removed.
+    fn places(&self) -> Vec<Option<(usize, String)>> {
+        let (mut places, mut folders) = (vec![None; self.folders.len()], vec![ROOT]);
+        while let Some(folder) = folders.pop() {
+            for (name, slot) in &self.folders[folder].names {
+                if let Holds::Folder(below) = slot.holds
+                    && below != ROOT
+                    && places[below].is_none()
+                {
+                    places[below] = Some((folder, name.clone()));
+                    folders.push(below);
+                }
+            }
+        }
+        places
+    }
+
+    /// Notes the questions that the job's pin must answer before the picture can be trusted.
+    pub async fn note_doubts(&mut self, at_pin: &mut Footprint) -> Option<()> {
+        for folder in std::mem::take(&mut self.doubtful_parents) {
+            self.origin_of(folder).inspect(|origin| at_pin.note_look(origin, Aspect::Name));
+            self.pause().await?;
+        }
+        for folder in self.bound_to_pin() {
+            if let Some(origin) = self.origin_of(folder) {
+                let Folder { names, rest, .. } = &self.folders[folder];
+                rest.keys().for_each(|aspect| at_pin.note_look(&origin, Aspect::Notes.min(*aspect)));
+                for (name, _) in names.iter().filter(|(_, slot)| self.matters(**slot)) {
+                    at_pin.note_look(&origin.join(name).ok()?, Aspect::Name);
+                    self.pause().await?;
+                }
+            }
+            self.pause().await?;
+        }
+        Some(())
+    }
+
+    /// The pin cannot speak for a folder that the job has made. Nothing but the job's own names should have been in that.
+    pub async fn blame_others_for_doubts(&mut self) -> Option<()> {
+        for folder in self.bound_to_pin() {
+            let Folder { rest, has_older_names, .. } = &self.folders[folder];
+            if (*has_older_names || rest.values().any(|rest| *rest != NOTHING))
+                && self.origin_of(folder).is_none()
+                && let Some(path) =
+                    self.folders[folder].seen_as.take().filter(|it| !Footprint::is_internal(it.as_str()))
+            {
+                self.note_meddling(&path, Aspect::Names, Meddled::Gravely);
+            }
+            self.pause().await?;
+        }
+        Some(())
+    }
+
+    /// The folders in which tasks must have seen just what the pin shows, and the job's own changes.
+    ///
+    /// A folder that the job has removed cannot be compared with the present, so others may have changed it unnoticed after a
+    /// task had looked. That does no harm if no task has seen anything that others did since the pin, there or anywhere else.
+    fn bound_to_pin(&self) -> Vec<usize> {
+        let was_seen_empty = |Folder { names, rest, looked_into, left_at, .. }: &Folder| {
+            looked_into.map(|(_, last)| last) == *left_at
+                && rest.contains_key(&Aspect::Names)
+                && rest.values().all(|rest| *rest == NOTHING)
+                && names.values().all(|slot| slot.holds == Holds::Other(Thing::Nothing))
+        };
+        let is_needed = self.removed().any(|folder| folder.looked_into.is_some() && !was_seen_empty(folder));
+        Vec::from_iter((0..self.folders.len()).filter(|&it| is_needed && self.folders[it].looked_into.is_some()))
+    }
+
+    fn removed(&self) -> impl Iterator<Item = &Folder> {
+        let folders = self.folders.iter().zip(self.places()).skip(ROOT + 1);
+        folders.filter_map(|(folder, place)| place.is_none().then_some(folder))
+    }
+
+    /// Where a folder was at the job's pin, unless the job has made it since.
+    fn origin_of(&mut self, mut folder: usize) -> Option<FsPath> {
+        let (mut names, mut bytes) = (Vec::new(), 0);
+        while folder != ROOT {
+            let (above, name) = self.folders[folder].origin.as_ref().filter(|_| bytes <= PATH_BYTES_MAX)?;
+            names.push(&name[..]);
+            (folder, bytes, self.steps) = (*above, bytes + 1 + name.len(), self.steps + 1);
+        }
+        names.reverse();
+        FsPath::root().join(&names.join("/")).ok()
     }
 
     /// Gives nothing once there is too much.
@@ -178,16 +296,12 @@ impl Picture {
         if let Holds::Folder(folder) = self.holds_at(path)? { Some(folder) } else { None }
     }
 
-    /// Where the name at `path` was before the job moved anything, unless the job has made its folder.
-    pub fn origin(&self, path: &FsPath, is_folder_meant: bool) -> Option<FsPath> {
+    /// Where the name at `path` was at the job's pin, unless the job has made its folder since.
+    pub fn origin(&mut self, path: &FsPath, is_folder_meant: bool) -> Option<FsPath> {
         let mut above = std::iter::successors(Some(path.clone()), FsPath::parent).skip(usize::from(!is_folder_meant));
-        let (mut folder, known) = above.find_map(|above| Some((self.folder_at(&above)?, above)))?;
-        let mut rest = path.below(&known)?.to_owned();
-        while folder != ROOT {
-            let (above, name) = self.folders[folder].origin.as_ref().filter(|_| rest.len() <= PATH_BYTES_MAX)?;
-            (folder, rest) = (*above, format!("{name}/{rest}"));
-        }
-        FsPath::root().join(&rest).ok()
+        let (folder, known) = above.find_map(|above| Some((self.folder_at(&above)?, above)))?;
+        self.steps += path.names().count() * (1 + path.names().count() - known.names().count());
+        self.origin_of(folder)?.join(path.below(&known)?).ok()
     }
 
     /// Whether it has the answer to a question, and if that is nothing for want of a name, the path of that name.
@@ -231,7 +345,12 @@ impl Picture {
             Sighting::Listing(path, aspect, sum) => {
                 let Holds::Folder(folder) = self.see_at(path, Thing::Folder, true) else { return };
                 let rest = sum - self.folders[folder].known[share(*aspect)];
-                if self.note_listing(folder, *aspect, rest) != rest {
+                self.note_look_into(folder);
+                self.note_path(folder, path.as_str());
+                self.note_listing(folder, *aspect, rest);
+                // A tree's listing of one folder is that with notes.
+                let is_alike = |other: &Aspect| Aspect::Notes.min(*other) == Aspect::Notes.min(*aspect);
+                if self.folders[folder].rest.iter().any(|(other, first)| is_alike(other) && *first != rest) {
                     self.note_meddling(path, *aspect, Meddled::Gravely);
                 }
                 self.ask(path, *aspect);
@@ -259,8 +378,20 @@ impl Picture {
         self.meddling.push((Look::At(path.clone(), aspect), meddled));
     }
 
-    /// Gives the rest that counts, which is the first.
-    fn note_listing(&mut self, folder: usize, aspect: Aspect, rest: Digest) -> Digest {
+    fn note_path(&mut self, folder: usize, path: &str) {
+        if self.folders[folder].seen_as.is_none() {
+            self.folders[folder].seen_as = FsPath::root().join(path).ok();
+            self.bytes += path.len();
+        }
+    }
+
+    fn note_look_into(&mut self, folder: usize) {
+        let looked_into = &mut self.folders[folder].looked_into;
+        *looked_into = Some((looked_into.map_or(self.now, |(first, _)| first), self.now));
+    }
+
+    /// The rest that counts is the first.
+    fn note_listing(&mut self, folder: usize, aspect: Aspect, rest: Digest) {
         let Folder { names, rest: rests, .. } = &mut self.folders[folder];
         if aspect != Aspect::Names && !rests.contains_key(&aspect) {
             for slot in names.values() {
@@ -269,7 +400,7 @@ impl Picture {
                 }
             }
         }
-        *rests.entry(aspect).or_insert(rest)
+        rests.entry(aspect).or_insert(rest);
     }
 
     /// Notes that `path` has `thing`, and that each name on the way has a folder.
@@ -296,6 +427,10 @@ impl Picture {
                     holds
                 }
                 None => {
+                    if thing != Thing::Nothing {
+                        self.folders[folder].has_older_names = true;
+                        self.note_path(folder, &path.as_str()[..end - 1 - name.len()]);
+                    }
                     let holds = self.admit(thing);
                     self.learn(folder, name, holds);
                     holds
@@ -366,6 +501,9 @@ impl Picture {
             self.bytes += name.len() + 2 * NAME_OVERHEAD_BYTES;
             nothing
         });
+        if let Holds::Folder(gone) = old.holds {
+            self.folders[gone].left_at = Some(self.now);
+        }
         let (lost, gained) = (self.shares(folder, name, old.holds), self.shares(folder, name, holds));
         let Folder { names, known, rest, .. } = &mut self.folders[folder];
         *known = [0, 1].map(|share| known[share] - lost[share] + gained[share]);
@@ -382,6 +520,7 @@ impl Picture {
     }
 
     fn look_at(&mut self, folder: usize, name: &str) {
+        self.note_look_into(folder);
         let Some(slot) = self.folders[folder].names.get_mut(name) else { return };
         slot.is_looked_at = true;
         if let Holds::File(inode) = slot.holds {
@@ -411,14 +550,24 @@ impl Picture {
 
     /// Makes the changes of one batch.
     async fn change(&mut self, mut plans: Vec<Plan<'_>>) -> Option<()> {
-        // A folder comes before what is in it, and before a parent that is merged with it.
-        plans.sort_by_cached_key(|plan| (plan.path.names().count(), *plan.left == Left::Parent));
+        // A name is freed before another task takes it. A folder comes before what is in it, and before a parent that is
+        // merged with it.
+        plans.sort_by_cached_key(|Plan { path, left, folder, .. }| {
+            let fills = **left != Left::Thing(Thing::Nothing);
+            (fills || folder.is_none(), path.names().count(), fills, **left == Left::Parent)
+        });
         let mut placed = HashMap::<(usize, &FsPath), Holds>::new();
         for Plan { task, path, left, folder, moved } in plans {
             let folder = folder.or_else(|| placed.get(&(task, &path.parent()?)).copied());
             let (Holds::Folder(folder), name) = (folder?, path.name()?) else { return None };
             let holds = match (left, self.folders[folder].names.get(name).map(|slot| slot.holds)) {
                 (Left::Parent, Some(rivals @ Holds::Folder(_))) => rivals,
+                (Left::Parent, None) if !self.folders[folder].is_new => {
+                    self.doubtful_parents.push(self.folders.len());
+                    let made = self.add_folder(false);
+                    self.learn(folder, name, made);
+                    made
+                }
                 (Left::Parent | Left::Folder, _) => self.add_folder(true),
                 (Left::Moved(_), _) => moved?,
                 (Left::Thing(thing), _) => self.admit(*thing),
@@ -429,6 +578,11 @@ impl Picture {
             }
             placed.extend(matches!(holds, Holds::Folder(_)).then_some(((task, path), holds)));
             self.pause().await?;
+        }
+        for holds in placed.into_values() {
+            if let Holds::Folder(folder) = holds {
+                self.folders[folder].left_at = None;
+            }
         }
         Some(())
     }

@@ -150,7 +150,11 @@ impl Sketch {
             Deed::Write(path) => self.make_if_missing(path, Walk::ThroughLinks, Kind::File),
             Deed::Mkdir { path, parents: false } => self.make_if_missing(path, Walk::ToName, Kind::Dir),
             Deed::Mkdir { path, parents: true } => _ = self.walk(path, Walk::MakingFolders, Heed::Passed),
-            Deed::Remove(path) => self.put(path, None),
+            Deed::Remove { path, is_recursive: true } => self.put(path, None),
+            Deed::Remove { path, is_recursive: false } => {
+                let place = self.walk(path, Walk::ToName, Heed::Passed);
+                self.replace(place, None);
+            }
             Deed::Symlink { path, target } => {
                 let link = self.add(Node::new(Kind::Symlink, Some(target.clone())));
                 self.put(path, Some(link));
@@ -166,7 +170,7 @@ impl Sketch {
                 if let Some(moved) = from.node.filter(|&moved| to.node.is_none_or(|it| !self.is_same(it, moved))) {
                     self.nodes[moved].is_parent = false;
                     self.set(from.slot, None);
-                    self.set(to.slot, Some(moved));
+                    self.replace(to, Some(moved));
                 }
             }
             Deed::Clone { from, to, follows } => {
@@ -271,6 +275,14 @@ impl Sketch {
     fn put(&mut self, path: &FsPath, node: Option<usize>) {
         let place = self.walk(path, Walk::ToName, Heed::Passed);
         self.set(place.slot, node);
+    }
+
+    /// That succeeds only if a folder there is empty, which is as good as listing it.
+    fn replace(&mut self, Place { path, slot, node: old }: Place, node: Option<usize>) {
+        if let Some(folder) = old.filter(|&old| self.nodes[old].is_folder() && self.nodes[old].origin.is_some()) {
+            self.look_into(path, folder, Aspect::Names);
+        }
+        self.set(slot, node);
     }
 
     fn set(&mut self, slot: Option<(usize, String)>, node: Option<usize>) {

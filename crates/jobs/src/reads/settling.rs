@@ -28,6 +28,8 @@ pub struct Settled {
     /// What it was about to publish, with no link on the way.
     output: Option<FsPath>,
     is_partial: bool,
+    #[serde(skip)]
+    earlier_doubt: Option<Look>,
 }
 
 impl Settled {
@@ -41,7 +43,8 @@ impl Settled {
     ) -> Result<Self> {
         let partial = || Ok(Self { is_partial: true, ..Self::default() });
         let Some(mut picture) = whole_picture(tasks, pin, now).await? else { return partial() };
-        let mut settled = Self::default();
+        let Some(()) = picture.blame_others_for_doubts().await else { return partial() };
+        let mut settled = Self { earlier_doubt: picture.earlier_doubt.take(), ..Self::default() };
         if let Some(output) = output {
             let output = real_name(now, output).await?;
             learn_way_to(&output, &mut picture, now).await?;
@@ -60,6 +63,11 @@ impl Settled {
         settled.add_questions(&picture, now).await?;
         settled.expected.append(&mut picture.snapshots);
         Ok(settled)
+    }
+
+    /// For tasks that were never settled at their own pin. What that could have cleared up counts as changed.
+    pub fn without_earlier_pin(self) -> Self {
+        Self { meddled: self.meddled.or(self.earlier_doubt), earlier_doubt: None, ..self }
     }
 
     fn add_name(&mut self, picture: &Picture, path: FsPath, slot: Slot) {
@@ -145,16 +153,17 @@ impl Settled {
 }
 
 /// Some questions now lead into a folder that the job has moved there, or through its link, to what no task may have seen.
-/// A fresh run would see that, so it counts as seen at the job's pin.
+/// A fresh run would see that, so it counts as seen at the job's pin. So does what the picture [doubts](Picture::note_doubts).
 async fn whole_picture(tasks: &[Reads], pin: (&impl Ask, Position), now: &impl Ask) -> Result<Option<Picture>> {
     let mut tasks = Vec::from_iter(tasks);
-    let Some(picture) = Picture::of(&tasks).await else { return Ok(None) };
+    let Some(mut picture) = Picture::of(&tasks, pin.1).await else { return Ok(None) };
     let (mut again, mut earlier) = (Footprint::default(), Footprint::default());
+    let Some(()) = picture.note_doubts(&mut earlier).await else { return Ok(None) };
     for (path, aspect) in &picture.displaced {
         again.note_look(&path.parse()?, *aspect);
         tokio::task::consume_budget().await;
     }
-    if again.deeds.is_empty() {
+    if again.deeds.is_empty() && earlier.deeds.is_empty() {
         return Ok(Some(picture));
     }
     let Reads { seen, is_partial, .. } = Reads::of_transaction(now, now, again).await?;
@@ -168,7 +177,7 @@ async fn whole_picture(tasks: &[Reads], pin: (&impl Ask, Position), now: &impl A
         let above = std::iter::successors(path.parent(), FsPath::parent).map(|above| (above, Aspect::Name));
         for (path, aspect) in above.chain([(path.clone(), aspect)]) {
             picture.origin(&path, is_listing(aspect)).inspect(|origin| earlier.note_look(origin, aspect));
-            tokio::task::consume_budget().await;
+            let Some(()) = picture.pause().await else { return Ok(None) };
         }
     }
     drop(picture);
@@ -181,7 +190,7 @@ async fn whole_picture(tasks: &[Reads], pin: (&impl Ask, Position), now: &impl A
         }
     }
     tasks.push(&unseen);
-    let Some(mut picture) = Picture::of(&tasks).await else { return Ok(None) };
+    let Some(mut picture) = Picture::of(&tasks, pin.1).await else { return Ok(None) };
     looks.into_iter().for_each(|(path, aspect)| picture.watch(path.as_str(), aspect));
     Ok(Some(picture))
 }

@@ -329,3 +329,47 @@ async fn a_random_job_is_stale_if_others_have_changed_what_it_would_read() {
     assert!(wrong.is_empty(), "{} are missed, such as\n{}", wrong.len(), wrong[..wrong.len().min(12)].join("\n"));
     assert!(fresh > seeds().end / 4, "only {fresh} are up to date");
 }
+
+/// Each part is a task, or several in one batch with `&` between, or another's change if it begins with `!`.
+async fn is_stale(story: &str) -> bool {
+    let event = |part: &str| match part.trim().strip_prefix('!') {
+        Some(script) => Event::Other(script.to_owned()),
+        None => Event::Tasks(part.split('&').map(str::to_owned).collect()),
+    };
+    judge("", &Vec::from_iter(story.split('|').map(event).chain([Event::End]))).await.0.is_some()
+}
+
+#[tokio::test]
+async fn removing_a_folder_does_not_hide_that_tasks_saw_two_states_of_it() {
+    let mut misjudged = Vec::new();
+    for [first, other, then] in [
+        ["ls-l d/s; cat d/s/a", "rm d/s/a", "mv e d/s"],
+        ["cat d/s/a", "rm d/s/a", "rm d/s"],
+        ["ls d/s", "rm d/s/a", "rm d/s"],
+        ["cat d/s/a", "rm d/s/a", "ls d/s | rm-r d"],
+        ["cat d/s/a", "put d/s/a 7", "cp-r d f | rm-r d"],
+        ["cp-r d f", "put d/s/a 7", "cat d/s/a | rm-r d"],
+        ["ls d/s", "put d/s/b 7", "ls-l d/s | rm-r d/s"],
+        ["mv d f; cat f/s/a", "put f/s/a 7", "ls-l f/s | rm-r f"],
+        ["put f/a 8; cat f/a", "put f/a 7", "ls-l f | rm-r f"],
+        ["cp-r d f | cat f/s/a", "rm f/s/a", "rm f/s"],
+        ["cat e/a", "mv e/a moved", "cat moved | rm-r e"],
+        ["cat e/a", "mv e/a d/moved", "rm-r e | ls d"],
+        ["mkdir f | cat e/a", "mv e/a f/moved", "rm-r e | cat f/moved"],
+    ] {
+        for (story, expected) in [(format!("{first} | !{other} | {then}"), true), (format!("{first} | {then}"), false)]
+        {
+            misjudged.extend((is_stale(&story).await != expected).then_some(story));
+        }
+    }
+    assert!(misjudged.is_empty(), "{misjudged:#?}");
+}
+
+#[tokio::test]
+async fn missing_parents_may_be_merged_with_a_listed_folder_that_is_moved_there() {
+    assert!(!is_stale("ls d | mv d f & put f/s/new 7").await);
+    assert!(!is_stale("ls-l d | mv d f & put f/s/t/new 7").await);
+    assert!(!is_stale("ls-l d | mv d f & put f/t/new 7").await);
+    assert!(!is_stale("ls-l d/s | rm d/s/a & mv d f & put f/s/a 7").await);
+    assert!(is_stale("ls d | mv d f & put f/s/new 7 | !put f/other 8").await);
+}

@@ -141,7 +141,7 @@ impl Active {
                     _ => {
                         let wins = wins.iter().map(|(_, win)| win.clone()).collect();
                         let tasks = with_filed_reads(&submitter, job, wins).await?;
-                        settle(&submitter, job, &tasks, None).await?
+                        settle(&submitter, job, &tasks, None).await?.without_earlier_pin()
                     }
                 };
                 // A snapshot cannot tell when a file changed that has been removed since, so the present is asked too.

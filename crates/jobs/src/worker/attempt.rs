@@ -244,7 +244,8 @@ impl Attempt {
         }
         drop(slot);
         let ran = ran.and_then(|ran| Ok(sharing.check_finished().map(|()| ran)?));
-        let (footprint, used_txn, (input_bytes, printed)) = (sharing.footprint(), sharing.close(), ran?);
+        let (input_bytes, printed) = ran?;
+        let (footprint, used_txn) = (sharing.footprint().await, sharing.close());
         self.report(Progress::Committing);
         let (client, data_folder) = (&self.job.client, data.as_ref().map(|view| view.path().to_owned()));
         let through_data = data.map(|view| view.footprint()).unwrap_or_default();

@@ -93,3 +93,31 @@ fn a_name_that_a_mount_missed_for_want_of_its_folder_counts_once_the_job_has_mad
     }
     assert!(misjudged.is_empty(), "{misjudged:?}");
 }
+
+#[test]
+fn removing_a_folder_does_not_hide_that_tasks_saw_two_states_of_it() {
+    let (read, replace) = ("pactfs cat $D/old/f", "pactfs mv $D/other $D/old/f");
+    let (copy, remove) = ("pactfs cp -r $D/old $D/copy", "pactfs rm -r $D/old");
+    check(&[
+        ("alone", true, [read, "true", copy, remove, "true"]),
+        ("copied", false, [read, replace, copy, remove, "true"]),
+        (
+            "emptied",
+            false,
+            [read, "pactfs rm $D/old/f", "pactfs mkdir $D/new; pactfs mv $D/new $D/old || :", remove, "true"],
+        ),
+    ]);
+}
+
+#[test]
+fn a_job_is_up_to_date_though_its_commands_were_killed_as_they_made_changes() {
+    let growing = "for i in $(seq 11); do pactfs cp -r $D/old $D/new; pactfs mv $D/new $D/old/$i; done";
+    let killing = |seconds| {
+        format!("for i in 1 2 3 4 5 6; do timeout -s KILL {seconds} pactfs cp -r $D/old $D/{seconds}-$i & done; wait")
+    };
+    let [soon, late, later] = ["0.02", "0.05", "0.1"].map(killing);
+    check(&[
+        ("first", true, [growing, "true", &soon, &late, "true"]),
+        ("second", true, [growing, "true", &late, &later, "true"]),
+    ]);
+}
