@@ -1,8 +1,79 @@
 # Checks of every promise
 
-These are the runs behind [the list of promises](../../docs/promise-list.md), the failing ones too. They were made independently of the program's code, with release builds.
+These are the runs behind [the list of promises](../../docs/promise-list.md), the failing ones too. They were made independently of the program's code unless it says otherwise, with release builds.
 All were on one machine of 32 cores that was busy with builds and tests. *Load* is its load average over a minute, lowest and highest.
 Unless a note says so, no breach below was one that starvation explains.
+
+## While the known issues of `4fc7029` were being fixed
+
+| commit | its subject |
+|---|---|
+| `4fc7029` | Let a planted bug follow the code |
+| `9b2e76c` | Leave a slow transfer's connection alone, and call no open block on one machine safe |
+| `5f0be01` | Count what a task has left while its worker still holds the account |
+
+Every `faults/run` had the Python client. *Full disks* is as in the section on `e9bd3a6`. Each reproduction with a fixed range of task accounts had an empty table of accounts.
+
+| commit | check | seed | length | load | result |
+|---|---|---|---|---|---|
+| `4fc7029` | `faults/run --racks --harsh` | 10101 | 19 min, 61 faults, 14 harsh interludes | 64–188 | held |
+| `4fc7029` | `faults/run` | 10102 | 10 min, 60 faults | 96–165 | held |
+| `4fc7029` | `faults/run`, full disks | 6003 | 2 min, 28 faults | 112–136 | held |
+| `4fc7029` | `faults/run --harsh` | 9306 | 17 min, 80 faults, 14 harsh interludes | 78–162 | **Failed `harness`, `serializable` and `stale`**, by a fault of the recorder (1) |
+| `4fc7029` | `outside` | 9202 | 435 s, 127 faults | 69–130 | held |
+| `4fc7029` | `outside`, as mended (2) | 9302 | 1,811 s, 465 faults, 447,822 operations | 64–188 | held |
+| `4fc7029` | `outside --impatient` | 10202 | 487 s, 183 faults | 78–162 | held |
+| `4fc7029` | `faults/outside/probe` | | | about 130 | all eight held |
+| `4fc7029` | the simulator | 2,000 from 10110000; with jobs, 1,500 from 10120000; scattered, 1,000 from 10130000 | | 87–123 | held |
+| `4fc7029` | six reproductions, brought up to date (3) | | | 110–123 | none showed its bug |
+| `4fc7029` | turns at one page (4) | | 40 s, 12 faults | about 180 | **Broke M7 and M11**, 7 times (`store-of-an-outdated-byte-is-lost`, as known) |
+| `cfd4b16`, with the Python package of `4b73d99` | `outside --only none` | 10201 | 41 s | 106–137 | **Broke T6, T7 and T8** (5) |
+| `9b2e76c` | `faults/run --harsh` | 10301 | 13 min, 57 faults, 11 harsh interludes | 74–190 | **Broke `progress` and `outcome`** (6) |
+| `9b2e76c` | `faults/run --racks` | 10302 | 8.5 min, 52 faults | 74–146 | held |
+| `9b2e76c` | `outside` | 8303 | 542 s, 171 faults | 96–190 | held |
+| `9b2e76c` | the simulator | 1,500 from 10310000; with jobs, 1,500 from 10320000 | | 99–136 | held |
+| `9b2e76c` | the 7 acceptance checks and 23 older reproductions | | | 98–190 | all passed |
+| `9b2e76c` | 142 reproductions: all but the three longest | | | 98–190 | 139 no longer showed their bug, and 3 could not tell (3) |
+| `5f0be01` | the 7 acceptance checks and 23 older reproductions | | | 130–195 | all passed |
+| `5f0be01` | the 145 reproductions, once each | | | 130–195 | 141 no longer showed their bug, and 4 could not tell (3) |
+| `5f0be01` | eight reproductions, brought up to date (3) | | | 132–196 | none showed its bug |
+| `5f0be01` | the 8 scripts of `4fc7029`'s `bugs/open` whose bugs had since been fixed | | | 159–178 | none showed its bug |
+| `5f0be01` | the 6 scripts in `bugs/open` | | | about 138 | **Each showed its bug** |
+| `5f0be01` | turns at one page (4) | | 100 s, 30 faults, 1,732 turns | 171–195 | held |
+| `5f0be01` | the simulator | 3,000 from 10410000 | | 134–164 | held |
+
+1. **The recorder lost a committed transaction.** `PYTHONUNBUFFERED` was set, so the patcher's `print` wrote a line and its newline apart. `run --retries` killed a doomed try between the two, and the next try's line
+   was joined to it and could not be parsed. That try had committed, and all 6 breaches of `serializable` and `stale` are about the one cell in which others then read its patch. The record does not hold the joined line, but with the gap widened
+   by `strace` the same joining showed at once. The patcher now prints each line in one write, and `faults/tests/test_patcher.py` fails without that.
+2. The second recorder had two faults of its own, which are (7) of the next section. Its model now follows symbolic links in `ln`, `truncate`, `chmod` and `set-copies`, and requires a mount to refuse the first.
+   Its datanodes' disks still start at 900 MiB, but grow between scenes; here they reached 1,507 MiB. What it allows for writes after a rebalance stays at 4.5 MiB.
+   Six old records were judged again, and the only change was that the false breach of T7 went.
+3. See the table below.
+4. Three mounts map one file. They and `pactfs write` take turns to put `A`s and `B`s in the same few bytes and sync them, while the coordinator is killed or paused and mounts are paused for up to 2 s. The file must then hold what was last written.
+   A first form read the file back after every turn, which gave the mounts time to catch up, and found nothing on either commit. The script is not in the repository.
+5. A short run that [an earlier review](../reviews/blocks-fixes.md) cut short had a Python package of another commit, and an error under T7. Its record was not kept, so that error itself cannot be traced.
+   This run pairs two builds of that time, and gives such an error with no fault dealt: the package cannot decode the coordinator's listings, since the wire had changed and its number had not yet.
+   The breach of T6 is [joined-build-mismatch](../bugs/joined-build-mismatch.md). Both numbers have been raised since, so such a pair is refused.
+6. **A Python process froze for good**, with no fault on it, and answered nothing for the last 12 minutes. Every commit called `sys._current_frames`, which in Python 3.11.7 holds the lock on the list of threads while it allocates.
+   A collection began there, a finalizer gave up the GIL, and a thread that was starting took the GIL and waited for that lock. That process's stacks were not taken. But ten threads that made the same requests, with no faults,
+   froze just so in 4 of 5 processes within 50 s: in one of two with the collector's usual threshold, and in all three with lower ones. The call came with a fix before `4fc7029`. `eca285c` mends it.
+
+Half an hour of each recorder on `5f0be01` is not yet recorded here.
+
+### Reproductions that no longer tell
+
+Some reproductions speak a wire that has changed, or have been outrun. Each was brought up to date in a copy, which changes only the encoding unless it says otherwise, and compared with the tests that stand in for it.
+
+| reproduction | as it stands | its copy | the repository's tests |
+|---|---|---|---|
+| `last-transaction-number-commits-twice` | cannot tell | The number commits, and is not open an hour later. | As strict. One lets outcomes be forgotten and requires that the number neither opens nor runs again. Another refuses the same block twice. |
+| `copies-of-a-block-can-differ` | cannot tell | With the odd receipt the commit is refused. Without it all 60 reads agree, as they do if the odd text is sent under the others' digest. | As strict. They have both cases, and read the third copy by itself, where the script samples. |
+| `burst-of-submissions-blocks-all-jobs` | cannot tell | 1,000 of 20,500 are accepted, and so is another user's job. | As strict. It sends only 1,200, but fails at 1,001, where the script fails only at about 20,000. |
+| `second-failover-kills-long-transaction` | passes in vain: the commit ends before the second failover | With 90 s of requests for 24, and an early answer counted as no verdict, it commits. On `e9bd3a6` it fails. | As strict. The simulated commit was timed at 13 s, so the second failover, at 5 s, does come in its replay, with a timeout of 2 s. The test does not assert that. |
+| `task-fills-workers-memory` | passes in vain: it is turned away for its version | The worker's peak is 88 MiB, of the 500 allowed. | As strict for that socket: at most 2 of the same 24 frames are read. It does not measure a worker. |
+| `long-snapshot-name-cuts-off-worker` | the same | The worker never hangs up. | Stricter. The same name must be refused in under 100 bytes, by a transaction's owner and by the coordinator. |
+| `renewals-stall-every-commit` | cannot tell, since `95ece0a` | Another user's `mkdir` commits at once. | Not compared. |
+| `renewals-fill-namenode-disks` | passes in vain since `95ece0a`: it sends nothing | After 145 pairs the disks are 55% full, and a removal commits. | Not compared. |
 
 ## While the known issues of `4b73d99` were being fixed
 
@@ -68,7 +139,14 @@ Each reproduction with a fixed range of task accounts had an empty table of acco
 [silent-namenode-delays-writes-after-full-disks](../bugs/silent-namenode-delays-writes-after-full-disks.md) and [small-blocks-fail-on-slow-link](../bugs/small-blocks-fail-on-slow-link.md).
 (1) and (5) had shown every time. (3) and (4) had shown once, so one pass of seed 9202 proves little. Since the fix of (1), a worker's session outlasts the 20 s of T15.
 
-Not yet done: 30 minutes of each recorder on a commit after `8531f87`, seed 7101 on a quiet machine, and any run on a commit after `b83e6fe`.
+Two more runs were made on `bbf4edb`. **They were not made by an independent checker**, who has only read their reports.
+
+| commit | check | seed | length | load | result |
+|---|---|---|---|---|---|
+| `bbf4edb` | `faults/run --minutes 30 --racks` | 7101 | 30 min, 204 faults, 332,172 transactions | 6–108 | held, and no process died by itself |
+| `bbf4edb` | `outside` | 9601 | 909 s, 300 faults, 248,574 operations | 8–108 | held |
+
+The machine was quiet for only part of that run of seed 7101, so the cause of (6) is still not shown.
 
 ## While the bugs of `e9bd3a6` were being fixed
 
