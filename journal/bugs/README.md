@@ -357,7 +357,9 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [three-rotten-copies-lose-a-good-chunk](three-rotten-copies-lose-a-good-chunk.md) | With all three copies of a block damaged, repair deleted the only good instance of a chunk |
 | [tidying-kept-tree-changes-snapshot](tidying-kept-tree-changes-snapshot.md) | Removing part of a kept tree gave a closed file away in a snapshot, and refused an open one |
 | [tidying-removes-others-folders](tidying-removes-others-folders.md) | Removing an account's leftovers also removed other people's folders |
+| [tight-namenode-repeats-checkpoints](tight-namenode-repeats-checkpoints.md) | A namenode with almost no room takes one checkpoint after another while a heavy load lasts |
 | [tight-namenode-takes-needless-checkpoints](tight-namenode-takes-needless-checkpoints.md) | A namenode on a tight disk took a checkpoint for a backlog that it had room for |
+| [tight-namenode-waits-for-timed-flushes](tight-namenode-waits-for-timed-flushes.md) | A namenode on a tight disk caught up more slowly than the others committed |
 | [tracking-of-late-work-harms-sound-programs](tracking-of-late-work-harms-sound-programs.md) | Keeping track of a block's late work slowed or stopped sound programs |
 | [trailing-slash-replaces-file](trailing-slash-replaces-file.md) | Two moves to `/done/` destroyed the first file |
 | [trial-file-outlives-power-cut](trial-file-outlives-power-cut.md) | A datanode that had been sick kept 1 MiB of its disk for good after a power cut |

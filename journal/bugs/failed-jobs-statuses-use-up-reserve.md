@@ -11,4 +11,5 @@ The next flush then took the last byte of each disk. The test had been passing b
 
 **Cost.** On full namenodes, jobs beyond the credit say why they failed only briefly. Ending a job still rewrites its name's record, with up to eight earlier jobs' statuses, outside the credit. That is no more than the submission stored.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran the test's steps by hand. With the fix the statuses quoted 0.6 MiB, and 12 s later each disk had 9 MiB free and a removal committed.
+On `4fc7029`, which lacks the whole credit, they quoted 3.3 MiB, over the test's bound, and the disks were filled to the last byte. The test passed 16 times of 16, half of them on two cores.

@@ -10,4 +10,5 @@
 
 **Cost.** A store whose header is damaged, or a page on the way to its lineage, takes its room until an operator removes it. On a disk with no room for two stores, its namenode stays out until then.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ruined one namenode's header twice over. Both stores were kept byte for byte under their own names, and it rejoined each time.
+It then ruined all three, removed their logs, emptied the datanodes and started the namenodes twice. The kept stores alone still stopped a new filesystem from being made.

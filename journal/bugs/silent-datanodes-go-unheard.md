@@ -14,4 +14,5 @@ A filesystem is now made only if every disk of every namenode and datanode in th
 
 **Cost.** A first start waits for every datanode that has a key. `datanodes` in a node's file is a list of names where it was a count, and only namenodes have it. A file with a count is refused, until `pactfs node rewrite`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran `pactfs init` and started three of its four datanodes. `status` named the fourth, and its advice worked when followed: remove it, restart the namenodes, add it again.
+A later cold start needed no datanode. Both fault rigs, `cluster up` and every reproduction that calls `init` start all their datanodes, and those that were run passed. `init` did not say that the first start waits; it and its help now do.

@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read it, and found nothing: a write that fails marks the log full, so the writer's next try is a real one unless room has been found since.
+The tests of full disks passed eight times of eight. The race was not reproduced.

@@ -105,3 +105,20 @@ The first and the last two failed once the code that they are for was taken out.
 | `a_first_start_does_not_wait_for_every_datanode` is replaced | This review's own change, which nobody else has checked. The old one demanded the bug. The new one still demands a filesystem without that datanode, once it has been removed. |
 | `status_says_when_the_datanodes_have_known_another_filesystem` empties every datanode, and puts one back | This review's own change too. The bug made its second filesystem. It demands the same advice. |
 | The test in `last_copy.rs` that ruins all three headers | This review's own change too. It demanded that those stores be deleted, which is the bug. It now demands that they stay byte for byte, and that the logs still go. |
+
+## A fifth review, of the fourth's fixes
+
+**Found.** [tight-namenode-waits-for-timed-flushes](../bugs/tight-namenode-waits-for-timed-flushes.md), which the fourth's fix had caused, is fixed. [tight-namenode-repeats-checkpoints](../bugs/tight-namenode-repeats-checkpoints.md) was reproduced, and is open.
+The other four fixes held; each one's file says what was tried.
+
+**First starts.** The seven reproductions that call `pactfs init` exited 0. `faults/run --harsh --only namenode` from seed 4901 (3 faults, and two first starts) kept every promise. The rig of `faults/outside` brought up its cluster; no scene was run.
+Whoever makes more keys than they start datanodes now waits, where two used to be enough. `init`, `status` and the deployment guide all say so.
+
+**Not tried.** Several machines, real loss of power, and the runbooks other than that for a first start.
+
+| change | verdict |
+|---|---|
+| `a_first_start_does_not_wait_for_every_datanode` is replaced | The old one was wrong: what it demanded is, to the namenodes, the very state of the bug. The new one is as strict about what can still be promised. It demands a filesystem without that datanode, and also that `status` names it first. |
+| `status_says_when_the_datanodes_have_known_another_filesystem` empties every datanode, and puts one back | As strict. The same datanode, with the first filesystem's blocks, meets a second filesystem that serves, and the same advice is demanded. |
+| The test in `last_copy.rs` that ruins all three headers | As strict. It compares the stores twice where it did once, and still demands that all else goes. That a store which can be read does go is held by `a_damaged_store_that_has_lost_its_log_goes_if_the_others_hold_its_commits`. |
+| `replica/tests/harness` can say that a disk has little free | This review's own change. Only the new test asks for that, and the others run as they did. |

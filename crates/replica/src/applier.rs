@@ -107,7 +107,8 @@ pub async fn flush_and_trim(shared: Arc<Shared>) {
     loop {
         let is_due = host.timeout(config.flush_interval, shared.wake_flusher.notified()).await.is_err();
         let (began, bytes) = (host.now(), store.unflushed_bytes());
-        if !is_due && bytes < config.flush_bytes.min(config.unflushed_bytes_max) {
+        let is_awaited = shared.with(|core| core.awaited_flush) > store.flushed();
+        if !is_due && !is_awaited && bytes < config.flush_bytes.min(config.unflushed_bytes_max) {
             continue;
         }
         let others: Vec<_> = shared.with(|core| core.node.others_decided().map(|it| it.unwrap_or(first)).collect());

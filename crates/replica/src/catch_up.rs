@@ -5,7 +5,7 @@
 //! coordinator still has in memory it admits us, and that last part comes with INSTALL.
 //!
 //! Batches take room twice, in the log and in the store, and a log is trimmed only once the store has been flushed. So on a
-//! tight disk we wait for flushes. With no room even so, or no store to lose, we tell the source how long a backlog we have
+//! tight disk we flush between pieces. With no room even so, or no store to lose, we tell the source how long a backlog we have
 //! room for, and take a checkpoint in place of a longer one.
 //!
 //! A checkpoint destroys our store, so its source must first find our last batch in its own [`lineage`].
@@ -84,6 +84,8 @@ async fn backlog_bytes_max(shared: &Arc<Shared>, ours: &Standing) -> Option<u64>
     let mut bytes = shared.blocking(room_for_batches).await?;
     if bytes < step_bytes && store.unflushed_bytes() >= config.fetch_bytes as u64 {
         let applied = store.applied();
+        shared.with(|core| core.awaited_flush = applied);
+        shared.wake_flusher.notify_one();
         _ = host.timeout(2 * config.flush_interval, shared.until(|_| (store.flushed() >= applied).then_some(()))).await;
         bytes = shared.blocking(room_for_batches).await?;
     }

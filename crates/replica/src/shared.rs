@@ -63,6 +63,8 @@ pub struct Core {
     pub decided: VecDeque<(Position, Bytes)>,
     /// Of `decided`, and of what the applier has taken from it and not finished.
     pub unapplied_bytes: usize,
+    /// Catching up has no room to go on until the store has been flushed this far.
+    pub awaited_flush: Position,
     pub brake: Brake,
     pub findings: Findings,
     /// The store's oldest read, and for how long it has been that.
@@ -93,6 +95,7 @@ impl Shared {
             writes: Vec::new(),
             decided: VecDeque::new(),
             unapplied_bytes: 0,
+            awaited_flush: Position(0),
             brake: Brake::default(),
             findings: Findings::default(),
             oldest_read: None,

@@ -318,3 +318,21 @@ fn a_checkpoint_is_not_held_for_a_receiver_that_has_fallen_silent() {
         trial.cluster.start_node("nn3");
     });
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_namenode_with_little_room_flushes_as_often_as_catching_up_needs() {
+    // No flush ever falls due, by time or by size.
+    let mut config = Config { flush_interval: Duration::from_secs(86_400), fetch_bytes: 2048, ..Config::default() };
+    config.settings.recent_bytes = 8192;
+    let catching_up = async {
+        let mut trial = Trial { cluster: Cluster::start(config), acknowledged: 0 };
+        let [_, away, _] = trial.cluster.whole().await;
+        trial.write(10).await;
+        trial.check().await;
+        trial.cluster.kill(&away);
+        trial.write(200).await;
+        trial.cluster.start_node_with_room(&away, Some(128 << 10));
+        trial.check().await;
+    };
+    tokio::time::timeout(Duration::from_secs(300), catching_up).await.expect("no progress");
+}

@@ -52,7 +52,7 @@ pub struct Init {
     /// Where each scheduler will be reached
     #[arg(long, value_name = "HOST[:PORT]", value_delimiter = ',')]
     scheduler: Vec<String>,
-    /// How many datanodes to make keys for. They announce their own addresses
+    /// How many datanodes to make keys for. The first start waits for them all. They announce their own addresses
     #[arg(long, value_name = "N", default_value_t = 4)]
     datanodes: u32,
     /// How many workers to make keys for
@@ -85,7 +85,8 @@ impl Init {
             let commands: String = blueprint.nodes().iter().map(|node| start_command(dir, node)).collect();
             let client_file = Blueprint::client_file(dir);
             format!(
-                "Give each node its own file, and run:\n{commands}The administrator's file is {}",
+                "Give each node its own file, and run:\n{commands}The first start waits for every namenode and datanode. \
+                 The administrator's file is {}",
                 client_file.display()
             )
         })

@@ -11,11 +11,13 @@ pub struct Fillable<T> {
     pub is_full: Arc<AtomicBool>,
     /// Set it, and reads wait.
     pub is_hung: Arc<AtomicBool>,
+    /// What it says is free, if not the truth.
+    pub free_bytes: Option<u64>,
 }
 
 impl Fillable<LocalDisk> {
     fn wrap(&self, inner: Arc<dyn File>) -> Arc<dyn File> {
-        Arc::new(Fillable { inner, is_full: self.is_full.clone(), is_hung: self.is_hung.clone() })
+        Arc::new(Fillable { inner, is_full: self.is_full.clone(), is_hung: self.is_hung.clone(), free_bytes: None })
     }
 }
 
@@ -49,7 +51,7 @@ impl Disk for Fillable<LocalDisk> {
     }
 
     fn space(&self) -> io::Result<Space> {
-        self.inner.space()
+        self.inner.space().map(|space| Space { free_bytes: self.free_bytes.unwrap_or(space.free_bytes), ..space })
     }
 
     fn is_in_place(&self) -> bool {

@@ -82,6 +82,10 @@ impl Cluster {
     }
 
     pub fn start_node(&mut self, name: &str) {
+        self.start_node_with_room(name, None);
+    }
+
+    pub fn start_node_with_room(&mut self, name: &str, free_bytes: Option<u64>) {
         let runtime = Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build().unwrap();
         let host = Host::on_tokio(runtime.handle().clone());
         let (config, roster) = (self.config.clone(), &self.config.roster);
@@ -98,9 +102,11 @@ impl Cluster {
         } else {
             std::fs::create_dir_all(self.folder_of(name)).unwrap();
             let disk = LocalDisk::claim(&self.folder_of(name).join("disk"), name).unwrap();
-            let disk = Arc::new(Fillable { inner: disk, is_full: node.is_full.clone(), is_hung: Arc::default() });
+            let disk =
+                Arc::new(Fillable { inner: disk, is_full: node.is_full.clone(), is_hung: Arc::default(), free_bytes });
             let inner = LocalDisk::claim(&self.folder_of(name).join("store"), "store").unwrap();
-            let store_disk = Arc::new(Fillable { inner, is_full: Arc::default(), is_hung: node.is_hung.clone() });
+            let store_disk =
+                Arc::new(Fillable { inner, is_full: Arc::default(), is_hung: node.is_hung.clone(), free_bytes });
             let store = stallable::open_store(store_disk, node.flush_turn.clone());
             let replica =
                 Arc::new(Replica::start(host.clone(), network, listener, disk, store.clone(), config).unwrap());

@@ -1,0 +1,14 @@
+# A namenode on a tight disk caught up more slowly than the others committed
+
+**Showed.** It had 120 MiB free beside a store of 105 MiB, and two clients copied and removed 13 MiB of rows a second. After 100 s it was no member. By half that time it was 6,000 batches behind, and each of the others kept 959 MiB of log for it.
+
+**Cause.** [It waited for a flush](tight-namenode-takes-needless-checkpoints.md) whenever it had no room for the next piece, but did not ask for one. So it took a quarter of its free room every 5 s at most.
+
+**Fix.** It asks for the flush (`replica/catch_up.rs`, `replica/applier.rs`).
+
+**Test.** `a_namenode_with_little_room_flushes_as_often_as_catching_up_needs` in `replica/tests/cluster.rs`, where no flush ever falls due. It made no progress without the fix.
+The first case, which is `SPARE=120 bugs/open/tight-namenode-repeats-checkpoints`, then rejoined in 1 s.
+
+**Cost.** More and smaller flushes, while such a namenode catches up.
+
+**Attempt to break it.** None yet.
