@@ -58,6 +58,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [deep-tree-is-missed-by-job](deep-tree-is-missed-by-job.md) | A job was called up to date though the depths of a tree that it had listed had changed |
 | [deep-tree-stops-walks](deep-tree-stops-walks.md) | `mv` could nest a tree so deep that no walk reached its bottom |
 | [dependent-expires-before-resumed-job](dependent-expires-before-resumed-job.md) | A waiting job was discarded while the job before it could still be resumed |
+| [deposed-scheduler-shortens-workers-lease](deposed-scheduler-shortens-workers-lease.md) | A deposed scheduler could make a paused worker lose its attempts |
 | [deposed-sequencer-reads-successors-batches](deposed-sequencer-reads-successors-batches.md) | A coordinator that was deposed in the middle of a read stopped with "the queue has no gaps" |
 | [doomed-questions-stall-all-commits](doomed-questions-stall-all-commits.md) | Asking which transactions are doomed stalled everybody's commits |
 | [drain-exits-1-and-drains](drain-exits-1-and-drains.md) | `admin drain` exited 1, and then drained the datanode |
@@ -76,6 +77,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [failed-run-keeps-batch-commits](failed-run-keeps-batch-commits.md) | A failed `run` kept what `batch` had committed under a label |
 | [failed-steps-are-not-charged](failed-steps-are-not-charged.md) | A short request could hold one of the coordinator's shared threads for seconds |
 | [failover-leaves-fates-behind](failover-leaves-fates-behind.md) | A failover could leave the records of removed files behind |
+| [file-made-in-moving-folder-is-replaced](file-made-in-moving-folder-is-replaced.md) | A job with `replace = true` destroyed a file that was made in a folder while its task was moving that above the output |
 | [file-moved-in-two-steps-is-lost](file-moved-in-two-steps-is-lost.md) | A failed job lost a file that a task had moved by way of its working folder |
 | [file-moved-through-link-is-lost](file-moved-through-link-is-lost.md) | A failed job lost a file that a task had renamed through a link and then moved into its outputs |
 | [file-published-beneath-open-writer](file-published-beneath-open-writer.md) | A file was published without the end that its Parquet, ORC or compressing writer still owed |
@@ -161,6 +163,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [lingering-sockets-pile-up-threads](lingering-sockets-pile-up-threads.md) | A task could leave its worker any number of sleeping threads |
 | [link-count-counts-removed-tree](link-count-counts-removed-tree.md) | A file's count of links included its names in a tree that had been removed |
 | [link-with-dots-makes-job-stale](link-with-dots-makes-job-stale.md) | A job that read through a link with `..` in its target was never up to date |
+| [links-above-the-output-are-lost](links-above-the-output-are-lost.md) | A link or an empty folder that a task left in the folder above `$PACTFS_OUT` was thrown away |
 | [listing-shows-half-a-transaction](listing-shows-half-a-transaction.md) | A long listing showed a renamed file under neither name, or both |
 | [long-lines-fill-worker](long-lines-fill-worker.md) | A merge held a whole long line of every run at once |
 | [long-logs-wait-for-each-other](long-logs-wait-for-each-other.md) | Two tasks with very many requests each waited for the other's memory |
@@ -352,6 +355,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [task-leaves-shared-memory](task-leaves-shared-memory.md) | What a task left in `/dev/shm` outlived its job |
 | [task-outlives-its-timeout](task-outlives-its-timeout.md) | A task that kept waking itself and forking was never killed |
 | [task-sees-others-commands](task-sees-others-commands.md) | A task could read other users' commands in `/proc` |
+| [task-takes-another-jobs-parts](task-takes-another-jobs-parts.md) | A job published without a part that another job's task had removed |
 | [tasks-together-fill-worker](tasks-together-fill-worker.md) | Nothing bounded what all of a worker's tasks together could make it hold |
 | [test-for-folder-counts-as-listing](test-for-folder-counts-as-listing.md) | Testing for a folder before making it counts as listing it |
 | [three-rotten-copies-lose-a-good-chunk](three-rotten-copies-lose-a-good-chunk.md) | With all three copies of a block damaged, repair deleted the only good instance of a chunk |

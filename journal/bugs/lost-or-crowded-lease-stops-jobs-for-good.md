@@ -8,6 +8,7 @@
 
 **Test.** `an_administrators_task_cannot_remove_the_lease_and_nothing_can_be_left_beside_it` failed without the guard on new names. Both faults were seen by script without the fix, and the stray file was refused in that script with it.
 
-**Cost.** None. An administrator's task that sets out to can still remove what another running job has in its `work`.
+**Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review had an administrator's task rename the lease, and make names in it and beside it by `mkdir -p`, `put`, `ln` and through a link, on real processes. All were refused.
+Such a task could still [take another job's parts](task-takes-another-jobs-parts.md).

@@ -6,8 +6,9 @@
 
 **Fix.** It also compares what the output's path leads to with what it led to in the task's snapshot. If they differ, that counts as put there.
 
-**Test.** `nothing_may_be_brought_to_the_outputs_path_with_a_folder_or_link_above_it` failed without the fix. It was not tried on real processes.
+**Test.** `nothing_may_be_brought_to_the_outputs_path_with_a_folder_or_link_above_it` failed without the fix.
 
-**Cost.** One more walk of a path for each commit of such a job. The check is still not validated, so it does not see what somebody else makes in that folder while the task is moving it.
+**Cost.** One more walk of a path for each commit of such a job.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review tried the move and the link on real processes, by command and on a mount. All four were refused and lost nothing, and a move of a folder without the output's name published.
+[A file that was made there meanwhile](file-made-in-moving-folder-is-replaced.md) was lost.

@@ -8,6 +8,7 @@
 
 **Test.** `what_is_meant_for_the_folder_above_the_output_is_not_thrown_away` and `no_file_may_be_left_in_a_jobs_folder_outside_its_output` failed without the fix.
 
-**Cost.** Tasks can no longer pass scratch files to each other there, which no document offered. A symbolic link or an empty folder that is left there still goes in silence.
+**Cost.** Tasks can no longer pass scratch files to each other there, which no document offered.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review tried, on real processes, `..` on a mount, a hard link, a link to that folder, the folder of records, a map of a job with reduces, and moving the output aside for a new one.
+All were refused. [Links and empty folders](links-above-the-output-are-lost.md) were not.

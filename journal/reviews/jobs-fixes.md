@@ -91,3 +91,22 @@ Another independent review, by one who wrote none of those fixes. Each bug's fil
 | The scheduler's `Script::pass` | The wall clock advances with the other. | As strict. It stood still before, which no real one does. No limit, seed or assertion changed. |
 
 **Not tried.** Datanodes that stay full for four minutes, on real processes. The guard on `/.pactfs` from Python, which sends the same operations.
+
+## The fixes of that review
+
+Another independent review, by one who wrote none of them. Each bug's file says what was tried against it.
+
+| found | |
+|---|---|
+| [A file that was made in a folder on its way above a replaced output was destroyed](../bugs/file-made-in-moving-folder-is-replaced.md) | fixed |
+| [A job published without a part that another's task had removed](../bugs/task-takes-another-jobs-parts.md) | fixed |
+| [Links and empty folders above `$PACTFS_OUT` were thrown away](../bugs/links-above-the-output-are-lost.md) | fixed |
+| [A deposed scheduler could shorten a paused worker's lease](../bugs/deposed-scheduler-shortens-workers-lease.md) | fixed |
+
+| test | change | verdict |
+|---|---|---|
+| `each_role_has_only_its_own_operations` | `WorkerEnded` must be denied too. | Stricter. Nothing else changed. It asks as a user, a datanode and an arbiter; that a worker and an administrator are denied was only read. |
+| The namespace scripts' `lasting` | An optional word names the transient folder. | As strict. No older line has that word, so each builds the same operation as before. |
+| `a_loop_of_links_cannot_keep_a_job_from_being_retired` | By the reviewer. A task can no longer leave that link, so the submitter's client makes the same one while the task is held. | Not yet checked by another. The job must still publish and be tidied away. |
+
+**Not tried.** `WorkerEnded` on real processes. The reproductions were not run again.

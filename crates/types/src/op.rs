@@ -174,8 +174,9 @@ pub enum Op {
         seen_at: FsPath,
     },
     /// Fails if the transaction has so far done what its job's publication would spoil: put or written anything but a new
-    /// folder at or below `replaced`, left in the folder above `unpublished` a file or a name that begins with that one's,
-    /// or made a link in [`JOBS_FOLDER`] whose target lies in one of the `transient` folders. What it finds is not validated.
+    /// folder at or below `replaced`, left anything else in the folder above `unpublished`, changed [`JOBS_FOLDER`] outside
+    /// that folder, or made a link in it whose target lies in one of the `transient` folders. What it finds is not validated,
+    /// but for the way to `replaced` if the transaction has moved a folder onto that. It may not divert that way by a link.
     ExpectLasting {
         unpublished: FsPath,
         replaced: Option<FsPath>,

@@ -13,6 +13,7 @@ use pactfs_types::{Error, NAME_BYTES_MAX, NodeName, Role, User, coordinator};
 use super::active::Active;
 use super::admission::Submitted;
 use super::board::{Board, TICK};
+use super::lease;
 use super::progress::JobProgress;
 use super::registry::Named;
 use crate::job::JobName;
@@ -114,7 +115,11 @@ impl Active {
                 return;
             }
             active.step(|board| board.give_up(enrolment));
-            _ = active.ledger.client.request(&coordinator::Request::WorkerEnded { worker: enrolment.worker }).await;
+            // A worker closes both lines to a scheduler that was stopped for long, and serves its successor.
+            let client = &active.ledger.client;
+            if lease::check(client, active.ledger.term, Duration::MAX).await.unwrap_or(false) {
+                _ = client.request(&coordinator::Request::WorkerEnded { worker: enrolment.worker }).await;
+            }
         });
         Ok(Response::Enrolled(enrolment))
     }

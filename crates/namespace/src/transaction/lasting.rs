@@ -35,7 +35,9 @@ impl Transaction {
         let given = self.names_among(self.writes.rows.rows.keys());
         self.check_links(&given, transient)?;
         self.check_nothing_beside(&given, unpublished)?;
-        replaced.map_or(Ok(()), |path| self.check_nothing_put(given, path))
+        let written = self.written_in_place()?;
+        self.check_no_other_job_touched(&written, unpublished)?;
+        replaced.map_or(Ok(()), |path| self.check_nothing_put(given, written, path))
     }
 
     fn check_links(&mut self, given: &[(Key, Entry)], transient: &[String]) -> Result<()> {
@@ -57,7 +59,7 @@ impl Transaction {
         Ok(())
     }
 
-    /// Such a name comes of `$PACTFS_OUT$name`, or of `$PACTFS_OUT/..`. Other links and new folders there hold no results.
+    /// Such a name comes of `$PACTFS_OUT$name`, or of `$PACTFS_OUT/..`.
     fn check_nothing_beside(&mut self, given: &[(Key, Entry)], unpublished: &FsPath) -> Result<()> {
         let Some((meant, out)) = self.glance_at(unpublished) else { return Ok(()) };
         let (above, mut elsewhere) = (Entry::folder(&meant), FxHashSet::from_iter([out.inode]));
@@ -68,9 +70,10 @@ impl Transaction {
                 "${{PACTFS_OUT}}{rest} lies beside the output and not in it, so it would be thrown away; is a slash missing?"
             )));
         }
-        for (key, entry) in others() {
+        // A file's name tells more than its folder's.
+        let (folders, files): (Vec<_>, Vec<_>) = others().partition(|(_, entry)| entry.kind == Kind::Dir);
+        for (key, _) in files.into_iter().chain(folders) {
             if let Some(above) = above
-                && (entry.kind == Kind::File || entry.kind == Kind::Dir && !self.made(entry.inode))
                 && self.lies_in(key, above, &mut elsewhere)?
             {
                 return Err(Error::invalid(format!(
@@ -83,21 +86,51 @@ impl Transaction {
         Ok(())
     }
 
-    fn check_nothing_put(&mut self, mut names: Vec<(Key, Entry)>, path: &FsPath) -> Result<()> {
-        let Some((top_key, top)) = self.glance_at(path) else { return Ok(()) };
-        // It may have come with a folder or a link further up, and have kept its own name.
+    /// Another job trusts that what its tasks have committed is still there, and a task may have the rights to change it.
+    fn check_no_other_job_touched(&mut self, written: &[(Key, Entry)], unpublished: &FsPath) -> Result<()> {
+        let Some(jobs) = self.jobs_folder() else { return Ok(()) };
+        let Some(own) = unpublished.parent().and_then(|own| self.glance_at(&own)) else { return Ok(()) };
+        let changed = self.writes.rows.rows.keys().filter(|key| Entry::folder(key).is_some());
+        let mut changed = Vec::from_iter(changed.chain(written.iter().map(|(key, _)| key)).cloned());
+        changed.sort_unstable();
+        let mut elsewhere = FxHashSet::from_iter([own.1.inode]);
+        for key in &changed {
+            if self.lies_in(key, jobs, &mut elsewhere)? {
+                return Err(Error::denied(format!(
+                    "{} lies in /{SYSTEM_FOLDER}/{JOBS_FOLDER}, where a task may change only its own job's work",
+                    Entry::name(key)
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// The names of older files. Such a file has been reached by a name, and so that was read.
+    fn written_in_place(&mut self) -> Result<Vec<(Key, Entry)>> {
+        if self.contents().all(|(file, _)| self.made(file)) {
+            return Ok(Vec::new());
+        }
+        self.spend(self.reads.keys().count())?;
+        let mut reached = self.names_among(self.reads.keys());
+        reached.retain(|(_, entry)| self.writes.contents.contains_key(&entry.inode));
+        Ok(reached)
+    }
+
+    fn check_nothing_put(&mut self, given: Vec<(Key, Entry)>, written: Vec<(Key, Entry)>, path: &FsPath) -> Result<()> {
         let mut before =
             Self { work_left: self.work_left, ..Self::for_query(self.user.clone(), self.snapshot.clone()) };
-        let former = before.glance_at(path);
+        let former = before.glance_at(path).map(|(_, former)| former);
         self.work_left = before.work_left;
-        names.extend(former.is_none_or(|(_, former)| former != top).then(|| (top_key.clone(), top)));
-        names.retain(|(_, entry)| entry.kind != Kind::Dir || !self.made(entry.inode));
-        // A file that was written in place has been reached by a name, and so that was read.
-        if self.contents().any(|(file, _)| !self.made(file)) {
-            self.spend(self.reads.keys().count())?;
-            let reached = self.names_among(self.reads.keys());
-            names.extend(reached.into_iter().filter(|(_, entry)| self.writes.contents.contains_key(&entry.inode)));
-        }
+        self.way = Some(Vec::new());
+        let (top, way) = (self.glance_at(path), self.way.take().unwrap_or_default());
+        let is_as_before = top.as_ref().is_some_and(|(_, top)| former == Some(*top));
+        self.guard_way(&way, is_as_before, path)?;
+        let Some((top_key, top)) = top else { return Ok(()) };
+        let mut names = given;
+        // It may have come with a folder or a link further up, and have kept its own name.
+        names.extend((!is_as_before).then(|| (top_key.clone(), top)));
+        names.retain(|(_, entry)| !self.is_new_folder(entry));
+        names.extend(written);
         let mut elsewhere = FxHashSet::default();
         for (key, _) in &names {
             if *key == top_key || self.lies_in(key, top.inode, &mut elsewhere)? {
@@ -108,6 +141,25 @@ impl Transaction {
             }
         }
         Ok(())
+    }
+
+    /// A task that has led `path` to an older folder must conflict with whoever has since made the output's name there.
+    /// A link would not make the tasks that are still writing there conflict, as a move does.
+    fn guard_way(&mut self, way: &[(Key, Entry)], is_as_before: bool, path: &FsPath) -> Result<()> {
+        let is_own =
+            |(key, entry): &(Key, Entry)| self.writes.rows.rows.contains_key(key) && !self.is_new_folder(entry);
+        let Some(turn) = way.iter().position(is_own) else { return Ok(()) };
+        if !is_as_before && way[turn..].iter().any(|(_, entry)| entry.kind == Kind::Symlink) {
+            return Err(Error::invalid(format!(
+                "{path}, which publication replaces, was led elsewhere through a link; do that before submitting the job"
+            )));
+        }
+        _ = self.resolve(path, Walk::ToName);
+        Ok(())
+    }
+
+    fn is_new_folder(&self, entry: &Entry) -> bool {
+        entry.kind == Kind::Dir && self.made(entry.inode)
     }
 
     /// Those of `keys` that are names now, in order.

@@ -51,7 +51,7 @@ use crate::extents::StoredExtent;
 use crate::homes::home_key;
 use crate::key::{Key, Table};
 use crate::latest::Lookout;
-use crate::rows::{Inode, is_size_key};
+use crate::rows::{Entry, Inode, is_size_key};
 use crate::sequencer::{Draft, Thresholds};
 use crate::snapshot::Snapshot;
 use crate::staging::Staging;
@@ -86,6 +86,8 @@ pub struct Transaction {
     label: Option<TaskLabel>,
     held: Held,
     parents: Parents,
+    /// While somebody asks: the folders and links that walks pass, in order.
+    way: Option<Vec<(Key, Entry)>>,
     reads: Reads,
     /// Only early checks rely on this. A commit validates everything.
     checked: Checked,
@@ -121,6 +123,7 @@ impl Transaction {
             label: None,
             held: Held::default(),
             parents: Parents::default(),
+            way: None,
             reads: Reads::default(),
             checked: Checked::default(),
             writes: Writes::new(),

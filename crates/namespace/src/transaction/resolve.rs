@@ -146,6 +146,9 @@ impl Transaction {
             if let Some(entry) = place.entry.filter(|_| self.hindsight) {
                 self.require_still_in_reach(&key, entry, path)?;
             }
+            if let Some(way) = self.way.as_mut().filter(|_| !last) {
+                way.extend(place.entry.map(|entry| (key.clone(), entry)));
+            }
             place.name = Some(name);
             let next = match place.entry {
                 Some(Entry { inode, kind: Kind::Symlink }) if !last || walk != Walk::ToName => {

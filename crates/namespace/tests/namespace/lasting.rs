@@ -85,3 +85,46 @@ fn no_file_may_be_left_in_a_jobs_folder_outside_its_output() {
 fn the_folders_that_are_about_to_go_are_few_and_have_short_names() {
     check(&format!("{BEFORE}t lasting /none {} => invalid", "/".repeat(5000)));
 }
+
+#[test]
+fn no_link_or_empty_folder_may_be_left_in_a_jobs_folder_outside_its_output() {
+    for step in ["ln-s /raw/f WORK/l", "mkdir WORK/d", "mkdir WORK/d; ln-s /raw/f WORK/d/l"] {
+        check(&format!("{BEFORE}t {step}\nt lasting /none => invalid").replace("WORK", "/.pactfs/jobs/work"));
+    }
+}
+
+#[test]
+fn what_another_makes_in_a_folder_that_is_being_moved_above_the_output_is_not_missed() {
+    for (output, made) in [("/new/out", "put /raw/out x"), ("/new/a/out", "mkdirs /raw/a/out; put /raw/a/out/f x")] {
+        check(&format!("{BEFORE}t mv /raw /new; lasting {output}\nnow {made}\nt commit => conflict"));
+        check(&format!("{BEFORE}t mv /raw /new; lasting {output}\nnow put /raw/other x\nt commit"));
+        check(&format!(
+            "{BEFORE}u {made}; lasting {output}\nt mv /raw /new; lasting {output}\nt commit\nu commit => conflict"
+        ));
+    }
+    check(&format!("{BEFORE}t mkdirs /new/a; lasting /new/out\nnow mkdirs /new/b\nt commit"));
+}
+
+/// Another task may be writing there.
+#[test]
+fn no_link_may_lead_the_outputs_path_elsewhere() {
+    for step in ["ln-s /raw /new", "mv /way /new"] {
+        check(&format!("{BEFORE}t {step}\nt lasting /new/out => invalid"));
+    }
+}
+
+#[test]
+fn a_task_may_change_nothing_of_another_jobs() {
+    let play = |step: &str, end: &str| {
+        let other = "now mkdirs OTHER/out; put OTHER/out/part x; put /.pactfs/jobs/work/out/own x";
+        check(
+            &format!("{BEFORE}{other}\nt {step}\nt lasting /none{end}").replace("OTHER", "/.pactfs/jobs/active/1/work"),
+        );
+    };
+    for step in
+        ["rm OTHER/out/part", "rm-r OTHER/out", "mv OTHER/out/part /f", "append OTHER/out/part y", "put OTHER/out/f y"]
+    {
+        play(step, " => denied");
+    }
+    play("stat OTHER/out/part; append /raw/f y; rm /.pactfs/jobs/work/out/own; rm-r /p", "\nt commit");
+}

@@ -159,3 +159,32 @@ fn a_worker_that_was_wrongly_said_to_have_ended_has_its_long_lease_again() {
         assert_eq!((status.state, status.counters.interrupted_attempts), (JobState::Published, 0));
     });
 }
+
+#[test]
+fn a_deposed_scheduler_does_not_shorten_a_paused_workers_lease() {
+    let adjust = |knobs: &mut Knobs| {
+        with_one_task(knobs, 8_000_000, None);
+        (knobs.namenode.lease, knobs.options.renew_every) = (20 * SECOND, Options::default().renew_every);
+        knobs.namenode.worker_lease_min = 40 * SECOND;
+    };
+    play_adjusted(4, adjust, |world| async move {
+        let (jobs, job) = (world.job_client(), prepare(&world, "").await);
+        jobs.submit(&job).await.unwrap();
+        until(&world, || world.counted("executions") > 0).await;
+        let processes = |role| Vec::from_iter(world.all(role).flat_map(|machine| machine.process()));
+        let (schedulers, workers) = (processes(Role::Scheduler), processes(Role::Worker));
+        assert!(schedulers.len() > 1);
+        let fastest = world.machines.iter().map(|machine| machine.environment.clock_rate).max().unwrap();
+        for scheduler in schedulers {
+            scheduler.pause();
+            world.host.sleep(40 * SECOND).await;
+            workers.iter().for_each(|process| process.pause());
+            scheduler.resume();
+            world.host.sleep(25 * SECOND * 1000 / fastest).await;
+            workers.iter().for_each(|process| process.resume());
+            world.host.sleep(5 * SECOND).await;
+        }
+        let status = jobs.status("job0").await.unwrap();
+        assert_eq!((status.state, status.counters.interrupted_attempts), (JobState::Running, 0));
+    });
+}

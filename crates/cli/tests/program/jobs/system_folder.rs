@@ -45,3 +45,21 @@ fn an_administrators_task_cannot_remove_the_lease_and_nothing_can_be_left_beside
     let command = format!("{} || cat", tries.join(" || "));
     assert_eq!(rig.run("job", "/in", &format!("map.command = '{command}'")), "x\n");
 }
+
+#[test]
+fn an_administrators_task_cannot_take_a_part_from_another_job() {
+    let rig = Rig::new(1, 2);
+    rig.put("/in", "a\nb\n");
+    rig.arm("b");
+    let map =
+        format!("format = 'each-line'\nduplicates = false\nmap.command = '''{WAYPOINT}; waypoint $PACTFS_LINE; cat'''");
+    rig.sh(&format!("pactfs job submit {}", rig.spec("job", "/in", &map)));
+    rig.reach("b");
+    let part = format!("/.pactfs/jobs/active/{}/work/out/part-00000", rig.sh("pactfs ls /.pactfs/jobs/active").trim());
+    eventually("the first task has committed", || rig.exists(&part));
+    let thief = rig.spec("thief", "/in", &format!("max_attempts = 1\nmap.command = 'pactfs rm {part}'"));
+    check_says(&rig.refused(&format!("pactfs job run {thief}")), &["part-00000", "its own job's work"]);
+    rig.release("b");
+    rig.sh("pactfs job wait job");
+    assert_eq!(rig.output("job"), "a\nb\n");
+}

@@ -22,8 +22,10 @@ fn submit_held(rig: &Rig, input: &str, rest: &str) -> &'static str {
 #[test]
 fn a_loop_of_links_cannot_keep_a_job_from_being_retired() {
     let rig = rig_with_bob();
-    let looping = "map.command = 'pactfs ln -s published $(dirname $PACTFS_OUT)/published'";
-    rig.sh(&format!("pactfs --cluster bob.toml job run {}", rig.spec("looping", "/in", looping)));
+    submit_held(&rig, "/in", "");
+    rig.sh("pactfs --cluster bob.toml ln -s published /.pactfs/jobs/named/bob:bobs/work/published");
+    rig.release("held");
+    rig.sh("pactfs --cluster bob.toml job wait bobs");
     rig.await_tidiness();
 }
 

@@ -1,0 +1,13 @@
+# A link or an empty folder that a task left in the folder above `$PACTFS_OUT` was thrown away
+
+**Showed.** Tasks ran `ln -s` and `mkdir` in `$(dirname $PACTFS_OUT)`. Their jobs exited 0, and neither name was anywhere.
+
+**Cause.** [The check](results-above-the-output-are-lost.md) took links and new folders to hold no results.
+
+**Fix.** It makes no exception.
+
+**Test.** `no_link_or_empty_folder_may_be_left_in_a_jobs_folder_outside_its_output` failed without the fix. Both jobs now fail, and say why.
+
+**Cost.** A task that makes a scratch folder there must remove it.
+
+**Attempt to break it.** None yet.
