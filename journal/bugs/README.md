@@ -34,10 +34,14 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [checkpoint-passes-for-removed-store](checkpoint-passes-for-removed-store.md) | A namenode that had just stored a checkpoint could stop, saying that its files were removed |
 | [chmod-takes-a-sign](chmod-takes-a-sign.md) | `chmod +111` set mode 0111 |
 | [clearing-kept-files-stops-jobs](clearing-kept-files-stops-jobs.md) | An administrator who cleared out what failed jobs had kept stopped other jobs |
+| [close-breaks-another-threads-tuple](close-breaks-another-threads-tuple.md) | A stream that was collected could make another thread's `tuple(...)` fail |
 | [closed-stdin-empties-file](closed-stdin-empties-file.md) | `put -` with stdin closed emptied the file |
 | [closed-stream-reopened-by-name](closed-stream-reopened-by-name.md) | `put /dev/stdin` with stdin closed emptied the file |
 | [cluster-up-obeys-planted-folder](cluster-up-obeys-planted-folder.md) | `cluster up` ran a cluster that another account had planted |
 | [collected-wrapper-publishes-half-a-file](collected-wrapper-publishes-half-a-file.md) | A wrapper that was collected published half a file |
+| [commit-crashes-in-a-collection](commit-crashes-in-a-collection.md) | A commit could crash Python 3.11 if another thread ended during a collection |
+| [commit-crashes-in-a-finalizer](commit-crashes-in-a-finalizer.md) | A commit can crash Python 3.11 or 3.12 if a file was left open and another thread's function ends at that moment |
+| [commit-freezes-python](commit-freezes-python.md) | A commit could freeze a Python process for good |
 | [commit-misses-writer-on-text-or-in-generator](commit-misses-writer-on-text-or-in-generator.md) | A commit missed an open writer on a text file, and h5py's in a generator |
 | [commit-publishes-file-that-a-library-holds](commit-publishes-file-that-a-library-holds.md) | A commit published a file that h5py had not finished |
 | [commit-refuses-finished-file](commit-refuses-finished-file.md) | A commit can refuse a finished file that was left open |

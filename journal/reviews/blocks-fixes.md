@@ -155,3 +155,15 @@ silence comes on top of `--timeout`. It now says so. Each costs time after a fau
 ## What was not tried
 
 The runbooks were not followed again. Nor were the mount, Python or jobs tried over a slow link, or a cut by the kernel just after a connection was slow.
+
+# A sixth independent review: `forget` after a drain, and reads of changing files
+
+It covers `154250a`. Each fix's own file says how it was attacked, and nothing was found.
+
+Four runbooks were followed once on real processes, with six datanodes on one machine, no racks, 2 copies and 64 MiB blocks, while one client wrote. The steps were: replace a disk, with and without a drain; retire one of those datanodes and forget the other, wiped;
+start both holders of a block without their disks, put those back, and retire one. No step needed `--force`, no write failed, all 65 files read back whole, and the last `fsck` found nothing missing.
+
+| test that had changed | verdict |
+|---|---|
+| the scripted stage's `refusal_time` | As strict. It is zero unless a test sets it, which only the two new ones do, and at zero the stage does not even yield. `block_of` is the old code, moved. |
+| the mutant `missing_copies_stay_listed` | The same mistake: the code that it leaves is the same as before, and it applies. The simulator was not run against it. |

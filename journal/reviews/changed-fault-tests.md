@@ -119,3 +119,12 @@ An independent reader, who wrote none of it, judged `8266962`, and tried the mod
 | The model follows symbolic links in `ln`, `truncate`, `chmod` and `set-copies`, and refuses `ln` of one on a mount. | The old model was wrong, and this one is as strict. Each step still has exactly one right outcome, and one that must fail and succeeds is a breach. `EPERM` is excused only for the refusal that docs/mount.md names. A loop's `ELOOP` is not excused, which could only raise a false alarm. |
 | The datanodes' disks grow between scenes to three times their mean use. | The old test was wrong: it demanded that a drain end with no room, where the runbook says that it waits. This one is as strict. Nothing changes until the disks hold 300 MiB on average, no draw or time limit changed, and the scenes of full disks still fill them. A leak cannot hide, since the last check allows each disk 4 MiB. But long runs no longer meet disks that are over a third full by chance. |
 | The slack in the check of `rebalance` shrinks as the disks grow. | As strict. It is 4.5 MiB as before, above the one percent that was asked for. |
+
+## The patcher's lines, and runs that rot
+
+An independent reader, who wrote neither, judged these.
+
+| change | verdict |
+|---|---|
+| The patcher prints each line in one write (`086a1b8`). | The old rig was wrong, and this one is as strict. The bytes are the same, and no draw, limit or check changed. A line that a kill still cut short could only raise a false alarm. Its test was run, but no recorder. |
+| `runs_that_rot_on_a_workers_disk_are_recomputed` checked nothing on a disk too full for a worker to keep runs (`eca285c`). | Weaker, since it could pass unchecked, though there it had only hung. So this reader gave the worker's runs a tmpfs of their own, and the test passed on a disk that was 94% full. Its job and assertions are unchanged. It now skips only where such a disk meets a user who may not mount. Nobody else has checked that change. |

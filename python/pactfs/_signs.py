@@ -13,6 +13,7 @@ import functools
 import gc
 import inspect
 import io
+import itertools
 import operator
 import os
 import re
@@ -177,7 +178,8 @@ def _is_garbage(stream: object) -> bool:
     collections = gc.get_stats()[0]["collections"]
     gc.collect(0)
     is_collecting = gc.get_stats()[0]["collections"] == collections
-    return is_collecting and not any(each is stream for each in gc.get_objects())
+    # Listed and dropped within one step, since another thread cannot finish a tuple while the list holds it.
+    return is_collecting and id(stream) not in map(id, itertools.chain.from_iterable(map(gc.get_objects, [None])))
 
 
 def called_by_a_cache() -> bool:
@@ -239,13 +241,13 @@ def held_by_c(files: list[object]) -> bool:
 
     counted: set[tuple[int, int]] = set()
     counts = {id(files[index]): unexplained(index) for index in range(len(files))}
-    for frame in (frame for top in _uncollected(sys._current_frames).values() for frame in frames(top)):
+    for frame in _frames_of_all_threads():
         # Reading a function's variables can keep them alive for longer, so no more are read than need be.
         if not any(count > 0 for count in counts.values()):
             break
         code = frame.f_code
         if code.co_flags & inspect.CO_OPTIMIZED:
-            values = frame.f_locals
+            values = _uncollected(functools.partial(getattr, frame, "f_locals"))
             names = [name for name in code.co_varnames if name not in code.co_cellvars]
             if sys.version_info < (3, 11):
                 # The caller still holds the arguments too.
@@ -269,15 +271,31 @@ def _is_open_writer(holder: object) -> bool:
 
 
 def _uncollected(ask: Callable[[], Any]) -> Any:
-    """Before 3.12, a collection can start while Python has its list of threads locked, and freeze the process."""
+    """For a look at other threads. Before 3.12 a collection can start within it, and let them run.
+
+    That freezes the process if Python has its list of threads locked, and crashes it if a frame ends as it is read.
+    """
     if not gc.isenabled():
         return ask()
-    # In one call into C, so that no other thread and no interrupt comes between them.
-    return list(map(operator.methodcaller("__call__"), [gc.disable, ask, gc.enable]))[1]
+    try:
+        # In one call into C, so that no other thread and no interrupt comes between them.
+        return list(map(operator.methodcaller("__call__"), [gc.disable, ask, gc.enable]))[1]
+    except BaseException:
+        gc.enable()
+        raise
 
 
-def frames(top: FrameType | None = None) -> Iterator[FrameType]:
-    frame = top or sys._getframe().f_back
+def _frames_of_all_threads() -> Iterator[FrameType]:
+    """This one's come first, so that the others' are seldom needed."""
+    yield from frames()
+    for thread, frame in _uncollected(sys._current_frames).items():
+        while frame and thread != threading.get_ident():
+            yield frame
+            frame = _uncollected(functools.partial(getattr, frame, "f_back"))
+
+
+def frames() -> Iterator[FrameType]:
+    frame = sys._getframe().f_back
     while frame:
         yield frame
         frame = frame.f_back

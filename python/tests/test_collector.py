@@ -1,11 +1,14 @@
 """The collector may start at any allocation, and then runs whatever finalizers the program has."""
 
+import gc
 import subprocess
 import sys
 import uuid
 
 import pytest
-from conftest import PATIENCE_S
+from conftest import PATIENCE_S, StillThere
+
+from pactfs import _signs
 
 # A thread that starts or ends takes the lock on the interpreter's list of threads.
 EAGER_COLLECTOR = """
@@ -46,3 +49,142 @@ def test_a_finalizer_may_start_a_thread_at_any_moment(cluster, program):
     path = f"/{uuid.uuid4().hex}"
     subprocess.run([sys.executable, "-c", EAGER_COLLECTOR + program, path], check=True, timeout=PATIENCE_S)
     assert cluster.run("cat", path) == "whole"
+
+
+# A variable of another thread holds the file, and that thread ends when a collection or a finalizer lets it.
+ENDING_HOLDER = """
+import gc, os, queue, resource, threading
+from pactfs._signs import held_by_c
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+files, kept = [type("File", (), {})()], []
+
+class Holder(threading.Thread):
+    def __init__(self):
+        super().__init__(daemon=True)
+        self.orders, self.has_stopped = queue.SimpleQueue(), queue.SimpleQueue()
+        self.start()
+        self.has_stopped.get()
+
+    def run(self):
+        self.hold(files[0])
+
+    def hold(self, file):
+        self.wait()
+
+    def wait(self):
+        self.stop()
+
+    def stop(self):
+        self.has_stopped.put(None)
+        self.orders.get()
+
+    def end(self):
+        self.orders.put(None)
+        self.join()
+        # Its stack is freed a moment later.
+        while os.path.exists(f"/proc/self/task/{self.native_id}"):
+            pass
+"""
+ENDS_IN_A_COLLECTION = """
+def finalize(phase, _):
+    global nth
+    # So that the next allocation starts a collection too.
+    kept.extend([phase] for _ in range(3))
+    if phase == "stop" and threading.get_ident() != holder.ident:
+        nth -= 1
+        if nth == 0:
+            holder.end()
+
+gc.freeze()
+for moment in range(1, 10_000):
+    holder, nth = Holder(), moment
+    gc.callbacks.append(finalize)
+    gc.set_threshold(1)
+    held_by_c(files)
+    gc.callbacks.clear()
+    kept.clear()
+    if nth > 0:
+        break
+"""
+ENDS_IN_A_FINALIZER = """
+class Dropped:
+    def __del__(self):
+        holder.end()
+
+def hold(self, file):
+    variable = Dropped()
+    self.stop()
+    variable = later = None
+    self.stop()
+
+Holder.hold = hold
+holder = Holder()
+held_by_c(files)
+holder.orders.put(None)
+holder.has_stopped.get()
+held_by_c(files)
+"""
+
+
+def test_a_thread_may_end_at_any_collection_while_its_variables_are_counted():
+    subprocess.run([sys.executable, "-c", ENDING_HOLDER + ENDS_IN_A_COLLECTION], check=True, timeout=PATIENCE_S)
+
+
+# Not strict, since only 3.11 and 3.12 read freed memory there, and that need not crash.
+@pytest.mark.xfail(strict=False, raises=StillThere, reason="Python runs finalizers while it copies a frame's variables")
+def test_a_thread_may_end_at_any_finalizer_while_its_variables_are_counted():
+    done = subprocess.run([sys.executable, "-c", ENDING_HOLDER + ENDS_IN_A_FINALIZER], timeout=PATIENCE_S)
+    if done.returncode < 0:
+        raise StillThere
+    assert done.returncode == 0
+
+
+# The profiler stands for a switch of threads at any call.
+HALF_MADE_TUPLE = """
+import gc, sys, threading
+from pactfs._signs import _is_garbage
+
+def make(is_half_made, may_finish, made):
+    def items():
+        is_half_made.set()
+        may_finish.wait()
+        yield 1
+    made.append(tuple(items()))
+
+class Stream:
+    def __del__(self):
+        sys.setprofile(switch)
+        found.append(_is_garbage(self))
+        sys.setprofile(None)
+
+def switch(*_):
+    global nth
+    nth -= 1
+    if nth == 0:
+        may_finish.set()
+        maker.join()
+
+gc.disable()
+for moment in range(1, 20):
+    nth, is_half_made, may_finish, made, found = moment, threading.Event(), threading.Event(), [], []
+    maker = threading.Thread(target=make, args=[is_half_made, may_finish, made])
+    maker.start()
+    is_half_made.wait()
+    stream = Stream()
+    stream.cycle = stream
+    del stream
+    gc.collect()
+    may_finish.set()
+    maker.join()
+    assert (made, found) == ([(1,)], [True])
+"""
+
+
+def test_a_look_at_a_collected_stream_spoils_no_other_threads_tuple():
+    subprocess.run([sys.executable, "-c", HALF_MADE_TUPLE], check=True, timeout=PATIENCE_S)
+
+
+def test_a_look_that_fails_leaves_the_collector_on():
+    with pytest.raises(ZeroDivisionError):
+        _signs._uncollected(lambda: 1 / 0)
+    assert gc.isenabled()

@@ -177,12 +177,33 @@ fn a_new_scheduler_learns_where_the_runs_are() {
     assert_eq!(times_maps_ran(&story.end()), MAPS);
 }
 
+struct DiskForRuns<'a>(&'a Rig);
+
+impl<'a> DiskForRuns<'a> {
+    fn mount(rig: &'a Rig) -> Self {
+        rig.sh("mount --make-rprivate /");
+        eventually("the worker had started", || rig.try_sh("ls cluster/worker1/tasks/runs").code == Some(0));
+        rig.sh("mount -t tmpfs -o size=1g,mode=700 runs cluster/worker1/tasks/runs");
+        Self(rig)
+    }
+}
+
+impl Drop for DiskForRuns<'_> {
+    fn drop(&mut self) {
+        self.0.try_sh("umount --lazy cluster/worker1/tasks/runs");
+    }
+}
+
 #[test]
 fn runs_that_rot_on_a_workers_disk_are_recomputed() {
+    // SAFETY: it changes only which mounts this thread sees.
+    let may_mount = unsafe { libc::unshare(libc::CLONE_NEWNS) } == 0;
     let rig = Rig::without_accounts(1, 1);
+    // A worker keeps no runs on a disk that is nearly full, as the machine's may be.
+    let _own_disk = may_mount.then(|| DiskForRuns::mount(&rig));
     let disk = rustix::fs::statvfs(&rig.local).unwrap();
-    if disk.f_bavail * disk.f_frsize < (disk.f_blocks * disk.f_frsize / 10).min(16 << 30) + (1 << 30) {
-        return eprintln!("not checked: a worker keeps no runs on a disk that is as full as this one");
+    if !may_mount && disk.f_bavail * disk.f_frsize < (disk.f_blocks * disk.f_frsize / 10).min(16 << 30) + (1 << 30) {
+        return eprintln!("skipped: this disk is too full for runs, and mounting another needs root");
     }
     (0..2).for_each(|map| rig.put(&format!("/in/{map}"), "x\n"));
     // The first run is too large for the worker's memory, and the second map damages it.
