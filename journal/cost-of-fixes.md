@@ -1,9 +1,31 @@
 # What the fixes to `e9bd3a6` cost
 
-The troubled night takes as long as before. Renames are about 30% slower, creates and large reads 13%, and large writes 6%. We did not
-look for which fixes are the cause, though a move now writes more rows. Data folders of `e9bd3a6` and `4b73d99` are refused, and nothing converts them.
+At the last timing the troubled night's median was 8% longer, which is within the spread of its runs. Renames are 20% slower (30% at the timing before), random writes 13%, creates 10% and large writes 8%. We did not
+look for which fixes are the cause, though a move now writes more rows. Data folders of `e9bd3a6`, `4b73d99` and `4fc7029` are refused, and nothing converts them.
 
 ## Speed
+
+### At `eca285c`
+
+`e9bd3a6` (before) and `eca285c` (after) were timed as below. These are all the runs.
+
+| | before | after | before | after | before | after | median before | median after |
+|---|---|---|---|---|---|---|---|---|
+| **troubled night, s** | 13.5 | 11.9 | 11.0 | 11.0 | 10.2 | 12.4 | **11.0** | **11.9** |
+| its longest write stall, s | 0.61 | 0.61 | 0.62 | 0.61 | 0.62 | 0.63 | 0.62 | 0.61 |
+| its commit p99, ms | 476 | 506 | 514 | 496 | 513 | 499 | 513 | 499 |
+| its analysts' p99, ms | 26 | 24 | 23 | 23 | 22 | 22 | 23 | 23 |
+| its small jobs' p99, s | 0.34 | 0.24 | 0.36 | 0.27 | 0.22 | 0.27 | 0.34 | 0.27 |
+| writing, MB/s | 999 | 912 | 1,002 | 967 | 1,029 | 920 | 1,002 | 920 |
+| reading, MB/s | 6,378 | 6,158 | 6,128 | 6,844 | 6,057 | 6,024 | 6,128 | 6,158 |
+| random writes, thousands a second | 17.9 | 17.1 | 20.0 | 18.1 | 20.4 | 17.4 | 20.0 | 17.4 |
+| creates, thousands a second | 78.7 | 70.9 | 79.1 | 71.7 | 80.2 | 70.1 | 79.1 | 70.9 |
+| renames, thousands a second | 71.1 | 57.6 | 75.7 | 61.6 | 78.0 | 60.3 | 75.7 | 60.3 |
+| stats, thousands a second | 289 | 297 | 307 | 306 | 330 | 288 | 307 | 297 |
+| processors' wait for the host, s in all | 36 | 12 | 3 | 4 | 1 | 23 | 3 | 12 |
+
+The nights' seeds were 3886430356, 1906528592, 2854933120, 491746650, 3942729643 and 4241800974. For writing, creates and renames every run after is slower than every run before.
+The slowest night of each program is the one in which its processors waited longest. The mount, Python and later fixes were not timed.
 
 ### At `c3b83b6`
 
@@ -113,3 +135,25 @@ Jobs whose tasks look at over 2,000 paths can be resumed again, and snapshots no
 | an administrator | must give the real path where a user's link leads to what only a group may read | [admin-reads-follow-users-link](bugs/admin-reads-follow-users-link.md) |
 | mounts | keep up to 64 MiB for each file being written, and take turns at a file that they may map for writing. Its other writers wait 20 ms or so, or 20 s for a mount that has stopped | [rename-just-after-commit-fails-reader](bugs/rename-just-after-commit-fails-reader.md), [store-of-an-outdated-byte-is-lost](bugs/store-of-an-outdated-byte-is-lost.md) |
 | Python | importing `pactfs.fsspec` wraps the standard library's ways to start threads, processes and pools' tasks; an unrelated thread's write by URL needs `join=False` while a transaction is open | [tracking-of-late-work-harms-sound-programs](bugs/tracking-of-late-work-harms-sound-programs.md), [fsspec-url-on-own-thread-escapes-transaction](bugs/fsspec-url-on-own-thread-escapes-transaction.md) |
+
+### Since `4fc7029`
+
+A job on datanodes that stay full fails after four minutes again, and a worker that is killed holds its pins for 20 s again.
+
+| what | the change | for |
+|---|---|---|
+| wire | `pactfs/6` to `pactfs/7`: leases on files, renewal of a slow put's tickets, an empty frame, `ExpectLasting`, `WorkerEnded`, tasks' records, and a field in a namenode's request for batches | [store-of-an-outdated-byte-is-lost](bugs/store-of-an-outdated-byte-is-lost.md), [put-fails-on-a-very-slow-link](bugs/put-fails-on-a-very-slow-link.md), [replacing-destroys-what-tasks-put-there](bugs/replacing-destroys-what-tasks-put-there.md), [killed-workers-transactions-last-longer](bugs/killed-workers-transactions-last-longer.md), [emptied-namenode-fills-up-again](bugs/emptied-namenode-fills-up-again.md) |
+| namenodes' store and log | format 6 to 7, and 4 to 5: rows for leases, and more in the rows of sessions and of blocks under repair | [store-of-an-outdated-byte-is-lost](bugs/store-of-an-outdated-byte-is-lost.md), [wait-safe-passes-half-repaired-block](bugs/wait-safe-passes-half-repaired-block.md) |
+| jobs' records | `jobs 4` to `jobs 5`, and `win 5` to `win 6`; they hold more, so a large job sooner reaches the limit beyond which it can only be run afresh | [moved-folder-hides-anothers-replacement](bugs/moved-folder-hides-anothers-replacement.md) |
+| a first start | waits for every datanode that has a key, and namenodes' files list them | [silent-datanodes-go-unheard](bugs/silent-datanodes-go-unheard.md) |
+| a namenode's unreadable store | keeps its room until an operator removes it | [short-log-speaks-for-unreadable-store](bugs/short-log-speaks-for-unreadable-store.md) |
+| a file that a mount may map for writing | a mount that is paused or killed stalls its other writers for 20 s, or 25 s across a failover, and so can any user who may write it; a writer with a shorter `--timeout` fails | [store-of-an-outdated-byte-is-lost](bugs/store-of-an-outdated-byte-is-lost.md), [unsynced-store-mixes-with-later-write](bugs/unsynced-store-mixes-with-later-write.md) |
+| a connection that has just been slow | is given up after 15 to 20 s of silence, not 5 | [put-fails-on-a-very-slow-link](bugs/put-fails-on-a-very-slow-link.md) |
+| `forget` | needs `--force` for a datanode that has ever lost a copy, while any block is missing | [forget-passes-drained-unmounted-disk](bugs/forget-passes-drained-unmounted-disk.md) |
+| a sort of very many maps | slows once its indexes outgrow their budgets: 83 s, not 23, for 4,000 maps with `--memory 256MiB` | [indexes-of-runs-fill-a-worker](bugs/indexes-of-runs-fill-a-worker.md) |
+| tasks | can leave nothing above `$PACTFS_OUT`, nor in an output that is to be replaced | [results-above-the-output-are-lost](bugs/results-above-the-output-are-lost.md), [replacing-destroys-what-tasks-put-there](bugs/replacing-destroys-what-tasks-put-there.md) |
+| jobs on full namenodes | beyond a shared 1 MiB, lose their last lines of log, and wait to start | [submitted-jobs-use-up-reserve](bugs/submitted-jobs-use-up-reserve.md) |
+| task accounts | never pass on by themselves, so an operator must free a range that is used up | [account-passes-on-with-files](bugs/account-passes-on-with-files.md) |
+| a copy of over 4,096 pieces | conflicts with any write to its original | [million-pieces-cannot-be-copied](bugs/million-pieces-cannot-be-copied.md) |
+| commands | `cp` follows a link unless it has `-r`, and `batch` refuses fields that it does not know | [cp-copies-link-not-file](bugs/cp-copies-link-not-file.md), [batch-ignores-misspelt-field](bugs/batch-ignores-misspelt-field.md) |
+| Python | closing an empty or compressed file scans the heap, about 11 ms | [file-published-beneath-open-writer](bugs/file-published-beneath-open-writer.md) |
