@@ -10,4 +10,4 @@
 
 **Cost.** The commit of a task that has made some hundreds of links may now run on a thread of its own.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read it, and looked for the same mistake in large copies. Counting the pieces to be borrowed is not paid for, but a request with a copy never runs on the shared threads.

@@ -104,7 +104,7 @@ A copy of `burst-of-submissions-blocks-all-jobs` with the new field exits 0. The
 **Undoing the passing on of accounts.** `an_account_passes_on_only_when_the_operator_frees_it` had replaced three tests. It was not as strict: its account owns a file, so a worker that searched for files and ignored
 running workers, processes and keys would pass it. Nor did anything still check what a killed worker's task had left. `no_account_passes_on_for_having_no_worker_process_or_key_nor_while_it_has_one` restores the three refusals,
 and `a_freed_account_brings_nothing_that_a_killed_worker_would_have_removed` the rest. That an id passes on by itself is rightly no longer demanded. The same commit's change to `mount/moved_folders.rs` only renames a folder.
-The one test could also hang, and did so once: an attempt of the job that it had cancelled took the freed id. It now restarts the worker after cancelling, and demands the same. That change is yet to be checked independently.
+The one test could also hang, and did so once: an attempt of the job that it had cancelled took the freed id. It now restarts the worker after cancelling, and demands the same. [A fourth review](#a-fourth-review-leases-renewals-loans-and-records) has checked that change.
 The runbook's `grep` also printed a line for each cluster's own file, and now does not.
 
 **Only read.** Uploads in parts and their renewal, the frames that say that another is still arriving, an administrator's cancelling, and the rights with which a job is retired. No link was found that any of them follows. So were the borrowing of a large copy's pieces, most of the leases on files, and the new picture of a job's reads, which all came during the review. These were not measured:
@@ -115,3 +115,27 @@ The runbook's `grep` also printed a line for each cluster's own file, and now do
 - A user's eight long requests and four settlings can each keep a processor busy for as long as she likes.
 
 **Not tried.** A failover during staging, forged runs in the shuffle, a worker that may not mount, the dashboard, and anything under systemd.
+
+## A fourth review: leases, renewals, loans and records
+
+An independent review read the third's six fixes, and found nothing wrong with them. It then took up the newest requests. Times are of a debug build on a very busy machine.
+
+| found | |
+|---|---|
+| [Waiting requests filled the coordinator](../bugs/waiting-requests-fill-the-coordinator.md) | fixed |
+| [Abandoned requests for a lease kept it busy](../bugs/abandoned-lease-requests-hold-the-coordinator.md) | fixed |
+| [A forged name of a snapshot swelled a job's error](../bugs/forged-snapshot-name-swells-an-error.md) | fixed |
+
+| sent, and held | |
+|---|---|
+| commits behind a lease | While 18,000 of one user's waited, and when they were let go, another's waited 0.33 s at most. |
+| one lease after another | A commit of 50,000 files met up to 1,000 leases in turn. It takes a new place in each file's queue whenever it is sent back, but the coordinator grew by only 40 MiB more than when it got through early. |
+| forged records | Over 12,000 random sets, with moves of folders into themselves and impossible positions, were settled and compared with no network. None panicked. `records_that_make_no_sense_panic_no_scheduler` keeps 300. |
+
+**The changed test.** `an_account_passes_on_only_when_the_operator_frees_it` is as strict. Both users are still refused, and the id still passes to a worker that is running and has been refused it. The second refusal now comes from a worker that has just started, which is no easier.
+What made it hang is not a bug: an attempt that is on its way when its job is cancelled may still make its folder, and so gives its own submitter an account, as it would have a moment earlier. No two users share one, and the operator can free it again.
+
+**Timing.** The tests of accounts, of hostile leases and of stalls passed three times on two processors. The last compare the processor time of one thread, and not the clock.
+
+**Only read.** A renewal needs its sender's own fresh ticket, a revocation is heeded before it, and renewals are forgotten as their tickets expire. Empty frames prolong the patience of no connection but their own. `OpenSession`'s `first` counts only together with the key that sent it.
+A loan is made only of a file that its borrower may read, and any change to that file is a conflict. The third review's other suspected costs were not measured.

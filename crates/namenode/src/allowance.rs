@@ -31,6 +31,8 @@ const SLOW_ROW_GAP: Duration = Duration::from_secs(1);
 const SLOW_ROWS_MAX: usize = 10_000;
 /// What a request costs the sequencer apart from the transactions that it names, in such transactions.
 const REQUEST_COST: usize = 16;
+/// Each request that leaves the queue for a file's lease wakes all the others.
+const LEASE_REQUESTS_MAX: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Allowances(Mutex<FxHashMap<String, Allowance>>);
@@ -39,6 +41,7 @@ struct Allowance {
     /// A permit for each transaction that the user's renewals may have the sequencer look at.
     bookkeeping: Arc<Semaphore>,
     long_commits: Arc<Semaphore>,
+    lease_requests: Arc<Semaphore>,
     /// The user's rows in the reserve: the sum of the two below.
     rows: usize,
     next_slow_row: Instant,
@@ -52,6 +55,7 @@ impl Allowance {
         Self {
             bookkeeping: Arc::new(Semaphore::new(listed_max)),
             long_commits: Arc::new(Semaphore::new(1)),
+            lease_requests: Arc::new(Semaphore::new(LEASE_REQUESTS_MAX)),
             rows: 0,
             next_slow_row: Instant::default(),
             of_open_sessions: BTreeMap::new(),
@@ -99,6 +103,11 @@ impl Coordinator {
     /// One at a time, so that others' commits get in between.
     pub(crate) async fn admit_long_commit(&self, user: &User) -> OwnedSemaphorePermit {
         self.with_allowance(&user.name, |it| it.long_commits.clone()).acquire_owned().await.expect("never closed")
+    }
+
+    pub(crate) fn admit_lease_request(&self, user: &str) -> Result<OwnedSemaphorePermit, Refusal> {
+        let admitted = self.with_allowance(user, |it| it.lease_requests.clone()).try_acquire_owned();
+        admitted.map_err(|_| Refusal::Busy(format!("{user} is waiting for too many mapped files")))
     }
 
     /// Refuses a request that would add `rows` to the ledger, if its user has had his share of the reserve.

@@ -196,6 +196,7 @@ impl Coordinator {
             self.change_for(peer, |_, _| ()).await?;
             return Err(Error::expired(format!("session {session} has expired")).into());
         };
+        let _place = self.admit_lease_request(&session.user.name)?;
         self.check_ledger_room(&session.user, 1)?;
         self.check_may_write(&session, applicant, &path, inode).await?;
         let claim = Arc::new(self.file_leases.claim([inode], session.holder()));

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
 use pactfs_host::{Host, LocalDisk, Network};
 use pactfs_namenode::{Config, Namenode, PeerSide, VitalSide};
 use pactfs_net::{Authority, CoordinatorLink, LinkError, TlsNetwork};
@@ -419,4 +420,24 @@ async fn a_lease_whose_recall_is_ignored_is_broken() {
     let lease = holder.take_lease(holder.make_file(0o644).await).await.unwrap();
     writer.truncate(0).await.unwrap();
     assert_eq!(holder.standing(lease).await, Standing::Ended);
+}
+
+/// Each that leaves a file's queue wakes all the others, even when their callers have long gone.
+#[tokio::test]
+async fn only_so_many_of_a_users_requests_wait_for_leases() {
+    let namenodes = Namenodes::start(|_| ());
+    let (ada, eve) = (namenodes.session(Role::User, "ada").await, namenodes.session(Role::User, "eve").await);
+    let inode = ada.make_file(0o666).await;
+    let lease = ada.take_lease(inode).await.unwrap();
+    let request = Request::TakeLease { session: eve.id, path: path("/f"), inode };
+    let ask = || eve.link.call_each(&request, Duration::from_secs(600));
+    let mut requests = FuturesUnordered::from_iter((0..1025).map(|_| ask()));
+    // On a busy machine some are turned away for overload.
+    while !format!("{:?}", requests.next().await).contains("too many mapped files") {
+        requests.push(ask());
+    }
+    assert_eq!(ada.take_lease(inode).await, Ok(lease));
+    ada.ask(Request::ReturnLease(lease)).await.unwrap();
+    while requests.next().await.is_some() {}
+    eve.take_lease(inode).await.unwrap();
 }

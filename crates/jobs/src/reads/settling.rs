@@ -128,7 +128,7 @@ impl Settled {
             Some(Look::At(path, aspect)) => {
                 (path.to_string(), if is_listing(*aspect) { "listed" } else { "looked at" })
             }
-            Some(Look::Snapshot(Some(name))) => (format!("the snapshot {name}"), "read"),
+            Some(Look::Snapshot(Some(name))) => (format!("the snapshot {name:.200}"), "read"),
             Some(Look::Snapshot(None)) => ("the list of snapshots".to_owned(), "read"),
             None => match self.first_diverted(files).await? {
                 Some(path) => (path.to_string(), "wrote to"),

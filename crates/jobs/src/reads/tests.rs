@@ -373,3 +373,95 @@ async fn missing_parents_may_be_merged_with_a_listed_folder_that_is_moved_there(
     assert!(!is_stale("ls-l d/s | rm d/s/a & mv d f & put f/s/a 7").await);
     assert!(is_stale("ls d | mv d f & put f/s/new 7 | !put f/other 8").await);
 }
+
+/// A submitter can write her tasks' records herself.
+mod forged {
+    use std::num::Wrapping;
+
+    use pactfs_client::{Aspect, Look};
+    use pactfs_types::InodeId;
+
+    use super::super::digests::{Thing, Version};
+    use super::super::{Heed, Left, Sighting};
+    use super::*;
+
+    fn any_path(rng: &mut StdRng) -> FsPath {
+        let top = ["", "/top/x", "/top/x", "/.pactfs"].choose(rng).unwrap();
+        let names = (0..rng.random_range(0..4)).map(|_| *["a", "d", "l", "é"].choose(rng).unwrap());
+        format!("{top}/{}", Vec::from_iter(names).join("/")).parse().unwrap()
+    }
+
+    fn any_position(rng: &mut StdRng) -> Position {
+        Position(*[0, 1, 2, 3, u64::MAX].choose(rng).unwrap())
+    }
+
+    fn any_txn(rng: &mut StdRng) -> TxnId {
+        TxnId { session: SessionId(1), seq: rng.random_range(0..3) }
+    }
+
+    fn any_thing(rng: &mut StdRng) -> Thing {
+        let (changed_by, changed, changed_before_job) = (any_txn(rng), any_position(rng), any_position(rng));
+        let file =
+            Thing::File(InodeId { txn: any_txn(rng), index: 2 }, Version { changed_by, changed, changed_before_job });
+        let digest = Wrapping(rng.random_range(0..2));
+        *[Thing::Nothing, Thing::Folder, Thing::Link(digest), Thing::Refusal(digest), file, file].choose(rng).unwrap()
+    }
+
+    fn any_sightings(rng: &mut StdRng) -> Vec<Arc<Sighting>> {
+        use Aspect::*;
+        let count = rng.random_range(0..4);
+        let one = |_| {
+            let (path, digest) = (any_path(rng), Wrapping(rng.random_range(0..2)));
+            let aspect = *[Name, Target, Note, Names, Entries, Notes, Tree].choose(rng).unwrap();
+            let heed = *[Heed::Passed, Heed::Looked, Heed::Followed, Heed::Missed].choose(rng).unwrap();
+            Arc::new(match rng.random_range(0..5) {
+                0 => Sighting::Listing(path, aspect, digest),
+                1 => Sighting::Question(path, aspect),
+                2 => Sighting::Other(Look::At(path, aspect), digest),
+                _ => Sighting::Name(path, any_thing(rng), heed),
+            })
+        };
+        (0..count).map(one).collect()
+    }
+
+    fn any_reads(rng: &mut StdRng) -> Reads {
+        let count = rng.random_range(0..4);
+        let one = |_| {
+            let kinds = [Left::Thing(any_thing(rng)), Left::Folder, Left::Parent, Left::Moved(any_path(rng))];
+            (any_path(rng), kinds.choose(rng).unwrap().clone())
+        };
+        Reads {
+            left: (0..count).map(one).collect(),
+            seen: any_sightings(rng),
+            snapshot: any_position(rng),
+            pinned: any_sightings(rng),
+            pinned_at: any_position(rng),
+            commit: Some((any_txn(rng), any_position(rng))),
+            ..Reads::default()
+        }
+    }
+
+    #[tokio::test]
+    async fn records_that_make_no_sense_panic_no_scheduler() {
+        let mut world = World::new("");
+        for seed in 0..std::env::var("SEEDS").map_or(300, |seeds| seeds.parse().unwrap()) {
+            let (rng, now) = (&mut StdRng::seed_from_u64(seed), world.now());
+            let tasks = Vec::from_iter((0..rng.random_range(1..4)).map(|_| any_reads(rng)));
+            let output = rng.random_bool(0.5).then(|| any_path(rng));
+            if let Ok(settled) = Settled::new(&tasks, (&now, any_position(rng)), &now, output.as_ref()).await {
+                _ = settled.compare(&now).await;
+            }
+        }
+    }
+
+    /// It becomes the job's error, which goes into every answer that lists the job.
+    #[tokio::test]
+    async fn a_huge_name_of_a_snapshot_is_not_quoted_whole() {
+        let now = World::new("").now();
+        let sighting = Sighting::Other(Look::Snapshot(Some("x".repeat(1 << 20))), Wrapping(1));
+        let tasks = [Reads { seen: vec![sighting.into()], ..Reads::default() }];
+        let settled = Settled::new(&tasks, (&now, Position(0)), &now, None).await.unwrap();
+        let bytes = settled.compare(&now).await.unwrap().unwrap().len();
+        assert!(bytes < 1000, "{bytes}");
+    }
+}

@@ -1,6 +1,7 @@
 //! Small requests that would cost a node a great deal.
 
 use pactfs_host::Frame;
+use pactfs_types::op::Answer;
 use pactfs_types::wire;
 
 use super::*;
@@ -110,4 +111,32 @@ fn a_worker_does_not_read_a_huge_bundle() {
     target.cluster.start("worker1").unwrap();
     target.cluster.try_sh("pactfs job wait a");
     assert!(target.cluster.peak_memory_mib("worker1") < 500);
+}
+
+/// Here they are repeats of a commit that waits for a lease.
+#[tokio::test]
+async fn requests_that_wait_count_for_what_they_take() {
+    let target = Target::new();
+    let eve = target.peer(Role::User, "eve");
+    target.cluster.sh("echo x | pactfs put - /f; pactfs chmod 666 /f");
+    let answer = eve.ask(query(vec![vec![Op::Stat { path: path("/f"), follow: true }]])).await;
+    let Ok(Response::Results(results)) = answer else { panic!("{answer:?}") };
+    let Ok([Answer::Stat(stat)]) = results[0].as_deref() else { panic!("{results:?}") };
+    eve.ask(Request::TakeLease { session: eve.open_session().await, path: path("/f"), inode: stat.inode })
+        .await
+        .unwrap();
+    let (txn, steps) = (eve.begin().await, vec![vec![Op::Truncate { path: path("/f"), size: 0 }]]);
+    let (start, receipts) = (Start::Fresh, vec![]);
+    let commit = Execute { txn, start, number: 0, steps, receipts, commit: true, waits_for_room: false };
+    let head = wire::encode(&Request::Execute(commit));
+    let mut connections = Vec::new();
+    for _ in 0..14 {
+        let Ok(mut raw) = eve.network.connect(eve.coordinator.addr()).await else { break };
+        (1..=16_000).for_each(|call| raw.sender.send(Frame { call, head: head.clone(), body: Bytes::new() }));
+        raw.sender.send(Frame { call: 0, head: wire::encode(&Request::Status), body: Bytes::new() });
+        raw.receiver.receive().await;
+        connections.push(raw);
+    }
+    let peak_mib = target.cluster.peak_memory_mib(&target.coordinator);
+    assert!(peak_mib < 2000, "the coordinator has used {peak_mib} MiB");
 }

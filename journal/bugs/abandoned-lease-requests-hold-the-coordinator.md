@@ -1,0 +1,13 @@
+# Requests for a lease kept the coordinator busy long after their sender had gone
+
+**Showed.** A user asked 90,000 times for the lease on a file that she could write, and gave up. Three of the coordinator's processors were still busy half a minute later, and an administrator's request for that lease got no answer in 15 s. Commits to another file waited 0.2 s at most. An independent review found it.
+
+**Cause.** Each request that leaves a file's queue wakes all the others, and their number had no bound but that on a user's memory.
+
+**Fix.** A user has at most 1,024 such requests under way. Any more are told to come back, as in overload.
+
+**Test.** `only_so_many_of_a_users_requests_wait_for_leases`, in `crates/namenode/tests/service.rs`. Without the fix nothing is refused, and its first form was still waiting when it was stopped.
+
+**Cost.** A user's mounts wait for at most 1,024 leases at a time. Leases that are held do not count.
+
+**Attempt to break it.** None yet.
