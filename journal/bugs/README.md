@@ -386,6 +386,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [truncations-scan-without-bound](truncations-scan-without-bound.md) | One commit's truncations could keep the sequencer for as long as their user liked |
 | [twice-moved-file-hides-anothers-change](twice-moved-file-hides-anothers-change.md) | A job that had read two versions of a file was called up to date, because its tasks moved it before and after the change |
 | [two-local-clusters-take-one-port](two-local-clusters-take-one-port.md) | Two local clusters that were made at the same moment took the same ports |
+| [two-removals-wait-for-each-others-leases](two-removals-wait-for-each-others-leases.md) | Two mounts that removed names of files which they had stored to waited 20 s for each other |
 | [two-workers-share-an-account](two-workers-share-an-account.md) | Two workers on one machine gave two users the same account |
 | [unanswered-cancellation-ends-next-job](unanswered-cancellation-ends-next-job.md) | A `job cancel` that gave up on the schedulers could end a second job |
 | [undecided-commit-is-cut-after-restores](undecided-commit-is-cut-after-restores.md) | A namenode cuts the last copy of its last commits, if the others were restored from backups that lack only those |

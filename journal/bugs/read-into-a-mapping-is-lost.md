@@ -2,18 +2,34 @@
 
 **Showed.** An independent review had one program read a file of an everyday mount, 1 MiB at a time, into a mapping of another, with an `msync` after every fourth. Every call succeeded, and
 about 300 of 16,384 pages held zeros. `e9bd3a6` got that right, but it too loses the bytes if the mapped file is opened during such a read.
+A second review lost them in three tries of four with a lone program that gave the file its size by a `write`, as NumPy's `memmap` does.
 
 **Cause.** A read that goes past the page cache pins its buffer's pages, and fills them when the answer comes. The kernel drops a file's pages whether they are pinned or not, so the
-bytes go to pages that belong to no file. The mount had them dropped after each commit of their own stores, and all at once when it had 256 MiB of them.
+bytes go to pages that belong to no file. The mount had them dropped after each of its own commits, and all at once when it had 256 MiB of them. The kernel also dropped them at each `open`, and when a `stat` showed a new time.
 
-**Fix.** In part. Under a lease, the commit of stores drops no page, and at 256 MiB the newest quarter stays. So a lone program that fills a mapping in order loses nothing.
+**Fix.** In part. Under a lease nobody else can have changed the file, so an `open`, a `stat` and the mount's own commits now drop no page. What a `write` or a truncation must drop has gone before that call returns.
+At 256 MiB the newest quarter stays. So a lone thread that fills a mapping in order loses nothing, whoever looks on.
 
-**The rest is open.** Pages are still dropped when the lease is recalled and after a `write`, and by the kernel at each `open` and when a `stat` shows a new time. We looked for a way to put a drop off, or
-to report it, and found none. The mount is not told where a read's buffer is, the pages are pinned before it hears of the read, and of `O_DIRECT` on another filesystem it never hears. A lease
-cannot be returned with pages left, and the kernel has no notification that spares pinned ones.
+**The rest is open.** The read must be from an everyday mount or by `O_DIRECT`, and one of these must happen to the mapped file during it:
 
-**Test.** The two `mount::outdated_pages::what_is_read_into_a_mapping_outlasts_...`, whose programs lost bytes before the fix. `bugs/open/read-into-a-mapping-is-lost` shows what is left.
+- Anybody on that mount calls `mmap` on it, truncates it, or writes to those pages. A write that extends the file counts for its last page.
+- Its lease is recalled, since another client writes it, or another mount wants pages of it and has it open for both reading and writing. Or the lease is broken, or could not be had.
+- The mount comes to have over 256 MiB of its pages, and these are not among the 64 MiB that it served last.
+- Another mount shortened it, or moved the end that an append went to, and the kernel is only now told. Or some of its writes are lost.
+- The mapping is under `run --mount` or a task's `mount`, where there is no lease, and the file is opened or its size or time changes.
 
-**Cost.** None. Fewer pages are read again.
+We saw losses from `mmap`, a truncation and a recall. The others come from reading the code. `chmod`, `link`, `rename` and a reader on another mount lost nothing.
 
-**Attempt to break it.** None yet.
+**Why no whole fix is possible.** The kernel drops the pages at `mmap` and after a truncation without asking, and no notification of ours spares a pinned page. A lease cannot be returned with pages left, since only a drop
+makes the next store fault. Nor can a drop be put off until the reads are over, or the loss reported. The pages are pinned before the mount hears of the read, and of `O_DIRECT` on another filesystem it never hears.
+All that it sees is a page that comes back unchanged and is later asked for again. A program that stores a byte's own value, or whose read was of the same bytes, sends just the same requests. And a page that was cleaned
+between the pin and the drop does not come back at all. To refuse such pages would [refuse sound programs](idle-store-is-refused.md), and still miss that last case.
+
+Two ways would narrow it further, and were weighed but not built. Reads through the page cache pin nothing, but they show [the padding of a growing file](sendfile-can-copy-padding.md) to every `read`, and leave `O_DIRECT`.
+Holding a drop until this mount's reads have been answered misses those of which it has yet to hear and all others', and a stalled read would cost the lease.
+
+**Test.** The five `mount::outdated_pages::what_is_read_into_a_mapping_outlasts_...`, whose programs lost bytes before their fixes. `bugs/open/read-into-a-mapping-is-lost` shows what is left. It used to open the file, and now maps it again.
+
+**Cost.** Under a lease, a `write` that extends the file takes two more notifications. Fewer pages are read again.
+
+**Attempt to break it.** An [independent review](../reviews/mount-fixes.md#a-fourth-review-what-drops-pages) of the first part found the lone program above, and added the rest. Nobody else has tried to break that.

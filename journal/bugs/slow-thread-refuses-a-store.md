@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read it, ran its test on a very busy machine, and met no refusal in random stores, appends and truncations on two mounts.

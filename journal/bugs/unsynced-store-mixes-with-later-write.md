@@ -12,6 +12,5 @@ Such a commit can wait behind a rename on its mount, which waits for a commit th
 In random calls by nine processes on three mounts, with stores left unsynced, all nine met wrong bytes before the fix, and none after it.
 
 **Cost.** Whoever recalls a lease also waits for the holder's stores to commit, for 20 s at most, as when the namenodes are full. After a write-back, `msync` asks about its lease after its commit, and not beside it.
-Two mounts can still wait 20 s for each other, and then get `ESTALE`, if each removes or replaces a file that it has just stored to while it commits to the other's. We have not seen that.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An [independent review](../reviews/mount-fixes.md#a-fourth-review-what-drops-pages) made [two mounts wait for each other](two-removals-wait-for-each-others-leases.md), which is fixed. Beside jobs, compaction and random truncations it met no wrong byte.

@@ -97,3 +97,19 @@ eviction, reopening, `pactfs write`, and transactions that write two of the file
 | `a_store_that_may_have_been_missed_is_reported` | Its replacement was weaker. It stored after the other's write, where the old one stored before it, and in the old order two cases gave mixed bytes and no error. All five are back, in `a_store_that_was_not_synced_comes_before_anothers_later_write`, which demands the right bytes. |
 | the other new tests of `outdated_pages.rs` | The programs of four were run on `4fc7029`, and fail there. That of the forgotten file passes there, since it guards against a mistake in the leases themselves. |
 | planted bugs 6, 8 and 11 | As strict: only context changed. The mount's five apply, and still break what they say. They were read, and not run. |
+
+## A fourth review: what drops pages
+
+- Fixed: [two removals that waited for each other](../bugs/two-removals-wait-for-each-others-leases.md).
+- Narrowed again, and open: [a `read` into a mapping](../bugs/read-into-a-mapping-is-lost.md). Twelve things were done to a file while such a read waited. Seven lost its bytes before, and three still do.
+- **Random calls** by four processes on two mounts, against a plain model of three files: truncations to any size, stores, writes, appends, loads, `sendfile`, opens, stats, mapping again, `pactfs cat`, and stores under `run --mount`.
+  Each process had a file to itself for a few calls, and synced only after the last. With this review's fixes, over 4,000 calls met no difference and no error.
+- **A mount stored to a file for 80 s** while twelve tasks wrote it through `mount` and read it through `data`, a datanode was killed, and the file was compacted. No task was tried twice, no `msync` failed,
+  every byte was right, and no block was left short of copies.
+- **Only read:** the second look at a queued lease's path. **Not tried:** these random calls with faults, or with truncations that overlap other calls.
+
+| changed test | verdict |
+|---|---|
+| `a_store_that_was_not_synced_comes_before_anothers_later_write` | As strict as `a_store_that_may_have_been_missed_is_reported`. It has the same stores and writes in the same order, each ended both by `msync` and by `close`, and demands exact bytes where that took an error. That a doubt is told only once is checked by `a_store_under_a_lease_that_was_broken_is_reported_once`, for `msync` alone. |
+| `freeze`, in the same file | As strict. It only passes over threads that have ended. |
+| `bugs/open/read-into-a-mapping-is-lost` | Changed by this review, and checked by nobody else. Its old case is fixed, and is in the suite. |

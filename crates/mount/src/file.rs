@@ -337,6 +337,11 @@ impl Tree {
             return unless_gone(self.learn(node, state, stat).await);
         }
         let truncation = Transcript::of_truncation(stat.size, stat.mtime_ns);
+        if node.tenure.is_leased() && !node.pages.has_shrunk() {
+            // The kernel knows the old size, and drops the pages before the call returns. A later drop could meet a read(2).
+            state.stat = stat.clone();
+            node.pages.note_truncate(stat.size);
+        }
         state.set_stat(node, stat);
         self.outdate(node, state, Done::Writes(Some(truncation))).await;
         node.pages.note_truncate(state.stat.size);
@@ -571,8 +576,9 @@ impl Tree {
             // By their next read the file may have gone. If all this fails, that read tries again.
             _ if state.readers > 0 => match (self.find_version(node, state, Access::default()).await, old) {
                 (Ok((version, stat)), _) => {
-                    // The pages have those already. To drop them would lose what a read(2) is about to put in one.
-                    if matches!(done, Done::Stores(_)) && node.tenure.is_leased() {
+                    // The pages have our stores, and those that we wrote to have gone. To drop the rest would lose what a
+                    // read(2) is about to put in one.
+                    if node.tenure.is_leased() {
                         state.stat = stat.clone();
                     }
                     state.adopt(node, version, stat);

@@ -122,6 +122,7 @@ impl Kernel {
         let mut state = self.tree.lock(node).await?;
         let told = state.shown();
         let opened = self.tree.open(node, &mut state, Opening { is_reserved: reservation.is_some(), ..opening }).await;
+        let may_be_pinned = node.tenure.is_leased() && node.pages.has_updaters() && node.pages.may_have_pages();
         let (handle, stat) = (self.transfers.add(self.reservations.note(&self.tree, thread, opened)?), state.shown());
         drop(state);
         if is_transaction && told != stat {
@@ -132,6 +133,8 @@ impl Kernel {
             node.pages.note_forcing(thread);
         } else if !is_transaction && !node.pages.has_shrunk() {
             self.page_cache.mend(node, thread).await;
+            // What is left is up to date, and a read(2) may be about to put bytes in it.
+            flags.set(FopenFlags::FOPEN_KEEP_CACHE, may_be_pinned);
         }
         Ok((OpenResponse::new(handle, flags), stat))
     }
@@ -161,12 +164,14 @@ fn opening(flags: OpenFlags) -> Opening {
 impl AsyncFilesystem for Kernel {
     async fn init(&self, config: &mut KernelConfig) -> io::Result<()> {
         // A kernel that refuses any of these is only slower, or slower to notice changes to an open file.
-        for wish in [InitFlags::FUSE_ATOMIC_O_TRUNC, InitFlags::FUSE_AUTO_INVAL_DATA, InitFlags::FUSE_PARALLEL_DIROPS] {
+        for wish in [InitFlags::FUSE_ATOMIC_O_TRUNC, InitFlags::FUSE_PARALLEL_DIROPS] {
             _ = config.add_capabilities(wish);
         }
         // Before Linux 6.6 this is refused, and so is a shared mapping of a file that is read past the page cache.
         _ = config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
         if self.tree.is_transaction() {
+            // Elsewhere we drop outdated pages ourselves, and a new time may be only that of their own stores.
+            _ = config.add_capabilities(InitFlags::FUSE_AUTO_INVAL_DATA);
             _ = config.set_max_readahead(KERNEL_AHEAD_BYTES);
         }
         _ = config.set_max_write(TRANSFER_BYTES);

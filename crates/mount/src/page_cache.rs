@@ -72,7 +72,7 @@ struct Facts {
     is_polled: bool,
     /// The thread that may have yet to take in an answer that the kernel cannot disregard, and since when.
     forced: Option<(u32, Instant)>,
-    /// The handles that can both read and write, and so map for writing. Opening one drops the pages.
+    /// The handles that can both read and write, and so map for writing. Opening the first drops the pages.
     updaters: usize,
     twins: Twins,
     /// What the kernel's size was to be raised to when the lease was taken, unless the file has shrunk since.

@@ -13,7 +13,7 @@
 //! |---|---|
 //! | Dropping a page waits for the read that is filling it, which may be waiting for the next lease. | Only the gaps between unanswered fills are dropped. Those fills are made again under the next lease. |
 //! | Dropping a page waits for its write-back, which waits for the node's lock. | A write-back is then answered as soon as it is in that lock's queue. |
-//! | A commit waits for a rename here, which waits for a commit to a file that another mount has leased. | Renames and removals [make way](Tree::with_priority), unless they take the name of a file that has a tenant. |
+//! | A commit waits for a rename here, which waits for a commit to a file that another mount has leased. | Renames and removals [make way](Tree::with_priority), and let go of the file that is to lose its name. |
 //! | Unanswered fills count against the kernel's limit on requests, as write-backs do. | That limit is as high as it can be. |
 
 use std::collections::BTreeMap;
@@ -117,10 +117,6 @@ impl Tenure {
 
     pub async fn is_shut(&self) {
         self.until(|terms| terms.phase == Phase::Shut).await;
-    }
-
-    pub fn is_vacant(&self) -> bool {
-        self.0.borrow().phase == Phase::Vacant
     }
 
     /// If so, another's commit has outdated no page, or the tenant is about to hear of it.

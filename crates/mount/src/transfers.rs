@@ -158,6 +158,10 @@ impl Transfers {
         // The kernel's offset for an append is where it last saw the end, which another mount may have moved.
         let at = if flags.0 & O_APPEND != 0 && !is_from_cache { WriteAt::End } else { WriteAt::Offset(offset) };
         let mut written = self.tree.write(&file, &mut state, at, data).await;
+        if matches!(at, WriteAt::End) && state.shown().size != end && file.node.tenure.is_leased() {
+            // It is not in the pages that are dropped below, and its commit will drop none.
+            file.node.pages.note_state(state.shown().size, true);
+        }
         // `O_SYNC` includes this, and the kernel adds it for `RWF_DSYNC`. It sends no fsync after a write past its cache.
         if written.is_ok() && flags.0 & O_DSYNC != 0 && is_shared {
             written = self.tree.settle(&file.node, &mut state).await;
@@ -168,6 +172,10 @@ impl Transfers {
         drop(state);
         if written.is_ok() && is_shared {
             self.page_cache.before_written(&file.node, offset..end).await;
+            if file.node.tenure.is_leased() && !file.node.pages.has_shrunk() {
+                // Left to the poller, the drop that growth takes could meet the program's next read(2).
+                self.page_cache.mend(&file.node, 0).await;
+            }
         }
         written
     }

@@ -109,17 +109,13 @@ impl Tree {
         work.await
     }
 
-    async fn lock_names(&self, doomed: Option<&Doomed<'_>>) -> RwLockWriteGuard<'_, ()> {
-        // The overdue work could be waiting for that file's lock.
-        let may_make_way = doomed.is_none_or(|doomed| doomed.node.tenure.is_vacant());
+    /// Gives nothing if it must make way.
+    async fn lock_names(&self) -> Option<RwLockWriteGuard<'_, ()>> {
         let mut locking = pin!(self.names.write());
         loop {
             match tokio::time::timeout(PATIENCE, &mut locking).await {
-                Ok(names) => return names,
-                Err(_) if may_make_way && !self.overdue.is_closed() => {
-                    locking.set(self.names.write());
-                    self.overdue.closed().await;
-                }
+                Ok(names) => return Some(names),
+                Err(_) if !self.overdue.is_closed() => return None,
                 Err(_) => {}
             }
         }
@@ -310,8 +306,7 @@ impl Tree {
 
     pub async fn remove(&self, name: &Name, what: Removal) -> Result<()> {
         let node = self.node_at(name).await?;
-        let mut doomed = self.doom(node.as_deref()).await?;
-        let _names = self.lock_names(doomed.as_ref()).await;
+        let (mut doomed, _names) = self.doom_and_lock_names(node.as_deref()).await?;
         let mut checks = Step::new();
         let path = self.locate(name, &mut checks)?;
         self.run_removal(doomed.as_mut(), &path, checks, Op::Remove { path: path.clone(), what }).await?;
@@ -324,8 +319,7 @@ impl Tree {
         if let Some(moved) = &moved {
             self.settle_for_new_name(moved).await?;
         }
-        let mut doomed = self.doom(replaced.as_deref().filter(|_| replace)).await?;
-        let _names = self.lock_names(doomed.as_ref()).await;
+        let (mut doomed, _names) = self.doom_and_lock_names(replaced.as_deref().filter(|_| replace)).await?;
         let mut checks = Step::new();
         let (from, to) = (self.locate(old, &mut checks)?, self.locate(&new, &mut checks)?);
         self.run_removal(doomed.as_mut(), &to, checks, Op::Rename { from, to: to.clone(), replace }).await?;
@@ -334,6 +328,21 @@ impl Tree {
             self.nodes.lock().rename(moved.number, old, Some(new));
         }
         Ok(())
+    }
+
+    async fn doom_and_lock_names<'a>(
+        &self,
+        node: Option<&'a Node>,
+    ) -> Result<(Option<Doomed<'a>>, RwLockWriteGuard<'_, ()>)> {
+        loop {
+            let doomed = self.doom(node).await?;
+            if let Some(names) = self.lock_names().await {
+                return Ok((doomed, names));
+            }
+            // The overdue work could be waiting for that file's lock.
+            drop(doomed);
+            self.overdue.closed().await;
+        }
     }
 
     /// Readies a file for the loss of a name.

@@ -102,6 +102,120 @@ fn two_mounts_that_rename_do_not_wait_for_each_others_leases() {
     assert_eq!(cluster.sh(&python(&cluster, program)), "  14BBBBBBBBBBBBBBB   14BBBBBBBBBBBBBBB\n");
 }
 
+/// As above, but what queues up is the removal of a name of the very file whose stores must commit.
+#[test]
+fn two_mounts_that_remove_what_they_have_stored_to_do_not_wait_for_each_others_leases() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = [Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there")];
+    cluster.sh("printf AAAA | tee here/here >here/there; mkdir here/here.d here/there.d");
+    let program = r#"
+        import ctypes, concurrent.futures
+        def work(own, other):
+            names = [f"{own}/{own}.d/{count}" for count in range(10)]
+            [os.link(f"{own}/{own}", name) for name in names]
+            with open(f"{own}/{own}", "r+b", 0) as file, open(f"{own}/{other}", "ab", 0) as theirs:
+                pages = (ctypes.c_char * 4).from_buffer(mmap.mmap(file.fileno(), 4))
+                for count, name in enumerate(names):
+                    ctypes.memmove(pages, b"%4d" % count, 4)
+                    theirs.write(b"B")
+                    together.wait()
+                    removal = pool.submit(os.unlink, name)
+                    os.fsync(theirs.fileno())
+                    removal.result()
+                    os.fsync(file.fileno())
+        together, pool = threading.Barrier(2, timeout=100), concurrent.futures.ThreadPoolExecutor(4)
+        for worker in [pool.submit(work, "here", "there"), pool.submit(work, "there", "here")]:
+            worker.result()
+        print(open("here/there").read(), open("there/here").read())"#;
+    assert_eq!(cluster.sh(&python(&cluster, program)), "   9BBBBBBBBBB    9BBBBBBBBBB\n");
+}
+
+/// Each read waits for its datanodes while the mapped file is opened and asked for its stat. Just before, this mount has changed it.
+#[test]
+fn what_is_read_into_a_mapping_outlasts_an_open_a_stat_and_earlier_changes() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = Mounted::with_flags(&cluster, "here", &["--timeout", "300s"]);
+    cluster.put("/source", b"DATA");
+    let program = r#"
+        import json
+        nodes = json.loads(subprocess.check_output("pactfs cluster ps --dir cluster --json".split()))
+        datanodes = [node["pid"] for node in nodes if node["role"] == "datanode"]
+        for change in "none", "store", "write", "extend", "truncate":
+            with open("here/source", "rb", 0) as source, open(f"here/{change}", "w+b", 0) as copy:
+                copy.truncate(8)
+                pages = mmap.mmap(copy.fileno(), 8)
+                pages[0]
+                if change == "store":
+                    pages[7:] = b"S"
+                    pages.flush()
+                elif change == "write":
+                    os.pwrite(copy.fileno(), b"W", 7)
+                elif change == "extend":
+                    os.pwrite(copy.fileno(), b"E", 8)
+                elif change == "truncate":
+                    copy.truncate(9)
+                pages[0]
+                reader = threading.Thread(target=source.readinto, args=[memoryview(pages)[:4]])
+                try:
+                    [freeze(datanode) for datanode in datanodes]
+                    reader.start()
+                    while open(f"/proc/self/task/{reader.native_id}/syscall").read().split()[3:4] != ["0x4"]:
+                        time.sleep(0.01)
+                    os.stat(copy.name)
+                    open(copy.name, "rb").close()
+                finally:
+                    [os.kill(datanode, signal.SIGCONT) for datanode in datanodes]
+                reader.join()
+                pages.flush()
+                print(os.pread(copy.fileno(), 9, 0).replace(b"\0", b"-").decode())"#;
+    assert_eq!(
+        cluster.sh(&python(&cluster, &format!("{HELPERS}{program}"))),
+        "DATA----\nDATA---S\nDATA---W\nDATA----E\nDATA-----\n"
+    );
+}
+
+/// As NumPy makes a `memmap`. The write is yet to commit when the read takes its first page.
+#[test]
+fn what_is_read_into_a_mapping_outlasts_the_write_that_gave_the_file_its_size() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = Mounted::new(&cluster, "here");
+    let program = r#"
+        data = os.urandom(8 << 20)
+        with open("here/source", "wb") as source:
+            source.write(data)
+        for name in range(4):
+            with open("here/source", "rb", 0) as source, open(f"here/{name}", "w+b", 0) as copy:
+                os.pwrite(copy.fileno(), b"\0", len(data) - 1)
+                with mmap.mmap(copy.fileno(), len(data)) as pages:
+                    assert source.readinto(pages) == len(data)
+                    pages.flush()
+            assert open(f"here/{name}", "rb").read() == data"#;
+    cluster.sh(&python(&cluster, program));
+}
+
+/// The file grows before each read. Python's own mappings cannot reach past its end.
+#[test]
+fn what_is_read_into_a_mapping_outlasts_the_growth_that_made_room_for_it() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = Mounted::new(&cluster, "here");
+    let program = r#"
+        import ctypes
+        data, step, libc = os.urandom(8 << 20), 1 << 20, ctypes.CDLL(None)
+        libc.mmap.restype = ctypes.c_void_p
+        with open("here/source", "wb") as source:
+            source.write(data)
+        for way in "write", "truncate":
+            with open("here/source", "rb", 0) as source, open(f"here/{way}", "w+b", 0) as copy:
+                rights, length = mmap.PROT_READ | mmap.PROT_WRITE, ctypes.c_size_t(len(data))
+                start = libc.mmap(None, length, rights, mmap.MAP_SHARED, copy.fileno(), ctypes.c_long(0))
+                for end in range(step, len(data) + 1, step):
+                    os.pwrite(copy.fileno(), b"\0", end - 1) if way == "write" else copy.truncate(end)
+                    assert source.readinto((ctypes.c_char * step).from_address(start + end - step)) == step
+                os.fsync(copy.fileno())
+            print(open(f"here/{way}", "rb").read() == data)"#;
+    assert_eq!(cluster.sh(&python(&cluster, program)), "True\nTrue\n");
+}
+
 /// The kernel puts what is read in the pages that the buffer had when the call began, even if they have been dropped since.
 #[test]
 fn what_is_read_into_a_mapping_outlasts_the_commit_of_its_earlier_stores() {
