@@ -11,6 +11,8 @@ Unless a note says so, no breach below was one that starvation explains.
 | `4fc7029` | Let a planted bug follow the code |
 | `9b2e76c` | Leave a slow transfer's connection alone, and call no open block on one machine safe |
 | `5f0be01` | Count what a task has left while its worker still holds the account |
+| `2948f4e` | Record the latest checks of every promise, and their verdicts |
+| `dc9dd36` | Charge a waiting request for its memory, bound the queue for leases, and quote little of a forged name |
 
 Every `faults/run` had the Python client. *Full disks* is as in the section on `e9bd3a6`. Each reproduction with a fixed range of task accounts had an empty table of accounts.
 
@@ -40,7 +42,13 @@ Every `faults/run` had the Python client. *Full disks* is as in the section on `
 | `5f0be01` | the 8 scripts of `4fc7029`'s `bugs/open` whose bugs had since been fixed | | | 159–178 | none showed its bug |
 | `5f0be01` | the 6 scripts in `bugs/open` | | | about 138 | **Each showed its bug** |
 | `5f0be01` | turns at one page (4) | | 100 s, 30 faults, 1,732 turns | 171–195 | held |
-| `5f0be01` | the simulator | 3,000 from 10410000 | | 134–164 | held |
+| `5f0be01` | `faults/run --minutes 30 --racks --harsh` | 10401 | 29 min of faults, 117 faults, 21 harsh interludes, 141,775 transactions | 79–196 | held |
+| `5f0be01` | `outside` | 10402 | 1,838 s, 471 faults, 428,200 operations | 79–196 | **The judge failed O3**, once. By our reading it is no breach (7) |
+| `5f0be01` | the simulator | 3,000 from 10410000; with jobs, 2,500 from 10420000; scattered, 1,000 from 10430000 | | 134–171 | held |
+| `2948f4e`, `dc9dd36` | the ten threads of (6), in 5 processes | | 45 s on each | 90–175 | none froze |
+| `dc9dd36` | `faults/outside/probe` | | | about 107 | all eight held |
+| `dc9dd36` | turns at one page (4) | | 60 s, 17 faults, 922 turns | about 120 | held |
+| `dc9dd36` | the 9 scripts in `bugs/open` | | | 90–99 | **Each showed its bug** |
 
 1. **The recorder lost a committed transaction.** `PYTHONUNBUFFERED` was set, so the patcher's `print` wrote a line and its newline apart. `run --retries` killed a doomed try between the two, and the next try's line
    was joined to it and could not be parsed. That try had committed, and all 6 breaches of `serializable` and `stale` are about the one cell in which others then read its patch. The record does not hold the joined line, but with the gap widened
@@ -56,9 +64,12 @@ Every `faults/run` had the Python client. *Full disks* is as in the section on `
    The breach of T6 is [joined-build-mismatch](../bugs/joined-build-mismatch.md). Both numbers have been raised since, so such a pair is refused.
 6. **A Python process froze for good**, with no fault on it, and answered nothing for the last 12 minutes. Every commit called `sys._current_frames`, which in Python 3.11.7 holds the lock on the list of threads while it allocates.
    A collection began there, a finalizer gave up the GIL, and a thread that was starting took the GIL and waited for that lock. That process's stacks were not taken. But ten threads that made the same requests, with no faults,
-   froze just so in 4 of 5 processes within 50 s: in one of two with the collector's usual threshold, and in all three with lower ones. The call came with a fix before `4fc7029`. `eca285c` mends it.
+   froze just so in 4 of 5 processes within 50 s: in one of two with the collector's usual threshold, and in all three with lower ones. The call came with a fix before `4fc7029`. `eca285c` [mends it](../bugs/commit-freezes-python.md).
+7. **`admin forget dn4` refused**, once, since some blocks might be only on it and on dn5. The scene had killed dn5 one second into the command, and the workload gives some files two copies, so that refusal is what O3 promises.
+   The record does not show which block it was. In a cluster of its own with the same two killed, the same words came with a file of two copies, and with one of three the command succeeded.
+   The judge fails every refusal of `forget`. It was not changed, since there was no time to have a change checked, and the run was not repeated.
 
-Half an hour of each recorder on `5f0be01` is not yet recorded here.
+Not yet done: 30 minutes of each recorder on a commit after `5f0be01`, and seed 7101 on a quiet machine. The Python tests of known issues were not run in these checks.
 
 ### Reproductions that no longer tell
 
@@ -72,8 +83,8 @@ Some reproductions speak a wire that has changed, or have been outrun. Each was 
 | `second-failover-kills-long-transaction` | passes in vain: the commit ends before the second failover | With 90 s of requests for 24, and an early answer counted as no verdict, it commits. On `e9bd3a6` it fails. | As strict. The simulated commit was timed at 13 s, so the second failover, at 5 s, does come in its replay, with a timeout of 2 s. The test does not assert that. |
 | `task-fills-workers-memory` | passes in vain: it is turned away for its version | The worker's peak is 88 MiB, of the 500 allowed. | As strict for that socket: at most 2 of the same 24 frames are read. It does not measure a worker. |
 | `long-snapshot-name-cuts-off-worker` | the same | The worker never hangs up. | Stricter. The same name must be refused in under 100 bytes, by a transaction's owner and by the coordinator. |
-| `renewals-stall-every-commit` | cannot tell, since `95ece0a` | Another user's `mkdir` commits at once. | Not compared. |
-| `renewals-fill-namenode-disks` | passes in vain since `95ece0a`: it sends nothing | After 145 pairs the disks are 55% full, and a removal commits. | Not compared. |
+| `renewals-stall-every-commit` | cannot tell, since `95ece0a` | Another user's `mkdir` commits at once. | Narrower. It requires the bound on a user's lists that is the fix, but measures no wait. |
+| `renewals-fill-namenode-disks` | passes in vain since `95ece0a`: it sends nothing | After 145 pairs the disks are 55% full, and a removal commits. | Stricter, where it has root. On the same disks it floods in three ways until it is held back, and a removal must commit at its first try. |
 
 ## While the known issues of `4b73d99` were being fixed
 
