@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only read it, and ran its test and the seeded one of forged records three times. Neither depends on time.

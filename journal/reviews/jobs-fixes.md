@@ -107,6 +107,20 @@ Another independent review, by one who wrote none of them. Each bug's file says 
 |---|---|---|
 | `each_role_has_only_its_own_operations` | `WorkerEnded` must be denied too. | Stricter. Nothing else changed. It asks as a user, a datanode and an arbiter; that a worker and an administrator are denied was only read. |
 | The namespace scripts' `lasting` | An optional word names the transient folder. | As strict. No older line has that word, so each builds the same operation as before. |
-| `a_loop_of_links_cannot_keep_a_job_from_being_retired` | By the reviewer. A task can no longer leave that link, so the submitter's client makes the same one while the task is held. | Not yet checked by another. The job must still publish and be tidied away. |
+| `a_loop_of_links_cannot_keep_a_job_from_being_retired` | By the reviewer. A task can no longer leave that link, so the submitter's client makes the same one while the task is held. | As strict, says [a later review](#the-last-fixes). The job must still publish and be tidied away. |
 
 **Not tried.** `WorkerEnded` on real processes. The reproductions were not run again.
+
+## The last fixes
+
+One more independent review looked for sound jobs that those four fixes refuse, or that conflict for ever. It ran some twenty small jobs on real processes, and one whose tasks fail and straggle while its scheduler and a worker die. None conflicted for ever.
+
+| found | |
+|---|---|
+| [A task can change another job's part by `chmod` or an earlier hard link](../bugs/task-changes-another-jobs-part.md) | open |
+| [A link that is made again above a replaced output is refused](../bugs/remade-link-above-output-is-refused.md) | open |
+
+**The changed test.** `a_loop_of_links_cannot_keep_a_job_from_being_retired` is as strict as it was: the same user makes the same link before publication, and the job must publish and be tidied away. It passed three times on two processors.
+But it had already lost its force. Since `8531f87` the mark of publication has a secret in its name, so no scheduler looks at `work/published`. It does look at `work/cancelled`. With a loop there, on real processes, the job was cancelled and retired, and left no snapshot.
+
+**Not tried.** A loop in place of the real mark, between publication and retirement. `WorkerEnded` on real processes.
