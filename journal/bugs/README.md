@@ -299,7 +299,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [restored-namenodes-swap-in-anothers-bytes](restored-namenodes-swap-in-anothers-bytes.md) | After the namenodes were restored, a file turned into another user's bytes |
 | [restored-namenodes-take-empty-filesystem](restored-namenodes-take-empty-filesystem.md) | Namenodes that were given their real folders back overwrote them with an empty filesystem |
 | [results-above-the-output-are-lost](results-above-the-output-are-lost.md) | What a task wrote in the folder above `$PACTFS_OUT` was thrown away |
-| [resume-misses-file-taken-from-removed-folder](resume-misses-file-taken-from-removed-folder.md) | A job can be resumed though a file that it read was moved away, if it then removed that file's folder |
+| [resume-misses-file-taken-from-removed-folder](resume-misses-file-taken-from-removed-folder.md) | A job could be resumed though a file that it read was moved away, if it then removed that file's folder |
 | [resume-mixes-old-and-new](resume-mixes-old-and-new.md) | A resumed job published samples of which some had seen the old reference and some the new |
 | [resumed-jobs-use-up-reserve](resumed-jobs-use-up-reserve.md) | A user could use up the namenodes' reserve by resuming a job that kept failing |
 | [retired-job-taken-for-running](retired-job-taken-for-running.md) | A job that was retired while its name was being looked up was joined as if it still ran |

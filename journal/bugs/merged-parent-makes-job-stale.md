@@ -11,4 +11,4 @@ same batch could be played in the wrong order.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read it, and ran 40,000 undisturbed random jobs with one more batch of two tasks that move, write and remove trees. None was stale. No merge was tried on real processes.

@@ -13,6 +13,6 @@ pin. If that agrees, the job has read what an undisturbed one would. In folders 
 Its last three, in which a file is moved out, were added later and have not been run without the fix.
 
 **Cost.** Such a job is stale if a task has seen any change that others made while it ran, even a harmless one, and it reaches the limit on its record sooner. So is one that removes a copy of a tree with notes
-in it. If a task commits just as its job fails, `resume` is refused where two tasks had looked into a listed folder that is gone. No format changes. [One route](resume-misses-file-taken-from-removed-folder.md) is left.
+in it. If a task commits just as its job fails, `resume` is refused where two tasks had looked into a listed folder that is gone. No format changes. [One route](resume-misses-file-taken-from-removed-folder.md) was closed later.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review let a job on real processes remove a tree after others had taken a file from it, taken a folder from it, or rewritten a file by a new link. The first was removed through a mount. Each job was stale, and an undisturbed one was up to date.

@@ -1,15 +1,16 @@
-# A job can be resumed though a file that it read was moved away, if it then removed that file's folder
+# A job could be resumed though a file that it read was moved away, if it then removed that file's folder
 
-**Showed.** `setup` reads a file, somebody moves it to another folder, a map runs `pactfs rm -r` on the first, and the job fails. After `job resume`, a reduce reads the file in its new place, and so counts it twice.
+**Showed.** `setup` read a file, somebody moved it to another folder, a map ran `pactfs rm -r` on the first, and the job failed. After `job resume`, a reduce read the file in its new place, and so counted it twice. `4fc7029` does the same.
 
-**Cause.** Nothing records what was in a tree when it was removed.
+**Cause.** Nothing told what was in a tree when it was removed. [Comparing all that tasks saw with the job's pin](removed-folder-hides-anothers-change.md) makes up for that within one run, but a resumed job's tasks are meant to see what others have changed.
 
-**Fix.** Open. [Comparing all that tasks saw with the job's pin](removed-folder-hides-anothers-change.md) closes this within one run. It cannot across a resumption, since the remaining tasks are meant to see what others
-have changed, and refusing every such job would bar resuming after any removal of a scratch folder. A fix is possible, and was not tried: a worker could list each tree that its task removes or moves into the output,
-for the scheduler to compare with what earlier tasks saw. That adds to the record's format, and makes every removal cost a walk of its tree.
+**Fix.** A failed job keeps the very trees that it has removed. A task now records the identity of each folder that it has used in such a tree. When the job fails, the scheduler finds those folders among what is kept, and compares them with
+what tasks had seen there. Names that the removing task used itself were compared already. A listing by the worker would not have done, since others can change the tree between that and the commit.
 
-**Test.** `bugs/open/resume-misses-file-taken-from-removed-folder`. It shows on `4fc7029` too.
+**Test.** `a_job_is_not_resumed_if_others_changed_what_it_had_read_in_a_folder_that_it_then_removed` on real processes, and two kinds of random job in `reads/tests.rs`. With the comparison's result ignored, 152 of 2,000 disturbed ones were wrongly resumed.
+With it, none of 40,000 was, and none of 40,000 undisturbed ones was refused. The test on real processes has not been run without the fix. The script that it replaces exited 1 before, and 0 afterwards.
 
-**Cost.** None.
+**Cost.** A task's record has one more kind of sighting, within `win 6`. A task asks one more question for each folder that it has used in a removed tree. When a job with `keep_going` fails, the scheduler may walk all the folders that are kept, within the bound on its picture.
+A folder that is no longer kept by then is taken for an empty one, since those are never kept. So taking files from what is kept while the job still runs can bar resuming it, and removing a kept tree then would hide a name that others had added.
 
-**Attempt to break it.** There is no fix to break.
+**Attempt to break it.** None yet.

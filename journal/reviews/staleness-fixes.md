@@ -58,7 +58,7 @@ A second independent review, of the design in which tasks' records are played in
 
 | found | state |
 |---|---|
-| [Removing a folder hid others' changes](../bugs/removed-folder-hides-anothers-change.md) | fixed, but [across a resumption](../bugs/resume-misses-file-taken-from-removed-folder.md) |
+| [Removing a folder hid others' changes](../bugs/removed-folder-hides-anothers-change.md) | fixed, and later [across a resumption](../bugs/resume-misses-file-taken-from-removed-folder.md) |
 | [A killed command spoilt the record](../bugs/killed-command-makes-job-stale.md) | fixed |
 | [A merged parent made a job stale](../bugs/merged-parent-makes-job-stale.md) | fixed |
 | [Testing for a folder counts as listing it](../bugs/test-for-folder-counts-as-listing.md) | open |
@@ -92,3 +92,24 @@ The README's limits were worked out again from the constants, and lowered: a fol
 | planted bug 19 | The same change to the same line. It applies. |
 
 Not tried: new forgeries, the other limits of the record's size, and a folder of the older format on real processes. By reading, the scheduler's memory and steps are bounded for any record.
+
+## Removed trees and resuming
+
+A third independent review. It [fixed the route across a resumption](../bugs/resume-misses-file-taken-from-removed-folder.md), and tried to break the second review's three fixes, as their files tell. It found nothing wrong with those.
+
+The same six of 100,000 disturbed jobs are reported. Three were traced by hand, and their explanations hold:
+
+| the other's commands | why the job is up to date |
+|---|---|
+| `mv a d/c` | Until then tasks had only written. Every read came after the change. |
+| `cp-r a k` | No task had looked at `k` before, and every read of it came after the change. |
+| `put e/a` | It changed `a`, which no task read. A fresh run does read it, but only because the job has left a link where it takes a file from. |
+
+A task cannot `pactfs mv` an older folder into `$PACTFS_OUT`, whether or not it has read it. That is a documented refusal, since a failed job's output is removed, and its message says to copy instead.
+A job that read a folder, copied it there and removed it was up to date. The documents that spoke of such a move were corrected.
+
+| changed test | verdict |
+|---|---|
+| `runs_that_rot_on_a_workers_disk_are_recomputed` | As strict, by reading. Its job and assertions are unchanged, and its own disk only ensures that the run is made. Without root it now passes untried on a nearly full disk, where it hung before, and on one with up to 1 GiB more, where it ran. |
+
+This review changed only how the tests in `reads/tests.rs` tell `Settled::new` that a job is publishing.

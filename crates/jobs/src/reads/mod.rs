@@ -11,6 +11,7 @@
 
 mod digests;
 mod picture;
+mod remains;
 mod retracing;
 mod settling;
 #[cfg(test)]
@@ -20,11 +21,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pactfs_client::{Aspect, Footprint, Look};
-use pactfs_types::{FsPath, Position, Result, TxnId};
+use pactfs_types::{FsPath, InodeId, Position, Result, TxnId};
 use serde::{Deserialize, Serialize};
 
 use digests::{Ask, Digest, Thing};
-pub use settling::Settled;
+pub use settling::{Ending, Settled};
 
 /// Its paths have no link on the way, and none is [internal](Footprint::is_internal).
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -57,6 +58,8 @@ pub enum Sighting {
     Question(FsPath, Aspect),
     /// Of snapshots, or of the note of what another sighting has found.
     Other(Look, Digest),
+    /// Of each folder that it has passed, in a tree that it removes whole. These come last.
+    Removed(FsPath, InodeId),
 }
 
 /// How much a task has made of a name.
@@ -89,7 +92,8 @@ impl Reads {
     }
 
     pub fn has_looked(&self) -> bool {
-        let is_look = |sighting: &Arc<Sighting>| !matches!(**sighting, Sighting::Name(.., Heed::Passed));
+        let is_look =
+            |sighting: &Arc<Sighting>| !matches!(**sighting, Sighting::Name(.., Heed::Passed) | Sighting::Removed(..));
         self.is_partial || self.filed.is_some() || self.seen.iter().chain(&self.pinned).any(is_look)
     }
 

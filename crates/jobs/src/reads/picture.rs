@@ -39,6 +39,8 @@ pub(super) struct Picture {
     /// A folder for which only an earlier pin could speak.
     pub earlier_doubt: Option<Look>,
     now: Position,
+    /// How many events have been played.
+    event: usize,
     pub bytes: usize,
     steps: usize,
 }
@@ -49,15 +51,17 @@ pub(super) struct Folder {
     /// The sums of their [shares](Thing::shares).
     known: [Digest; 2],
     /// For each way in which it has been listed, the sum of all other names. No change of the job's alters that.
-    rest: BTreeMap<Aspect, Digest>,
+    pub rest: BTreeMap<Aspect, Digest>,
+    /// What it is known by, and when it went, if a task has passed it and removed it with all that it held.
+    pub removed_as: Option<(InodeId, Position)>,
     /// The folder in which it was at the job's pin, or else was first seen, and its name there.
     origin: Option<(usize, String)>,
     /// When a task first looked into it, and when one last did.
     looked_into: Option<(Position, Position)>,
     /// When it lost its name, unless it was moved.
     left_at: Option<Position>,
-    /// A path by which it has been listed, or an older name has been found in it.
-    seen_as: Option<FsPath>,
+    /// A path by which it has been listed or removed, or an older name has been found in it.
+    pub seen_as: Option<FsPath>,
     /// A task has found something there that the job had not put there.
     has_older_names: bool,
     /// The job has made it, so there are no other names.
@@ -70,6 +74,10 @@ pub(super) struct Slot {
     is_looked_at: bool,
     /// When the picture came to have that.
     since: Position,
+    /// The last event in which it was seen.
+    seen_in: usize,
+    /// The task that removed its folder has seen it, and may have changed it first.
+    pub is_seen_by_remover: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -116,7 +124,7 @@ impl Picture {
             if picture.now <= pin && pin < position {
                 picture.start_from_here();
             }
-            picture.now = position;
+            (picture.now, picture.event) = (position, picture.event + 1);
             let task = &tasks[index];
             match event {
                 Event::Planned => plans.extend(picture.plan(index, &task.left).await?),
@@ -239,7 +247,11 @@ impl Picture {
     /// Gives nothing once there is too much.
     pub async fn pause(&self) -> Option<()> {
         tokio::task::consume_budget().await;
-        (self.bytes <= BYTES_MAX && self.steps <= STEPS_MAX).then_some(())
+        self.has_room().then_some(())
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.bytes <= BYTES_MAX && self.steps <= STEPS_MAX
     }
 
     /// The first thing that somebody else has changed between two tasks, among those that matter.
@@ -364,6 +376,13 @@ impl Picture {
                 }
             }
             Sighting::Other(look, digest) => _ = self.snapshots.insert((look.clone(), *digest)),
+            Sighting::Removed(path, inode) => {
+                let Holds::Folder(folder) = self.see_at(path, Thing::Folder, false) else { return };
+                self.note_path(folder, path.as_str());
+                let Folder { names, removed_as, .. } = &mut self.folders[folder];
+                names.values_mut().for_each(|slot| slot.is_seen_by_remover = slot.seen_in == self.event);
+                (*removed_as, self.steps) = (Some((*inode, self.now)), self.steps + names.len());
+            }
         }
     }
 
@@ -436,6 +455,7 @@ impl Picture {
                     holds
                 }
             };
+            self.folders[folder].names.get_mut(name).into_iter().for_each(|slot| slot.seen_in = self.event);
             if is_look {
                 self.look_at(folder, name);
             }
@@ -496,7 +516,13 @@ impl Picture {
     }
 
     fn set(&mut self, folder: usize, name: &str, holds: Holds) {
-        let nothing = Slot { holds: Holds::Other(Thing::Nothing), is_looked_at: false, since: self.now };
+        let nothing = Slot {
+            holds: Holds::Other(Thing::Nothing),
+            is_looked_at: false,
+            since: self.now,
+            seen_in: 0,
+            is_seen_by_remover: false,
+        };
         let old = self.folders[folder].names.get(name).copied().unwrap_or_else(|| {
             self.bytes += name.len() + 2 * NAME_OVERHEAD_BYTES;
             nothing
@@ -655,6 +681,6 @@ pub(super) enum Answer<'p> {
 }
 
 /// Which of a name's shares a listing has.
-fn share(aspect: Aspect) -> usize {
+pub(super) fn share(aspect: Aspect) -> usize {
     usize::from(aspect != Aspect::Names)
 }

@@ -38,9 +38,11 @@ struct Sketch {
     /// What it has taken for folders, for want of having asked.
     unknown: BTreeSet<String>,
     nodes: Vec<Node>,
-    /// These three go by where things were before the transaction.
+    /// These four go by where things were before the transaction.
     heeded: BTreeMap<String, Heed>,
     looks: BTreeSet<(String, Aspect)>,
+    /// The folders that have been used, in trees that have been removed whole.
+    removed: BTreeSet<String>,
     /// How often each has been looked up in vain.
     misses: BTreeMap<String, usize>,
     questions: BTreeSet<(String, Aspect)>,
@@ -150,7 +152,7 @@ impl Sketch {
             Deed::Write(path) => self.make_if_missing(path, Walk::ThroughLinks, Kind::File),
             Deed::Mkdir { path, parents: false } => self.make_if_missing(path, Walk::ToName, Kind::Dir),
             Deed::Mkdir { path, parents: true } => _ = self.walk(path, Walk::MakingFolders, Heed::Passed),
-            Deed::Remove { path, is_recursive: true } => self.put(path, None),
+            Deed::Remove { path, is_recursive: true } => self.remove_tree(path),
             Deed::Remove { path, is_recursive: false } => {
                 let place = self.walk(path, Walk::ToName, Heed::Passed);
                 self.replace(place, None);
@@ -275,6 +277,18 @@ impl Sketch {
     fn put(&mut self, path: &FsPath, node: Option<usize>) {
         let place = self.walk(path, Walk::ToName, Heed::Passed);
         self.set(place.slot, node);
+    }
+
+    fn remove_tree(&mut self, path: &FsPath) {
+        let Place { slot, node, .. } = self.walk(path, Walk::ToName, Heed::Passed);
+        let mut nodes = Vec::from_iter(node);
+        while let Some(node) = nodes.pop() {
+            let it @ Node { origin, is_copy, names, .. } = &self.nodes[node];
+            self.removed.extend(origin.clone().filter(|_| it.is_folder() && !is_copy));
+            self.steps += names.len();
+            nodes.extend(names.values().filter_map(|&(node, _)| node));
+        }
+        self.set(slot, None);
     }
 
     /// That succeeds only if a folder there is empty, which is as good as listing it.
@@ -477,6 +491,11 @@ impl Sketch {
             let sum = list(now, &folder, aspect, None, note).await?;
             seen.insert(Sighting::Listing(folder, aspect, sum));
         }
+        let removed = Vec::from_iter(self.removed.iter().filter_map(|path| outer(path)));
+        find(now, &removed, |index, found| {
+            seen.extend(found.map(|stat| Sighting::Removed(removed[index].clone(), stat.inode)));
+        })
+        .await?;
         others.extend(footprint.deeds.iter().filter_map(|deed| match deed {
             Deed::Look(look @ Look::Snapshot(_)) => Some(look.clone()),
             _ => None,

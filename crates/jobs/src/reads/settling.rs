@@ -10,11 +10,24 @@ use serde::{Deserialize, Serialize};
 
 use super::digests::{Ask, Digest, NOTHING, Thing, answers, find, is_listing, way_to};
 use super::picture::{Answer, Holds, Picture, ROOT, Slot};
+use super::remains::first_changed;
 use super::retracing::real_name;
 use super::{Heed, Reads, Sighting};
 
 /// What a path takes in memory beside its text.
 const PATH_OVERHEAD_BYTES: usize = 64;
+
+#[derive(Clone, Copy)]
+pub enum Ending<'a> {
+    Publishing {
+        output: Option<&'a FsPath>,
+    },
+    /// What its tasks have removed is `kept` in a folder. What went by `since` was compared before the job was resumed.
+    Failed {
+        kept: &'a FsPath,
+        since: Position,
+    },
+}
 
 /// A job's reads when it ended.
 #[derive(Default, Serialize, Deserialize)]
@@ -33,19 +46,14 @@ pub struct Settled {
 }
 
 impl Settled {
-    /// Allows for what the job's `tasks` have written, and for its `output` if it is about to publish one. `now` must show
+    /// Allows for what the job's `tasks` have written, and for the output if it is about to publish one. `now` must show
     /// one snapshot, and `pin` is the job's own, with its position.
-    pub async fn new(
-        tasks: &[Reads],
-        pin: (&impl Ask, Position),
-        now: &impl Ask,
-        output: Option<&FsPath>,
-    ) -> Result<Self> {
+    pub async fn new(tasks: &[Reads], pin: (&impl Ask, Position), now: &impl Ask, ending: Ending<'_>) -> Result<Self> {
         let partial = || Ok(Self { is_partial: true, ..Self::default() });
         let Some(mut picture) = whole_picture(tasks, pin, now).await? else { return partial() };
         let Some(()) = picture.blame_others_for_doubts().await else { return partial() };
         let mut settled = Self { earlier_doubt: picture.earlier_doubt.take(), ..Self::default() };
-        if let Some(output) = output {
+        if let Ending::Publishing { output: Some(output) } = ending {
             let output = real_name(now, output).await?;
             learn_way_to(&output, &mut picture, now).await?;
             settled.output = Some(output);
@@ -53,7 +61,11 @@ impl Settled {
         if let Some(look) = picture.meddled() {
             return Ok(Self { meddled: Some(look.clone()), ..settled });
         }
+        if let Ending::Failed { kept, since } = ending {
+            settled.meddled = first_changed(&mut picture, kept, since, now).await?;
+        }
         let Some(slots) = slots(&mut picture, settled.output.as_ref()).await else { return partial() };
+        let Some(()) = picture.pause().await else { return partial() };
         follow_files(&slots, &mut picture, now).await?;
         settled.add_contents(&picture, Holds::Folder(ROOT), &FsPath::root());
         for (path, slot) in slots {

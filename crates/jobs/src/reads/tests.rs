@@ -14,13 +14,14 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use super::{Ask, Reads, Settled};
+use super::{Ask, Ending, Reads, Settled};
 
 /// Each size stands for some bytes.
 const START: &str = "put a 1; put b 2; put d/a 3; put d/b 4; put e/a 5; put d/s/a 6; \
                      symlink d l; symlink d/a k; symlink ../b e/k; ln d/a h; ln b d/h";
 const FILES: [&str; 14] =
     ["a", "b", "d/a", "d/b", "l/a", "e/a", "h", "k", "e/k", "d/c", "d/s/a", "f/a", "f/s/a", "d/h"];
+const KEPT: &str = "/.pactfs/removed/admin/job";
 const FOLDERS: [&str; 6] = ["d", "e", "l", "d/s", "f", "e/s"];
 
 struct Open(Mutex<Transaction>);
@@ -35,6 +36,7 @@ struct World {
     store: Store,
     sequencer: Sequencer,
     transactions: u64,
+    keeps_removed: bool,
 }
 
 /// Commands that are run in one transaction.
@@ -52,6 +54,7 @@ enum Event {
     Data(String),
     Other(String),
     End,
+    Failure,
 }
 
 fn path(name: &str) -> FsPath {
@@ -118,7 +121,7 @@ impl Shell {
 impl World {
     fn new(before: &str) -> Self {
         let store = Store::in_memory();
-        let mut world = Self { sequencer: Sequencer::new(store.clone()), store, transactions: 0 };
+        let mut world = Self { sequencer: Sequencer::new(store.clone()), store, transactions: 0, keeps_removed: false };
         world.sequencer.draft(0).format(FilesystemId(1), 3);
         world.decide();
         world.run(&format!("{START}; {before}"));
@@ -169,6 +172,9 @@ impl World {
                 let record = format!("/.pactfs/{}", txn.id()).parse().unwrap();
                 let label = TaskLabel { job_id: "1".into(), job: "job".into(), task: "map".into() };
                 txn.run(&[Op::Mkdir { path: record, parents: true, mode: None }, Op::Label(label)]).unwrap();
+                if self.keeps_removed {
+                    txn.run(&[Op::KeepRemoved { folder: format!("{KEPT}/{}", txn.id()).parse().unwrap() }]).unwrap();
+                }
                 match self.sequencer.draft(0).commit(&txn, &[]) {
                     Ok(()) => batch.push((script, txn.id(), Reads { snapshot, ..reads })),
                     Err(_) => scripts.push(script),
@@ -188,7 +194,14 @@ impl World {
 /// Says why the job is stale, if it is, and gives the events in an order that has one task at a time.
 async fn judge(before: &str, events: &[Event]) -> (Option<String>, Vec<Event>) {
     let (mut world, mut tasks, mut order, mut settled) = (World::new(before), Vec::new(), Vec::new(), None);
-    let pin = world.store.applied();
+    let kept: &FsPath = &KEPT.parse().unwrap();
+    if events.iter().any(|event| matches!(event, Event::Failure)) {
+        let mut txn = world.now().0.into_inner();
+        txn.run(&[Op::Mkdir { path: kept.clone(), parents: true, mode: None }]).unwrap();
+        world.sequencer.draft(0).commit(&txn, &[]).unwrap();
+        world.keeps_removed = true;
+    }
+    let pin = world.decide();
     for event in events {
         match event {
             Event::Tasks(scripts) => {
@@ -206,8 +219,13 @@ async fn judge(before: &str, events: &[Event]) -> (Option<String>, Vec<Event>) {
                 tasks.push(reads);
             }
             Event::Other(script) => _ = world.run(script),
-            Event::End => {
-                settled = Some(Settled::new(&tasks, (&world.at(pin), pin), &world.now(), None).await.unwrap())
+            Event::End | Event::Failure => {
+                let ending = if world.keeps_removed {
+                    Ending::Failed { kept, since: pin }
+                } else {
+                    Ending::Publishing { output: None }
+                };
+                settled = Some(Settled::new(&tasks, (&world.at(pin), pin), &world.now(), ending).await.unwrap())
             }
         }
         order.push(event.clone());
@@ -223,7 +241,7 @@ fn play<'a>(world: &mut World, events: impl IntoIterator<Item = &'a Event>) -> V
             Event::Tasks(scripts) => printed.extend(world.run(&scripts[0])),
             Event::Data(script) => printed.extend(world.start(pin, script).printed),
             Event::Other(script) => _ = world.run(script),
-            Event::End => {}
+            Event::End | Event::Failure => {}
         }
     }
     printed
@@ -328,6 +346,43 @@ async fn a_random_job_is_stale_if_others_have_changed_what_it_would_read() {
     wrong.sort_by_key(String::len);
     assert!(wrong.is_empty(), "{} are missed, such as\n{}", wrong.len(), wrong[..wrong.len().min(12)].join("\n"));
     assert!(fresh > seeds().end / 4, "only {fresh} are up to date");
+}
+
+#[tokio::test]
+async fn a_random_job_that_nobody_disturbs_can_be_resumed() {
+    let mut wrong = Vec::new();
+    for seed in seeds() {
+        let (before, mut story) = Dice::story(seed, false);
+        let mut dice = Dice { random: StdRng::seed_from_u64(!seed), files: FILES.to_vec() };
+        let mut tidying = || format!("{}; rm-r {}", dice.script(3, 0.3), dice.pick(&FOLDERS));
+        story.pop();
+        story.extend([Event::Tasks(vec![tidying(), tidying()]), Event::Failure]);
+        wrong.extend(judge(&before, &story).await.0.map(|why| format!("{before}, {story:?}: {why}")));
+    }
+    wrong.sort_by_key(String::len);
+    assert!(wrong.is_empty(), "{} are refused, such as\n{}", wrong.len(), wrong[..wrong.len().min(12)].join("\n"));
+}
+
+#[tokio::test]
+async fn a_random_job_is_not_resumed_if_others_changed_what_it_had_read_before_it_removed_that() {
+    let (mut wrong, mut changed, mut resumed) = (Vec::new(), 0, 0);
+    for seed in seeds() {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut dice = Dice { files: FILES.choose_multiple(&mut random, 4).copied().collect(), random };
+        let (first, reading, other) = (dice.script(3, 0.3), dice.script(4, 1.0), dice.script(2, 0.0));
+        let [one, two] = [(); 2].map(|()| dice.pick(&FOLDERS));
+        let removing = format!("{}; rm-r {one}; rm-r {two}; rm-r d", dice.script(2, 0.7));
+        let mut world = World::new(&first);
+        let (then, _, now) = (world.run(&reading), world.run(&other), world.run(&reading));
+        let task = |script| Event::Tasks(vec![script]);
+        let story = [task(first), task(reading), Event::Other(other), task(removing), Event::Failure];
+        let is_resumed = judge("", &story).await.0.is_none();
+        (changed, resumed) = (changed + u64::from(then != now), resumed + u64::from(is_resumed));
+        wrong.extend((is_resumed && then != now).then(|| format!("{story:?}")));
+    }
+    wrong.sort_by_key(String::len);
+    assert!(wrong.is_empty(), "{} are missed, such as\n{}", wrong.len(), wrong[..wrong.len().min(12)].join("\n"));
+    assert!(changed.min(resumed) > seeds().end / 20, "{changed} were changed, and {resumed} resumed");
 }
 
 /// Each part is a task, or several in one batch with `&` between, or another's change if it begins with `!`.
@@ -448,9 +503,27 @@ mod forged {
             let (rng, now) = (&mut StdRng::seed_from_u64(seed), world.now());
             let tasks = Vec::from_iter((0..rng.random_range(1..4)).map(|_| any_reads(rng)));
             let output = rng.random_bool(0.5).then(|| any_path(rng));
-            if let Ok(settled) = Settled::new(&tasks, (&now, any_position(rng)), &now, output.as_ref()).await {
+            if let Ok(settled) =
+                Settled::new(&tasks, (&now, any_position(rng)), &now, Ending::Publishing { output: output.as_ref() })
+                    .await
+            {
                 _ = settled.compare(&now).await;
             }
+        }
+    }
+
+    #[tokio::test]
+    async fn removals_that_make_no_sense_panic_no_scheduler() {
+        let mut world = World::new("");
+        for seed in seeds() {
+            let (rng, now) = (&mut StdRng::seed_from_u64(seed), world.now());
+            let mut tasks = Vec::from_iter((0..rng.random_range(1..4)).map(|_| any_reads(rng)));
+            for task in &mut tasks {
+                let inode = InodeId { txn: any_txn(rng), index: rng.random_range(0..12) };
+                task.seen.push(Sighting::Removed(any_path(rng), inode).into());
+            }
+            let ending = Ending::Failed { kept: &FsPath::root(), since: Position(0) };
+            _ = Settled::new(&tasks, (&now, any_position(rng)), &now, ending).await;
         }
     }
 
@@ -460,7 +533,8 @@ mod forged {
         let now = World::new("").now();
         let sighting = Sighting::Other(Look::Snapshot(Some("x".repeat(1 << 20))), Wrapping(1));
         let tasks = [Reads { seen: vec![sighting.into()], ..Reads::default() }];
-        let settled = Settled::new(&tasks, (&now, Position(0)), &now, None).await.unwrap();
+        let settled =
+            Settled::new(&tasks, (&now, Position(0)), &now, Ending::Publishing { output: None }).await.unwrap();
         let bytes = settled.compare(&now).await.unwrap().unwrap().len();
         assert!(bytes < 1000, "{bytes}");
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use pactfs_client::Files;
 use pactfs_types::op::Detail;
-use pactfs_types::{Error, FsPath, Result};
+use pactfs_types::{Error, Position, Result};
 
 use super::active::{Active, now};
 use super::board::{Board, TICK};
@@ -20,7 +20,7 @@ use super::progress::{Chore, JobProgress};
 use super::provenance::{self, InputDigest, Manifest};
 use super::win_records::with_filed_reads;
 use crate::job::{Job, JobId, TaskId, Win};
-use crate::reads::{Reads, Settled};
+use crate::reads::{Ending, Reads, Settled};
 use crate::shuffle::Seal;
 use crate::waypoint::waypoint;
 use crate::{JobState, JobStatus, Stage};
@@ -141,7 +141,8 @@ impl Active {
                     _ => {
                         let wins = wins.iter().map(|(_, win)| win.clone()).collect();
                         let tasks = with_filed_reads(&submitter, job, wins).await?;
-                        settle(&submitter, job, &tasks, None).await?.without_earlier_pin()
+                        let ending = Ending::Failed { kept: &job.removed()?, since: Position::default() };
+                        settle(&submitter, job, &tasks, ending).await?.without_earlier_pin()
                     }
                 };
                 // A snapshot cannot tell when a file changed that has been removed since, so the present is asked too.
@@ -230,8 +231,11 @@ impl Active {
         let sealed = self.ledger.seal_of(job).await?.map(|seal| seal.wins).unwrap_or_default();
         let (finished, wins) = (wins.len(), wins.into_iter().map(|(_, win)| win).chain(sealed).collect());
         let tasks = with_filed_reads(&submitter, job, wins).await?;
-        let output = is_publishing.then_some(&job.spec.output);
-        let reads = settle(&submitter, job, &tasks, output).await?;
+        let ending = match is_publishing {
+            true => Ending::Publishing { output: Some(&job.spec.output) },
+            false => Ending::Failed { kept: &job.removed()?, since: job.pinned_at.unwrap_or_default() },
+        };
+        let reads = settle(&submitter, job, &tasks, ending).await?;
         match is_publishing {
             true => self.ledger.store(job, &job.name().reads(), &reads).await,
             false => self.ledger.store(job, &job.name().kept_reads(), &(finished, reads)).await,
@@ -297,7 +301,7 @@ impl Active {
     }
 }
 
-async fn settle(submitter: &Files, job: &Job, tasks: &[Reads], output: Option<&FsPath>) -> Result<Settled> {
+async fn settle(submitter: &Files, job: &Job, tasks: &[Reads], ending: Ending<'_>) -> Result<Settled> {
     let pin = (&submitter.at(&job.pin), job.pinned_at.unwrap_or_default());
-    Settled::new(tasks, pin, &submitter.consistent().await?, output).await
+    Settled::new(tasks, pin, &submitter.consistent().await?, ending).await
 }

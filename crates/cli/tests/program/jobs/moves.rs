@@ -121,3 +121,38 @@ fn a_job_is_up_to_date_though_its_commands_were_killed_as_they_made_changes() {
         ("second", true, [growing, "true", &late, &later, "true"]),
     ]);
 }
+
+#[test]
+fn a_job_is_not_resumed_if_others_changed_what_it_had_read_in_a_folder_that_it_then_removed() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    let (read, remove) = ("pactfs cat $D/old/sub/f", "pactfs rm -r $D/old");
+    let mut misjudged = Vec::new();
+    for (name, may_resume, setup, during, map) in [
+        ("alone", true, read, "true", remove),
+        ("beside", true, read, "pactfs mv $D/other $D/old/sub/unread", remove),
+        ("taken", false, read, "pactfs mv $D/old/sub/f $D/taken", remove),
+        ("added", false, "pactfs ls $D/old/sub", "pactfs mv $D/other $D/old/sub/g", remove),
+        ("own", true, read, "true", "pactfs ln -s . $D/k; pactfs mv $D/old/sub/f $D/f; pactfs rm -r $D/k/old"),
+    ] {
+        let sh = |script: &str| rig.sh(&format!("D=/{name}; {script}"));
+        sh("for file in old/sub/f other; do echo $file | pactfs put - $D/$file; done");
+        let stages = format!(
+            "duplicates = false\nkeep_going = true\nmax_attempts = 1\nenv.D = '/{name}'\nsetup.command = '{setup}'\n\
+             map.command = '''set -e; {WAYPOINT}; waypoint {name}; {map}'''\nreduce.command = 'pactfs cat $D/mended'"
+        );
+        rig.arm(name);
+        sh(&format!("pactfs job submit {}", rig.spec(name, "/in", &stages)));
+        rig.reach(name);
+        sh(during);
+        rig.release(name);
+        check_says(&rig.refused(&format!("pactfs job wait {name}")), &["reduce task 0"]);
+        // What is kept has been compared by now, once and for all.
+        rig.sh(&format!("K=/.pactfs/removed/admin; pactfs rm -r $K/$(pactfs ls $K | grep ^{name})"));
+        rig.refused(&format!("pactfs job resume {name}"));
+        let resumed = rig.try_sh(&format!("pactfs put /dev/null /{name}/mended; pactfs job resume {name}"));
+        assert!(resumed.code == Some(0) || resumed.stderr.contains("has changed"), "{}", resumed.stderr);
+        misjudged.extend(((resumed.code == Some(0)) != may_resume).then_some(name));
+    }
+    assert!(misjudged.is_empty(), "{misjudged:?}");
+}
