@@ -8,7 +8,7 @@
 what tasks had seen there. Names that the removing task used itself were compared already. A listing by the worker would not have done, since others can change the tree between that and the commit.
 
 **Test.** `a_job_is_not_resumed_if_others_changed_what_it_had_read_in_a_folder_that_it_then_removed` on real processes, and two kinds of random job in `reads/tests.rs`. With the comparison's result ignored, 152 of 2,000 disturbed ones were wrongly resumed.
-With it, none of 40,000 was, and none of 40,000 undisturbed ones was refused. The test on real processes has not been run without the fix. The script that it replaces exited 1 before, and 0 afterwards.
+With it, none of 40,000 was, and none of 40,000 undisturbed ones was refused. The test on real processes failed too with the result ignored. The script that it replaces exited 1 before, and 0 afterwards.
 
 **Cost.** A task's record has one more kind of sighting, within `win 6`. A task asks one more question for each folder that it has used in a removed tree. When a job with `keep_going` fails, the scheduler may walk all the folders that are kept, within the bound on its picture.
 A folder that is no longer kept by then is taken for an empty one, since those are never kept. So taking files from what is kept while the job still runs can bar resuming it, and removing a kept tree then would hide a name that others had added.
