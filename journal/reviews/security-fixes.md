@@ -139,3 +139,10 @@ What made it hang is not a bug: an attempt that is on its way when its job is ca
 
 **Only read.** A renewal needs its sender's own fresh ticket, a revocation is heeded before it, and renewals are forgotten as their tickets expire. Empty frames prolong the patience of no connection but their own. `OpenSession`'s `first` counts only together with the key that sent it.
 A loan is made only of a file that its borrower may read, and any change to that file is a conflict. The third review's other suspected costs were not measured.
+
+## The fourth review's fixes
+
+One more independent review found nothing wrong with those three. Each bug's file says what was tried.
+
+**The reproductions** were run again at `dc9dd36`. Sixteen exit 0, and four cannot tell because they speak an old wire format. Copies of those four in the new one exit 0, and so does one of `renewals-fill-namenode-disks`, whose original proves nothing now.
+`long-snapshot-name-cuts-off-worker` proved nothing either, since earlier clusters had used up its ten task accounts and no task ran. A copy with fresh ones exits 0, and the other user's job took 0.5 s, alone or beside the attack.
