@@ -49,6 +49,11 @@ Every `faults/run` had the Python client. *Full disks* is as in the section on `
 | `dc9dd36` | `faults/outside/probe` | | | about 107 | all eight held |
 | `dc9dd36` | turns at one page (4) | | 60 s, 17 faults, 922 turns | about 120 | held |
 | `dc9dd36` | the 9 scripts in `bugs/open` | | | 90–99 | **Each showed its bug** |
+| `dc9dd36` | `faults/run --harsh` | 10301 | 9 min, 35 faults, 6 harsh interludes | 56–132 | held |
+| `dc9dd36` | `outside` | 10502 | 510 s, 186 faults, 141,049 operations | 22–128 | **Broke M6** (8) |
+| `dc9dd36` | the simulator | 1,000 from 10510000; with jobs, 800 from 10520000 | | 86–115 | held |
+| `dc9dd36` | the 7 acceptance checks and 23 older reproductions | | | 85–132 | all passed |
+| `dc9dd36` | the 145 reproductions, once each, and the eight that were brought up to date | | | 85–132 | 141 and all eight no longer showed their bug, and the same 4 could not tell (3) |
 
 1. **The recorder lost a committed transaction.** `PYTHONUNBUFFERED` was set, so the patcher's `print` wrote a line and its newline apart. `run --retries` killed a doomed try between the two, and the next try's line
    was joined to it and could not be parsed. That try had committed, and all 6 breaches of `serializable` and `stale` are about the one cell in which others then read its patch. The record does not hold the joined line, but with the gap widened
@@ -68,8 +73,11 @@ Every `faults/run` had the Python client. *Full disks* is as in the section on `
 7. **`admin forget dn4` refused**, once, since some blocks might be only on it and on dn5. The scene had killed dn5 one second into the command, and the workload gives some files two copies, so that refusal is what O3 promises.
    The record does not show which block it was. In a cluster of its own with the same two killed, the same words came with a file of two copies, and with one of three the command succeeded.
    The judge fails every refusal of `forget`. It was not changed, since there was no time to have a change checked, and the run was not repeated.
+8. **Two readers on a mount got `EIO` after waiting only 3 s.** Two namenodes were paused for 34 s, and the commit of a writer of that file on the same mount had timed out. The readers began in the last 3 s, and failed as the cluster came back, with the writer's own call.
+   By our reading this is the cost that [reader-discards-unclosed-writes](../bugs/reader-discards-unclosed-writes.md) names: until a writer has learnt that its writes are lost, its file cannot be read on that mount.
+   No bytes were wrong, and the cluster had been silent for over the timeout, but not for those calls, and mount.md does not tell of this. It was not reproduced by itself.
 
-Not yet done: 30 minutes of each recorder on a commit after `5f0be01`, and seed 7101 on a quiet machine. The Python tests of known issues were not run in these checks.
+Not yet done: 30 minutes of each recorder on a commit after `5f0be01`, any run on a commit after `dc9dd36`, and seed 7101 on a quiet machine. The Python tests of known issues were not run in these checks.
 
 ### Reproductions that no longer tell
 
