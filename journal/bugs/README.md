@@ -181,6 +181,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [lookup-answered-from-earlier-call](lookup-answered-from-earlier-call.md) | A name in a moved folder was looked up as an earlier call had seen it |
 | [lost-or-crowded-lease-stops-jobs-for-good](lost-or-crowded-lease-stops-jobs-for-good.md) | An administrator's slip could stop all jobs for good |
 | [lost-page-write-reads-as-zeros](lost-page-write-reads-as-zeros.md) | A page whose write the disk had lost passed its checksum, and files read as zeros |
+| [lost-writes-fail-readers](lost-writes-fail-readers.md) | After an outage had cost a writer its writes, the file's readers on that mount failed at once (open) |
 | [ls-denies-dangling-link](ls-denies-dangling-link.md) | `ls` said that a link which leads nowhere does not exist |
 | [ls-hides-set-id-bits](ls-hides-set-id-bits.md) | `ls -l` and `stat` showed mode 2750 as `drwxr-x---` |
 | [ls-shows-early-time-as-1970](ls-shows-early-time-as-1970.md) | `ls -l` and `stat` showed any time before 1970 as its first second |

@@ -12,6 +12,6 @@ count, since any child that inherits the descriptor causes one. `ftruncate` used
 **Test.** `mount::durability::until_a_writer_knows_that_its_writes_are_lost_nobody_is_shown_the_file_without_them` failed on the program before the
 fix, and passes now. The reproduction exits 0.
 
-**Cost.** A writer that idles after such a loss keeps the file from being read on its mount.
+**Cost.** A writer that idles after such a loss keeps the file from being read on its mount. That is [an open bug](lost-writes-fail-readers.md).
 
 **Attempt to break it.** An independent review reran the reproduction and read the code, and found nothing. It tried no variants.

@@ -112,4 +112,4 @@ eviction, reopening, `pactfs write`, and transactions that write two of the file
 |---|---|
 | `a_store_that_was_not_synced_comes_before_anothers_later_write` | As strict as `a_store_that_may_have_been_missed_is_reported`. It has the same stores and writes in the same order, each ended both by `msync` and by `close`, and demands exact bytes where that took an error. That a doubt is told only once is checked by `a_store_under_a_lease_that_was_broken_is_reported_once`, for `msync` alone. |
 | `freeze`, in the same file | As strict. It only passes over threads that have ended. |
-| `bugs/open/read-into-a-mapping-is-lost` | Changed by this review, and checked by nobody else. Its old case is fixed, and is in the suite. |
+| `bugs/open/read-into-a-mapping-is-lost` | Changed by this review in `4bdc91d`, and checked by another, independent one: as strict. Only the trigger changed, from an `open` to an `mmap`, and it demands the same bytes. The old script now exits 0 and the new one 1. The old case is the first of `what_is_read_into_a_mapping_outlasts_an_open_a_stat_and_earlier_changes`, which was read and not run. That test rereads through the mount, where the script asked the cluster, so it would miss bytes that reached the pages but never committed. |

@@ -1,0 +1,19 @@
+# After an outage had cost a writer its writes, the file's readers on that mount failed at once (open)
+
+**Showed.** In [the promise check](../runs/promise-checks.md) of `dc9dd36`, two namenodes were paused for 34 s and a writer's commit timed out. Two readers of that file on the same mount got `EIO` after waiting only 3 s,
+as the cluster came back. No bytes were wrong. By itself, with a `--timeout` of 5 s, a reader fails at once while the mount reads another file, and succeeds when the writer has closed.
+
+**Cause.** By reading, it is `State::check_no_hidden_loss`, which was added so that [nobody is shown a file without writes that their author takes for made](reader-discards-unclosed-writes.md). It hands every reader the writer's error.
+[mount.md](../../docs/mount.md) tells of that refusal, but also promises that a failover is only a wait.
+
+**Fix.** None, and none was built. To take the check out would bring back a wrong answer, which is worse. To fail only the writer's own process would show the old file to any process that it had told of its writes.
+To make readers wait for the writer would only put the error off when it idles, or is itself the reader.
+
+A fix must keep the writes: hold a draft whose commit timed out, learn that commit's outcome when the cluster is back, and write it again if it had aborted, while readers wait their own `--timeout`.
+That needs the bytes of every draft, which the mount does not always keep, and must never repeat an append. For writes that are truly lost, the refusal is still the only right answer.
+
+**Test.** `bugs/open/lost-writes-fail-readers`. It waits for the mount to report the loss, and then to serve again, so timing does not decide it.
+
+**Cost.** None, since nothing changed.
+
+**Attempt to break it.** There is no fix to break.
