@@ -276,7 +276,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [refused-resume-forgets-progress](refused-resume-forgets-progress.md) | After a refusal to resume it, a job with reduces showed no finished task |
 | [refused-truncates-stall-all-commits](refused-truncates-stall-all-commits.md) | One user's refused truncates stopped everybody's commits |
 | [relative-link-published-for-bytes](relative-link-published-for-bytes.md) | A relative link was published in place of bytes that were then thrown away |
-| [remade-link-above-output-is-refused](remade-link-above-output-is-refused.md) | A task that makes a link above its job's output again, unchanged, is refused |
+| [remade-link-above-output-is-refused](remade-link-above-output-is-refused.md) | A task that made a link above its job's output again, unchanged, was refused |
 | [remount-runbook-loses-new-writes](remount-runbook-loses-new-writes.md) | The runbook for an unmounted disk threw away what had been written since |
 | [removals-fill-namenodes-for-good](removals-fill-namenodes-for-good.md) | Removing files that a snapshot saw filled the namenodes so far that the snapshot could not be deleted |
 | [removed-file-gets-committed](removed-file-gets-committed.md) | A file that was removed while open was committed under a hidden name |
@@ -367,7 +367,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [submitter-undoes-administrators-cancel](submitter-undoes-administrators-cancel.md) | A submitter could undo an administrator's cancellation while no scheduler ran |
 | [swapped-namenode-files-pass-wait-safe](swapped-namenode-files-pass-wait-safe.md) | A namenode whose files were swapped for copies, or cut short, while it ran passed `wait-safe` |
 | [task-accounts-are-used-up](task-accounts-are-used-up.md) | A cluster that was made afresh ran out of task accounts |
-| [task-changes-another-jobs-part](task-changes-another-jobs-part.md) | A task can change another running job's part by `chmod`, or by a hard link that was made earlier |
+| [task-changes-another-jobs-part](task-changes-another-jobs-part.md) | A task could change another running job's part by `chmod`, or by a hard link that was made earlier |
 | [task-freezes-its-worker](task-freezes-its-worker.md) | A task could freeze its worker by passing it sockets |
 | [task-leaves-shared-memory](task-leaves-shared-memory.md) | What a task left in `/dev/shm` outlived its job |
 | [task-outlives-its-timeout](task-outlives-its-timeout.md) | A task that kept waking itself and forking was never killed |

@@ -1,13 +1,13 @@
-# A task that makes a link above its job's output again, unchanged, is refused
+# A task that made a link above its job's output again, unchanged, was refused
 
 **Showed.** With `replace = true` and the output `/link/out`, a task removed `/link` and made it again with the same target. It was refused for leading the path elsewhere. The same job publishes if the output exists already, and did so at `4fc7029` in any case. An independent review found it.
 
-**Cause.** [The check](file-made-in-moving-folder-is-replaced.md) takes the path to be as before only if it leads to the same thing, and here it leads to nothing.
+**Cause.** [The check](file-made-in-moving-folder-is-replaced.md) took the path to be as before only if it led to the same thing, and here it led to nothing.
 
-**Fix.** Open, and not tried. It would have to compare the last folder that each walk reaches, and the names that remain. The refusal loses nothing, and a mistake in that check would.
+**Fix.** A link counts as untouched if the same name in the same folder was a link with the same target. The rest of the way is judged as it would be had the task left that link alone.
 
-**Test.** `bugs/open/remade-link-above-output-is-refused`.
+**Test.** `a_link_on_the_way_to_the_output_may_be_made_again_with_the_same_target` failed without the fix. The script that showed the bug exits 0.
 
-**Cost.** None.
+**Cost.** None. A link whose target is spelt differently still counts as leading elsewhere while the output does not exist.
 
-**Attempt to break it.** There is no fix to break.
+**Attempt to break it.** None yet.

@@ -1,13 +1,14 @@
-# A task can change another running job's part by `chmod`, or by a hard link that was made earlier
+# A task could change another running job's part by `chmod`, or by a hard link that was made earlier
 
 **Showed.** One task changed the mode of a file in another job's unpublished output. Another gave that file a second name, and a third cut it short by that name. All three committed. The jobs were one administrator's, and the first two had to name the file in `/.pactfs/jobs`. An independent review found it.
 
-**Cause.** [The check](task-takes-another-jobs-parts.md) looks at names that were made or removed, and at those by which a written file was reached. A change of mode or of the count of links is neither.
+**Cause.** [The check](task-takes-another-jobs-parts.md) looked only at names that were made or removed, and at those by which a written file was reached. A change of mode or of the count of links is neither.
 
-**Fix.** Open, and not tried. It could count as written every file whose own row has changed, which would refuse the mode and the link. A link that the submitter's own client makes would remain, as that client may change the part anyway.
+**Fix.** It also looks at the names by which the task reached anything older whose attributes, time or note it set, or to which it gave a further link. So the mode and the second name are refused.
+A link that the other job or the submitter's own client makes still shares the file, as any hard link does.
 
-**Test.** `bugs/open/task-changes-another-jobs-part`.
+**Test.** `a_task_may_neither_link_to_another_jobs_part_nor_change_its_attributes` failed without the fix. The script that showed the bug exits 0.
 
-**Cost.** None.
+**Cost.** A task must copy another job's unpublished file, and cannot link to it. The commit of a task that links to something older, changes its attributes or moves a folder goes through its reads once more.
 
-**Attempt to break it.** There is no fix to break.
+**Attempt to break it.** None yet.

@@ -117,8 +117,8 @@ One more independent review looked for sound jobs that those four fixes refuse, 
 
 | found | |
 |---|---|
-| [A task can change another job's part by `chmod` or an earlier hard link](../bugs/task-changes-another-jobs-part.md) | open |
-| [A link that is made again above a replaced output is refused](../bugs/remade-link-above-output-is-refused.md) | open |
+| [A task can change another job's part by `chmod` or an earlier hard link](../bugs/task-changes-another-jobs-part.md) | fixed |
+| [A link that is made again above a replaced output is refused](../bugs/remade-link-above-output-is-refused.md) | fixed |
 
 **The changed test.** `a_loop_of_links_cannot_keep_a_job_from_being_retired` is as strict as it was: the same user makes the same link before publication, and the job must publish and be tidied away. It passed three times on two processors.
 But it had already lost its force. Since `8531f87` the mark of publication has a secret in its name, so no scheduler looks at `work/published`. It does look at `work/cancelled`. With a loop there, on real processes, the job was cancelled and retired, and left no snapshot.

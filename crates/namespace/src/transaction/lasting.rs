@@ -14,8 +14,9 @@ use rustc_hash::FxHashSet;
 use super::Transaction;
 use super::reads::Reads;
 use super::resolve::Walk;
-use crate::key::Key;
+use crate::key::{Key, Table};
 use crate::rows::{Entry, Inode};
+use crate::view::View;
 
 const TRANSIENT_FOLDERS_MAX: usize = 16;
 /// Comparing so much of a path takes about as long as looking up a row.
@@ -90,8 +91,10 @@ impl Transaction {
     fn check_no_other_job_touched(&mut self, written: &[(Key, Entry)], unpublished: &FsPath) -> Result<()> {
         let Some(jobs) = self.jobs_folder() else { return Ok(()) };
         let Some(own) = unpublished.parent().and_then(|own| self.glance_at(&own)) else { return Ok(()) };
+        let mut altered = self.altered_in_place()?;
+        altered.retain(|(key, _)| *key != own.0);
         let changed = self.writes.rows.rows.keys().filter(|key| Entry::folder(key).is_some());
-        let mut changed = Vec::from_iter(changed.chain(written.iter().map(|(key, _)| key)).cloned());
+        let mut changed = Vec::from_iter(changed.chain(written.iter().chain(&altered).map(|(key, _)| key)).cloned());
         changed.sort_unstable();
         let mut elsewhere = FxHashSet::from_iter([own.1.inode]);
         for key in &changed {
@@ -107,12 +110,24 @@ impl Transaction {
 
     /// The names of older files. Such a file has been reached by a name, and so that was read.
     fn written_in_place(&mut self) -> Result<Vec<(Key, Entry)>> {
-        if self.contents().all(|(file, _)| self.made(file)) {
+        self.names_of_older(self.contents().map(|(file, _)| file).collect())
+    }
+
+    /// The names of what is older and has been given other attributes or a further link, by which a later task could write it.
+    fn altered_in_place(&mut self) -> Result<Vec<(Key, Entry)>> {
+        let rows = self.writes.rows.rows.keys().filter(|key| key.is_in(Table::Inode) || key.is_in(Table::Note));
+        let touched = self.writes.touches.iter().filter(|(_, touch)| touch.links > 0 || touch.mtime_ns.is_some());
+        self.names_of_older(rows.map(|key| key.parts().take()).chain(touched.map(|(&inode, _)| inode)).collect())
+    }
+
+    fn names_of_older(&mut self, mut inodes: FxHashSet<InodeId>) -> Result<Vec<(Key, Entry)>> {
+        inodes.retain(|&inode| !self.made(inode));
+        if inodes.is_empty() {
             return Ok(Vec::new());
         }
         self.spend(self.reads.keys().count())?;
         let mut reached = self.names_among(self.reads.keys());
-        reached.retain(|(_, entry)| self.writes.contents.contains_key(&entry.inode));
+        reached.retain(|(_, entry)| inodes.contains(&entry.inode));
         Ok(reached)
     }
 
@@ -146,8 +161,9 @@ impl Transaction {
     /// A task that has led `path` to an older folder must conflict with whoever has since made the output's name there.
     /// A link would not make the tasks that are still writing there conflict, as a move does.
     fn guard_way(&mut self, way: &[(Key, Entry)], is_as_before: bool, path: &FsPath) -> Result<()> {
-        let is_own =
-            |(key, entry): &(Key, Entry)| self.writes.rows.rows.contains_key(key) && !self.is_new_folder(entry);
+        let is_own = |(key, entry): &(Key, Entry)| {
+            self.writes.rows.rows.contains_key(key) && !self.is_new_folder(entry) && !self.is_remade_link(key, entry)
+        };
         let Some(turn) = way.iter().position(is_own) else { return Ok(()) };
         if !is_as_before && way[turn..].iter().any(|(_, entry)| entry.kind == Kind::Symlink) {
             return Err(Error::invalid(format!(
@@ -156,6 +172,14 @@ impl Transaction {
         }
         _ = self.resolve(path, Walk::ToName);
         Ok(())
+    }
+
+    /// Whether this name was a link with the same target, so that a walk goes on from it as it did.
+    fn is_remade_link(&self, key: &Key, entry: &Entry) -> bool {
+        let target = |view: View<'_>, link: Entry| view.get::<Inode>(&Inode::key(link.inode))?.target;
+        let before = self.snapshot.view();
+        let former = before.get(key).and_then(|link| target(before, link));
+        former.is_some() && former == target(self.view(), *entry)
     }
 
     fn is_new_folder(&self, entry: &Entry) -> bool {

@@ -128,3 +128,37 @@ fn a_task_may_change_nothing_of_another_jobs() {
     }
     play("stat OTHER/out/part; append /raw/f y; rm /.pactfs/jobs/work/out/own; rm-r /p", "\nt commit");
 }
+
+#[test]
+fn a_link_on_the_way_to_the_output_may_be_made_again_with_the_same_target() {
+    let play = |step: &str, end: &str| {
+        check(&format!("{BEFORE}now mkdir /real; ln-s /real /link\nt {step}\nt lasting /link/a/out{end}"));
+    };
+    let again = "rm /link; ln-s /real /link";
+    play(again, "\nt commit");
+    play("ln-s /real /new; mv /new /link; mkdir /real/a", "\nt commit");
+    play("rm /link; ln-s /raw /link", " => invalid");
+    play(&format!("{again}; ln-s /raw /real/a"), " => invalid");
+    play(&format!("{again}; mkdirs /real/a/out; put /real/a/out/f x"), " => invalid");
+    play(&format!("{again}; mv /raw /real/a"), "\nnow put /raw/out x\nt commit => conflict");
+    play(&format!("{again}; mv /real /former; mv /raw /real"), "\nnow mkdirs /raw/a/out\nt commit => conflict");
+}
+
+#[test]
+fn a_task_may_neither_link_to_another_jobs_part_nor_change_its_attributes() {
+    let play = |step: &str, end: &str| {
+        let other = "now mkdirs OTHER/out; put OTHER/out/part x; ln-s OTHER/out/part /soft; put OWN/out/own x";
+        let script = format!("{BEFORE}{other}\nt {step}\nt lasting /p/out{end}");
+        check(&script.replace("OTHER", "/.pactfs/jobs/active/1/work").replace("OWN", "/.pactfs/jobs/work"));
+    };
+    for step in ["chmod OTHER/out/part 600", "chmod /soft 600", "chmod OTHER/out 700", "ln OTHER/out/part /second"] {
+        play(step, " => denied");
+    }
+    for step in [
+        "stat OTHER/out/part; chmod /raw/f 600; ln /raw/f OWN/out/f",
+        "chmod OWN/out/own 600; chmod OWN/out 700; chmod OWN 700; ln OWN/out/own /second",
+        "chmod /way/old 600; ln /way/old OWN/out/old",
+    ] {
+        play(step, "\nt commit");
+    }
+}
