@@ -76,6 +76,7 @@ Every `faults/run` had the Python client. *Full disks* is as in the section on `
 8. **Two readers on a mount got `EIO` after waiting only 3 s.** Two namenodes were paused for 34 s, and the commit of a writer of that file on the same mount had timed out. The readers began in the last 3 s, and failed as the cluster came back, with the writer's own call.
    By our reading this is the cost that [reader-discards-unclosed-writes](../bugs/reader-discards-unclosed-writes.md) names: until a writer has learnt that its writes are lost, its file cannot be read on that mount.
    No bytes were wrong, and the cluster had been silent for over the timeout, but not for those calls, and mount.md does not tell of this. It was not reproduced by itself.
+   It [has been since](../bugs/lost-writes-fail-readers.md), and that review found that mount.md did mention the refusal.
 
 Not yet done: 30 minutes of each recorder on a commit after `5f0be01`, any run on a commit after `dc9dd36`, and seed 7101 on a quiet machine. The Python tests of known issues were not run in these checks.
 
