@@ -57,6 +57,17 @@ pub fn batch(key: &str, value_bytes: usize) -> Batch {
     Batch { mutations: vec![Mutation::Set { key: key.into(), value: Some(vec![7; value_bytes].into()) }] }
 }
 
+/// A killed node is no process here, so its lock can outlive it for a moment, as in a child that another test has forked.
+fn claim_once_released(folder: &std::path::Path, owner: &str) -> LocalDisk {
+    for _ in 0..6_000 {
+        match LocalDisk::claim(folder, owner) {
+            Err(error) if error.to_string().contains("is in use") => std::thread::sleep(Duration::from_millis(10)),
+            claimed => return claimed.unwrap(),
+        }
+    }
+    panic!("{} is never released", folder.display());
+}
+
 impl Cluster {
     pub fn start(mut config: Config) -> Self {
         let filter = tracing_subscriber::EnvFilter::from_default_env();
@@ -101,10 +112,10 @@ impl Cluster {
             node._arbiter = Some(Arbiter::start(host, network, listener, config).unwrap());
         } else {
             std::fs::create_dir_all(self.folder_of(name)).unwrap();
-            let disk = LocalDisk::claim(&self.folder_of(name).join("disk"), name).unwrap();
+            let disk = claim_once_released(&self.folder_of(name).join("disk"), name);
             let disk =
                 Arc::new(Fillable { inner: disk, is_full: node.is_full.clone(), is_hung: Arc::default(), free_bytes });
-            let inner = LocalDisk::claim(&self.folder_of(name).join("store"), "store").unwrap();
+            let inner = claim_once_released(&self.folder_of(name).join("store"), "store");
             let store_disk =
                 Arc::new(Fillable { inner, is_full: Arc::default(), is_hung: node.is_hung.clone(), free_bytes });
             let store = stallable::open_store(store_disk, node.flush_turn.clone());
