@@ -83,7 +83,12 @@ async fn until(holds: impl Fn() -> bool) {
 }
 
 fn copy_folder(from: &Path, to: &Path) {
-    assert!(std::process::Command::new("cp").arg("-r").args([from, to]).status().unwrap().success());
+    // Not by `cp`, since a forked child holds the locks and ports of other tests' nodes for a moment.
+    fs::create_dir(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        if from.is_dir() { copy_folder(&from, &to) } else { _ = fs::copy(from, to).unwrap() }
+    }
 }
 
 #[test]

@@ -57,7 +57,7 @@ pub fn batch(key: &str, value_bytes: usize) -> Batch {
     Batch { mutations: vec![Mutation::Set { key: key.into(), value: Some(vec![7; value_bytes].into()) }] }
 }
 
-/// A killed node is no process here, so its lock can outlive it for a moment, as in a child that another test has forked.
+/// A killed node is no process here, so its lock can outlive it for a moment.
 fn claim_once_released(folder: &std::path::Path, owner: &str) -> LocalDisk {
     for _ in 0..6_000 {
         match LocalDisk::claim(folder, owner) {
