@@ -25,6 +25,8 @@ const FILES: [&str; 2] = ["a", "b"];
 
 #[derive(Args, Debug)]
 pub(crate) struct Options {
+    // Shows what a failover costs: 1.95 s against 1.65. Off, since it kills a node and the quiet storm is the baseline.
+    // Turn it on after a change to failover. See journal/runs/performance.md.
     /// Kills the coordinator halfway
     #[arg(long)]
     troubled: bool,

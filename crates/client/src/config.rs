@@ -136,7 +136,12 @@ impl Default for Options {
             buffer_bytes_max: 64 << 20,
             upload_bytes_max: 48 << 20,
             compress: true,
+            // A commit would outlast namenodes that are full for a moment; that gain has no figure. Off, since on a
+            // cluster that stays full each refusal then takes `timeout`. Turn it on if the caller cannot repeat its
+            // writes, as a mount cannot. See journal/bugs/brief-full-namenodes-fail-mount-writes.md.
             waits_for_room: false,
+            // It gains users nothing, and nothing was measured. Off, since such a snapshot lacks the transaction's
+            // changes. Turn it on only in the simulator. See journal/bugs/bare-snapshot-in-transaction.md.
             snapshots_in_transactions: false,
         }
     }

@@ -7,6 +7,8 @@ use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::time::Duration;
 
+// Lets a test hit a gap that sleeping cannot; that gain has no figure. Off, since a file in that folder can hold a node
+// for ever. Turn it on only in tests. See journal/jobs-exactly-once.md.
 static FOLDER: LazyLock<Option<PathBuf>> = LazyLock::new(|| std::env::var_os("PACTFS_WAYPOINTS").map(PathBuf::from));
 
 pub async fn waypoint(name: &str) {

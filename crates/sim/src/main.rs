@@ -19,9 +19,13 @@ struct Arguments {
     first: u64,
     #[arg(long, default_value_t = 1)]
     seeds: u64,
+    // Covers schedulers and workers; that gain has no figure. Off, so that the other seeds draw what they always drew.
+    // Turn it on after a change to jobs. See journal/simulator.md.
     /// Run jobs, in place of clients' own transactions.
     #[arg(long)]
     jobs: bool,
+    // Reaches code that otherwise takes files of thousands of pieces; that gain has no figure. Off, since real files
+    // are seldom so. Turn it on after a change to truncating or copying. See journal/sparse-files.md.
     /// Begin an era at every truncation, and stage every copy, as if all files had very many pieces.
     #[arg(long, conflicts_with = "jobs")]
     scattered: bool,

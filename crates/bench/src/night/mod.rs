@@ -39,22 +39,34 @@ use crate::testbed::{Testbed, await_start, run_job, submission};
 
 #[derive(Args, Debug)]
 pub(crate) struct Options {
+    // Shows what faults cost: 11.1 s against 10.1 at f6d2868. Off, since it kills nodes and the quiet night is the
+    // baseline. Turn it on for the main figure. See journal/the-night.md and journal/runs/performance.md.
     /// Attempts fail and sleep, and nodes are paused and killed; on other machines by you, at the marks printed
     #[arg(long)]
     troubled: bool,
+    // Shows what a slow node costs, which was not measured. Off, since it stops nodes. Turn it on after a change to how
+    // sick nodes are found. See journal/sick-datanodes.md.
     /// Throughout the night these nodes are ten times slower, by being stopped for nine tenths of the time
     #[arg(long, value_name = "NODES", value_delimiter = ',', num_args = 0..=1, conflicts_with_all = ["bare", "troubled"])]
     #[arg(default_missing_value = "coordinator,datanode")]
     sick: Vec<Patient>,
+    // Gives the baseline for `--sick`, which was not measured. Off, since it tests no sickness. Turn it on for the
+    // second run of that pair. See journal/sick-datanodes.md.
     /// The nodes of --sick are killed instead, to compare with
     #[arg(long, requires = "sick")]
     absent: bool,
+    // Gives the floor, about 5 s against 10.1 at f6d2868. Off, since it does not run pactfs. Turn it on to see what the
+    // cluster adds. See journal/runs/performance.md.
     /// Runs the same programs on local files, with no cluster
     #[arg(long, conflicts_with = "troubled")]
     bare: bool,
+    // Shortens the set-up and the check; by how much was not measured. Off, since the engine under test then carries
+    // its own check. Turn it on for many machines. See journal/scale.md.
     /// Has the workers make the input and read the output, which for many machines is much sooner done
     #[arg(long, conflicts_with = "bare")]
     spread: bool,
+    // Has thousands of transactions open at once; that gain has no figure. Off, since the night's time then means
+    // nothing. Turn it on to kill a node at that moment, as scripts/crowd does. See journal/crowd.md.
     /// Each map, its work done and its transaction open, waits for this shell command, and is not duplicated
     #[arg(long, value_name = "COMMAND", conflicts_with_all = ["bare", "troubled"])]
     hold: Option<String>,
@@ -67,9 +79,13 @@ pub(crate) struct Options {
     /// Writes the input and a list of the jobs to this local folder, for another system to run
     #[arg(long, value_name = "DIR", requires = "bare")]
     export: Option<PathBuf>,
+    // Shows that orphans go, which took 0.1 to 15.4 s after troubled nights. Off, since the run lasts that much longer.
+    // Turn it on after a change to reclaiming. See journal/runs/performance.md.
     /// Afterwards, waits until the orphans have left the disks, and says how long that took
     #[arg(long, conflicts_with = "bare")]
     await_reclaim: bool,
+    // Shows what a huge removal or listing costs the others; it gains no speed. Off, since the million files must be
+    // made first. Turn it on after a change to either. See journal/runs/performance.md.
     /// Meanwhile someone removes, or keeps listing, a tree of a million files
     #[arg(long, value_name = "CHORE", conflicts_with = "bare")]
     tree: Option<Chore>,

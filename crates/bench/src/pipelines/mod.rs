@@ -35,9 +35,13 @@ const PIECE_BYTES: usize = 64 << 20;
 
 #[derive(Args, Debug)]
 pub(crate) struct Options {
+    // Shows what faults cost real programs; it gains no speed. Off, since it kills nodes and the quiet night is the
+    // baseline. Turn it on after a change to retries or failover. See journal/real-programs.md.
     /// Attempts fail and spin, and nodes are paused and killed; on other machines by you, at the marks printed
     #[arg(long)]
     troubled: bool,
+    // Gives the floor, of which a quiet night first took 1.27 to 1.31 times. Off, since it does not run pactfs. Turn it
+    // on to time the programs alone. See journal/real-programs.md.
     /// Only runs the programs on local files, with no cluster
     #[arg(long, conflicts_with = "troubled")]
     bare: bool,

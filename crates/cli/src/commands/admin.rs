@@ -50,6 +50,9 @@ pub enum Admin {
     #[command(after_help = "Example:\n  pactfs admin forget dn7")]
     Forget {
         datanode: NodeName,
+        // Lets a datanode be forgotten although blocks are lost; there is no gain to measure. Off, since its disk may
+        // have their last copies. Turn it on only when that disk is gone for good. See
+        // journal/bugs/forget-gives-up-last-copies.md.
         /// Give up its copies, even the last of a block
         #[arg(long)]
         force: bool,

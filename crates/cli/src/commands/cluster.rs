@@ -75,6 +75,8 @@ pub struct Up {
     /// The memory that tasks may reserve on each worker [default: its share of the machine's]
     #[arg(long, value_name = "SIZE", value_parser = crate::units::parse_size)]
     memory: Option<u64>,
+    // Runs tasks as a deployed worker does; nothing was measured. Off, since it needs root and unused ids. Turn it on
+    // to try a job before deploying it. See journal/security.md and journal/blind-spots.md.
     /// Unused user ids, under which tasks run as they do on a deployed cluster. The workers divide them. Needs root
     #[arg(long, value_name = "FIRST-LAST", value_parser = parse_accounts)]
     task_accounts: Option<Range<u32>>,

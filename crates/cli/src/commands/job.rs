@@ -69,6 +69,8 @@ pub enum Job {
 
 #[derive(Args)]
 pub struct Submit {
+    // Runs a job anew; there is no gain to measure. Off, so that repeating a submission never runs a job twice. Turn it
+    // on when the ended job of that name is stale, or is not to be resumed. See journal/job-names.md.
     /// Make a new job, if the one that has this name has ended
     #[arg(long)]
     again: bool,

@@ -133,6 +133,9 @@ pub struct WorkerFlags {
     /// The machine, as its datanodes name it [default: this machine's name]
     #[arg(long)]
     host: Option<String>,
+    // Keeps tasks from the worker's key and from other users' tasks; its cost was not measured by itself. Off, since it
+    // needs root and ids that only the operator knows to be unused. Turn it on wherever users share a cluster. See
+    // journal/security.md.
     /// On a shared cluster: unused user ids, under which tasks run apart from the node and each other. Needs root
     #[arg(long, value_name = "FIRST-LAST", value_parser = parse_accounts)]
     task_accounts: Option<Range<u32>>,
@@ -142,6 +145,9 @@ pub struct WorkerFlags {
     /// The most that one task may keep in its working folder [default: half of that disk]
     #[arg(long, value_name = "SIZE", value_parser = units::parse_size)]
     task_scratch: Option<u64>,
+    // The kernel would enforce a task's limits, which otherwise are only watched. That is untested, and its gain was
+    // not measured. Off, since a worker must not rearrange a cgroup that others share. Turn it on where one is
+    // delegated to it. See journal/outputs-and-limits.md.
     /// The cgroup v2 that it starts in is its own, as with systemd's Delegate=, so the kernel can enforce tasks' limits
     #[arg(long)]
     own_cgroup: bool,

@@ -39,9 +39,13 @@ const REPLAY_FAILED: &str =
 #[command(after_help = "Example:\n  pactfs run -- sh -c 'pactfs mv /live /old && pactfs mv /new /live'\n  \
 pactfs run --mount -- sh -c 'cd $PACTFS_MOUNT/sample && samtools sort -o sorted.bam raw.bam && rm raw.bam'")]
 pub struct Run {
+    // Rides out conflicts; the gain was not measured. Off, since the command's effects outside pactfs would be repeated
+    // too. Turn it on for a command that is safe to run twice. See journal/ending-a-command.md.
     /// How many more times to run it after a conflict. Each try gets the same stdin
     #[arg(long, value_name = "N", default_value_t = 0)]
     retries: u32,
+    // Lets programs that know nothing of pactfs take part; that gain has no figure. Off, since it needs FUSE, which a
+    // command that only calls `pactfs` can do without. Turn it on for any other. See journal/mount.md.
     /// Show the command its transaction as a folder, $PACTFS_MOUNT. Within a transaction, mount that one
     #[arg(long)]
     mount: bool,

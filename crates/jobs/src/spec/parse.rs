@@ -26,9 +26,15 @@ struct WrittenSpec {
     format: Format,
     split: Option<Spanned<toml::Value>>,
     output: Spanned<String>,
+    // Swaps the new output for the old in one commit; there is no gain to measure. Off, since it removes what was
+    // there. Turn it on for a job that is run again into the same place. See journal/job-names.md.
     #[serde(default)]
     replace: bool,
     after: Option<Spanned<Vec<String>>>,
+    // Lets the other tasks finish and keeps their work for `job resume`; the time saved was not measured. Off, since a
+    // doomed job then runs on, and maps' output goes through the filesystem, which cost a night 13.3 to 14.0 s against
+    // 11.6 to 12.7 when all jobs did so. Turn it on for long tasks of which one may meet a bad sample. See
+    // journal/resuming.md and journal/shuffle.md.
     #[serde(default)]
     keep_going: bool,
     max_attempts: Option<Spanned<i64>>,
@@ -48,8 +54,14 @@ struct WrittenStage {
     command: Spanned<String>,
     #[serde(default)]
     files: Vec<Spanned<String>>,
+    // Lets unmodified programs read and write in the task's transaction. Off, since it needs FUSE and a mount for each
+    // attempt, what is read can conflict, and reading takes 6.0 core-seconds a GB against 3.9 on stdin. Turn it on if
+    // such a program must change files in place. See journal/read-path.md.
     #[serde(default)]
     mount: bool,
+    // Shows the job's snapshot as a folder that cannot conflict and that a worker's tasks cache together, at 3.9
+    // core-seconds a GB against `mount`'s 6.0. Off, since it needs FUSE and gains nothing over stdin. Turn it on for
+    // programs that open files by name, such as a reference. See journal/read-path.md.
     #[serde(default)]
     data: bool,
     #[serde(default)]
