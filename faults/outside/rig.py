@@ -460,7 +460,14 @@ class Nemesis:
         with self.fault("kill", [name]):
             self.cluster.kill(name)
             time.sleep(2.5)
-            self.together((0, self.operate, "admin", "forget", name), *self.random_plans(self.draw.choice([0, 1]), [name], ("coordinator", "datanode")))
+            done = []
+            self.together((0, lambda: done.append(self.operate("admin", "forget", name))),
+                          *self.random_plans(self.draw.choice([0, 1]), [name], ("coordinator", "datanode")))
+            if not done[0]:  # The only other holder of a block may have been down. Once it is back there is no such excuse.
+                deadline = now() + 60
+                while now() < deadline and (self.cluster.status().get("datanodes") or {}).get("live") != len(DATANODES) - 1:
+                    time.sleep(0.3)
+                self.operate("admin", "forget", name)
             time.sleep(self.seconds())
             if (how := self.draw.choice(["same", "old", "empty"])) != "same":
                 self.cluster.replace_disk(name, how == "old")
