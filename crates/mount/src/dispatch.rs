@@ -92,7 +92,7 @@ impl Filesystem for Dispatch {
 
     fn read(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -102,9 +102,9 @@ impl Filesystem for Dispatch {
         reply: ReplyData,
     ) {
         // A read that goes past the page cache is made for some process, and names it.
-        let (transfers, fills_cache) = (self.transfers.clone(), owner.is_none());
+        let (transfers, reader) = (self.transfers.clone(), owner.map(|_| request.pid()));
         let work = async move {
-            match transfers.read(handle, offset..offset + u64::from(size), fills_cache).await {
+            match transfers.read(handle, offset..offset + u64::from(size), reader).await {
                 Ok((parts, _filling)) => {
                     reply.data_vectored(&Vec::from_iter(parts.iter().map(|part| IoSlice::new(part))))
                 }
@@ -112,7 +112,7 @@ impl Filesystem for Dispatch {
             }
         };
         // The cache is filled ahead of its reader, by several requests at once.
-        if fills_cache { drop(self.runtime.spawn(work)) } else { self.transfer(work) }
+        if reader.is_none() { drop(self.runtime.spawn(work)) } else { self.transfer(work) }
     }
 
     fn write(

@@ -173,6 +173,9 @@ impl AsyncFilesystem for Kernel {
             // Elsewhere we drop outdated pages ourselves, and a new time may be only that of their own stores.
             _ = config.add_capabilities(InitFlags::FUSE_AUTO_INVAL_DATA);
             _ = config.set_max_readahead(KERNEL_AHEAD_BYTES);
+        } else {
+            // A thread must wait for its read, or `delivery` could take its next call for that.
+            config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
         }
         _ = config.set_max_write(TRANSFER_BYTES);
         // Fills that wait for a lease must not keep write-backs out. Read-ahead stops at the same point either way.

@@ -11,6 +11,7 @@
 //! | `kernel`, `transfers`, `listings` | FUSE's requests, handles, and what the kernel may cache |
 //! | `page_cache` | keeping the kernel's pages and size of a file true while others change it |
 //! | `tenure` | keeping others from changing a file while its pages may be stored to |
+//! | `delivery`, `calls` | reads into a mapping, and finding out what call a thread is making |
 //! | `tree`, `nodes` | names, and the numbers by which the kernel knows them |
 //! | `file`, `draft`, `stores`, `spill`, `read_ahead` | open files: what they read, and what they have yet to commit |
 //! | `reservations` | following a path that others keep changing |
@@ -18,7 +19,9 @@
 //! | `attributes`, `fault` | stats, owners and errors as POSIX has them |
 
 mod attributes;
+mod calls;
 mod data;
+mod delivery;
 mod dispatch;
 mod draft;
 mod fault;

@@ -14,7 +14,9 @@ use fuser::{Errno, INodeNo};
 use pactfs_types::op::{Kind, Stat};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tokio::task::spawn_blocking;
 
+use crate::calls::Call;
 use crate::fault::{Fault, Result};
 use crate::file::OpenFile;
 use crate::nodes::{Name, Node};
@@ -30,8 +32,8 @@ pub struct Reservations(Mutex<FxHashMap<u32, Retry>>);
 #[derive(Default)]
 struct Retry {
     begun_at: u64,
-    /// Those that it has passed through.
-    folders: FxHashMap<INodeNo, Pinned>,
+    /// Those that it has passed through, each with the call that did. Some calls end with no request, as `O_PATH` does.
+    folders: FxHashMap<INodeNo, (Pinned, Option<Call>)>,
     /// Its last lookup, if that failed. The kernel repeats it if it had remembered the name, and otherwise the call is over.
     failure: Option<(Name, Fault)>,
     reservation: Option<Reservation>,
@@ -69,6 +71,8 @@ impl Reservations {
         }
         let recall = |retry: &mut Retry| (retry.folders.get(&name.folder).cloned(), retry.failure.take());
         let (passed, failure) = self.0.lock().get_mut(&thread).map(recall).unwrap_or_default();
+        let call = spawn_blocking(move || Call::of(thread)).await.unwrap_or_default();
+        let passed = passed.filter(|(_, passed_by)| *passed_by == call).map(|(folder, _)| folder);
         let found = match (tree.pin(name, None).await, passed) {
             (Err(Fault::STALE), Some(folder)) => tree.pin(name, Some(&folder)).await,
             (Err(Fault::STALE), None) if is_second_try => pin_in_moved_folder(tree, name).await,
@@ -80,7 +84,7 @@ impl Reservations {
         })?;
         // A transaction has no snapshot but its own, in which folders move.
         if stat.kind == Kind::Dir && !tree.is_transaction() {
-            self.0.lock().entry(thread).and_modify(|retry| _ = retry.folders.insert(node.number, pinned));
+            self.0.lock().entry(thread).and_modify(|retry| _ = retry.folders.insert(node.number, (pinned, call)));
         } else if stat.kind == Kind::File {
             let file;
             (file, stat) = tree.reserve(&node, pinned, stat).await.inspect_err(|_| tree.give_back(&node))?;

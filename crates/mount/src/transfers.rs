@@ -18,6 +18,7 @@ use tokio::sync::{Notify, watch};
 use tokio::task::unconstrained;
 
 use crate::Scope;
+use crate::delivery::deliver;
 use crate::fault::{Fault, Result};
 use crate::file::{OpenFile, STAT_TIME};
 use crate::nodes::Node;
@@ -73,24 +74,32 @@ impl Transfers {
         Ok(file)
     }
 
-    /// Keep the second result until the kernel has had the first.
+    /// With no `reader`, which is a thread, it fills the cache. Keep the second result until the kernel has had the first.
     pub async fn read(
         self: &Arc<Self>,
         handle: FileHandle,
         range: Range<u64>,
-        fills_cache: bool,
+        reader: Option<u32>,
     ) -> Result<(Vec<Bytes>, Option<Filling>)> {
         let file = self.file(handle)?;
         let Scope::Everyday(client) = &self.tree.scope else { return Ok((self.tree.read(&file, range).await?, None)) };
-        if fills_cache {
+        let Some(reader) = reader else {
             return self.fill(client, &file, range).await.map(|(parts, filling)| (parts, Some(filling)));
+        };
+        let parts = self.tree.read(&file, range.clone()).await?;
+        if self.may_have_writable_pages() {
+            deliver(reader, file.node.number, range.start, parts.clone()).await?;
         }
-        let parts = self.tree.read(&file, range).await?;
         if !file.node.pages.is_polled() {
             // Or a sendfile would end before this read did.
             self.page_cache.mend(&file.node, 0).await;
         }
         Ok((parts, None))
+    }
+
+    /// It stays so while such a file is open, even if they have all been dropped.
+    fn may_have_writable_pages(&self) -> bool {
+        self.files.lock().values().any(|file| file.access.may_store() && file.node.pages.is_polled())
     }
 
     async fn fill(

@@ -49,6 +49,15 @@ fn cluster(programs: &[&str]) -> Option<Cluster> {
     cluster_with(small(), programs)
 }
 
+/// For a test with Python, whose mounts must be allowed to trace it.
+fn tracing_cluster() -> Option<Cluster> {
+    if !Command::new("cat").arg(format!("/proc/{}/syscall", std::process::id())).output().unwrap().status.success() {
+        skip("a process may not trace its user's others here");
+        return None;
+    }
+    cluster(&["python3"])
+}
+
 /// Saves a Python program that has the usual modules, and gives the command that runs it.
 ///
 /// A test whose writes must stay uncommitted makes them there. Any child that another test starts closes a copy of this

@@ -1,6 +1,6 @@
 //! A program goes on working in a folder that somebody else has moved.
 
-use super::{Mounted, cluster, python};
+use super::{Mounted, cluster, python, tracing_cluster};
 
 #[test]
 fn every_kind_of_call_follows_a_working_folder() {
@@ -71,4 +71,31 @@ fn a_call_is_not_answered_from_what_an_earlier_one_saw_of_a_moved_folder() {
             assert_eq!(said, expected, "{kind}, {name}");
         }
     }
+}
+
+#[test]
+fn a_call_that_ends_with_no_request_leaves_no_old_folder_for_the_next() {
+    let Some(cluster) = tracing_cluster() else { return };
+    let _mounted = [Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there")];
+    let program = r#"
+        import contextlib
+        calls = {
+            "path": lambda: os.open("in", os.O_PATH, dir_fd=outer),
+            "readlink": lambda: os.readlink("in/link", dir_fd=outer),
+            "taken": lambda: os.mkdir("in/old", dir_fd=outer),
+            "no-folder": lambda: os.open("in/old", os.O_DIRECTORY, dir_fd=outer),
+        }
+        for way, call in calls.items():
+            for name in "old", "new":
+                os.makedirs(f"there/{(top := way + name)}/0/in")
+                open(f"there/{top}/0/in/old", "x").close()
+                os.symlink("old", f"there/{top}/0/in/link")
+                outer, inner = (os.open(f"here/{top}/{path}", os.O_RDONLY) for path in ("0", "0/in"))
+                os.rename(f"there/{top}/0", f"there/{top}/1")
+                with contextlib.suppress(FileExistsError, NotADirectoryError):
+                    call()
+                os.rename(f"there/{top}/1", f"there/{top}/2")
+                os.rename(f"there/{top}/2/in/old", f"there/{top}/2/in/new")
+                assert os.access(name, os.F_OK, dir_fd=inner) == (name == "new"), (way, name)"#;
+    cluster.sh(&python(&cluster, program));
 }

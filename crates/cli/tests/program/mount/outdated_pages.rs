@@ -1,6 +1,7 @@
 //! Stores to a page whose bytes another client overwrites, and the leases that keep such a page from being out of date.
 
-use super::{Mounted, cluster, python};
+use super::{Mounted, cluster, python, tracing_cluster};
+use crate::support::random_bytes;
 
 /// `mapped` gives a mapping whose page is in the kernel's cache. `freeze` returns when all of a process's threads have stopped.
 const HELPERS: &str = r#"
@@ -172,6 +173,8 @@ fn what_is_read_into_a_mapping_outlasts_an_open_a_stat_and_earlier_changes() {
         cluster.sh(&python(&cluster, &format!("{HELPERS}{program}"))),
         "DATA----\nDATA---S\nDATA---W\nDATA----E\nDATA-----\n"
     );
+    let saved = cluster.sh("pactfs cat /{none,store,write,extend,truncate} | tr '\\0' -");
+    assert_eq!(saved, "DATA----DATA---SDATA---WDATA----EDATA-----");
 }
 
 /// As NumPy makes a `memmap`. The write is yet to commit when the read takes its first page.
@@ -191,6 +194,7 @@ fn what_is_read_into_a_mapping_outlasts_the_write_that_gave_the_file_its_size() 
                     pages.flush()
             assert open(f"here/{name}", "rb").read() == data"#;
     cluster.sh(&python(&cluster, program));
+    assert!(["/0", "/1", "/2", "/3"].iter().all(|copy| cluster.cat(copy) == cluster.cat("/source")));
 }
 
 /// The file grows before each read. Python's own mappings cannot reach past its end.
@@ -214,6 +218,7 @@ fn what_is_read_into_a_mapping_outlasts_the_growth_that_made_room_for_it() {
                 os.fsync(copy.fileno())
             print(open(f"here/{way}", "rb").read() == data)"#;
     assert_eq!(cluster.sh(&python(&cluster, program)), "True\nTrue\n");
+    assert!(["/write", "/truncate"].iter().all(|copy| cluster.cat(copy) == cluster.cat("/source")));
 }
 
 /// The kernel puts what is read in the pages that the buffer had when the call began, even if they have been dropped since.
@@ -234,6 +239,7 @@ fn what_is_read_into_a_mapping_outlasts_the_commit_of_its_earlier_stores() {
                     pages.flush()
         assert open("here/copy", "rb").read() == data"#;
     cluster.sh(&python(&cluster, program));
+    assert!(cluster.cat("/copy") == cluster.cat("/source"));
 }
 
 /// The read waits for its datanodes while the mount comes to have too many of the file's pages, which are holes.
@@ -264,6 +270,73 @@ fn what_is_read_into_a_mapping_outlasts_the_dropping_of_its_oldest_pages() {
             pages.flush()
             print(os.pread(copy.fileno(), 4, place))"#;
     assert_eq!(cluster.sh(&python(&cluster, &format!("{HELPERS}{program}"))), "b'DATA'\n");
+    assert_eq!(cluster.sh("pactfs cat /copy | tr -d '\\0'"), "DATA");
+}
+
+/// Each read has pinned its page, and waits for its datanodes, while that is dropped.
+#[test]
+fn what_is_read_into_a_mapping_outlasts_the_dropping_of_the_very_page() {
+    let Some(cluster) = tracing_cluster() else { return };
+    let _mounted = ["here", "there"].map(|name| Mounted::with_flags(&cluster, name, &["--timeout", "300s"]));
+    let program = r#"
+        import json
+        nodes = json.loads(subprocess.check_output("pactfs cluster ps --dir cluster --json".split()))
+        datanodes = [node["pid"] for node in nodes if node["role"] == "datanode"]
+        reads = {
+            "read": lambda: source.readinto(view[1:5]),
+            "readv": lambda: os.readv(source.fileno(), [view[1:2], view[:0], view[2:5]]),
+            "preadv": lambda: os.preadv(source.fileno(), [view[1:3], view[3:]], 2),
+        }
+        drops = {
+            "mmap": lambda: mmap.mmap(copy.fileno(), 8).close(),
+            "truncate": lambda: copy.truncate(9),
+            "recall": lambda: os.truncate(f"there/{name}", 9),
+        }
+        for (way, read), (cause, drop) in [(read, drop) for read in reads.items() for drop in drops.items()]:
+            name = f"{way}-{cause}"
+            subprocess.run(["pactfs", "put", "-", f"/{name}.in"], input=b"..DATA", check=True)
+            with open(f"here/{name}.in", "rb", 0) as source, open(f"here/{name}", "w+b", 0) as copy:
+                copy.truncate(8)
+                source.seek(2)
+                view = memoryview(pages := mmap.mmap(copy.fileno(), 8))
+                pages[0]
+                reader = threading.Thread(target=read)
+                try:
+                    [freeze(datanode) for datanode in datanodes]
+                    reader.start()
+                    while open(f"/proc/self/task/{reader.native_id}/syscall").read().split()[1:2] != [hex(source.fileno())]:
+                        time.sleep(0.01)
+                    drop()
+                finally:
+                    [os.kill(datanode, signal.SIGCONT) for datanode in datanodes]
+                reader.join()
+                pages.flush()
+                saved = subprocess.check_output(["pactfs", "cat", f"/{name}"])
+                assert pages[:] == saved[:8] == b"\0DATA\0\0\0", (name, pages[:], saved)"#;
+    cluster.sh(&python(&cluster, &format!("{HELPERS}{program}")));
+}
+
+/// Each call makes several requests, and begins and ends within a page.
+#[test]
+fn what_is_read_into_a_mapping_outlasts_others_who_keep_mapping_the_file() {
+    let Some(cluster) = tracing_cluster() else { return };
+    let _mounted = Mounted::new(&cluster, "here");
+    cluster.put("/source", &random_bytes(8 << 20));
+    let program = r#"
+        with open("here/source", "rb", 0) as source, open("here/copy", "w+b", 0) as copy:
+            copy.truncate(8 << 20)
+            view, step = memoryview(pages := mmap.mmap(copy.fileno(), 0)), 2_500_001
+            def read():
+                for start in range(0, len(view), 2 * step):
+                    source.readinto(view[start : start + step])
+                    os.readv(source.fileno(), [view[start + step :][:77], view[start + step :][77:step]])
+            (reader := threading.Thread(target=read)).start()
+            while reader.is_alive():
+                mmap.mmap(copy.fileno(), 1).close()
+                reader.join(0.01)
+            pages.flush()"#;
+    cluster.sh(&python(&cluster, program));
+    assert!(cluster.cat("/copy") == cluster.cat("/source"));
 }
 
 /// The library delays the one call by which a mount raises the kernel's size.

@@ -1,0 +1,46 @@
+//! The system call that a thread is making while it waits for our answer. FUSE does not say, but `/proc` does, to those who
+//! may trace the thread.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use nix::libc::c_long;
+
+/// A thread sends its request before it goes to sleep, and its call shows only then.
+const SLEEPING_TIME_MAX: Duration = Duration::from_secs(10);
+const SLEEPING_POLL_TIME: Duration = Duration::from_micros(50);
+
+#[derive(Clone, PartialEq, Eq)]
+pub struct Call {
+    pub number: c_long,
+    pub arguments: [u64; 6],
+    /// Its stack pointer and program counter.
+    place: [u64; 2],
+}
+
+impl Call {
+    /// It blocks. The thread's request must be unanswered, and one that it waits for.
+    pub fn of(thread: u32) -> Option<Self> {
+        // The `/proc` of another namespace has other numbers.
+        if fs::read_link("/proc/self").ok()?.to_str()?.parse() != Ok(std::process::id()) {
+            return None;
+        }
+        let began = Instant::now();
+        while began.elapsed() < SLEEPING_TIME_MAX {
+            match fs::read_to_string(format!("/proc/{thread}/syscall")).ok()?.trim_end() {
+                "running" => std::thread::sleep(SLEEPING_POLL_TIME),
+                line => return Self::parse(line),
+            }
+        }
+        None
+    }
+
+    fn parse(line: &str) -> Option<Self> {
+        let mut words = line.split(" 0x");
+        let number = words.next()?.parse().ok()?;
+        let words = words.map(|word| u64::from_str_radix(word, 16).ok()).collect::<Option<Vec<_>>>()?;
+        let [arguments @ .., stack, counter] = <[u64; 8]>::try_from(words).ok()?;
+        // The kernel's own threads have no counter. One of io_uring's shows the call that its maker was in.
+        (counter != 0).then_some(Self { number, arguments, place: [stack, counter] })
+    }
+}

@@ -1,0 +1,123 @@
+//! Reads whose buffer is a mapping of another file.
+//!
+//! A read that goes past the page cache pins its buffer's pages, and puts our answer in those. But the kernel drops a file's
+//! pages whether they are pinned or not, at each `mmap` of it for one, and the answer would then go to pages that belong to
+//! no file. So before we answer we put the same bytes in the buffer ourselves, by its address, which leads to the pages that
+//! the file has now. From there on they are stores like any other.
+//!
+//! That takes the right to trace the reader, and a call that names its buffer, as those of io_uring do not.
+
+use std::fs::{self, File};
+use std::io::{IoSlice, IoSliceMut};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use bytes::Bytes;
+use fuser::INodeNo;
+use nix::errno::Errno;
+use nix::libc::{self, SYS_pread64, SYS_preadv, SYS_preadv2, SYS_read, SYS_readv};
+use nix::sys::uio::{RemoteIoVec, process_vm_readv, process_vm_writev};
+use nix::unistd::Pid;
+use rustix::param::page_size;
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+
+use crate::calls::Call;
+use crate::fault::{Fault, Result};
+
+/// How often one page may be dropped just as we write to it, before the read fails.
+const TRIES_MAX: usize = 1000;
+/// Each takes a thread that may wait for a page, and some must be left for the notifications that the page waits for.
+static DELIVERIES: Semaphore = Semaphore::const_new(128);
+
+/// `parts` are about to answer a read that `thread` is waiting for, at `offset` in `file`.
+pub async fn deliver(thread: u32, file: INodeNo, offset: u64, parts: Vec<Bytes>) -> Result<()> {
+    let _permit = DELIVERIES.acquire().await;
+    let delivering = spawn_blocking(move || {
+        let (reader, bytes) = (Pid::from_raw(thread as i32), parts.iter().map(Bytes::len).sum());
+        let Some(places) = find_places(reader, file, offset, bytes) else { return Ok(()) };
+        if places.iter().all(|place| is_private(reader, place)) {
+            return Ok(());
+        }
+        let mut data = Bytes::from(parts.concat());
+        let put_page = |place: Range<usize>| put(reader, place.start, &data.split_to(place.len()));
+        match places.into_iter().flat_map(split_by_page).try_for_each(put_page) {
+            Ok(()) | Err(Errno::EPERM | Errno::ENOSYS) => Ok(()),
+            // The mapped file was cut short, or could not be read.
+            Err(Errno::EFAULT) => Err(Fault(fuser::Errno::EFAULT)),
+            Err(_) => Err(Fault::IO),
+        }
+    });
+    delivering.await.unwrap_or(Err(Fault::IO))
+}
+
+/// The addresses, in order, for so many `bytes` from `offset`. One call can make several requests.
+fn find_places(reader: Pid, file: INodeNo, offset: u64, mut bytes: usize) -> Option<Vec<Range<usize>>> {
+    const AT_POSITION: u64 = u64::MAX;
+    let call = Call::of(reader.as_raw() as u32)?;
+    let [descriptor, address, count, asked_offset, ..] = call.arguments;
+    let (address, count) = (address as usize, count as usize);
+    let buffers = match call.number {
+        number if [SYS_read, SYS_pread64].contains(&number) => vec![(address, count)],
+        number if [SYS_readv, SYS_preadv, SYS_preadv2].contains(&number) => read_vector(reader, address, count)?,
+        _ => return None,
+    };
+    let facts = fs::read_to_string(format!("/proc/{reader}/fdinfo/{}", descriptor as u32)).ok()?;
+    let fact = |name| facts.lines().find_map(|line| line.strip_prefix(name)?.trim().parse::<u64>().ok());
+    // If not, it is reading a filesystem that is stacked on ours.
+    fact("ino:").filter(|&number| number == file.0)?;
+    // The position moves only when the call ends.
+    let is_at_position = [SYS_read, SYS_readv].contains(&call.number) || asked_offset == AT_POSITION;
+    let mut done = offset.checked_sub(if is_at_position { fact("pos:")? } else { asked_offset })? as usize;
+    let mut places = Vec::new();
+    for (start, length) in buffers {
+        let skipped = done.min(length);
+        let taken = bytes.min(length - skipped);
+        places.push(start.checked_add(skipped)?..start.checked_add(skipped + taken)?);
+        (done, bytes) = (done - skipped, bytes - taken);
+    }
+    places.retain(|place| !place.is_empty());
+    (bytes == 0).then_some(places)
+}
+
+/// The start and length of each `iovec`.
+fn read_vector(reader: Pid, address: usize, count: usize) -> Option<Vec<(usize, usize)>> {
+    let mut vector = vec![[[0; size_of::<usize>()]; 2]; count.min(libc::UIO_MAXIOV as usize)];
+    get(reader, address, vector.as_flattened_mut().as_flattened_mut()).ok()?;
+    Some(vector.into_iter().map(|words| words.map(usize::from_ne_bytes).into()).collect())
+}
+
+/// Whether it is ordinary memory. Pinned pages of that are always present.
+fn is_private(reader: Pid, place: &Range<usize>) -> bool {
+    const PRESENT: u64 = 1 << 63;
+    const OF_A_FILE: u64 = 1 << 61;
+    let pages = place.start / page_size()..place.end.div_ceil(page_size());
+    let (mut entries, start) = (vec![[0; 8]; pages.len()], 8 * pages.start as u64);
+    let map = File::open(format!("/proc/{reader}/pagemap"));
+    map.and_then(|map| map.read_exact_at(entries.as_flattened_mut(), start)).is_ok()
+        && entries.into_iter().all(|entry| u64::from_ne_bytes(entry) & (PRESENT | OF_A_FILE) == PRESENT)
+}
+
+fn split_by_page(place: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    let pages = (place.start - place.start % page_size()..place.end).step_by(page_size());
+    pages.map(move |page| page.max(place.start)..place.end.min(page + page_size()))
+}
+
+/// Within one page. Our write pins it too, and so is checked.
+fn put(reader: Pid, address: usize, data: &[u8]) -> nix::Result<()> {
+    let mut found = vec![0; data.len()];
+    for _ in 0..TRIES_MAX {
+        process_vm_writev(reader, &[IoSlice::new(data)], &[RemoteIoVec { base: address, len: data.len() }])?;
+        get(reader, address, &mut found)?;
+        if found == data {
+            return Ok(());
+        }
+    }
+    Err(Errno::EAGAIN)
+}
+
+fn get(reader: Pid, address: usize, data: &mut [u8]) -> nix::Result<()> {
+    let place = RemoteIoVec { base: address, len: data.len() };
+    let read = process_vm_readv(reader, &mut [IoSliceMut::new(data)], &[place])?;
+    if read == place.len { Ok(()) } else { Err(Errno::EFAULT) }
+}
