@@ -14,4 +14,4 @@ while those allocate. If a collection starts then, and a finalizer lets another 
 **Attempt to break it.** An independent review reran the stress program, and none of three processes froze in 25 s. None of 27,000 interrupts left the collector off. An audit hook that raised did,
 and that is fixed (`test_a_look_that_fails_leaves_the_collector_on`). By reading, an audit hook written in Python, or a program that turns the collector on and off from another thread, can still let a collection start in those calls.
 The package's own locks cannot freeze it so: by reading, each is waited for without the GIL, or guards no Python code. Its other looks at threads had the same kind of mistake:
-[one crashed](commit-crashes-in-a-collection.md), [one broke another thread's tuple](close-breaks-another-threads-tuple.md), and [one is still open](commit-crashes-in-a-finalizer.md).
+[one crashed](commit-crashes-in-a-collection.md), [one broke another thread's tuple](close-breaks-another-threads-tuple.md), and [one crashed in a finalizer](commit-crashes-in-a-finalizer.md).

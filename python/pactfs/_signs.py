@@ -245,17 +245,30 @@ def held_by_c(files: list[object]) -> bool:
         # Reading a function's variables can keep them alive for longer, so no more are read than need be.
         if not any(count > 0 for count in counts.values()):
             break
-        code = frame.f_code
-        if code.co_flags & inspect.CO_OPTIMIZED:
-            values = _uncollected(functools.partial(getattr, frame, "f_locals"))
-            names = [name for name in code.co_varnames if name not in code.co_cellvars]
-            if sys.version_info < (3, 11):
-                # The caller still holds the arguments too.
-                names += code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
-            for name in names:
-                if (key := id(values.get(name))) in counts and (key, id(frame)) not in counted:
-                    counts[key] -= 1
+        for key in _variables(frame):
+            if key in counts and (key, id(frame)) not in counted:
+                counts[key] -= 1
     return any(count > 0 for count in counts.values())
+
+
+def _variables(frame: FrameType) -> list[int]:
+    """The `id` of what each variable of a running function holds, on any thread."""
+    code = frame.f_code
+    if not code.co_flags & inspect.CO_OPTIMIZED:
+        return []
+    if (3, 11) <= sys.version_info < (3, 13):
+        # Here `f_locals` runs finalizers as it copies, and crashes if the function ends meanwhile. So this follows
+        # `frame->f_frame->localsplus`, anew and within one step for each. Python keeps that valid while we hold `frame`.
+        word = ctypes.sizeof(ctypes.c_size_t)
+        f_frame = ctypes.POINTER(ctypes.c_size_t).from_address(id(frame) + object.__basicsize__ + word)
+        localsplus = 8 + 8 // word
+        return [f_frame[localsplus + index] for index in range(code.co_nlocals)]
+    values = _uncollected(functools.partial(getattr, frame, "f_locals"))
+    names = [name for name in code.co_varnames if name not in code.co_cellvars]
+    if sys.version_info < (3, 11):
+        # The caller still holds the arguments too.
+        names += code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
+    return [id(values.get(name)) for name in names]
 
 
 def encodings_over(file: object) -> list[str]:

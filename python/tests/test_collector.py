@@ -6,7 +6,7 @@ import sys
 import uuid
 
 import pytest
-from conftest import PATIENCE_S, StillThere
+from conftest import PATIENCE_S
 
 from pactfs import _signs
 
@@ -130,13 +130,8 @@ def test_a_thread_may_end_at_any_collection_while_its_variables_are_counted():
     subprocess.run([sys.executable, "-c", ENDING_HOLDER + ENDS_IN_A_COLLECTION], check=True, timeout=PATIENCE_S)
 
 
-# Not strict, since only 3.11 and 3.12 read freed memory there, and that need not crash.
-@pytest.mark.xfail(strict=False, raises=StillThere, reason="Python runs finalizers while it copies a frame's variables")
 def test_a_thread_may_end_at_any_finalizer_while_its_variables_are_counted():
-    done = subprocess.run([sys.executable, "-c", ENDING_HOLDER + ENDS_IN_A_FINALIZER], timeout=PATIENCE_S)
-    if done.returncode < 0:
-        raise StillThere
-    assert done.returncode == 0
+    subprocess.run([sys.executable, "-c", ENDING_HOLDER + ENDS_IN_A_FINALIZER], check=True, timeout=PATIENCE_S)
 
 
 # The profiler stands for a switch of threads at any call.
