@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet, but by its author: [a finalizer can also run with no collection](commit-crashes-in-a-finalizer.md).
+**Attempt to break it.** Its author found that [a finalizer can also run with no collection](commit-crashes-in-a-finalizer.md). An independent review committed files that other threads held, for 30 s on each of
+Python 3.10 to 3.13, while threads ended and finalizers gave way all the time. Nothing crashed.

@@ -10,4 +10,5 @@
 
 **Cost.** An upload by a cached file's `close` scans the heap.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ended a cached file in 19 ways. A dropped text or buffered layer uploaded nothing, but
+[other finalizers and the caches' transactions did](fsspec-cache-heeds-few-signs.md), which is fixed.

@@ -12,4 +12,5 @@ otherwise `Invalid`.
 
 **Cost.** A program that catches the failure for which such a generator was closed can no longer commit that transaction.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review closed and dropped four kinds of generator in a transaction, under five kinds of exception and none, and closed an asynchronous one.
+Each either saved its file or raised, and no transaction committed without it.

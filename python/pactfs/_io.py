@@ -210,7 +210,7 @@ class Raw(io.RawIOBase):
             raise io.UnsupportedOperation(f"{self.name} is open only for reading")
 
     def __exit__(self, kind: type[BaseException] | None, failure: BaseException | None, *_: object) -> None:
-        self.leave(failure) if kind else publish(self)
+        self.leave(failure) if kind else _end_block(self)
 
 
 class Blind(Raw):
@@ -425,6 +425,10 @@ def publish(file: Any) -> None:
     file.close()
 
 
+def _end_block(file: Any) -> None:
+    file.close() if _signs.exited_by_finalizer() else publish(file)
+
+
 def raw_of(file: Any) -> Raw:
     buffered = getattr(file, "buffer", file)
     return cast(Raw, getattr(buffered, "raw", buffered))
@@ -460,7 +464,7 @@ class _AllOrNothing:
         self.flush()
 
     def __exit__(self: Any, kind: type[BaseException] | None, failure: BaseException | None, *_: object) -> None:
-        raw_of(self).leave(failure) if kind else publish(self)
+        raw_of(self).leave(failure) if kind else _end_block(self)
 
 
 class _Reader(io.BufferedReader):

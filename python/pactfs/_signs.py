@@ -41,10 +41,12 @@ _IPC_ENDS = (_IPC_MAGIC, bytes(4))
 _IPC_FIRST_WRITES = [_IPC_MAGIC, bytes(2)]
 # The other writers whose files are unreadable until they have been closed.
 _OWES_FOOTER = re.compile(rb"ParquetFileWriter4Open|ORCFileWriter5Write")
+_FIRST_WRITES_BEFORE_FOOTER = (b"PAR1", b"PARE", b"ORC")
 # How a file begins that gzip, zipfile, bz2 or lzma is writing. The last two may have written nothing yet.
 _COMPRESSED = re.compile(rb"\x1f\x8b|PK|BZ|\xfd7|\Z")
 _COMPRESSORS = {"gzip.GzipFile", "bz2.BZ2File", "lzma.LZMAFile"}
 _IO_LAYERS = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
+_RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 
 
 class Opener:
@@ -123,7 +125,7 @@ class Loan:
             calls = [] if any(map(_HOLDS_BACK.search, calls)) else calls
             self._first_writes.append(mark if calls else None)
             # Through a layer that gathers or changes the bytes, the last write could not be known either.
-            owes_footer = bool(mark) and any(map(_OWES_FOOTER.search, calls))
+            owes_footer = mark in _FIRST_WRITES_BEFORE_FOOTER and any(map(_OWES_FOOTER.search, calls))
             self.lacks_footer |= self._first_writes == _IPC_FIRST_WRITES or owes_footer
         elif self.lacks_footer and mark:
             self.lacks_footer = mark != _IPC_MAGIC and not any(map(_COMPLETES.search, _arrow_calls()))
@@ -155,6 +157,11 @@ def in_finalizer() -> bool:
     return any(map(_finalizes, frames())) or any(b"CloseFromDestructor" in name for name in _arrow_calls())
 
 
+def exited_by_finalizer() -> bool:
+    """A `__del__` may call `__exit__` as well as `close`. A generator that leaves its block has decided by itself."""
+    return any(map(_finalizes, itertools.takewhile(lambda it: not it.f_code.co_flags & _RESUMABLE, frames())))
+
+
 def _finalizes(frame: FrameType) -> bool:
     code = frame.f_code
     if code is weakref.finalize.__call__.__code__:
@@ -162,8 +169,12 @@ def _finalizes(frame: FrameType) -> bool:
         return frame.f_locals[code.co_varnames[1]] is not None
     if code.co_name == "close" and code.co_argcount and frame.f_globals.get("__package__") != __package__:
         stream = frame.f_locals.get(code.co_varnames[0])
-        return isinstance(stream, io.IOBase) and (_is_dropped(stream) or _is_garbage(stream))
+        return isinstance(stream, io.IOBase) and is_being_collected(stream)
     return code.co_name == "__del__"
+
+
+def is_being_collected(stream: object) -> bool:
+    return _is_dropped(stream) or _is_garbage(stream)
 
 
 def _is_dropped(stream: object) -> bool:
@@ -179,22 +190,9 @@ def _is_garbage(stream: object) -> bool:
     gc.collect(0)
     is_collecting = gc.get_stats()[0]["collections"] == collections
     # Listed and dropped within one step, since another thread cannot finish a tuple while the list holds it.
-    return is_collecting and id(stream) not in map(id, itertools.chain.from_iterable(map(gc.get_objects, [None])))
-
-
-def called_by_a_cache() -> bool:
-    """fsspec's caches write to a local file, and upload that as it closes, for whatever reason."""
-    return any(map(_is_a_caches, frames()))
-
-
-def cached_file_was_dropped() -> bool:
-    """The text layer above it closes it as that is collected."""
-    files = [frame.f_locals["self"] for frame in frames() if _is_a_caches(frame) and frame.f_code.co_name == "close"]
-    return any(_is_dropped(file) or _is_garbage(file) for file in files)
-
-
-def _is_a_caches(frame: FrameType) -> bool:
-    return frame.f_globals.get("__name__") == "fsspec.implementations.cached"
+    # It holds its own iterators too, so it is dropped only if they are run to their end.
+    listed = map(id, itertools.chain.from_iterable(map(gc.get_objects, [None])))
+    return is_collecting and not _uncollected(functools.partial(operator.countOf, listed, id(stream)))
 
 
 def called_by_pyarrow() -> bool:

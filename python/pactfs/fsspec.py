@@ -15,7 +15,6 @@ import re
 import shutil
 import sys
 import uuid
-import warnings
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import PurePosixPath
@@ -26,12 +25,11 @@ from fsspec import AbstractFileSystem, FSMap
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr, register_compression
 from fsspec.config import apply_config
-from fsspec.core import OpenFile, get_compression
+from fsspec.core import get_compression
 from fsspec.implementations.local import LocalFileSystem
-from fsspec.implementations.zip import ZipFileSystem
 from fsspec.utils import isfilelike, stringify_path
 
-from . import _io, _native, _signs, _workers, errors
+from . import _io, _layers, _native, _workers, errors
 from ._client import Transaction, cluster_file, connect
 from ._files import Files
 from ._records import Stat
@@ -48,22 +46,13 @@ multiprocessing.util.register_after_fork(sys.modules[__name__], lambda _: _begun
 def _compress(compressor: Callable[..., Any], file: Any, *args: Any, **options: Any) -> Any:
     """fsspec leaves the file beneath a compressor to the garbage collector, which publishes nothing here."""
     made = compressor(file, *args, **options)
+    if isinstance(file, _layers.CachedFile) and made.writable():
+        return _layers.CompressedCopy(made, file)
     return _io.Compressed(made, file) if _io.is_writer(file) and made.writable() else made
 
 
 for _name in filter(None, list(compr)):
     register_compression(_name, functools.partial(_compress, compr[_name]), [], force=True)
-
-
-def _close_archive(archive: Any, theirs: Callable[[Any], None] = ZipFileSystem.close) -> None:
-    """fsspec leaves the file that it has opened for an archive to the garbage collector too."""
-    theirs(archive)
-    if isinstance(archive.of, OpenFile) and _io.is_writer(archive.fo):
-        archive.of.fobjects.clear()
-        archive.fo.close()
-
-
-ZipFileSystem.close = functools.wraps(ZipFileSystem.close)(_close_archive)
 
 
 class _SureExit:
@@ -606,11 +595,6 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
         """fsspec's own replaces a file that appears during a `create`, and never ends if the local one shrinks."""
         if os.path.isdir(lpath):
             return self.makedirs(rpath, exist_ok=True)
-        for failure in _signs.failures() if _signs.called_by_a_cache() else []:
-            message = f"{rpath} is not uploaded: its cached copy was closed during {failure!r}, and may not be whole"
-            raise errors._of("invalid", message) if isinstance(failure, (Exception, GeneratorExit)) else failure
-        if _signs.cached_file_was_dropped():
-            return warnings.warn(f"{rpath} was never closed, so what was written to it is discarded", RuntimeWarning)
         with open(lpath, "rb") as source, self._open(rpath, "xb" if mode == "create" else "wb") as target:
             callback.set_size(os.fstat(source.fileno()).st_size)
             while data := source.read(self.blocksize):

@@ -179,6 +179,35 @@ def test_a_look_at_a_collected_stream_spoils_no_other_threads_tuple():
     subprocess.run([sys.executable, "-c", HALF_MADE_TUPLE], check=True, timeout=PATIENCE_S)
 
 
+# The stream is alive, and the collection is for another's sake.
+TUPLE_BESIDE_A_LIVE_STREAM = """
+import gc
+from pactfs._signs import _is_garbage
+
+class Stream:
+    pass
+
+class Other:
+    def __del__(self):
+        found.append(_is_garbage(stream))
+
+def items():
+    other = Other()
+    other.cycle = other
+    del other
+    gc.collect()
+    yield 1
+
+gc.disable()
+stream, found = Stream(), []
+assert (tuple(items()), found) == ((1,), [False])
+"""
+
+
+def test_nor_does_a_look_at_a_live_stream():
+    subprocess.run([sys.executable, "-c", TUPLE_BESIDE_A_LIVE_STREAM], check=True, timeout=PATIENCE_S)
+
+
 def test_a_look_that_fails_leaves_the_collector_on():
     with pytest.raises(ZeroDivisionError):
         _signs._uncollected(lambda: 1 / 0)

@@ -7,6 +7,7 @@ import io
 import itertools
 import sys
 import zipfile
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
@@ -87,6 +88,20 @@ def test_a_footer_counts_though_a_layer_has_changed_its_bytes(client, home, modu
         module.write_table(TABLE, Encoded(file))
     data = base64.b16decode(client.read(f"{home}/f").replace(b"\n", b""))
     assert module.read_table(pyarrow.BufferReader(data)) == TABLE
+
+
+@pytest.mark.parametrize("module", [pyarrow.parquet, pyarrow.orc])
+def test_a_footer_counts_though_a_layer_writes_a_short_header_of_its_own(client, home, module):
+    class Deflated(Encoded):
+        def write(self, data):
+            self.file.write(compressor.compress(data))
+            return len(data)
+
+    compressor = zlib.compressobj()
+    with client.open(f"{home}/f", "wb") as file:
+        module.write_table(TABLE, Deflated(file))
+        file.write(compressor.flush())
+    assert module.read_table(pyarrow.BufferReader(zlib.decompress(client.read(f"{home}/f")))) == TABLE
 
 
 @pytest.mark.parametrize("is_in_a_cycle", [False, True])

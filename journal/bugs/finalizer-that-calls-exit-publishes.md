@@ -1,0 +1,15 @@
+# A finalizer that called a file's `__exit__` published half of it
+
+**Showed.** fsspec's zip filesystem was given an open file, and dropped half way. The half replaced a good file. So it did when a `__del__` closed an `ExitStack`.
+
+**Cause.** An `__exit__` with no exception was trusted to be the end of a `with` block that had gone well.
+
+**Fix.** Within a finalizer it counts as that finalizer's `close`, unless it is a generator that leaves its own block.
+
+**Test.** `test_an_archive_that_is_dropped_…` and `test_nor_does_any_finalizer_that_leaves_a_files_block`, in `python/tests/test_layers.py`, failed without the fix.
+
+**Cost.** The end of a file's block walks the stack once more.
+
+**Attempt to break it.** None yet.
+
+**Found by.** An independent review of the fixes to the Python package.

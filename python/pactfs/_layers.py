@@ -1,0 +1,187 @@
+"""fsspec's caches and zip archives, where they lie on our files.
+
+A cache writes a local copy, and uploads that as it closes, for whatever reason. An archive leaves its file to the
+garbage collector. Their methods are wrapped here, and act as before on any other filesystem.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import io
+import os
+import warnings
+from collections.abc import Callable
+from typing import IO, TYPE_CHECKING, Any
+
+from fsspec import AbstractFileSystem
+from fsspec.core import OpenFile
+from fsspec.implementations.cached import LocalTempFile, WholeFileCacheFileSystem, WriteCachedTransaction
+from fsspec.implementations.zip import ZipFileSystem
+
+from . import _io, _signs, errors
+
+if TYPE_CHECKING:
+    from _typeshed import ReadableBuffer
+
+
+def _around(owner: type, name: str) -> Callable[[Callable[..., Any]], None]:
+    """Ours is given the method that it replaces."""
+
+    def replace(ours: Callable[..., Any]) -> None:
+        theirs = getattr(owner, name)
+        setattr(owner, name, functools.wraps(theirs)(lambda *args, **options: ours(theirs, *args, **options)))
+
+    return replace
+
+
+class CachedFile(LocalTempFile):  # type: ignore[misc]
+    """It heeds the same signs as our own files, and keeps no half for the cache's readers either."""
+
+    closed: bool
+
+    def note_opened(self) -> None:
+        self._failures_allowed = _signs.failures()
+        self._finalizer_allowed = _signs.in_finalizer()
+        self.is_discarded = False
+
+    def close(self) -> None:
+        if self.closed:
+            return
+        if not self._finalizer_allowed and (_signs.in_finalizer() or _signs.is_being_collected(self)):
+            return self.note_dropped()
+        try:
+            self._check_whole()
+            super().close()
+        except BaseException:
+            # Or the next `close` would return as if it had been saved.
+            self.closed = False
+            self.discard()
+            raise
+
+    def commit(self) -> None:
+        if self.is_discarded or not self.closed:
+            raise errors._of("invalid", f"{self.path} was not closed, so it is not uploaded")
+        super().commit()
+
+    def note_dropped(self) -> None:
+        was_open, self.closed = not self.closed, True
+        if was_open and not self.is_discarded:
+            self.discard()
+            warnings.warn(f"{self.path} was never closed, so what was written to it is discarded", RuntimeWarning)
+
+    def discard(self) -> None:
+        # Once only, since the next file for this path has the same local name.
+        if not self.is_discarded:
+            self.is_discarded = True
+            with contextlib.suppress(OSError):
+                self.fh.close()
+            with contextlib.suppress(FileNotFoundError):
+                os.remove(self.fn)
+
+    def _check_whole(self) -> None:
+        for failure in _signs.failures():
+            if not any(failure is old for old in self._failures_allowed):
+                message = f"{self.path} is not uploaded: its cached copy was closed during {failure!r}"
+                raise errors._of("invalid", message) if isinstance(failure, (Exception, GeneratorExit)) else failure
+        if self.is_discarded:
+            raise errors._of("invalid", f"{self.path} was discarded, or failed to close; write it again")
+
+
+class CompressedCopy(io.BufferedIOBase):
+    """A compressor and the cached file that it writes to, closed together. Compressors leave their file open."""
+
+    def __init__(self, compressor: IO[bytes], file: CachedFile) -> None:
+        self._compressor, self._file = compressor, file
+
+    def writable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return self._compressor.seekable()
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
+        return self._compressor.seek(offset, whence)
+
+    def tell(self) -> int:
+        return self._compressor.tell()
+
+    def write(self, buffer: ReadableBuffer, /) -> int:
+        return self._compressor.write(buffer)
+
+    @property
+    def closed(self) -> bool:
+        return self._file.closed
+
+    def close(self) -> None:
+        with contextlib.closing(self._file):
+            if not self._file.is_discarded:
+                self._compressor.close()
+
+    def _dealloc_warn(self, _: object) -> None:
+        """A text layer calls this as it is collected unclosed."""
+        # It would otherwise complain, as it is collected, that its file is closed.
+        with contextlib.suppress(OSError, ValueError):
+            self._compressor.close()
+        self._file.note_dropped()
+
+    def __del__(self) -> None:
+        self._dealloc_warn(self)
+
+
+@_around(LocalTempFile, "__init__")
+def _open_cached(theirs: Callable[..., None], file: Any, *args: Any, **options: Any) -> None:
+    from .fsspec import PactFileSystem
+
+    theirs(file, *args, **options)
+    fs = file.fs
+    while isinstance(fs, AbstractFileSystem) and not issubclass(type(fs), PactFileSystem):
+        fs = getattr(fs, "fs", None)
+    if issubclass(type(fs), PactFileSystem):
+        file.__class__ = CachedFile
+        file.note_opened()
+
+
+@_around(WholeFileCacheFileSystem, "commit_many")
+def _commit_many(theirs: Callable[..., None], cache: Any, files: list[Any]) -> None:
+    """fsspec's own uploads them before it has flushed them, and then again as it closes them."""
+    if not any(isinstance(file, CachedFile) for file in files):
+        return theirs(cache, files)
+    cache._cache_size = None
+    with contextlib.ExitStack() as stack:
+        for file in files:
+            stack.callback(file.discard)
+        for file in files:
+            file.close()
+
+
+@_around(WriteCachedTransaction, "complete")
+def _complete(theirs: Callable[..., None], transaction: Any, commit: bool = True) -> None:
+    """fsspec's own uploads whatever has reached the local copies."""
+    ours = [file for file in transaction.files if isinstance(file, CachedFile)]
+    unfinished = [file.path for file in ours if file.is_discarded or not file.closed]
+    for file in ours if unfinished or not commit else []:
+        file.discard()
+    theirs(transaction, commit and not unfinished)
+    if commit and unfinished:
+        raise errors._of("invalid", f"{unfinished[0]} was not closed, so its cache's transaction uploads nothing")
+
+
+def _owes_a_close(archive: Any) -> bool:
+    return isinstance(archive.of, OpenFile) and (_io.is_writer(archive.fo) or isinstance(archive.fo, CachedFile))
+
+
+@_around(ZipFileSystem, "close")
+def _close_archive(theirs: Callable[..., None], archive: Any) -> None:
+    theirs(archive)
+    if _owes_a_close(archive):
+        archive.of.fobjects.clear()
+        archive.fo.close()
+
+
+@_around(OpenFile, "__enter__")
+def _open_by_url(theirs: Callable[..., Any], file: Any) -> Any:
+    if isinstance(file.fs, ZipFileSystem) and "r" not in file.mode and _owes_a_close(file.fs):
+        message = "nothing would close an archive that a URL names; use fsspec.filesystem('zip', ...), and close that"
+        raise errors._of("invalid", message)
+    return theirs(file)

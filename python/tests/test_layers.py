@@ -1,0 +1,175 @@
+"""fsspec's caches and archives publish a whole file or none, and say which."""
+
+import contextlib
+import gc
+import io
+import weakref
+import zipfile
+
+import fsspec
+import pyarrow
+import pyarrow.parquet
+import pytest
+
+from pactfs import errors
+from pactfs.fsspec import PactFileSystem
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*never closed", "ignore::ResourceWarning")
+
+TABLE = pyarrow.table([[30, 31]], ["depth"])
+
+
+@pytest.fixture
+def path(client, home):
+    client.put(f"{home}/f", b"old")
+    return f"{home}/f"
+
+
+@pytest.fixture(params=["simplecache", "filecache"])
+def cache(request, cluster):
+    return fsspec.filesystem(request.param, target_protocol="pactfs", skip_instance_cache=True)
+
+
+class Owner:
+    def __init__(self, end):
+        self.end = end
+
+    def __del__(self):
+        self.end()
+
+
+def begun(spec, path, mode="wb", **options):
+    file = spec.open(path, mode, **options)
+    file.write(b"half" if "b" in mode else "half")
+    return file
+
+
+DROPS = {
+    "parquet": lambda spec, path: pyarrow.parquet.ParquetWriter(path, TABLE.schema, filesystem=spec).write(TABLE),
+    "arrow's stream": lambda spec, path: pyarrow.CompressedOutputStream(spec.open(path, "wb"), "gzip").write(b"half"),
+    "__del__": lambda spec, path: Owner(begun(spec, path).close),
+    "finalize": lambda spec, path: weakref.finalize(set(), begun(spec, path).close),
+}
+
+
+@pytest.mark.parametrize("way", DROPS)
+def test_a_cache_uploads_and_keeps_nothing_that_a_finalizer_closes(client, cache, path, way):
+    with pytest.warns(RuntimeWarning, match="never closed"):
+        DROPS[way](cache, path)
+    assert client.read(path) == cache.cat(path) == b"old"
+
+
+def test_a_finalizer_may_write_a_whole_file_through_a_cache(client, cache, path):
+    Owner(lambda: begun(cache, path).close())
+    assert client.read(path) == b"half"
+
+
+def test_no_close_of_a_cached_file_returns_once_one_has_failed(client, cache, path):
+    file = begun(cache, path)
+    with pytest.raises(errors.Invalid), contextlib.closing(file):
+        1 / 0
+    with pytest.raises(errors.Invalid, match="write it again"):
+        file.close()
+    assert client.read(path) == cache.cat(path) == b"old"
+
+
+@pytest.mark.parametrize("mode", ["w", "wb"])
+@pytest.mark.parametrize("compression", ["gzip", "bz2", "xz", "zip"])
+def test_a_compressed_file_on_a_cache_is_saved_by_its_close_and_only_so(client, cache, path, mode, compression):
+    begun(cache, path, mode, compression=compression)
+    gc.collect()
+    with pytest.raises(errors.Invalid), begun(cache, path, mode, compression=compression):
+        1 / 0
+    assert client.read(path) == b"old"
+    begun(cache, path, mode, compression=compression).close()
+    with cache.fs.open(path, compression=compression) as file:
+        assert file.read() == b"half"
+
+
+def test_a_caches_transaction_uploads_no_file_that_is_still_open(client, cache, path):
+    with pytest.raises(errors.Invalid, match="not closed"), cache.transaction:
+        _kept = begun(cache, path)
+    assert client.read(path) == b"old"
+
+
+@pytest.mark.parametrize("mode", ["w", "wb"])
+def test_a_caches_transaction_uploads_nothing_if_a_file_was_not_closed(client, home, mode):
+    cache = fsspec.filesystem("simplecache", target_protocol="pactfs", skip_instance_cache=True)
+    with pytest.raises(errors.Invalid, match="not closed"), cache.transaction:
+        begun(cache, f"{home}/closed", mode).close()
+        begun(cache, f"{home}/dropped", mode)
+    assert client.listdir(home) == []
+    with cache.transaction:
+        begun(cache, f"{home}/closed", mode).close()
+    assert client.read(f"{home}/closed") == b"half"
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+def test_open_files_uploads_a_cached_file_only_when_it_is_whole(client, path, cache, monkeypatch):
+    def put_file(*args, theirs=PactFileSystem.put_file, **options):
+        theirs(*args, **options)
+        seen.append(client.read(path))
+
+    seen = []
+    monkeypatch.setattr(PactFileSystem, "put_file", put_file)
+    with fsspec.open_files([f"{cache}::pactfs://{path}"], "wb") as files:
+        files[0].write(b"whole")
+    assert seen == [b"whole"]
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+def test_an_archive_on_a_cache_is_saved_by_its_close_and_only_so(client, path, cache):
+    def filled(name):
+        archive = fsspec.filesystem("zip", fo=f"{cache}::pactfs://{path}", mode="w")
+        archive.pipe(name, b"")
+        return archive
+
+    filled("dropped")
+    gc.collect()
+    assert client.read(path) == b"old"
+    kept = filled("closed")
+    kept.close()
+    assert zipfile.ZipFile(io.BytesIO(client.read(path))).namelist() == ["closed"]
+
+
+@pytest.mark.parametrize("cache", ["", "simplecache::"])
+def test_an_archive_that_nothing_would_close_is_refused(client, path, cache):
+    with pytest.raises(errors.Invalid, match="archive"):
+        with fsspec.open(f"zip://member::{cache}pactfs://{path}", "wb", zip={"mode": "w"}) as file:
+            file.write(b"lost")
+    gc.collect()
+    assert client.read(path) == b"old"
+
+
+def test_an_archive_that_is_dropped_does_not_publish_the_file_that_it_was_given(client, path):
+    fsspec.filesystem("zip", fo=client.open(path, "wb"), mode="w").pipe("first", b"")
+    gc.collect()
+    assert client.read(path) == b"old"
+
+
+@pytest.mark.parametrize("options", [dict(mode="w"), dict(mode="wb"), dict(mode="wb", buffering=0)])
+def test_nor_does_any_finalizer_that_leaves_a_files_block(client, path, options):
+    stack = contextlib.ExitStack()
+    stack.enter_context(client.open(path, **options))
+    with pytest.warns(RuntimeWarning, match="never closed"):
+        Owner(stack.close)
+    assert client.read(path) == b"old"
+
+
+def test_a_generator_that_ends_its_own_block_saves_its_file_whoever_closes_it(client, path):
+    def sink():
+        with client.open(path, "w") as file, contextlib.suppress(GeneratorExit):
+            file.write("whole")
+            yield
+
+    next(lines := sink())
+    Owner(lines.close)
+    assert client.read(path) == b"whole"
+
+
+def test_other_filesystems_are_cached_and_archived_as_before(tmp_path):
+    Owner(begun(fsspec.filesystem("simplecache", target_protocol="file"), str(tmp_path / "f")).close)
+    assert (tmp_path / "f").read_bytes() == b"half"
+    member = fsspec.open(f"zip://member::file://{tmp_path}/zip", "wb", zip={"mode": "w"})
+    with contextlib.closing(member.fs), member as file:
+        file.write(b"whole")
