@@ -47,7 +47,7 @@ reproductions were read, and each starts enough datanodes before it needs a view
 
 **Found and fixed.** [full-disk-deletes-what-was-set-aside](../bugs/full-disk-deletes-what-was-set-aside.md), [namenodes-told-of-no-datanodes-ask-none](../bugs/namenodes-told-of-no-datanodes-ask-none.md),
 [slow-namenode-is-admitted-while-idle](../bugs/slow-namenode-is-admitted-while-idle.md) and [silent-namenode-delays-writes-after-full-disks](../bugs/silent-namenode-delays-writes-after-full-disks.md).
-The first start was not in the model. It now is, with two mutants and random runs; three exhaustive searches of it were stopped unfinished. Open: [undecided-commit-is-cut-after-restores](../bugs/undecided-commit-is-cut-after-restores.md).
+The first start was not in the model. It now is, with two mutants and random runs; three exhaustive searches of it were stopped unfinished. Fixed later: [undecided-commit-is-cut-after-restores](../bugs/undecided-commit-is-cut-after-restores.md).
 
 A draft of `a_namenode_keeps_commits_that_older_backups_have_run_far_past` once failed its last check. The likely cause was reproduced by hand. The store's file has two copies of the page that the test rots, and either may be the live
 one. If it is hit, the store is set aside at the start, and `rows` lacks the commit until the next flush. So the wider check is right. That case does not reach the mending of a running store by a checkpoint.

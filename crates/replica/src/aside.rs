@@ -39,9 +39,15 @@ pub fn take_stock(log: &DiskLog, store: &Store, stored: &mut Stored) -> io::Resu
     Ok(marks)
 }
 
+/// The batches that a view must hold, and after them the last undecided one of each log.
+fn marks(shared: &Shared) -> Vec<Mark> {
+    let undecided = shared.log.undecided_set_aside.iter().map(|(_, tail)| tail.last());
+    shared.set_aside.iter().copied().chain(undecided).collect()
+}
+
 /// For when we have rejoined: settles it by what we hold ourselves. Returns whether it is settled.
 pub async fn settle_as_member(shared: &Arc<Shared>) -> bool {
-    let own = shared.blocking(|shared| shared.set_aside.iter().map(|mark| kinship(shared, *mark)).collect());
+    let own = shared.blocking(|shared| marks(shared).into_iter().map(|mark| kinship(shared, mark)).collect());
     settle(shared, own.await).await
 }
 
@@ -50,15 +56,16 @@ pub async fn settle_by_asking(shared: &Arc<Shared>) -> bool {
     let Some(coordinator) = shared.with(|core| core.node.status().coordinator) else { return false };
     let Some(mut caller) = Caller::dial(shared, coordinator).await else { return false };
     let mut answers = Vec::new();
-    for mark in &shared.set_aside {
-        let answer = caller.call(&Request::Kinship(*mark), shared.config.dial_timeout).await;
+    for mark in marks(shared) {
+        let answer = caller.call(&Request::Kinship(mark), shared.config.dial_timeout).await;
         let Some(Response::Kinship(kinship)) = answer else { return false };
         answers.push(kinship);
     }
     settle(shared, answers).await
 }
 
-async fn settle(shared: &Arc<Shared>, kinships: Vec<Kinship>) -> bool {
+async fn settle(shared: &Arc<Shared>, mut kinships: Vec<Kinship>) -> bool {
+    let of_undecided = kinships.split_off(shared.set_aside.len());
     let is_apart = kinships.contains(&Kinship::Apart);
     if !is_apart && kinships.contains(&Kinship::Ahead) {
         return false;
@@ -74,7 +81,8 @@ async fn settle(shared: &Arc<Shared>, kinships: Vec<Kinship>) -> bool {
                 "keeping what was set aside as `store/*.kept`, since it may have commits that the others lack"
             );
         }
-        log.discard_damaged()
+        let undecided = log.undecided_set_aside.iter().zip(of_undecided);
+        log.discard_damaged(undecided.filter(|(_, kinship)| *kinship != Kinship::Held).map(|(batches, _)| batches))
     });
     settling.await.inspect_err(|error| tracing::warn!("cannot settle what was set aside: {error}")).is_ok()
 }

@@ -20,6 +20,7 @@ use pactfs_types::Position;
 use tokio::sync::mpsc;
 
 use crate::call::{Caller, Request, Response};
+use crate::lineage::Kinship;
 use crate::shared::Shared;
 use crate::writer::is_full;
 use crate::{applier, aside, lineage};
@@ -116,6 +117,7 @@ async fn take_checkpoint(shared: &Arc<Shared>, caller: &mut Caller, ours: &Stand
     };
     // The source may have restarted on another disk since we chose it.
     ours.may_catch_up_to(mark).then_some(())?;
+    keep_undecided(shared, caller, ours).await?;
     tracing::info!(source = %caller.peer, position = %mark.position, "fetching a checkpoint");
     let free_bytes = shared.blocking(|shared| shared.log.free_bytes().unwrap_or(0)).await;
     let replaced = match download(shared, caller, mark).await {
@@ -129,8 +131,26 @@ async fn take_checkpoint(shared: &Arc<Shared>, caller: &mut Caller, ours: &Stand
     tracing::warn!("cannot store a checkpoint: {error}");
     if is_full(&error) {
         make_room(shared, ours).await;
-        await_room(shared, ours, free_bytes).await;
+        if ours.decided.position == Position(0) {
+            await_room(shared, ours, free_bytes).await;
+        }
     }
+    None
+}
+
+/// A checkpoint cuts our undecided batches, so unless its source has them we keep a copy first.
+async fn keep_undecided(shared: &Arc<Shared>, caller: &mut Caller, ours: &Standing) -> Option<()> {
+    let (request, limit) = (Request::Kinship(ours.last), shared.config.fetch_timeout);
+    if ours.last == ours.decided || matches!(caller.call(&request, limit).await?, Response::Kinship(Kinship::Held)) {
+        return Some(());
+    }
+    let standing = *ours;
+    let Err(error) = shared.blocking(move |shared| shared.log.keep_undecided(standing)).await else { return Some(()) };
+    if !is_full(&error) {
+        shared.host.halt(&format!("cannot copy the end of the log: {error}"));
+    }
+    tracing::warn!("cannot copy the end of the log: {error}");
+    await_room(shared, ours, shared.blocking(|shared| shared.log.free_bytes().unwrap_or(0)).await).await;
     None
 }
 
@@ -145,10 +165,10 @@ async fn make_room(shared: &Arc<Shared>, ours: &Standing) {
     }
 }
 
-/// A checkpoint has not fitted in `tried_bytes`. Each try fills our disk and burdens its source, so with nothing left to
+/// A checkpoint needs more than `tried_bytes`. Each try fills our disk and burdens its source, so with nothing left to
 /// give up we say that we are full, until there is more room or the others' stores may have shrunk.
 async fn await_room(shared: &Arc<Shared>, ours: &Standing, tried_bytes: u64) {
-    if ours.decided.position > Position(0) || !shared.with(|core| core.node.begin_lacking_room(ours)) {
+    if !shared.with(|core| core.node.begin_lacking_room(ours)) {
         return;
     }
     let has_more = move |shared: &Shared| {

@@ -3,7 +3,7 @@
 mod harness;
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -340,4 +340,119 @@ async fn a_namenode_with_little_room_flushes_as_often_as_catching_up_needs() {
         trial.check().await;
     };
     tokio::time::timeout(Duration::from_secs(300), catching_up).await.expect("no progress");
+}
+
+const LAST_KEY: &str = "the last commit";
+
+impl Trial {
+    fn stop_all(&mut self) {
+        NAMENODES.iter().chain(&ARBITERS).for_each(|name| self.cluster.kill(name));
+    }
+
+    fn start_all(&mut self) {
+        NAMENODES.iter().chain(&ARBITERS).for_each(|name| self.cluster.start_node(name));
+    }
+
+    fn replace_folder(&self, name: &str, with: &str) {
+        _ = fs::remove_dir_all(self.cluster.folder_of(name));
+        copy_folder(&self.cluster.folder_of(with), &self.cluster.folder_of(name));
+    }
+
+    fn restore_all(&mut self) {
+        self.stop_all();
+        NAMENODES.iter().for_each(|name| self.replace_folder(name, &format!("{name}-backup")));
+    }
+
+    /// The files of a folder's log whose names end so.
+    fn log_files(&self, name: &str, ending: &str) -> Vec<PathBuf> {
+        let files = fs::read_dir(self.cluster.folder_of(name).join("disk/log")).unwrap().map(|it| it.unwrap().path());
+        files.filter(|file| file.to_str().unwrap().ends_with(ending)).collect()
+    }
+
+    fn has_logged(&self, name: &str, key: &str) -> bool {
+        let holds = |content: Vec<u8>| content.windows(key.len()).any(|window| window == key.as_bytes());
+        self.log_files(name, ".segment").iter().any(|file| fs::read(file).is_ok_and(holds))
+    }
+
+    /// Backs every namenode up, and then makes `newer`: nn1's folder, with its vote for one more commit and no decision.
+    async fn after_backups_and_one_commit() -> Self {
+        let mut config = Config { segment_bytes: 4096, reserve_bytes: 512, retained_bytes: 0, ..Config::default() };
+        (config.absence_bytes_max, config.flush_interval) = (0, Duration::from_secs(86_400));
+        config.settings.recent_bytes = 8192;
+        let mut trial = Trial { cluster: Cluster::start(config), acknowledged: 0 };
+        trial.write(10).await;
+        trial.check().await;
+        trial.stop_all();
+        NAMENODES.iter().for_each(|name| trial.replace_folder(&format!("{name}-backup"), name));
+        loop {
+            trial.restore_all();
+            trial.start_all();
+            trial.cluster.whole().await;
+            let promise = || fs::read(trial.cluster.folder_of("nn1").join("disk/log/promise")).unwrap();
+            let promised = promise();
+            commit(&trial.cluster.leaderships, batch(LAST_KEY, 500)).await;
+            trial.replace_folder("newer", "nn1");
+            // A change of view would have written the decision down.
+            if promise() == promised && trial.has_logged("newer", LAST_KEY) {
+                return trial;
+            }
+        }
+    }
+
+    /// Gives nn1 its newer folder, after the restored cluster has trimmed its logs past that, or has not.
+    async fn return_newer_folder(&mut self, is_trimmed: bool) {
+        self.restore_all();
+        if is_trimmed {
+            self.cluster.config.flush_interval = Duration::from_millis(20);
+        }
+        self.start_all();
+        self.cluster.whole().await;
+        self.cluster.kill("nn1");
+        commit(&self.cluster.leaderships, batch("in its place", 500)).await;
+        while is_trimmed && ["nn2", "nn3"].iter().any(|name| self.has_logged(name, "in its place")) {
+            commit(&self.cluster.leaderships, batch("too much to keep in memory", 8192)).await;
+        }
+        self.replace_folder("nn1", "newer");
+        self.cluster.start_node("nn1");
+        self.check().await;
+        until(|| self.log_files("nn1", ".aside").is_empty()).await;
+    }
+
+    /// Follows the runbook.
+    async fn recover_last_commit(&mut self) {
+        let [cut] = &self.log_files("nn1", ".cut")[..] else { panic!("not one copy of the last commit") };
+        fs::copy(cut, self.cluster.folder_of("nn1-backup").join("disk/log/100000000000.segment")).unwrap();
+        self.restore_all();
+        self.start_all();
+        self.check().await;
+        for (_, store) in self.cluster.nodes.values().filter_map(|node| node.namenode.as_ref()) {
+            assert!(store.get(LAST_KEY.as_bytes(), Position::NEWEST).is_some());
+        }
+    }
+}
+
+async fn a_commit_outlasts_restores(is_trimmed: bool, harm: impl FnOnce(&Path)) {
+    let scenario = async {
+        let mut trial = Trial::after_backups_and_one_commit().await;
+        harm(&trial.cluster.folder_of("newer"));
+        trial.return_newer_folder(is_trimmed).await;
+        trial.recover_last_commit().await;
+    };
+    tokio::time::timeout(Duration::from_secs(300), scenario).await.expect("no progress");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_commit_that_looks_aborted_can_be_recovered_after_batches_have_replaced_it() {
+    a_commit_outlasts_restores(false, |_| {}).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_commit_that_looks_aborted_can_be_recovered_after_a_checkpoint_has_replaced_it() {
+    a_commit_outlasts_restores(true, |_| {}).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_commit_that_looks_aborted_can_be_recovered_after_its_log_was_set_aside() {
+    a_commit_outlasts_restores(false, |folder| fs::remove_file(folder.join("disk/log/000000000001.segment")).unwrap())
+        .await;
 }

@@ -4,8 +4,9 @@
 //! So installing a log together with its epoch is one checksummed record, which is there or is not, and cutting a tail
 //! rewrites nothing. Every prefix of the records is a log that this namenode once had: torn or rotten records leave
 //! an older disk, which the protocol allows for. If what is left does not fit the store, it is set aside
-//! until the namenode has rejoined, and an empty one is begun.
+//! until the namenode has rejoined, and an empty one is begun. Undecided batches are copied before they are [`cut`].
 
+mod cut;
 mod index;
 mod promise;
 mod record;
@@ -16,7 +17,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Weak};
 
-use pactfs_commit::{Epoch, Mark, Past, Splice, Stored, Tail, Write};
+use pactfs_commit::{Epoch, Mark, Past, Splice, Standing, Stored, Tail, Write};
 use pactfs_host::{Disk, File, is_named, replace_file};
 use pactfs_types::{Position, wire};
 use parking_lot::Mutex;
@@ -46,6 +47,8 @@ pub struct DiskLog {
     /// The last batch of each epoch that the segments which were set aside show to be decided. They may have been set
     /// aside at different times, and so be of more than one history.
     pub last_set_aside: Vec<Mark>,
+    /// What each of those logs ends with.
+    pub undecided_set_aside: Vec<Undecided>,
     /// Never held through I/O.
     promised: Mutex<Watch>,
     /// Held through fsyncs, by the one writer.
@@ -76,6 +79,9 @@ struct Contents {
 
 /// Keeps the batches after a position from being trimmed, until it is dropped or the disk fills.
 pub type Hold = Arc<Position>;
+
+/// A log's epoch, and its batches that it does not show to be decided.
+pub type Undecided = (Epoch, Tail);
 
 pub enum Lookup {
     Found(Tail),
@@ -134,7 +140,7 @@ impl DiskLog {
             let set_aside = |number| disk.rename(&segment_name(number), &file_name(number, ASIDE_SUFFIX));
             std::mem::take(segments).into_keys().try_for_each(set_aside)?;
         }
-        let (set_aside, last_set_aside) = read_set_aside(&*disk)?;
+        let (set_aside, last_set_aside, undecided_set_aside) = read_set_aside(&*disk)?;
         if !fits {
             *index = Index::default();
             // No other log holds this mark, so unless the store is empty too, catch-up will replace it.
@@ -156,6 +162,7 @@ impl DiskLog {
             absence_bytes_max,
             set_aside,
             last_set_aside,
+            undecided_set_aside,
             promised,
             appender,
             contents,
@@ -187,7 +194,22 @@ impl DiskLog {
             appender.promise.write(promise).map_err(io::Error::other)?;
             self.promised.lock().promise = promise;
         }
-        if splices.is_empty() { Ok(()) } else { self.noting_fullness(self.append(&mut appender, &splices)) }
+        let Some(earliest) = splices.iter().map(|splice| splice.tail.after).min_by_key(|after| after.position) else {
+            return Ok(());
+        };
+        self.noting_fullness(self.copy_after(&appender, earliest).and_then(|()| self.append(&mut appender, &splices)))
+    }
+
+    /// Copies the undecided batches, which a checkpoint is about to [`cut`], unless the log has moved on from `standing`.
+    pub fn keep_undecided(&self, Standing { decided, last, .. }: Standing) -> io::Result<()> {
+        let appender = self.appender.lock();
+        let length = self.contents.lock().index.length();
+        if self.mark_at(length) == Some(last) { self.copy_after(&appender, decided) } else { Ok(()) }
+    }
+
+    fn copy_after(&self, _one_at_a_time: &Appender, after: Mark) -> io::Result<()> {
+        let rest = self.contents.lock().rest_after(after);
+        rest.map_or(Ok(()), |(log_epoch, reading)| cut::keep(&*self.disk, log_epoch, reading.read(usize::MAX)?))
     }
 
     /// Makes room for more records, or fails if the disk is full. Room that has been found since it last was is enough.
@@ -313,8 +335,11 @@ impl DiskLog {
         Ok(())
     }
 
-    /// Deletes the segments that were set aside.
-    pub fn discard_damaged(&self) -> io::Result<()> {
+    /// Deletes the segments that were set aside, but for a copy of their undecided batches that are `unheld` by the view.
+    pub fn discard_damaged<'a>(&self, unheld: impl Iterator<Item = &'a Undecided>) -> io::Result<()> {
+        for (log_epoch, tail) in unheld {
+            cut::keep(&*self.disk, *log_epoch, tail.clone())?;
+        }
         let numbers = record::segment_numbers(&*self.disk, ASIDE_SUFFIX)?;
         numbers.into_iter().try_for_each(|number| self.disk.remove(&file_name(number, ASIDE_SUFFIX)))
     }
@@ -417,12 +442,22 @@ fn read_import(disk: &dyn Disk) -> io::Result<Option<Mark>> {
     Ok(record::parse_record(Place::default(), &note).and_then(|mark| wire::decode(mark).ok()))
 }
 
-/// What the segments that were set aside show to have been decided, and the last such batch of each epoch.
-fn read_set_aside(disk: &dyn Disk) -> io::Result<(Past, Vec<Mark>)> {
-    let (mut past, mut last, mut index) = (Past::default(), BTreeMap::new(), Index::default());
+/// What the segments that were set aside show to have been decided, the last such batch of each epoch, and what follows.
+fn read_set_aside(disk: &dyn Disk) -> io::Result<(Past, Vec<Mark>, Vec<Undecided>)> {
+    let (mut past, mut last, mut contents) = (Past::default(), BTreeMap::new(), Contents::default());
+    let undecided_in = |contents: &Contents| contents.rest_after(contents.index.mark_at(contents.index.decided)?);
+    let mut ends = Vec::new();
     for number in record::segment_numbers(disk, ASIDE_SUFFIX)? {
-        record::scan_segment(number, &*disk.open(&file_name(number, ASIDE_SUFFIX))?, |place, splice| {
+        let file = disk.open(&file_name(number, ASIDE_SUFFIX))?;
+        contents.segments.insert(number, (file.clone(), 0));
+        record::scan_segment(number, &*file, |place, splice| {
+            // Another log begins, or this one has a gap.
+            if !contents.index.holds(splice.tail.after) || splice.tail.after.position < contents.index.decided {
+                ends.extend(undecided_in(&contents));
+            }
+            let index = &mut contents.index;
             index.splice(place, &splice);
+            index.decided = splice.decided.max(index.first_position());
             if let Some(mark) = index.mark_at(splice.decided).filter(|mark| mark.born != Epoch::default())
                 && last.get(&mark.born).is_none_or(|known: &Mark| known.position < mark.position)
             {
@@ -433,7 +468,9 @@ fn read_set_aside(disk: &dyn Disk) -> io::Result<(Past, Vec<Mark>)> {
             }
         })?;
     }
-    Ok((past, last.into_values().collect()))
+    ends.extend(undecided_in(&contents));
+    let undecided = ends.into_iter().map(|(log_epoch, reading)| Ok((log_epoch, reading.read(usize::MAX)?)));
+    Ok((past, last.into_values().collect(), undecided.collect::<io::Result<_>>()?))
 }
 
 /// Batches that have been looked up, to be read without the lock.
@@ -458,6 +495,16 @@ impl Contents {
 
     fn reading(&self, after: Mark, through: Position) -> Reading {
         let count = through.0.saturating_sub(after.position.0).min(READ_BATCHES_MAX as u64) as usize;
+        self.reading_of(after, count)
+    }
+
+    /// The log epoch and all the batches that follow `after`, if there are any.
+    fn rest_after(&self, after: Mark) -> Option<(Epoch, Reading)> {
+        let has_more = after.position < self.index.length() && self.index.holds(after);
+        has_more.then(|| (self.index.log_epoch, self.reading_of(after, usize::MAX)))
+    }
+
+    fn reading_of(&self, after: Mark, count: usize) -> Reading {
         let places = self.index.places_after(after.position).take(count).collect();
         let files = self.segments.iter().map(|(number, (file, _))| (*number, file.clone())).collect();
         Reading { after, places, files }

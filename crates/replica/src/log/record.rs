@@ -40,6 +40,15 @@ pub fn put_record(place: Place, payload: &[u8], onto: &mut Vec<u8>) {
     onto.extend(payload);
 }
 
+/// The content of a segment that holds only `splice`.
+pub fn whole_segment(number: u64, splice: &Splice) -> Vec<u8> {
+    let mut content = Vec::new();
+    for payload in [FORMAT, &wire::encode(splice)] {
+        put_record(Place { segment: number, offset: content.len() as u64 }, payload, &mut content);
+    }
+    content
+}
+
 /// The payload of the record that `bytes` begin with, if it is intact.
 pub fn parse_record(place: Place, bytes: &[u8]) -> Option<&[u8]> {
     let (length, rest) = bytes.split_first_chunk()?;

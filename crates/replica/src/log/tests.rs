@@ -202,3 +202,26 @@ fn room_that_has_been_found_is_not_looked_for_again() {
     log.reserve().unwrap();
     assert_eq!(file_bytes(), found);
 }
+
+#[test]
+fn batches_are_copied_only_if_they_are_cut_and_are_not_cut_without_a_copy() {
+    let folder = Folder::new();
+    let log = folder.open(0, 4096);
+    let copies = || log.disk.list(FOLDER).unwrap().into_iter().filter(|name| name.contains(".cut")).collect::<Vec<_>>();
+    log.write(&[splice(1, mark(0, 0), &["a"], 0), splice(1, mark(1, 1), &["b"], 0)]).unwrap();
+    log.write(&[splice(1, mark(2, 1), &["c"], 1), splice(2, mark(3, 1), &[], 1)]).unwrap();
+    assert!(copies().is_empty());
+
+    let (cutting, obstacle) = ([splice(3, mark(1, 1), &["x"], 1)], folder.path("log/3-1-0.cut.new"));
+    fs::create_dir(&obstacle).unwrap();
+    log.write(&cutting).unwrap_err();
+    assert_eq!(log.mark_at(Position(3)), Some(mark(3, 1)));
+    fs::remove_dir(obstacle).unwrap();
+    log.write(&cutting).unwrap();
+    assert_eq!(copies(), ["3-1-0.cut"]);
+    drop(log);
+    assert_eq!(folder.recovered(0), (3, "a x".into()));
+
+    fs::rename(folder.path("log/3-1-0.cut"), folder.path(&segment_name(cut::SEGMENT))).unwrap();
+    assert_eq!(folder.recovered(0), (2, "a b c".into()));
+}
