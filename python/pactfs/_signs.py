@@ -23,7 +23,7 @@ import threading
 import weakref
 import zipfile
 from collections.abc import Callable, Iterator
-from types import AsyncGeneratorType, CoroutineType, FrameType, GeneratorType, TracebackType
+from types import AsyncGeneratorType, CoroutineType, FrameType, GeneratorType, MethodType, TracebackType
 from typing import Any
 
 # Between a destructor and us lie a few layers of streams, and a few calls in Python.
@@ -46,6 +46,7 @@ _FIRST_WRITES_BEFORE_FOOTER = (b"PAR1", b"PARE", b"ORC")
 _COMPRESSED = re.compile(rb"\x1f\x8b|PK|BZ|\xfd7|\Z")
 _COMPRESSORS = {"gzip.GzipFile", "bz2.BZ2File", "lzma.LZMAFile"}
 _IO_LAYERS = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
+_EXITS = (contextlib.ExitStack.__exit__, contextlib._GeneratorContextManager.__exit__)
 _RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 
 
@@ -81,6 +82,41 @@ class Opener:
     def _is_handling(self, failure: BaseException) -> bool:
         caught = failure.__traceback__
         return caught is not None and (id(caught.tb_frame), caught.tb_frame.f_code) in self._frames
+
+
+class OuterBlock:
+    """A `with` statement that ends a transaction by way of an `ExitStack` or a `contextmanager`.
+
+    Ctrl-C can be raised as their `__exit__` begins, and then ours is never called. But the statement holds that method
+    for as long as it runs, so it can be seen to be over.
+    """
+
+    def __init__(self, enterer: FrameType | None) -> None:
+        outer = enterer and enterer.f_back
+        self._stack: Any = None
+        wrapper = None
+        if enterer and enterer.f_code is contextlib.ExitStack.enter_context.__code__:
+            wrapper = self._stack = enterer.f_locals["self"]
+        elif outer and outer.f_code is contextlib._GeneratorContextManager.__enter__.__code__:
+            # It is not kept, since dropping it ends the transaction too.
+            wrapper = outer.f_locals["self"]
+        self._thread, self._wrapper = threading.get_ident(), id(wrapper)
+        self._callbacks = getattr(self._stack, "_exit_callbacks", None)
+        self._held = [
+            weakref.ref(each)
+            for each in ([] if wrapper is None else gc.get_referrers(wrapper))
+            if type(each) is MethodType and each.__func__ in _EXITS
+        ]
+
+    def is_over(self) -> bool:
+        """Only its own thread can tell."""
+        if not self._held or self._thread != threading.get_ident() or any(each() for each in self._held):
+            return False
+        # `pop_all` hands them to another stack.
+        if getattr(self._stack, "_exit_callbacks", None) is not self._callbacks:
+            return False
+        # Python drops the method as it calls it.
+        return not any(it.f_code.co_name == "__exit__" and self._wrapper in _variables(it) for it in frames())
 
 
 class Loan:

@@ -8,7 +8,9 @@ import fnmatch
 import functools
 import glob
 import hashlib
+import itertools
 import multiprocessing.util
+import operator
 import os
 import posixpath
 import re
@@ -29,7 +31,7 @@ from fsspec.core import get_compression
 from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import isfilelike, stringify_path
 
-from . import _io, _layers, _native, _workers, errors
+from . import _io, _layers, _native, _signs, _workers, errors
 from ._client import Transaction, cluster_file, connect
 from ._files import Files
 from ._records import Stat
@@ -71,13 +73,31 @@ class _SureExit:
         return held
 
 
+class _Ending(functools.partial[None]):
+    """One call of `end_transaction`. It is made and called by C alone, so no Ctrl-C can come before it exists."""
+
+    def __del__(self) -> None:
+        transaction = self.args[0]
+        transaction.awaits_block = False
+        transaction.abandon()
+
+    @classmethod
+    def calls(cls, transaction: _RealTransaction) -> Callable[[], None]:
+        fs = transaction.fs
+        each = map(cls, itertools.repeat(lambda _: type(fs).end_transaction(fs)), itertools.repeat(transaction))
+        return map(operator.methodcaller("__call__"), each).__next__
+
+
 class _RealTransaction(fsspec.transaction.Transaction):
     """fsspec's own defers each file and then commits them one by one. Ours covers every operation, and is atomic."""
 
     awaits_block = is_open = failed = _must_leave = False
+    _outer: _signs.OuterBlock | None = None
     __exit__ = _SureExit()
 
     def __enter__(self) -> _RealTransaction:
+        if self.awaits_block or not self.is_open:
+            self._outer = _signs.OuterBlock(sys._getframe().f_back)
         if not self.awaits_block:
             self.start()
         self.awaits_block = False
@@ -96,6 +116,9 @@ class _RealTransaction(fsspec.transaction.Transaction):
 
     def complete(self, commit: bool = True) -> None:
         if not self.is_open:
+            if self.failed and not commit:
+                # The wrapper of one that was abandoned is cleaning up at last.
+                return self.abandon()
             raise errors._of("invalid", "no transaction is open")
         self._leave()
         self.txn.commit() if commit else self.txn.abort()
@@ -109,6 +132,10 @@ class _RealTransaction(fsspec.transaction.Transaction):
         if self.failed:
             self.txn.abort()
 
+    def abandon_if_left(self) -> None:
+        if self._outer and self._outer.is_over():
+            self.abandon()
+
     def _leave(self) -> None:
         """After an interrupt it can be done again."""
         # The watch ends first, so that no late change finds the block over and its work still free.
@@ -116,13 +143,16 @@ class _RealTransaction(fsspec.transaction.Transaction):
         self.failed, self.is_open = True, False
         _begun_here.set(tuple(each for each in _begun_here.get() if each is not self))
         if self.fs:
+            self.fs.__dict__.pop("end_transaction", None)
             self.fs._transaction = None
             super().complete(False)
-        self._must_leave = False
+        self._must_leave, self._outer = False, None
 
 
 def _begun_for(identity: str) -> _RealTransaction | None:
     """The transaction that this work began in. Once that has failed, what is left of the work must fail too."""
+    for each in _begun_here.get():
+        each.abandon_if_left()
     begun = (each for each in _begun_here.get() if each.identity == identity)
     return next((each for each in begun if each.is_open or each.failed), None)
 
@@ -266,17 +296,32 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
 
     def _current_transaction(self) -> Transaction | None:
         # Either may end at any moment, on another thread.
-        own, here = self._transaction, _begun_for(self._identity)
+        if own := self._transaction:
+            own.abandon_if_left()
+        here = _begun_for(self._identity)
         if own and own.is_open and not (here and here.failed):
             return cast(Transaction, own.txn)
         if here:
             return here.txn
         return self._made_within.txn if self._made_within and self._made_within.is_open else None
 
+    @property
+    def transaction(self) -> Any:
+        if own := self._transaction:
+            own.abandon_if_left()
+        return super().transaction
+
     def start_transaction(self) -> Any:
         """fsspec's own only sets a flag."""
         transaction = self.transaction
-        transaction.start()
+        was_open = transaction.is_open
+        try:
+            transaction.start()
+            self.end_transaction = _Ending.calls(transaction)
+        except BaseException:
+            if not was_open:
+                transaction.abandon()
+            raise
         transaction.awaits_block = True
         return transaction
 

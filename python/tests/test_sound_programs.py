@@ -174,12 +174,64 @@ def by_two_calls(spec, arm):
     spec.end_transaction()
 
 
+KEPT = []
+
+
+def kept(wrapper):
+    """As a notebook keeps it, in a variable or in the last traceback."""
+    KEPT[:] = [wrapper]
+    return wrapper
+
+
+def on_a_kept_stack(spec, arm):
+    with kept(contextlib.ExitStack()) as stack:
+        arm()
+        stack.enter_context(spec.transaction)
+
+
+def in_a_kept_generator(spec, arm):
+    @contextlib.contextmanager
+    def transaction():
+        with spec.transaction:
+            yield
+
+    with kept(transaction()):
+        arm()
+
+
+def by_two_calls_from_the_start(spec, arm):
+    arm()
+    spec.start_transaction()
+    spec.end_transaction()
+
+
+def in_a_wrapper_of_ones_own(spec, arm):
+    class Wrapper:
+        def __enter__(self):
+            spec.start_transaction()
+
+        def __exit__(self, *_):
+            spec.end_transaction()
+
+    with Wrapper():
+        arm()
+
+
 UNSEEN = pytest.mark.xfail(strict=True, raises=StillThere, reason="nothing shows that the program meant to end it")
 
 
 @pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
 @pytest.mark.parametrize(
-    "transact", [in_a_started_block, pytest.param(on_a_stack, marks=UNSEEN), pytest.param(by_two_calls, marks=UNSEEN)]
+    "transact",
+    [
+        in_a_started_block,
+        on_a_stack,
+        by_two_calls,
+        on_a_kept_stack,
+        in_a_kept_generator,
+        by_two_calls_from_the_start,
+        pytest.param(in_a_wrapper_of_ones_own, marks=UNSEEN),
+    ],
 )
 def test_ctrl_c_leaves_no_transaction_open_however_it_was_begun(client, home, transact):
     def interrupt(frame, event, _):
@@ -214,4 +266,72 @@ def test_a_look_at_a_started_transaction_does_not_end_it(client, home):
     spec.touch(f"{home}/f")
     assert client.listdir(home) == []
     spec.end_transaction()
+    assert client.listdir(home) == ["f"]
+
+
+def test_a_look_at_its_end_does_not_end_it(client, home):
+    spec = fsspec.filesystem("pactfs")
+    spec.start_transaction()
+    assert hasattr(spec, "end_transaction")
+    with pytest.raises(errors.Invalid, match="nest"):
+        spec.start_transaction()
+    spec.touch(f"{home}/f")
+    assert client.listdir(home) == []
+    assert spec.end_transaction() is None and client.listdir(home) == ["f"]
+
+
+def test_a_transaction_lasts_while_its_stack_unwinds_or_has_handed_it_on(client, home):
+    spec = fsspec.filesystem("pactfs")
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(spec.transaction)
+        later = stack.pop_all()
+    spec.touch(f"{home}/handed-on")
+    assert client.listdir(home) == []
+    later.close()
+
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(spec.transaction)
+        stack.callback(lambda: seen.extend(client.listdir(home)))
+        stack.callback(spec.touch, f"{home}/unwinding")
+        seen = []
+    assert (seen, client.listdir(home)) == (["handed-on"], ["handed-on", "unwinding"])
+
+
+def test_a_transaction_lasts_while_its_generator_ends(client, home):
+    @contextlib.contextmanager
+    def transaction():
+        with spec.transaction:
+            yield
+            spec.touch(f"{home}/last")
+            assert client.listdir(home) == []
+
+    spec = fsspec.filesystem("pactfs")
+    with transaction():
+        with contextlib.suppress(KeyboardInterrupt):
+            raise KeyboardInterrupt
+        spec.touch(f"{home}/first")
+    assert client.listdir(home) == ["first", "last"]
+
+
+def test_a_wrapper_of_ones_own_may_keep_its_transaction_for_its_next_block(client, home):
+    """The first block makes the very calls of one whose `__exit__` was interrupted."""
+
+    class Wrapper:
+        blocks = 0
+
+        def __enter__(self):
+            if not self.blocks:
+                spec.start_transaction()
+
+        def __exit__(self, *_):
+            self.blocks += 1
+            if self.blocks == 2:
+                spec.end_transaction()
+
+    spec, wrapper = fsspec.filesystem("pactfs"), Wrapper()
+    with wrapper:
+        pass
+    spec.touch(f"{home}/f")
+    with wrapper:
+        assert client.listdir(home) == []
     assert client.listdir(home) == ["f"]
