@@ -23,6 +23,7 @@
 //!             published-SECRET/ made by the transaction that renames `out`
 //!             cancelled/        made by a user who cancels the job with no scheduler
 //!         work-cancelled/       what was `work`, if an administrator has done so. The new one holds only that mark
+//!     active/work-ORIGIN        with `keep_going`: a link to its `work`, so that $PACTFS_OUT is the same once it is resumed
 //! /.pactfs/removed/USER/        the submitter's, and closed to other users
 //!     NAME.ID/map-00017/        what that task removed or replaced. Only the job's publication, or the user, removes it
 //! ```
@@ -306,6 +307,16 @@ impl Job {
 
     pub fn name(&self) -> JobName {
         JobName { user: self.user.name.clone(), name: self.spec.name.clone() }
+    }
+
+    /// Tasks hand each other paths in their output, so a job that may go on under a new id reaches that through a link.
+    pub fn lasting_work(&self) -> Option<FsPath> {
+        self.spec.keep_going.then(|| path(format_args!("active/work-{}", self.origin)))
+    }
+
+    /// `$PACTFS_OUT`.
+    pub fn out_for_tasks(&self) -> String {
+        self.lasting_work().map_or_else(|| self.id.out().to_string(), |work| format!("{work}/out"))
     }
 
     pub fn published(&self) -> FsPath {

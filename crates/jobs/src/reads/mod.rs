@@ -25,6 +25,7 @@ use pactfs_types::{FsPath, InodeId, Position, Result, TxnId};
 use serde::{Deserialize, Serialize};
 
 use digests::{Ask, Digest, Thing};
+use picture::Picture;
 pub use settling::{Ending, Settled};
 
 /// Its paths have no link on the way, and none is [internal](Footprint::is_internal).
@@ -110,5 +111,22 @@ impl Reads {
         }
         self.is_partial |= is_partial;
         Ok(())
+    }
+}
+
+/// What the tasks of a job that was resumed at `pin` have been shown of its own earlier changes, in words that name it.
+///
+/// Its input and `data` must show none, and in an unbroken run they do not.
+pub async fn own_change_shown(tasks: &[Reads], pin: Position) -> Option<String> {
+    let has_used_transaction = |task: &Reads| !task.seen.is_empty() && task.commit.is_some_and(|(_, at)| at <= pin);
+    if !tasks.iter().any(has_used_transaction) {
+        return None;
+    }
+    match Picture::of(&Vec::from_iter(tasks), pin).await {
+        Some(picture) => Some(format!(
+            "the job itself changed {} before it was resumed, and its input and `data` must show none of its changes",
+            picture.own_change_shown?
+        )),
+        None => Some("its tasks looked at too many files to tell whether they were shown its own changes".to_owned()),
     }
 }

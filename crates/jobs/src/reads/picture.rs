@@ -38,6 +38,8 @@ pub(super) struct Picture {
     doubtful_parents: Vec<usize>,
     /// A folder for which only an earlier pin could speak.
     pub earlier_doubt: Option<Look>,
+    /// The first thing that `data` has shown as the job itself had changed it. Only a resumed job's pin can do that.
+    pub own_change_shown: Option<FsPath>,
     now: Position,
     /// How many events have been played.
     event: usize,
@@ -50,6 +52,8 @@ pub(super) struct Folder {
     pub names: BTreeMap<String, Slot>,
     /// The sums of their [shares](Thing::shares).
     known: [Digest; 2],
+    /// How much of those is the job's own doing.
+    own_change: [Digest; 2],
     /// For each way in which it has been listed, the sum of all other names. No change of the job's alters that.
     pub rest: BTreeMap<Aspect, Digest>,
     /// What it is known by, and when it went, if a task has passed it and removed it with all that it held.
@@ -72,6 +76,8 @@ pub(super) struct Folder {
 pub(super) struct Slot {
     pub holds: Holds,
     is_looked_at: bool,
+    /// Nothing, unless the job has left it with something other than it found.
+    own_change: Digest,
     /// When the picture came to have that.
     since: Position,
     /// The last event in which it was seen.
@@ -132,6 +138,9 @@ impl Picture {
                 Event::AskedAgain => picture.ask_again(&task.left).await?,
                 Event::Seen | Event::Pinned => {
                     for sighting in if event == Event::Seen { &task.seen } else { &task.pinned } {
+                        if event == Event::Pinned && picture.own_change_shown.is_none() {
+                            picture.own_change_shown = picture.own_change_in(sighting).cloned();
+                        }
                         picture.see(sighting, task);
                         picture.pause().await?;
                     }
@@ -338,6 +347,28 @@ impl Picture {
         }
     }
 
+    /// The path of a sighting that would be another, had the job changed nothing.
+    fn own_change_in<'s>(&self, sighting: &'s Sighting) -> Option<&'s FsPath> {
+        let (path, thing, listing) = match sighting {
+            Sighting::Name(path, thing, _) => (path, *thing, None),
+            Sighting::Listing(path, aspect, _) => (path, Thing::Folder, Some(*aspect)),
+            _ => return None,
+        };
+        if matches!(thing, Thing::File(_, version) if self.transactions.contains(&version.changed_by)) {
+            return Some(path);
+        }
+        let (mut folder, mut names) = (ROOT, path.names().peekable());
+        while let Some(name) = names.next() {
+            let (slot, seen) = (self.folders[folder].names.get(name)?, names.peek().map_or(thing, |_| Thing::Folder));
+            if slot.own_change != NOTHING && self.thing(slot.holds).identity() == seen.identity() {
+                return Some(path);
+            }
+            let Holds::Folder(below) = slot.holds else { return None };
+            folder = below;
+        }
+        (self.folders[folder].own_change[share(listing?)] != NOTHING).then_some(path)
+    }
+
     fn see(&mut self, sighting: &Sighting, task: &Reads) {
         match sighting {
             Sighting::Name(path, thing, heed) => {
@@ -519,6 +550,7 @@ impl Picture {
         let nothing = Slot {
             holds: Holds::Other(Thing::Nothing),
             is_looked_at: false,
+            own_change: NOTHING,
             since: self.now,
             seen_in: 0,
             is_seen_by_remover: false,
@@ -543,6 +575,19 @@ impl Picture {
                 file.is_read |= old.is_looked_at || rest.keys().any(|aspect| *aspect != Aspect::Names);
             });
         }
+    }
+
+    fn set_as_own(&mut self, folder: usize, name: &str, holds: Holds) {
+        let identity = |holds| match holds {
+            Holds::Folder(index) => Thing::Folder.identity() + std::num::Wrapping(index as u64),
+            other => self.thing(other).identity(),
+        };
+        let Folder { names, known: before, .. } = &self.folders[folder];
+        let (change, before) = (identity(holds) - names.get(name).map_or(NOTHING, |old| identity(old.holds)), *before);
+        self.set(folder, name, holds);
+        let Folder { names, known, own_change, .. } = &mut self.folders[folder];
+        *own_change = [0, 1].map(|share| own_change[share] + known[share] - before[share]);
+        names.get_mut(name).into_iter().for_each(|slot| slot.own_change += change);
     }
 
     fn look_at(&mut self, folder: usize, name: &str) {
@@ -598,7 +643,7 @@ impl Picture {
                 (Left::Moved(_), _) => moved?,
                 (Left::Thing(thing), _) => self.admit(*thing),
             };
-            self.set(folder, name, holds);
+            self.set_as_own(folder, name, holds);
             if moved.is_some() {
                 self.look_at(folder, name);
             }

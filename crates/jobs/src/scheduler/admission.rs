@@ -299,7 +299,7 @@ impl Active {
     }
 
     /// A job of the same spec that was submitted now would wait for whichever jobs have those names now.
-    async fn compare_predecessors(&self, named: &Named) -> Result<Difference> {
+    pub async fn compare_predecessors(&self, named: &Named) -> Result<Difference> {
         for Awaited { name, id } in &named.predecessors {
             let holder = self.ledger.named(&JobName { name: name.clone(), ..named.name() }).await?;
             if holder.is_some_and(|holder| holder.status.id != *id) {

@@ -47,6 +47,7 @@ impl Active {
             if let Some(named) = self.settled(&named.name()).await?
                 && let Some(job) = self.ledger.kept_job(&named.name()).await?.filter(|job| !job.awaited.is_empty())
                 && self.hindrance(&job).await?.is_none()
+                && self.compare_predecessors(&named).await?.is_none()
             {
                 let writer = self.ledger.writer_of(encode(&(&job, &named)).len());
                 match self.revive(writer, &named, job, named.nonce).await {

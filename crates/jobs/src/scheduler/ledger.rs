@@ -158,8 +158,11 @@ impl Ledger {
                 None => {}
             }
             named.status.warning = both(warning, status.warning.clone());
-            // It may have had no pin yet, or an administrator may have deleted that.
-            _ = txn.run_steps(vec![vec![Op::DeleteSnapshot { name: job.pin }]]).await?;
+            // It may have had no pin or link yet, or an administrator may have deleted the pin.
+            let unlinking = job.lasting_work().map(|path| vec![Op::Remove { path, what: Removal::File }]);
+            _ = txn
+                .run_steps([vec![Op::DeleteSnapshot { name: job.pin }]].into_iter().chain(unlinking).collect())
+                .await?;
             step.push(Op::WriteNote { path: name.record(), note: encode(&named) });
             step.push(match named.keeps_folder() {
                 true => Op::Rename { from: id.folder(), to: name.kept(), replace: false },
@@ -169,6 +172,19 @@ impl Ledger {
             txn.commit_with(step).await?;
             waypoint("retired").await;
             Ok(Some(named.status))
+        })
+        .await
+    }
+
+    /// Makes the job's [lasting link](Job::lasting_work), if it needs one and has not ended. `owner` is a superuser with the
+    /// submitter's name, since an administrator's tasks could not write through anybody else's link.
+    pub async fn link_work(&self, owner: &Client, job: &Job) -> Result<()> {
+        let Some(link) = &job.lasting_work() else { return Ok(()) };
+        self.transact(owner, |txn| async move {
+            let [Some(_), None] = self.look(&txn, [job.id.folder(), link.clone()].map(stat)).await? else {
+                return Ok(());
+            };
+            txn.commit_with(vec![Op::Symlink { target: format!("{}/work", job.id), path: link.clone() }]).await
         })
         .await
     }
@@ -267,7 +283,7 @@ impl Ledger {
         let readable = |entry: &Entry| {
             note_of(entry).inspect_err(|error| tracing::error!(job = entry.name, %error, "passing over a job")).ok()
         };
-        Ok(entries.iter().filter_map(readable).collect())
+        Ok(entries.iter().filter(|entry| entry.kind != Kind::Symlink).filter_map(readable).collect())
     }
 
     /// Gives nothing once it has been retired.

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use pactfs_client::Files;
+use pactfs_client::{Aspect, Files, Footprint};
 use pactfs_types::op::Detail;
-use pactfs_types::{Error, Position, Result};
+use pactfs_types::{Error, FsPath, Position, Result, User};
 
 use super::active::{Active, now};
 use super::board::{Board, TICK};
@@ -20,7 +20,7 @@ use super::progress::{Chore, JobProgress};
 use super::provenance::{self, InputDigest, Manifest};
 use super::win_records::with_filed_reads;
 use crate::job::{Job, JobId, TaskId, Win};
-use crate::reads::{Ending, Reads, Settled};
+use crate::reads::{Ending, Reads, Settled, own_change_shown};
 use crate::shuffle::Seal;
 use crate::waypoint::waypoint;
 use crate::{JobState, JobStatus, Stage};
@@ -83,6 +83,8 @@ impl Active {
         }
         if job.spec.keep_going {
             self.renew_manifest(job, &inputs, &maps, &wins).await?;
+            let owner = self.submitter(&User { superuser: true, ..job.user.clone() });
+            await_room(&self.host, || self.ledger.link_work(&owner, job)).await?;
         }
         if seal.as_ref().is_some_and(|seal| seal.wins.len() != maps.len()) {
             return Err(Error::corrupt("its input makes other maps than those that have run"));
@@ -154,6 +156,9 @@ impl Active {
                         difference = reads.compare(&files).await?;
                     }
                 }
+                if difference.is_none() {
+                    difference = own_change_among(&submitter, job, old.changed_inputs(inputs), wins).await?;
+                }
                 if let Some(difference) = difference {
                     return Err(Error::invalid(difference));
                 }
@@ -211,26 +216,43 @@ impl Active {
             return Ok(JobState::Cancelled);
         };
         let submitter = self.submitter(&job.user);
+        if job.resumed_after.is_some() && job.spec.reads_data() {
+            persist(&self.host, || self.check_no_own_change_shown(job)).await?;
+        }
         // Without it, nobody can join the job later. That is no reason to fail it.
         _ = persist(&self.host, || self.store_reads(job, true)).await;
         // All of its work would be thrown away. If it is cancelled meanwhile, the next try finds that out.
         await_room(&self.host, || self.ledger.publish(&submitter, job, inputs, read_data)).await
     }
 
-    /// Settles what the job's tasks have seen, while it still has its pin.
-    async fn store_reads(self: &Arc<Self>, job: &Job, is_publishing: bool) -> Result<()> {
+    /// Gives how many of the job's tasks have records, and what all that have finished have seen. Gives nothing if there is
+    /// no need to know.
+    async fn reads_of(self: &Arc<Self>, job: &Job) -> Result<Option<(usize, Vec<Reads>, Reservation)>> {
         let maps = |job: &JobProgress| job.has_read_data.then(|| job.tasks_done_of(Stage::Map).1);
-        let Some(maps) = self.read(|board| maps(board.jobs.get(&job.id)?)) else { return Ok(()) };
+        let Some(maps) = self.read(|board| maps(board.jobs.get(&job.id)?)) else { return Ok(None) };
         // The scheduler before this one may have published it.
         if self.ledger.marked_ending(job).await?.is_some() {
-            return Ok(());
+            return Ok(None);
         }
         // As with a job's past, only a few of one user's are in memory at once.
-        let (_turn, submitter) = (self.budget.reserve(&job.user.name).await, self.submitter(&job.user));
+        let (turn, submitter) = (self.budget.reserve(&job.user.name).await, self.submitter(&job.user));
         let wins = self.ledger.standing_wins(&submitter, job, maps).await?;
         let sealed = self.ledger.seal_of(job).await?.map(|seal| seal.wins).unwrap_or_default();
         let (finished, wins) = (wins.len(), wins.into_iter().map(|(_, win)| win).chain(sealed).collect());
-        let tasks = with_filed_reads(&submitter, job, wins).await?;
+        Ok(Some((finished, with_filed_reads(&submitter, job, wins).await?, turn)))
+    }
+
+    /// What the remaining tasks of a resumed job would read could not be known beforehand.
+    async fn check_no_own_change_shown(self: &Arc<Self>, job: &Job) -> Result<()> {
+        let Some((_, tasks, _turn)) = self.reads_of(job).await? else { return Ok(()) };
+        let shown = own_change_shown(&tasks, job.pinned_at.unwrap_or_default()).await;
+        shown.map_or(Ok(()), |why| Err(Error::invalid(format!("{why}; submit it with --again"))))
+    }
+
+    /// Settles what the job's tasks have seen, while it still has its pin.
+    async fn store_reads(self: &Arc<Self>, job: &Job, is_publishing: bool) -> Result<()> {
+        let Some((finished, tasks, _turn)) = self.reads_of(job).await? else { return Ok(()) };
+        let submitter = self.submitter(&job.user);
         let ending = match is_publishing {
             true => Ending::Publishing { output: Some(&job.spec.output) },
             false => Ending::Failed { kept: &job.removed()?, since: job.pinned_at.unwrap_or_default() },
@@ -304,4 +326,22 @@ impl Active {
 async fn settle(submitter: &Files, job: &Job, tasks: &[Reads], ending: Ending<'_>) -> Result<Settled> {
     let pin = (&submitter.at(&job.pin), job.pinned_at.unwrap_or_default());
     Settled::new(tasks, pin, &submitter.consistent().await?, ending).await
+}
+
+/// Whether it was one of the job's own finished tasks that changed any of these inputs.
+async fn own_change_among(
+    submitter: &Files,
+    job: &Job,
+    changed: impl Iterator<Item = &FsPath>,
+    wins: &[(TaskId, Win)],
+) -> Result<Option<String>> {
+    let (pin, mut looks, mut reader) = (job.pinned_at.unwrap_or_default(), Footprint::default(), Reads::default());
+    changed.for_each(|path| looks.note_look(path, Aspect::Target));
+    if looks.deeds.is_empty() {
+        return Ok(None);
+    }
+    reader.add_pinned(&submitter.at(&job.pin), pin, looks).await?;
+    let mut tasks = with_filed_reads(submitter, job, wins.iter().map(|(_, win)| win.clone()).collect()).await?;
+    tasks.push(reader);
+    Ok(own_change_shown(&tasks, pin).await)
 }

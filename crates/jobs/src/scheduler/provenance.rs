@@ -137,6 +137,14 @@ impl Manifest {
         Some(format!("the list of its tasks has changed, as {what}"))
     }
 
+    /// Those of `inputs` that are not as they were.
+    pub fn changed_inputs<'a>(&'a self, inputs: &'a Found) -> impl Iterator<Item = &'a FsPath> {
+        let has_changed = |old: &&InputFile| {
+            inputs.get(&old.path).is_some_and(|now| now.inode != old.inode || now.changed > self.pinned_at)
+        };
+        self.files.iter().filter(has_changed).map(|file| &file.path)
+    }
+
     /// Whether `files` shows the input of the finished tasks as they saw it.
     pub async fn compare_inputs(&self, files: &Files, wins: &[(TaskId, Win)]) -> Result<Difference> {
         let maps =

@@ -426,7 +426,7 @@ impl Attempt {
         set(TRANSACTION_VARIABLE, setting.folder.socket.clone().into());
         set(TRANSACTION_CLUSTER_VARIABLE, OsString::new());
         set("PACTFS_JOB", self.job.job.spec.name.clone().into());
-        set("PACTFS_OUT", attempt.job.out().to_string().into());
+        set("PACTFS_OUT", self.job.job.out_for_tasks().into());
         set("PACTFS_TASK", attempt.task.index.to_string().into());
         set("PACTFS_CORES", attempt.allowance.cores.to_string().into());
         set("PACTFS_ATTEMPT", setting.number.to_string().into());

@@ -259,3 +259,73 @@ fn what_finished_tasks_read_through_data_must_be_unchanged_to_resume_or_join() {
     rig.sh("echo 2 | pactfs write --offset 0 /refs/2");
     check_says(&rig.refused(&format!("pactfs job run {spec}")), &["/refs/2 has changed"]);
 }
+
+#[test]
+fn a_job_that_waited_does_not_follow_if_another_before_it_has_been_submitted_again() {
+    let rig = Rig::new(1, 1);
+    rig.put("/ref", "old\n");
+    let index = rig.spec("index", "/ref", "replace = true\nmap.command = 'cat'");
+    rig.sh(&format!("pactfs job run {index}; pactfs job submit {}", picky_job(&rig, "align", "")));
+    let call = rig.spec("call", "/out/index", "after = ['index', 'align']\nmap.command = 'cat'");
+    rig.refused(&format!("pactfs job run {call}"));
+    rig.put("/align/1", "b\n");
+    rig.sh(&format!("pactfs job run --again {index}; pactfs job resume align"));
+    assert_eq!(rig.status("call").state, JobState::Failed);
+    check_says(&rig.refused("pactfs job resume call"), &["index, which it comes after, has been submitted again"]);
+}
+
+#[test]
+fn the_paths_that_finished_tasks_handed_on_still_lead_into_the_output() {
+    let rig = Rig::new(1, 1);
+    rig.sh("pactfs user add bob --out bob.toml; pactfs mkdir /out; pactfs chmod 777 /out");
+    for (name, pactfs) in [("admins", "pactfs"), ("bobs", "pactfs --cluster bob.toml")] {
+        let stages = format!(
+            "{KEEP_GOING}\nmap.command = 'F=$PACTFS_OUT/$PACTFS_TASK; grep -v bad | pactfs put - $F && echo $F'\n\
+             reduce.command = 'xargs -n 1 pactfs cat'"
+        );
+        let put = |file, text| rig.put(&format!("/{name}/{file}"), text);
+        ["a\n", "bad\n", "bad\n"].into_iter().enumerate().for_each(|(file, text)| put(file, text));
+        rig.refused(&format!("{pactfs} job run {}", rig.spec(name, &format!("/{name}"), &stages)));
+        put(1, "b\n");
+        rig.refused(&format!("{pactfs} job resume {name}"));
+        put(2, "c\n");
+        rig.sh(&format!("{pactfs} job resume {name}"));
+        assert_eq!(rig.sh(&format!("pactfs cat /out/{name}/part-00000")), "a\nb\nc\n");
+    }
+    let linking = format!("{KEEP_GOING}\nmap.command = 'pactfs ln -s $PACTFS_OUT/a $PACTFS_OUT/b'");
+    let said = rig.refused(&format!("pactfs job run {}", rig.spec("linking", "/bobs/0", &linking)));
+    check_says(&said, &["would lead nowhere"]);
+    rig.await_tidiness();
+}
+
+#[test]
+fn a_resumed_job_publishes_nothing_that_rests_on_being_shown_its_own_changes() {
+    if !crate::support::can_mount() {
+        return;
+    }
+    let rig = Rig::new(1, 1);
+    let mut misjudged = Vec::new();
+    for (name, may_publish, setup, map) in [
+        ("apart", true, "pactfs cp $D/ref $D/copy; pactfs rm $D/done/old", "cat $S/ref; ls $S/in"),
+        ("undone", true, "pactfs mv $D/ref $D/away; pactfs mv $D/away $D/ref", "ls $S"),
+        ("written", false, "echo new | pactfs put - $D/ref", "cat $S/ref"),
+        ("replaced", false, "pactfs mv $D/done/old $D/ref", "cat $S/ref"),
+        ("removed", false, "pactfs rm $D/ref", "cat $S/ref || true"),
+        ("moved", false, "pactfs mv $D/done $D/moved", "cat $S/moved/old || true"),
+        ("listed", false, "pactfs cp $D/ref $D/done/new", "ls $S/done"),
+        ("input", false, "echo own | pactfs put - $D/in/1", "true"),
+    ] {
+        ["ref", "done/old", "in/0", "in/1"].iter().for_each(|file| rig.put(&format!("/{name}/{file}"), "x\n"));
+        let stages = format!(
+            "{KEEP_GOING}\nenv.D = '/{name}'\nsetup.command = '{setup}'\nmap.data = true\n\
+             map.command = 'S=$PACTFS_DATA$D; [ $PACTFS_TASK = 0 ] || {{ [ -e $LOCAL/{name} ] && {{ {map}; }}; }}'"
+        );
+        rig.refused(&format!("pactfs job run {}", rig.spec(name, &format!("/{name}/in"), &stages)));
+        let resumed = rig.try_sh(&format!("touch local/{name}; pactfs job resume {name}"));
+        if resumed.code != Some(0) {
+            check_says(&resumed.stderr, &[&format!("the job itself changed /{name}/"), "--again"]);
+        }
+        misjudged.extend((rig.exists(&format!("/out/{name}")) != may_publish).then_some(name));
+    }
+    assert!(misjudged.is_empty(), "{misjudged:?}");
+}

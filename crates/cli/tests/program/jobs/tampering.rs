@@ -29,6 +29,17 @@ fn a_loop_of_links_cannot_keep_a_job_from_being_retired() {
     rig.await_tidiness();
 }
 
+/// That is a name at which the scheduler does look.
+#[test]
+fn nor_can_a_loop_in_place_of_the_mark_of_cancellation() {
+    let rig = rig_with_bob();
+    submit_held(&rig, "/in", "");
+    rig.sh("pactfs --cluster bob.toml ln -s cancelled /.pactfs/jobs/named/bob:bobs/work/cancelled");
+    rig.release("held");
+    check_says(&rig.refused("pactfs --cluster bob.toml job wait bobs"), &["cancelled"]);
+    rig.await_tidiness();
+}
+
 /// The records of another's job hold keys of its data, and the names of the files that it read.
 #[test]
 fn a_link_cannot_lead_the_scheduler_to_records_that_the_submitter_may_not_read() {

@@ -127,7 +127,8 @@ impl Attempt {
     fn expect_lasting(&self) -> Op {
         let Job { id, spec, .. } = &*self.job.job;
         let local = self.shop.runner.processes().map(|it| it.premises.folder().to_string_lossy().into_owned());
-        let transient = local.into_iter().chain([id.folder().to_string()]).collect();
+        let own = [id.folder()].into_iter().chain(self.job.job.lasting_work());
+        let transient = local.into_iter().chain(own.map(|folder| folder.to_string())).collect();
         Op::ExpectLasting { unpublished: id.out(), replaced: spec.replace.then(|| spec.output.clone()), transient }
     }
 

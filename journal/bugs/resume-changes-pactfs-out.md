@@ -1,0 +1,15 @@
+# `$PACTFS_OUT` was another path after `job resume`
+
+**Showed.** Maps stored files in `$PACTFS_OUT` and printed their paths for the reduce. After a resumption the finished maps' paths led nowhere. A reduce without `set -e` published a result that lacked their samples.
+
+**Cause.** That path held the job's id, and a resumed job gets a new one so that old attempts cannot commit.
+
+**Fix.** Tasks of a job with `keep_going` reach the folder through a link that is named after its first id. The scheduler makes it before any task runs, and removes it as the job ends. Attempts still commit by the present id.
+
+**Test.** `the_paths_that_finished_tasks_handed_on_still_lead_into_the_output` failed without the fix. The reproduction now exits 0.
+
+**Cost.** One more commit for each start of such a job, and one more name in `/.pactfs/jobs/active`. No record's format changes. The path that `realpath` gives on a mount still changes.
+
+**Attempt to break it.** None yet.
+
+**Found by.** An independent tester of jobs.

@@ -1,0 +1,16 @@
+# After `job resume`, `data` showed what the job's finished tasks had written
+
+**Showed.** Maps copied their samples to `/done`, and the reduce added their lines to what `data` showed there. Resumed, the job counted each finished sample twice, and exited 0. Another job rewrote a reference, and its maps then read two versions.
+
+**Cause.** A resumed job gets a new snapshot, which holds its own commits. The comparison of what tasks saw allows for a job's own changes, and did so for `data` too.
+
+**Fix.** The picture of a job now knows which names and listings the job has changed itself. Before a resumed job publishes, all that its tasks saw through `data` is checked against that, and it fails if any was. Resuming is refused at once if a finished task has changed another's input.
+So the wrong answer has become [a refusal](job-that-changes-its-data-cannot-resume.md). What a task that was shown such a change wrote outside `$PACTFS_OUT` stays, as after any failure. A file that was written in place is noticed when it is looked at by name.
+
+**Test.** `a_resumed_job_publishes_nothing_that_rests_on_being_shown_its_own_changes` has six jobs that must fail and two that must publish. Without the fix all published. The reproduction now exits 0.
+
+**Cost.** Such jobs must be run with `--again`. So must a resumed job with `data` whose record grows too large to be checked, if its earlier tasks used their transactions. Publishing a resumed job reads its records twice.
+
+**Attempt to break it.** None yet.
+
+**Found by.** An independent tester of jobs.
