@@ -5,6 +5,7 @@
 **Cause.** That path held the job's id, and a resumed job gets a new one so that old attempts cannot commit.
 
 **Fix.** Tasks of a job with `keep_going` reach the folder through a link that is named after its first id. The scheduler makes it before any task runs, and removes it as the job ends. Attempts still commit by the present id.
+A link among the running jobs is followed as if its target had been named, since only schedulers can make one there. At first the link was made in the submitter's name, and `for_their_manifests` then failed: full namenodes refused it.
 
 **Test.** `the_paths_that_finished_tasks_handed_on_still_lead_into_the_output` failed without the fix. The reproduction now exits 0.
 

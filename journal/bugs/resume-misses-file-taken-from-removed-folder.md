@@ -13,4 +13,5 @@ With it, none of 40,000 was, and none of 40,000 undisturbed ones was refused. Th
 **Cost.** A task's record has one more kind of sighting, within `win 6`. A task asks one more question for each folder that it has used in a removed tree. When a job with `keep_going` fails, the scheduler may walk all the folders that are kept, within the bound on its picture.
 A folder that is no longer kept by then is taken for an empty one, since those are never kept. So taking files from what is kept while the job still runs can bar resuming it, and removing a kept tree then would hide a name that others had added.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran 1,008 combinations on real processes, of how the file was read, what somebody else changed, how the tree was removed, and whether in a first or a resumed run. None was wrongly resumed or refused.
+By reading, changing what is kept while the job runs counts as making that change to the tree before it was removed. So a name that others had added is hidden only if it is taken away again, and then it is in no result.

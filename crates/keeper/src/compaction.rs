@@ -7,7 +7,7 @@
 //! The keeper's transactions are those of session 0, which no client has. One row counts them, and they need no other:
 //! those of earlier reigns were settled before this one began.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::stream::{self, FuturesUnordered, StreamExt};
@@ -18,7 +18,7 @@ use pactfs_types::ticket::Receipt;
 use pactfs_types::{BlockId, NodeName, Position, SessionId, TxnId};
 
 use crate::fetches::addresses;
-use crate::placement::{self, Wish};
+use crate::placement::{self, Breadth, Wish};
 use crate::receipts;
 use crate::registry::Datanode;
 use crate::shared::Shared;
@@ -126,6 +126,8 @@ impl Shared {
         let swap = self.sequence(move |shared, draft| {
             let receipts = shared.gatherings.lock().open.get(&txn.seq).cloned().unwrap_or_default();
             let block = receipts::judge(&shared.registry.read(), &shared.bad_copies.lock(), &receipts);
+            let block =
+                block.filter(|new| shared.keeps_spread(draft.view(), &run, new.copies.iter().map(|copy| copy.0)));
             block.is_some_and(|block| draft.compact(&run, txn, &block, oldest_snapshot))
         });
         let swapped = swap.await;
@@ -135,10 +137,26 @@ impl Shared {
         swapped.unwrap_or(false)
     }
 
+    /// Whether `holders` are as many, and as far apart, as those of each fragment. A commit settles for the datanodes that
+    /// have room, since its bytes have nowhere else to be. These have.
+    fn keeps_spread(&self, view: View, run: &Run, holders: impl Iterator<Item = NodeName>) -> bool {
+        let (registry, holders, wanted) = (self.registry.read(), Vec::from_iter(holders), run.copies_wanted());
+        let breadth = Breadth::of_holders(&registry, &holders);
+        let fragments = BTreeSet::from_iter(run.extents().map(|extent| extent.block));
+        fragments.into_iter().filter_map(|id| view.block(id)).all(|block| {
+            let old = Vec::from_iter(block.copies.iter().map(|copy| copy.0));
+            holders.len() >= old.len().min(wanted.into())
+                && breadth.lack(Breadth::floor(&registry, &old, wanted)).is_none()
+        })
+    }
+
     /// Has datanodes store `run` as `block`, and returns when each has done so or failed.
     async fn gather(&self, block: BlockId, run: &Run) {
         let wish = Wish { copies: run.copies_wanted(), spares: 0, near: None, avoid: &[] };
         let Ok(targets) = placement::place(&self.registry.read(), &wish, &mut self.rng()) else { return };
+        if !self.keeps_spread(self.view(), run, targets.iter().copied()) {
+            return;
+        }
         for target in targets {
             let is_busy =
                 |it: &Datanode| it.is_live() && !self.fetches.lock().has_room(it, self.host.now(), &self.config);

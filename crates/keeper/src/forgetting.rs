@@ -85,7 +85,7 @@ impl Shared {
     }
 
     /// Takes the next step. Returns `None` once no block needs `name`, or else what to wait for.
-    fn look_at_every_block(&self, name: NodeName) -> Result<Option<String>, Error> {
+    pub fn look_at_every_block(&self, name: NodeName) -> Result<Option<String>, Error> {
         let now = self.host.now();
         let is_fresh = |it: &Forgetting| now - it.asked_at < self.config.heartbeat * ABANDONED_HEARTBEATS;
         let so_far = self.forgettings.lock().remove(&name).filter(is_fresh);

@@ -96,7 +96,13 @@ impl Breadth {
         Self { racks: goal(now.racks, all.racks), hosts: goal(now.hosts, all.hosts) }
     }
 
-    fn of_holders(registry: &Registry, holders: &[NodeName]) -> Self {
+    /// What no copy may be given up to fall below.
+    pub fn floor(registry: &Registry, holders: &[NodeName], wanted: u8) -> Self {
+        let (now, goal) = (Self::of_holders(registry, holders), Self::goal(registry, holders, wanted));
+        Self { racks: now.racks.min(goal.racks), hosts: now.hosts.min(goal.hosts) }
+    }
+
+    pub fn of_holders(registry: &Registry, holders: &[NodeName]) -> Self {
         let holders = holders.iter().filter_map(|&name| registry.get(name)).filter(|it| !it.row.written_off);
         Self::of(&holders.map(|datanode| datanode.site).collect::<Sites>())
     }
@@ -187,11 +193,10 @@ pub fn draw<'a>(takers: Takers<'a>, suitable: impl Fn(&Datanode) -> bool, rng: &
 /// and those are spread as widely.
 ///
 /// A draining or doubtful datanode goes first, then whichever leaves the rest most widely spread, then the one that
-/// a rebalance is `relieving`, then the fullest.
+/// is named as `relieving`, then the fullest.
 pub fn surplus(registry: &Registry, holders: &[NodeName], wanted: u8, relieving: Option<NodeName>) -> Option<NodeName> {
     let stays = |name| registry.get(name).filter(|datanode| datanode.is_trusted() && !datanode.row.draining);
-    let (now, goal) = (Breadth::of_holders(registry, holders), Breadth::goal(registry, holders, wanted));
-    let floor = Breadth { racks: now.racks.min(goal.racks), hosts: now.hosts.min(goal.hosts) };
+    let floor = Breadth::floor(registry, holders, wanted);
     let merit = |&leaver: &NodeName| {
         let rest: Sites =
             holders.iter().filter(|&&name| name != leaver).filter_map(|&name| Some(stays(name)?.site)).collect();

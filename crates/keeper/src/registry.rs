@@ -13,6 +13,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use pactfs_namespace::{Draft, Key, Table, View};
+use pactfs_types::config::DEFAULT_RACK;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::datanode::{DatanodeInfo, PART_BYTES, Sickness};
 use pactfs_types::keeper::{Location, Report, Vitals};
@@ -269,7 +270,22 @@ impl Registry {
         Site { rack: Site::id_of(&location.rack), host: Site::id_of(&location.host) }
     }
 
+    /// A machine is in one rack, whatever its datanodes say, or two copies on it would pass for far apart. A rack that
+    /// somebody has named counts first. Where all give one machine, as on a trial cluster, their racks are all that can tell.
+    fn settle_sites(&mut self) {
+        let mut racks = BTreeMap::<u64, (bool, u64)>::new();
+        for Datanode { row, site, .. } in &mut self.datanodes {
+            *site = Self::site(&row.location);
+            let claim = (row.location.rack == DEFAULT_RACK, site.rack);
+            racks.entry(site.host).and_modify(|first| *first = claim.min(*first)).or_insert(claim);
+        }
+        for datanode in self.datanodes.iter_mut().filter(|_| racks.len() > 1) {
+            datanode.site.rack = racks[&datanode.site.host].1;
+        }
+    }
+
     fn reindex(&mut self) {
+        self.settle_sites();
         let datanodes = &self.datanodes;
         self.by_name = datanodes.iter().enumerate().map(|(index, datanode)| (datanode.name, index)).collect();
         self.takers = (0..datanodes.len()).filter(|&index| datanodes[index].takes_copies(self.block_bytes)).collect();
@@ -287,9 +303,10 @@ impl Registry {
     fn update(&mut self, name: NodeName, change: impl FnOnce(&mut Datanode)) {
         let Some(&index) = self.by_name.get(&name) else { return };
         let datanode = &mut self.datanodes[index];
-        let before = (datanode.takes_copies(self.block_bytes), datanode.stays(), datanode.site);
+        let standing = |it: &Datanode| (it.takes_copies(self.block_bytes), it.stays(), Self::site(&it.row.location));
+        let before = standing(datanode);
         change(datanode);
-        if before != (datanode.takes_copies(self.block_bytes), datanode.stays(), datanode.site) {
+        if before != standing(datanode) {
             self.reindex();
         }
     }
@@ -383,7 +400,7 @@ impl Registry {
             self.update(name, |datanode| {
                 datanode.told_all_in.take_if(|_| !row.inventoried);
                 datanode.probed_in.take_if(|_| !row.inventoried);
-                (datanode.site, datanode.row) = (Self::site(&row.location), row);
+                datanode.row = row;
             });
         } else {
             self.datanodes.push(Self::inherit(name, row));

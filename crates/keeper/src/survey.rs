@@ -53,7 +53,10 @@ impl Shared {
         let outcome = datanodes.and_then(|()| {
             let horizon = survey.horizon.insert(horizon.unwrap_or_else(|| self.horizon()));
             self.survey_uncommitted(only, horizon)?;
-            if only.is_none() { self.survey_short(horizon).and_then(|()| self.survey_spread(horizon)) } else { Ok(()) }
+            match only {
+                None => self.survey_short(horizon).and_then(|()| self.survey_spread(horizon)),
+                Some(name) => self.survey_written_off(name),
+            }
         });
         Ok(outcome.map_or_else(|hazard| Response::Surveying { hazard, so_far: Some(survey) }, |()| Response::Done))
     }
@@ -94,6 +97,17 @@ impl Shared {
             }
         }
         Ok(())
+    }
+
+    /// No row lists the copies of a datanode that was written off, and they may have become the last.
+    fn survey_written_off(&self, name: NodeName) -> Result<(), Hazard> {
+        if !self.registry.read().is(name, |datanode| datanode.row.written_off) {
+            return Ok(());
+        }
+        let needed = |_| {
+            format!("{name} is dead, and may hold the last copy of some blocks; start it or the other dead datanodes")
+        };
+        self.look_at_every_block(name).map_err(needed)?.map_or(Ok(()), Err)
     }
 
     /// Why a draining datanode still has copies.

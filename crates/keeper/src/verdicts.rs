@@ -47,8 +47,9 @@ impl Shared {
             draft.add_copy(datanode, copy);
         }
         if block.copies.len() >= block.wanted.into() {
-            let relieving = self.fetches.lock().relieving(copy.block, datanode);
-            self.trim(draft, copy.block, relieving);
+            // A copy that turns up unasked has not been read, so it takes no other's place for nothing.
+            let relieving = self.fetches.lock().relieving(copy.block, datanode).unwrap_or(datanode);
+            self.trim(draft, copy.block, Some(relieving));
         }
         if draft.view().is_doomed(datanode, copy) { Verdict::Delete } else { Verdict::Keep }
     }

@@ -8,6 +8,8 @@ pub const BLOCK_BYTES_MIN: u32 = 64 << 10;
 pub const BLOCK_BYTES_MAX: u32 = 64 << 20;
 /// No block is committed with fewer copies.
 pub const COPIES_MIN: u8 = 2;
+/// Of a datanode that has been given none.
+pub const DEFAULT_RACK: &str = "default";
 pub const COPIES_MAX: u8 = 8;
 
 /// The processes that others must be able to find unaided. Datanodes and workers announce themselves.

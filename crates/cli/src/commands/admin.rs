@@ -109,7 +109,7 @@ impl Admin {
 
 fn is_one_machine(datanodes: &[DatanodeInfo]) -> bool {
     let in_service = datanodes.iter().filter(|datanode| datanode.live && !datanode.draining);
-    BTreeSet::from_iter(in_service.map(|datanode| (&datanode.rack, &datanode.host))).len() == 1
+    BTreeSet::from_iter(in_service.map(|datanode| &datanode.host)).len() == 1
 }
 
 /// Repeats `request` until the keeper says that its work is done, and shows what it waits for.

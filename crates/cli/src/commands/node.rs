@@ -98,7 +98,7 @@ pub struct DatanodeFlags {
     #[arg(long)]
     host: Option<String>,
     /// The rack, likewise
-    #[arg(long, default_value = "default")]
+    #[arg(long, default_value = pactfs_types::config::DEFAULT_RACK)]
     rack: String,
     /// The most to store, if that is less than the disk holds
     #[arg(long, value_name = "SIZE", value_parser = units::parse_size)]

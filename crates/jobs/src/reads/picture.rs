@@ -661,9 +661,10 @@ impl Picture {
     /// Earlier questions now lead to what has been put in their way.
     async fn ask_again(&mut self, left: &BTreeMap<FsPath, Left>) -> Option<()> {
         for path in left.keys() {
-            let is_in_tree = |folder: usize| self.folders[folder].rest.contains_key(&Aspect::Tree);
-            if path.parent().and_then(|it| self.folder_at(&it)).is_some_and(is_in_tree)
-                && self.folder_at(path).is_some()
+            // Whoever has listed a folder may go on into whatever he finds there, as a glob or a walk does.
+            let is_listed = |folder: usize| !self.folders[folder].rest.is_empty();
+            if path.parent().and_then(|it| self.folder_at(&it)).is_some_and(is_listed)
+                && matches!(self.holds_at(path), Some(Holds::Folder(_) | Holds::Other(Thing::Link(_))))
             {
                 self.ask(path, Aspect::Tree);
             }

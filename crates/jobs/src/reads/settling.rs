@@ -113,6 +113,13 @@ impl Settled {
             {
                 continue;
             }
+            // A fresh run would find the folder that publishing makes here, and may go on into it.
+            if let Some(next) = way_to(output, &path).map(|name| path.join(name)).transpose()?
+                && is_published(&next)
+                && matches!(picture.answer(next.as_str(), Aspect::Name), Answer::Missing(_))
+            {
+                self.expected.insert((Look::At(next, Aspect::Tree), NOTHING));
+            }
             match picture.answer(text, *aspect) {
                 Answer::Missing(name) if is_published(&name.parse()?) => {
                     self.expected.insert((Look::At(path, *aspect), NOTHING));

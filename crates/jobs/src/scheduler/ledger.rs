@@ -176,11 +176,10 @@ impl Ledger {
         .await
     }
 
-    /// Makes the job's [lasting link](Job::lasting_work), if it needs one and has not ended. `owner` is a superuser with the
-    /// submitter's name, since an administrator's tasks could not write through anybody else's link.
-    pub async fn link_work(&self, owner: &Client, job: &Job) -> Result<()> {
+    /// Makes the job's [lasting link](Job::lasting_work), if it needs one and has not ended.
+    pub async fn link_work(&self, job: &Job) -> Result<()> {
         let Some(link) = &job.lasting_work() else { return Ok(()) };
-        self.transact(owner, |txn| async move {
+        self.transact(self.writer_of(0), |txn| async move {
             let [Some(_), None] = self.look(&txn, [job.id.folder(), link.clone()].map(stat)).await? else {
                 return Ok(());
             };

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use pactfs_client::{Aspect, Files, Footprint};
 use pactfs_types::op::Detail;
-use pactfs_types::{Error, FsPath, Position, Result, User};
+use pactfs_types::{Error, FsPath, Position, Result};
 
 use super::active::{Active, now};
 use super::board::{Board, TICK};
@@ -83,8 +83,7 @@ impl Active {
         }
         if job.spec.keep_going {
             self.renew_manifest(job, &inputs, &maps, &wins).await?;
-            let owner = self.submitter(&User { superuser: true, ..job.user.clone() });
-            await_room(&self.host, || self.ledger.link_work(&owner, job)).await?;
+            await_room(&self.host, || self.ledger.link_work(job)).await?;
         }
         if seal.as_ref().is_some_and(|seal| seal.wins.len() != maps.len()) {
             return Err(Error::corrupt("its input makes other maps than those that have run"));

@@ -143,6 +143,8 @@ impl Planner<'_> {
             bytes_left -= text.len().max(stored_bytes);
             let text = text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&text);
             let lines = text.split(|&byte| byte == b'\n').map(|line| line.strip_suffix(b"\r").unwrap_or(line));
+            // The first was reserved with its file.
+            let mut reserved = weight(path.as_str().len());
             for (number, line) in (1..).zip(lines).filter(|(_, line)| !line.is_empty()) {
                 // Some spreadsheets end lines with nothing else, and all samples would go to one task.
                 if line.contains(&b'\r') {
@@ -153,7 +155,7 @@ impl Planner<'_> {
                 if line.len() > LINE_BYTES_MAX {
                     return Err(Error::invalid(format!("line {number} of {path} is longer than 64KiB")));
                 }
-                self.room.grow(weight(path.as_str().len() + line.len()))?;
+                self.room.grow(weight(path.as_str().len() + line.len()) - std::mem::take(&mut reserved))?;
                 tasks.push(MapTask::new(path, Part::Line(Bytes::copy_from_slice(line)), 0));
             }
         }

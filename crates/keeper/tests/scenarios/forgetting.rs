@@ -118,3 +118,19 @@ async fn a_datanode_that_was_written_off_is_not_forgotten_for_having_come_back_e
     drain_and_stop(&mut rig, "a").await;
     assert!(refusal(&mut rig, forget("a", false)).await.contains("--force"));
 }
+
+#[tokio::test]
+async fn a_dead_datanode_is_not_called_drained_while_it_may_hold_a_block_that_the_others_have_lost() {
+    let mut rig = write_off_a().await;
+    let drained = Request::Survey { only: Some(name("a")), so_far: None };
+    rig.ask(Request::Drain(name("a"))).await.unwrap();
+    rig.ask_until(drained.clone()).await;
+    rig.stop("b").await;
+    rig.wipe("b");
+    rig.restart("b");
+    let mut asking = drained;
+    for _ in 0..50 {
+        assert!(rig.ask_again(&mut asking).is_none(), "an operator is told to go ahead");
+        rig.rounds(1).await;
+    }
+}

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use pactfs_types::BlockId;
 use pactfs_types::keeper::{Request, Response};
+use pactfs_types::op::Piece;
 
 use crate::rig::{Rig, name};
 
@@ -176,4 +177,54 @@ async fn a_survey_does_not_pass_over_an_open_block_on_one_machine_because_the_ot
     rig.set_full("x", false);
     rig.ask_until(WAIT_SAFE).await;
     assert!(rig.on_disks(block).contains('x'));
+}
+
+#[tokio::test]
+async fn two_datanodes_of_one_machine_are_not_apart_for_naming_different_racks() {
+    let mut rig = Rig::start("a@1/l b@default/l x@1/r").await;
+    let block = rig.store_block("a b");
+    assert!(!rig.commit(block, "a b"));
+    let blocks = rig.committed_blocks(11, "a x").await;
+    blocks.iter().for_each(|&block| rig.set_copies(block, 2));
+    rig.ask_until(WAIT_SAFE).await;
+    assert!(blocks.iter().all(|&block| rig.listed(block).contains('x')));
+}
+
+/// Nobody has read it, and its disk may be why its datanode was away.
+#[tokio::test]
+async fn a_copy_that_turns_up_does_not_take_the_place_of_one_that_is_as_well_spread() {
+    let mut rig = Rig::start("a@r/a b@r/b c@r/c d@r/d").await;
+    let blocks = rig.committed_blocks(11, "b c d").await;
+    rig.store_again(blocks[0], "a");
+    rig.until("one copy is gone", |rig| rig.on_disks(blocks[0]).split(' ').count() == 3).await;
+    assert_eq!(rig.on_disks(blocks[0]), "b c d");
+}
+
+#[tokio::test]
+async fn compaction_gives_up_no_copy_on_a_machine_that_is_full() {
+    let mut rig = Rig::start("a@r/l b@r/l c@r/l x@r/r").await;
+    let block = rig.store_block("a b x");
+    assert!(rig.commit_pieces(block, "a b x", vec![Piece { block_index: 0, offset: 0, bytes: 1 }]));
+    rig.set_full("x", true);
+    rig.rounds(3).await;
+    rig.config.compaction_gap = 3 * rig.config.tick;
+    rig.fail_over();
+    let is_gathering = async |rig: &mut Rig, datanode| !rig.report(datanode).await.fetch.is_empty();
+    for _ in 0..200 {
+        for datanode in ["x", "a", "b", "c"] {
+            assert!(!is_gathering(&mut rig, datanode).await);
+        }
+        rig.pause().await;
+    }
+    rig.set_full("x", false);
+    for _ in 0..5000 {
+        if is_gathering(&mut rig, "x").await {
+            return;
+        }
+        for datanode in ["a", "b", "c"] {
+            rig.report(datanode).await;
+        }
+        rig.pause().await;
+    }
+    panic!("it is not compacted once there is room");
 }

@@ -117,7 +117,10 @@ impl Transaction {
     fn altered_in_place(&mut self) -> Result<Vec<(Key, Entry)>> {
         let rows = self.writes.rows.rows.keys().filter(|key| key.is_in(Table::Inode) || key.is_in(Table::Note));
         let touched = self.writes.touches.iter().filter(|(_, touch)| touch.links > 0 || touch.mtime_ns.is_some());
-        self.names_of_older(rows.map(|key| key.parts().take()).chain(touched.map(|(&inode, _)| inode)).collect())
+        // A link that was made and removed again is about to be kept.
+        let removed = self.writes.removed.iter().map(|(entry, _)| entry.inode);
+        let inodes = rows.map(|key| key.parts().take()).chain(touched.map(|(&inode, _)| inode)).chain(removed);
+        self.names_of_older(inodes.collect())
     }
 
     fn names_of_older(&mut self, mut inodes: FxHashSet<InodeId>) -> Result<Vec<(Key, Entry)>> {

@@ -194,10 +194,12 @@ impl Transaction {
                  if you trust it, use the path that it points to"
             )));
         }
-        if place.link_owners.iter().all(|owner| *owner == self.user.name) {
-            place.chosen = place.ancestors.to_vec();
+        if !self.is_beside_running_jobs(place) {
+            if place.link_owners.iter().all(|owner| *owner == self.user.name) {
+                place.chosen = place.ancestors.to_vec();
+            }
+            place.link_owners.push(link.owner);
         }
-        place.link_owners.push(link.owner);
         Ok(link.target.expect("a symbolic link has a target"))
     }
 

@@ -21,6 +21,11 @@ impl Transaction {
         Self { superuser_of: self.user.superuser.then_some(role), ..self }
     }
 
+    /// Only schedulers make names there, so a link that is there misleads nobody.
+    pub(super) fn is_beside_running_jobs(&self, place: &Place<'_>) -> bool {
+        place.ancestors.len() == IN_JOBS_OWN_FOLDER - 1 && self.is_in_system(JOBS_FOLDER, place)
+    }
+
     /// Call this for a name that is made.
     pub(super) fn check_jobs_can_take(&self, place: &Place<'_>) -> Result<()> {
         let is_among_records = || match place.ancestors[..] {

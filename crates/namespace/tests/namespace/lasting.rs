@@ -154,6 +154,8 @@ fn a_task_may_neither_link_to_another_jobs_part_nor_change_its_attributes() {
     for step in ["chmod OTHER/out/part 600", "chmod /soft 600", "chmod OTHER/out 700", "ln OTHER/out/part /second"] {
         play(step, " => denied");
     }
+    play("ln OTHER/out/part /second; rm /second", " => denied");
+    play("mkdir /new; ln OTHER/out/part /new/second; rm-r /new", " => denied");
     for step in [
         "stat OTHER/out/part; chmod /raw/f 600; ln /raw/f OWN/out/f",
         "chmod OWN/out/own 600; chmod OWN/out 700; chmod OWN 700; ln OWN/out/own /second",

@@ -330,3 +330,26 @@ fn a_job_that_has_walked_a_tree_too_deep_to_name_is_not_called_up_to_date_in_err
     rig.sh(&format!("{run}; pactfs ln -s /tree{half}/lower /way; pactfs mkdir /way{half}/new"));
     check_says(&rig.refused(&run), &["--again"]);
 }
+
+#[test]
+fn what_others_put_in_a_folder_that_a_job_has_added_to_one_that_it_listed_makes_it_stale() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    rig.sh("pactfs mkdir /out");
+    let mut misjudged = Vec::new();
+    for (name, output, then) in [
+        ("published", "$D/new/joint", "true"),
+        ("made", "/out/made", "echo done | pactfs put - $D/new/log"),
+        ("moved", "/out/moved", "pactfs mv $D-aside $D/new"),
+        ("linked", "/out/linked", "pactfs ln -s $D-aside $D/new"),
+    ] {
+        let spec =
+            format!("name = '{name}'\ninput = ['/in']\noutput = '{output}'\nmap.command = 'pactfs ls -R $D; {then}'");
+        std::fs::write(rig.scratch().join("job.toml"), spec.replace("$D", &format!("/{name}"))).unwrap();
+        rig.sh(&format!("pactfs mkdir -p /{name}/old /{name}-aside"));
+        check_says(&rig.sh("pactfs job run job.toml; pactfs job run job.toml"), &["up to date"]);
+        rig.put(&format!("/{name}/new/sample"), "x\n");
+        misjudged.extend((!rig.try_sh("pactfs job run job.toml").stderr.contains("has changed")).then_some(name));
+    }
+    assert!(misjudged.is_empty(), "{misjudged:?}");
+}

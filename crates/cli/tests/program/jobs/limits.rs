@@ -4,7 +4,7 @@ use std::process::Stdio;
 
 use pactfs_types::Role;
 
-use super::rig::Rig;
+use super::rig::{Rig, check_says, wait_for};
 
 /// Holds 50 MB or more in a shell variable.
 const HOG: &str = "printf -v held %50000000s";
@@ -65,4 +65,19 @@ fn processes_and_scratch_space_are_bounded() {
     said.iter().zip(cases).for_each(|(said, (_, says))| assert!(said.contains(says), "{said}"));
     assert!(runaway.contains("printed more") && runaway.contains("--task-scratch is 8MiB"), "{runaway}");
     assert_eq!(within, "x\n");
+}
+
+/// With so long a path, each task counts for sixteen.
+#[test]
+fn a_list_may_have_as_many_lines_as_a_job_may_have_tasks() {
+    let rig = Rig::new(1, 1);
+    let list = format!("/{}", "x".repeat(240)).repeat(16);
+    let stages = "format = 'each-line'\nmap.command = 'sleep 1000'";
+    rig.put(&list, "x\n".repeat(62_501));
+    check_says(&rig.refused(&format!("pactfs job run {}", rig.spec("over", &list, stages))), &["over 1000000 tasks"]);
+    rig.put(&list, "x\n".repeat(62_500));
+    rig.sh(&format!("pactfs job submit {}", rig.spec("job", &list, stages)));
+    let is_planned = |status: &pactfs_jobs::JobStatus| status.tasks > 0 || status.state.is_final();
+    let status = wait_for("it is planned", || Some(rig.status("job")).filter(is_planned));
+    assert_eq!(status.tasks, 62_500, "{:?}", status.error);
 }

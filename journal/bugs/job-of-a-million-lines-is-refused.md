@@ -1,0 +1,15 @@
+# A job of exactly 1,000,000 lines was refused
+
+**Showed.** An `each-line` job of as many tasks as are allowed failed with "over 1000000 tasks".
+
+**Cause.** The list itself was counted as one more.
+
+**Fix.** Its first line takes over the list's share, as a file's first split does.
+
+**Test.** `a_list_may_have_as_many_lines_as_a_job_may_have_tasks` failed without the fix. The reproduction now exits 0.
+
+**Cost.** None.
+
+**Attempt to break it.** None yet.
+
+**Found by.** The independent [check of the promises](../runs/promise-checks.md).
