@@ -4,6 +4,7 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
+use fuser::INodeNo;
 use nix::libc::c_long;
 
 /// A thread sends its request before it goes to sleep, and its call shows only then.
@@ -12,6 +13,7 @@ const SLEEPING_POLL_TIME: Duration = Duration::from_micros(50);
 
 #[derive(Clone, PartialEq, Eq)]
 pub struct Call {
+    thread: u32,
     pub number: c_long,
     pub arguments: [u64; 6],
     /// Its stack pointer and program counter.
@@ -29,18 +31,26 @@ impl Call {
         while began.elapsed() < SLEEPING_TIME_MAX {
             match fs::read_to_string(format!("/proc/{thread}/syscall")).ok()?.trim_end() {
                 "running" => std::thread::sleep(SLEEPING_POLL_TIME),
-                line => return Self::parse(line),
+                line => return Self::parse(thread, line),
             }
         }
         None
     }
 
-    fn parse(line: &str) -> Option<Self> {
+    /// For a call that begins with a descriptor: where that stood when it began. Nothing unless it is one of `file`, as it is not
+    /// if the thread is using a filesystem that is stacked on ours.
+    pub fn position_in(&self, file: INodeNo) -> Option<u64> {
+        let facts = fs::read_to_string(format!("/proc/{}/fdinfo/{}", self.thread, self.arguments[0] as u32)).ok()?;
+        let fact = |name| facts.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok());
+        fact("pos:").filter(|_| fact("ino:") == Some(file.0))
+    }
+
+    fn parse(thread: u32, line: &str) -> Option<Self> {
         let mut words = line.split(" 0x");
         let number = words.next()?.parse().ok()?;
         let words = words.map(|word| u64::from_str_radix(word, 16).ok()).collect::<Option<Vec<_>>>()?;
         let [arguments @ .., stack, counter] = <[u64; 8]>::try_from(words).ok()?;
         // The kernel's own threads have no counter. One of io_uring's shows the call that its maker was in.
-        (counter != 0).then_some(Self { number, arguments, place: [stack, counter] })
+        (counter != 0).then_some(Self { thread, number, arguments, place: [stack, counter] })
     }
 }

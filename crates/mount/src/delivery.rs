@@ -7,7 +7,7 @@
 //!
 //! That takes the right to trace the reader, and a call that names its buffer, as those of io_uring do not.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{IoSlice, IoSliceMut};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -55,20 +55,16 @@ pub async fn deliver(thread: u32, file: INodeNo, offset: u64, parts: Vec<Bytes>)
 fn find_places(reader: Pid, file: INodeNo, offset: u64, mut bytes: usize) -> Option<Vec<Range<usize>>> {
     const AT_POSITION: u64 = u64::MAX;
     let call = Call::of(reader.as_raw() as u32)?;
-    let [descriptor, address, count, asked_offset, ..] = call.arguments;
+    let [_, address, count, asked_offset, ..] = call.arguments;
     let (address, count) = (address as usize, count as usize);
     let buffers = match call.number {
         number if [SYS_read, SYS_pread64].contains(&number) => vec![(address, count)],
         number if [SYS_readv, SYS_preadv, SYS_preadv2].contains(&number) => read_vector(reader, address, count)?,
         _ => return None,
     };
-    let facts = fs::read_to_string(format!("/proc/{reader}/fdinfo/{}", descriptor as u32)).ok()?;
-    let fact = |name| facts.lines().find_map(|line| line.strip_prefix(name)?.trim().parse::<u64>().ok());
-    // If not, it is reading a filesystem that is stacked on ours.
-    fact("ino:").filter(|&number| number == file.0)?;
-    // The position moves only when the call ends.
+    let position = call.position_in(file)?;
     let is_at_position = [SYS_read, SYS_readv].contains(&call.number) || asked_offset == AT_POSITION;
-    let mut done = offset.checked_sub(if is_at_position { fact("pos:")? } else { asked_offset })? as usize;
+    let mut done = offset.checked_sub(if is_at_position { position } else { asked_offset })? as usize;
     let mut places = Vec::new();
     for (start, length) in buffers {
         let skipped = done.min(length);

@@ -117,7 +117,7 @@ impl Filesystem for Dispatch {
 
     fn write(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -128,8 +128,10 @@ impl Filesystem for Dispatch {
         reply: ReplyWrite,
     ) {
         let (transfers, bytes, data) = (self.transfers.clone(), data.len() as u32, Bytes::copy_from_slice(data));
+        let (thread, heard) = (request.pid(), transfers.hear_of_write(handle, how));
         self.transfer(async move {
-            match transfers.write(handle, offset, data, how, flags).await {
+            let _heard = heard;
+            match transfers.write(handle, offset, data, how, flags, thread).await {
                 Ok(()) => reply.written(bytes),
                 Err(fault) => reply.error(fault.into()),
             }

@@ -45,10 +45,10 @@ impl Transcript {
     }
 
     /// As [`Draft::apply`].
-    pub async fn apply(self, files: &Files, path: &FsPath, inode: InodeId) -> Result<()> {
-        let mut draft = Draft { edits: self.edits, mtime_ns: self.mtime_ns, ..Draft::begin(files).await? };
-        for data in self.stream {
-            draft.stager.write(data).await?;
+    pub async fn apply(&self, files: &Files, path: &FsPath, inode: InodeId) -> Result<()> {
+        let mut draft = Draft { edits: self.edits.clone(), mtime_ns: self.mtime_ns, ..Draft::begin(files).await? };
+        for data in &self.stream {
+            draft.stager.write(data.clone()).await?;
         }
         draft.apply(files, path, inode).await
     }

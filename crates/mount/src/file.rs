@@ -16,9 +16,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use fuser::{Errno, SetAttr};
+use fuser::{Errno, INodeNo, SetAttr};
 use pactfs_client::Files;
-use pactfs_types::op::{AttributeChange, FILE_BYTES_MAX, Kind, Op, Stat, WriteAt, held_path};
+use pactfs_types::op::{AttributeChange, FILE_BYTES_MAX, Kind, Op, Stat, StepResult, WriteAt, held_path};
 use pactfs_types::{ErrorKind, FsPath};
 use parking_lot::Mutex;
 use tokio::sync::RwLockReadGuard;
@@ -42,6 +42,8 @@ const VERSION_READS_MAX: u64 = 1024;
 const LAST_LOOK_TIME_MAX: Duration = Duration::from_secs(1);
 /// About a third of what a transaction can take. After that a private file's writes go to a [`Spill`].
 const PRIVATE_EDITS_MAX: usize = 32 << 10;
+/// How often others may move a file's folder, or remove the name that we chose, just as we use it.
+const FINDINGS_MAX: usize = 100;
 
 /// What we hold of one file. Its lock comes before the tree's lock on names.
 pub struct State {
@@ -193,6 +195,8 @@ pub struct OpenFile {
     knows_of_loss: Arc<AtomicBool>,
     /// How many of its file's doubts it need not hear of.
     doubts_told: AtomicU64,
+    /// When it was last seen to be written by a call that has no flags of its own.
+    pub plain_write_at: Mutex<Option<Instant>>,
     /// With the serial of its version.
     read_ahead: Mutex<(u64, ReadAhead)>,
 }
@@ -252,6 +256,18 @@ impl Tree {
         let state = &mut *self.lock(node).await?;
         let is_due = state.handles > 0 && !state.is_private && state.refreshed_at.elapsed() >= STAT_TIME / 2;
         if is_due { self.refresh(node, state).await } else { Ok(()) }
+    }
+
+    /// The sizes of those that are still where they were seen. It is one request, and holds no lock, so that an outage holds up nobody.
+    pub async fn peek_at_sizes(&self, nodes: Vec<Arc<Node>>) -> Vec<(Arc<Node>, Option<u64>)> {
+        let locate = |node: Arc<Node>| Some((vec![stat_op(&self.nodes.lock().path(node.number).ok()?)], node));
+        let (steps, nodes): (Vec<_>, Vec<_>) = nodes.into_iter().filter_map(locate).unzip();
+        let results = if steps.is_empty() { Vec::new() } else { self.files.run_steps(steps).await.unwrap_or_default() };
+        let size = |(node, result): (Arc<Node>, StepResult)| {
+            let stat = result.ok().and_then(|answers| last_stat(answers).ok()).filter(|stat| stat.inode == node.inode);
+            (node, stat.map(|stat| stat.size))
+        };
+        nodes.into_iter().zip(results).map(size).collect()
     }
 
     /// Fails as stale if the file has gone.
@@ -350,13 +366,31 @@ impl Tree {
 
     /// Runs operations, among them a stat, on this very file. A folder is followed if it has moved.
     async fn run_on(&self, node: &Node, state: &State, ops: impl Fn(&FsPath) -> Vec<Op>) -> Result<Stat> {
-        match self.run_where_seen(node, state, &ops).await {
-            Err(Fault::STALE) if state.stat.kind == Kind::Dir => {
-                self.follow(node.number).await?;
-                self.run_where_seen(node, state, &ops).await
-            }
-            result => result,
+        let (mut ran, mut tries) = (self.run_where_seen(node, state, &ops).await, 0);
+        if matches!(ran, Err(Fault::STALE)) && state.stat.kind == Kind::Dir {
+            self.follow(node.number).await?;
+            return self.run_where_seen(node, state, &ops).await;
         }
+        while self.is_found_again(node, state, &ran, &mut tries).await {
+            ran = self.run_where_seen(node, state, &ops).await;
+        }
+        ran
+    }
+
+    /// Whether `result` is stale only because an open file's folder has moved, or another of its names has gone.
+    async fn is_found_again<T>(&self, node: &Node, state: &State, result: &Result<T>, tries: &mut usize) -> bool {
+        let is_shared = state.handles > 0 && !state.is_private && !self.is_transaction();
+        if !matches!(result, Err(Fault::STALE)) || !is_shared || *tries >= FINDINGS_MAX {
+            return false;
+        }
+        *tries += 1;
+        let is_there = async || self.run_where_seen(node, state, |path| vec![stat_op(path)]).await.is_ok();
+        let has_other_names = self.nodes.lock().paths(node.number).len() > 1;
+        if has_other_names && is_there().await {
+            return true;
+        }
+        let folder = self.nodes.lock().folder_of(node.number);
+        folder != INodeNo::ROOT && self.follow(folder).await.is_ok() && is_there().await
     }
 
     async fn run_where_seen(&self, node: &Node, state: &State, ops: impl FnOnce(&FsPath) -> Vec<Op>) -> Result<Stat> {
@@ -382,7 +416,7 @@ impl Tree {
     async fn path_now(&self, node: &Node) -> Result<FsPath> {
         let paths = self.nodes.lock().paths(node.number);
         if paths.len() < 2 {
-            return self.nodes.lock().path(node.number);
+            return paths.into_iter().next().map_or_else(|| self.nodes.lock().path(node.number), |(_, path)| Ok(path));
         }
         let expect = |(_, path): &(_, FsPath)| vec![Op::Expect { path: path.clone(), inode: node.inode }];
         let results = self.files.run_steps(paths.iter().map(expect).collect()).await?;
@@ -422,6 +456,8 @@ impl Tree {
                     let probes = needed.probes(&kept.path).collect();
                     kept.files.run(probes).await.map_err(Fault::of_known_file)?;
                 }
+                // Its making has committed. To refuse now would have it made again, or found in the way.
+                (Err(Fault::STALE), _) if is_new => {}
                 (Err(fault), _) => return Err(fault),
             }
         }
@@ -471,9 +507,10 @@ impl Tree {
 
     fn add_handle(&self, node: &Arc<Node>, state: &mut State, access: Access) -> OpenFile {
         (state.handles, state.readers) = (state.handles + 1, state.readers + usize::from(access.read));
-        let (opened_at, knows_of_loss) = (self.tick(), Arc::default());
-        let doubts_told = node.tenure.doubts().into();
-        OpenFile { node: node.clone(), access, opened_at, knows_of_loss, doubts_told, read_ahead: Mutex::default() }
+        let (knows_of_loss, plain_write_at, read_ahead) = Default::default();
+        let (opened_at, doubts_told) = (self.tick(), node.tenure.doubts().into());
+        self.nodes.lock().note_opened(node.number);
+        OpenFile { node: node.clone(), access, opened_at, knows_of_loss, doubts_told, plain_write_at, read_ahead }
     }
 
     pub async fn read(&self, file: &OpenFile, range: Range<u64>) -> Result<Vec<Bytes>> {
@@ -537,9 +574,11 @@ impl Tree {
     }
 
     pub async fn renew_version(&self, node: &Node, state: &mut State) -> Result<()> {
-        let (version, stat) = self.find_version(node, state, Access::default()).await?;
-        state.adopt(node, version, stat);
-        Ok(())
+        let (mut found, mut tries) = (self.find_version(node, state, Access::default()).await, 0);
+        while self.is_found_again(node, state, &found, &mut tries).await {
+            found = self.find_version(node, state, Access::default()).await;
+        }
+        found.map(|(version, stat)| state.adopt(node, version, stat))
     }
 
     async fn find_version(&self, node: &Node, state: &State, access: Access) -> Result<(Version, Stat)> {
@@ -647,8 +686,10 @@ impl Tree {
     }
 
     /// Call this before changing the file's bytes. If that must be done again, it should be on top of what others have written.
+    /// If it cannot be, we must know beforehand whether its folder has moved.
     async fn take_last_look(&self, node: &Node, state: &mut State) {
-        if self.may_need_redoing(state) {
+        let has_one_try = state.draft.as_ref().is_some_and(|draft| !draft.has_transcript()) && !self.is_transaction();
+        if self.may_need_redoing(state) || has_one_try {
             _ = tokio::time::timeout(LAST_LOOK_TIME_MAX, self.refresh(node, state)).await;
         }
     }
@@ -711,21 +752,31 @@ impl Tree {
         }
         if !state.stores.is_empty() {
             let stores = std::mem::take(&mut state.stores);
-            let applied = self.apply_stores(node, state, &stores).await;
+            let (mut applied, mut tries) = (self.apply_stores(node, state, &stores).await, 0);
+            while self.is_found_again(node, state, &applied, &mut tries).await {
+                applied = self.apply_stores(node, state, &stores).await;
+            }
             return self.note_settled(node, state, applied.map(|()| Done::Stores(stores))).await;
         }
         let Some(mut draft) = state.draft.take() else { return Ok(()) };
-        let done = Done::Writes(draft.take_transcript());
+        let transcript = draft.take_transcript();
         self.count_edits(state, draft.edits());
         let (size, mtime_ns) = (draft.size_over(state.stat.size), draft.mtime_ns);
-        let applied = match self.site(node, state).await {
+        let mut applied = match self.site(node, state).await {
             Ok(site) => draft.apply(&site.files, &site.path, state.stat.inode).await.map_err(Fault::of_known_file),
             Err(fault) => Err(fault),
         };
+        let mut tries = 0;
+        while let Some(transcript) = &transcript
+            && self.is_found_again(node, state, &applied, &mut tries).await
+            && let Ok(site) = self.site(node, state).await
+        {
+            applied = transcript.apply(&site.files, &site.path, node.inode).await.map_err(Fault::of_known_file);
+        }
         if applied.is_ok() {
             (state.stat.size, state.stat.mtime_ns) = (size, mtime_ns);
         }
-        self.note_settled(node, state, applied.map(|()| done)).await
+        self.note_settled(node, state, applied.map(|()| Done::Writes(transcript))).await
     }
 
     async fn apply_stores(&self, node: &Node, state: &mut State, stores: &Stores) -> Result<()> {
@@ -778,5 +829,6 @@ impl Tree {
         (state.version, state.is_private, state.private_edits, state.spill) = (None, false, 0, None);
         (state.draft, state.stores, state.authors) = (None, Stores::default(), Vec::new());
         node.pages.note_closed();
+        self.nodes.lock().note_closed(node.number);
     }
 }

@@ -174,7 +174,7 @@ impl AsyncFilesystem for Kernel {
             _ = config.add_capabilities(InitFlags::FUSE_AUTO_INVAL_DATA);
             _ = config.set_max_readahead(KERNEL_AHEAD_BYTES);
         } else {
-            // A thread must wait for its read, or `delivery` could take its next call for that.
+            // A thread must wait for its transfer, or `calls` could take its next call for that.
             config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
         }
         _ = config.set_max_write(TRANSFER_BYTES);

@@ -10,6 +10,7 @@
 //! | `dispatch` | which thread answers a request |
 //! | `kernel`, `transfers`, `listings` | FUSE's requests, handles, and what the kernel may cache |
 //! | `page_cache` | keeping the kernel's pages and size of a file true while others change it |
+//! | `write_order` | keeping a transaction's pages from being filled without its writes |
 //! | `tenure` | keeping others from changing a file while its pages may be stored to |
 //! | `delivery`, `calls` | reads into a mapping, and finding out what call a thread is making |
 //! | `tree`, `nodes` | names, and the numbers by which the kernel knows them |
@@ -40,6 +41,7 @@ mod stores;
 mod tenure;
 mod transfers;
 mod tree;
+mod write_order;
 
 use pactfs_client::{Client, Files};
 

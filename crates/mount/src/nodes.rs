@@ -21,8 +21,9 @@ use crate::fault::{Fault, Result};
 use crate::file::State;
 use crate::page_cache::Pages;
 use crate::tenure::Tenure;
+use crate::write_order::LastWrite;
 
-/// The most hard links remembered of one file.
+/// The most hard links remembered of one file, besides as many by which it is open.
 const NAMES_MAX: usize = 8;
 
 pub struct Node {
@@ -31,6 +32,7 @@ pub struct Node {
     pub state: Mutex<State>,
     pub pages: Pages,
     pub tenure: Tenure,
+    pub last_write: LastWrite,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -58,6 +60,8 @@ struct Known {
     names_within: usize,
     /// The one seen last comes first.
     names: Vec<Name>,
+    /// Those by which it is open, which newer ones must not push out.
+    opened_as: Vec<Name>,
 }
 
 #[derive(Default)]
@@ -86,13 +90,27 @@ impl Nodes {
         let names_max = if stat.kind == Kind::File { NAMES_MAX } else { 1 };
         let home = (stat.kind == Kind::Dir).then_some(name.folder);
         let node = self.count_lookup(stat, home);
+        let opened_as = self.known[&node.number].opened_as.clone();
         self.edit_names(node.number, |names| {
             names.retain(|other| *other != name);
             names.insert(0, name);
-            names.truncate(names_max);
+            let oldest = names.split_off(names_max.min(names.len()));
+            names.extend(oldest.into_iter().filter(|name| opened_as.contains(name)));
         });
         self.share_name(node.number);
         node
+    }
+
+    /// The kernel does not say by which name, but it has just looked that up.
+    pub fn note_opened(&mut self, number: INodeNo) {
+        let Some(Known { names, opened_as, .. }) = self.known.get_mut(&number) else { return };
+        opened_as.retain(|name| names.contains(name));
+        let is_new = |name: &&Name| opened_as.len() < NAMES_MAX && !opened_as.contains(name);
+        opened_as.extend(names.first().filter(is_new).cloned());
+    }
+
+    pub fn note_closed(&mut self, number: INodeNo) {
+        self.known.entry(number).and_modify(|known| known.opened_as.clear());
     }
 
     /// Lets those who have a folder by its other nodes follow it.
@@ -123,8 +141,9 @@ impl Nodes {
                 pages: Pages::new(stat.size),
                 state: State::new(stat).into(),
                 tenure: Tenure::default(),
+                last_write: LastWrite::default(),
             });
-            Known { node, inode, lookups: 0, home, names_within: 0, names: Vec::new() }
+            Known { node, inode, lookups: 0, home, names_within: 0, names: Vec::new(), opened_as: Vec::new() }
         });
         known.lookups += 1;
         known.node.clone()
@@ -210,6 +229,9 @@ impl Nodes {
     pub fn rename(&mut self, number: INodeNo, old: &Name, new: Option<Name>) {
         let Some(known) = self.known.get_mut(&number) else { return };
         known.home = known.home.map(|home| new.as_ref().map_or(home, |new| new.folder));
+        if let Some((opened_as, new)) = known.opened_as.iter_mut().find(|name| *name == old).zip(new.clone()) {
+            *opened_as = new;
+        }
         self.edit_names(number, |names| {
             names.retain(|name| name != old && Some(name) != new.as_ref());
             names.splice(0..0, new);
@@ -217,9 +239,11 @@ impl Nodes {
         self.share_name(number);
     }
 
-    /// Each name under which it has been seen, with its path. The one seen last comes first.
+    /// Each name under which it has been seen, with its path. Those by which it is open come first, and then the one seen last.
     pub fn paths(&self, number: INodeNo) -> Vec<(Name, FsPath)> {
-        let names = self.known.get(&number).into_iter().flat_map(|known| &known.names);
+        let Some(Known { names, opened_as, .. }) = self.known.get(&number) else { return Vec::new() };
+        let others = names.iter().filter(|name| !opened_as.contains(name));
+        let names = opened_as.iter().filter(|name| names.contains(name)).chain(others);
         names.filter_map(|name| Some((name.clone(), join(&self.path(name.folder).ok()?, &name.name).ok()?))).collect()
     }
 

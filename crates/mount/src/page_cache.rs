@@ -185,6 +185,10 @@ impl Pages {
         (facts.twins.compare(offset, written_back), end < facts.leased_bytes && !end.is_multiple_of(page_size() as u64))
     }
 
+    pub fn told_bytes(&self) -> u64 {
+        self.facts.lock().told_bytes
+    }
+
     pub fn may_have_pages(&self) -> bool {
         self.facts.lock().may_have_pages
     }

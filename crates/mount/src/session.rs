@@ -60,6 +60,9 @@ impl Mount {
         _ = connection.map(widen_read_ahead);
         _ = device.set(session.as_fd().try_clone_to_owned()?);
         _ = page_cache.notifier.set(session.notifier());
+        if !tree.is_transaction() {
+            tokio::spawn(Transfers::watch_sizes(Arc::downgrade(&transfers)));
+        }
         let (unmounter, (serves, serving)) = (session.unmount_callable(), watch::channel(()));
         let may_hang = connection.map(|connection| (folder.clone(), connection));
         std::thread::spawn(move || {

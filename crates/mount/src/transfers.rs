@@ -4,20 +4,21 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Weak};
 use std::task::Poll;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle, OpenFlags, WriteFlags};
 use futures::future::join_all;
-use nix::libc::{O_APPEND, O_DSYNC};
+use nix::libc::{O_APPEND, O_DSYNC, RWF_APPEND, RWF_NOAPPEND, SYS_pwritev2};
 use pactfs_client::Client;
 use pactfs_types::op::WriteAt;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, watch};
-use tokio::task::unconstrained;
+use tokio::task::{JoinHandle, spawn_blocking, unconstrained};
 
 use crate::Scope;
+use crate::calls::Call;
 use crate::delivery::deliver;
 use crate::fault::{Fault, Result};
 use crate::file::{OpenFile, STAT_TIME};
@@ -28,6 +29,8 @@ use crate::tree::Tree;
 
 /// With more files than this to poll, each is polled less often.
 const POLLS_AT_ONCE_MAX: u32 = 64;
+/// Between looks for a watched file that is no longer where it was seen. Most have been removed.
+const SEEKING_GAP: Duration = Duration::from_secs(1);
 
 pub struct Transfers {
     tree: Arc<Tree>,
@@ -82,7 +85,9 @@ impl Transfers {
         reader: Option<u32>,
     ) -> Result<(Vec<Bytes>, Option<Filling>)> {
         let file = self.file(handle)?;
-        let Scope::Everyday(client) = &self.tree.scope else { return Ok((self.tree.read(&file, range).await?, None)) };
+        let Scope::Everyday(client) = &self.tree.scope else {
+            return Ok((file.node.last_write.read_after(|| self.tree.read(&file, range.clone())).await?, None));
+        };
         let Some(reader) = reader else {
             return self.fill(client, &file, range).await.map(|(parts, filling)| (parts, Some(filling)));
         };
@@ -95,6 +100,12 @@ impl Transfers {
             self.page_cache.mend(&file.node, 0).await;
         }
         Ok((parts, None))
+    }
+
+    /// See [`crate::write_order`].
+    pub fn hear_of_write(&self, handle: FileHandle, how: WriteFlags) -> Option<watch::Sender<()>> {
+        let may_be_overtaken = self.tree.is_transaction() && !how.contains(WriteFlags::FUSE_WRITE_CACHE);
+        may_be_overtaken.then(|| Some(self.file(handle).ok()?.node.last_write.hear()))?
     }
 
     /// It stays so while such a file is open, even if they have all been dropped.
@@ -150,6 +161,39 @@ impl Transfers {
         None
     }
 
+    /// Raises the size of the files that are open for reading and not polled. The kernel sends no request for a sendfile(2) or a
+    /// page fault past the size that it knows.
+    pub async fn watch_sizes(this: Weak<Self>) -> Option<()> {
+        let (mut catching_up, mut sought_at) = (FxHashMap::<_, JoinHandle<()>>::default(), Instant::now());
+        let mut due = Vec::new();
+        let mut seeks_moved = false;
+        loop {
+            tokio::time::sleep(STAT_TIME).await;
+            let this = this.upgrade()?;
+            if due.is_empty() {
+                let files = this.files.lock();
+                let watched = files.values().filter(|file| file.access.read && !file.node.pages.is_polled());
+                due.extend(
+                    FxHashMap::from_iter(watched.map(|file| (file.node.number, file.node.clone()))).into_values(),
+                );
+                seeks_moved = sought_at.elapsed() >= SEEKING_GAP;
+                sought_at = if seeks_moved { Instant::now() } else { sought_at };
+            }
+            let nodes = due.split_off(due.len().saturating_sub(POLLS_AT_ONCE_MAX as usize));
+            catching_up.retain(|_, task| !task.is_finished());
+            for (node, size) in this.tree.peek_at_sizes(nodes).await {
+                if size.map_or(seeks_moved, |size| size > node.pages.told_bytes()) {
+                    let (this, number) = (this.clone(), node.number);
+                    let catch_up = async move {
+                        _ = this.tree.poll(&node).await;
+                        this.page_cache.mend(&node, 0).await;
+                    };
+                    catching_up.entry(number).or_insert_with(|| tokio::spawn(catch_up));
+                }
+            }
+        }
+    }
+
     pub async fn write(
         &self,
         handle: FileHandle,
@@ -157,15 +201,18 @@ impl Transfers {
         data: Bytes,
         how: WriteFlags,
         flags: OpenFlags,
+        thread: u32,
     ) -> Result<()> {
         let (file, end) = (self.file(handle)?, offset + data.len() as u64);
         let (is_from_cache, is_shared) = (how.contains(WriteFlags::FUSE_WRITE_CACHE), !self.tree.is_transaction());
         if is_from_cache && is_shared {
             return self.take_stores(&file, offset, &data).await;
         }
+        let call_flags = if is_shared { flags_of_call(&file, thread).await } else { 0 };
+        let appends = call_flags & RWF_APPEND != 0 || (flags.0 & O_APPEND != 0 && call_flags & RWF_NOAPPEND == 0);
         let mut state = self.tree.lock(&file.node).await?;
         // The kernel's offset for an append is where it last saw the end, which another mount may have moved.
-        let at = if flags.0 & O_APPEND != 0 && !is_from_cache { WriteAt::End } else { WriteAt::Offset(offset) };
+        let at = if appends && !is_from_cache { WriteAt::End } else { WriteAt::Offset(offset) };
         let mut written = self.tree.write(&file, &mut state, at, data).await;
         if matches!(at, WriteAt::End) && state.shown().size != end && file.node.tenure.is_leased() {
             // It is not in the pages that are dropped below, and its commit will drop none.
@@ -249,4 +296,16 @@ impl Transfers {
             removed.await;
         }
     }
+}
+
+/// Those of pwritev2(2), which FUSE does not pass on. To look takes longer than a small write, so after another call we pause.
+async fn flags_of_call(file: &OpenFile, thread: u32) -> i32 {
+    if file.plain_write_at.lock().is_some_and(|written_at| written_at.elapsed() < STAT_TIME) {
+        return 0;
+    }
+    let number = file.node.number;
+    let is_ours = move |call: &Call| call.number == SYS_pwritev2 && call.position_in(number).is_some();
+    let call = spawn_blocking(move || Call::of(thread).filter(is_ours)).await.unwrap_or_default();
+    *file.plain_write_at.lock() = call.is_none().then(Instant::now);
+    call.map_or(0, |call| call.arguments[5] as i32)
 }

@@ -192,6 +192,10 @@ impl Tree {
     /// Finds a folder, and remembers the names that now lead to it.
     pub async fn follow(&self, folder: INodeNo) -> Result<Pinned> {
         let _names = self.names.read().await;
+        if folder != INodeNo::ROOT && self.nodes.lock().name_of(folder).is_none() {
+            // This mount has removed it. To seek it would list the folders above, which in a transaction can conflict.
+            return Err(Fault::STALE);
+        }
         let Pinned { files, path } = self.find(folder).await?;
         let way = std::iter::successors(Some(path.clone()), FsPath::parent).filter(|path| !path.is_root());
         let stats = files.run(way.map(|path| stat_op(&path)).collect()).await?;

@@ -30,6 +30,8 @@ use crate::output;
 use crate::replay::Stdin;
 
 const MOUNT_VARIABLE: &str = "PACTFS_MOUNT";
+/// Says which transaction is mounted where, since a command may begin another or set the above.
+const MOUNTED_VARIABLE: &str = "PACTFS_MOUNT_TXN";
 /// After this long, the user is told why we have not exited though the command has.
 const SILENT_WAIT_MAX: Duration = Duration::from_secs(5);
 const REPLAY_FAILED: &str =
@@ -184,7 +186,10 @@ impl Run {
 
     async fn spawn(&self, mut command: Command, txn: Files, socket: &Path) -> Result<(Running, Option<Mounted>)> {
         let (mut mounted, mut real_dir) = (None, None);
-        if self.mount {
+        if let Some(dir) = inherited_mount(socket).filter(|_| self.mount && self.mount_at.is_none()) {
+            // A second mount would not see what has been written to the first one's open files.
+            real_dir = dir.canonicalize().ok();
+        } else if self.mount {
             let (dir, _temporary) = match &self.mount_at {
                 Some(dir) => (std::path::absolute(dir)?, None),
                 None => private_folder().map(|folder| (folder.path().to_owned(), Some(EmptyFolder(folder.keep()))))?,
@@ -193,7 +198,7 @@ impl Run {
             let mount = mount::start(Scope::Transaction(txn), &dir).await?;
             mount.settle_for_participants(socket).await?;
             mounted = Some(Mounted { mount, _temporary });
-            command.env(MOUNT_VARIABLE, dir);
+            command.env(MOUNTED_VARIABLE, mount_mark(socket, &dir)).env(MOUNT_VARIABLE, dir);
         }
         let (stdin, stdout, stderr) = (io::stdin(), io::stdout(), io::stderr());
         let descendants = Descendants::adopt([stdin.as_fd(), stdout.as_fd(), stderr.as_fd()], real_dir.as_deref())?;
@@ -266,6 +271,18 @@ impl Drop for EmptyFolder {
     fn drop(&mut self) {
         _ = std::fs::remove_dir(&self.0);
     }
+}
+
+fn mount_mark(socket: &Path, dir: &Path) -> OsString {
+    [socket.as_os_str(), dir.as_os_str()].join(":".as_ref())
+}
+
+/// Where the transaction on `socket` is mounted already, unless a sandbox hides that.
+fn inherited_mount(socket: &Path) -> Option<PathBuf> {
+    const FUSE_MAGIC: u32 = 0x6573_5546;
+    let dir = PathBuf::from(std::env::var_os(MOUNT_VARIABLE)?);
+    let is_ours = std::env::var_os(MOUNTED_VARIABLE)? == mount_mark(socket, &dir);
+    (is_ours && rustix::fs::statfs(&dir).ok()?.f_type as u32 == FUSE_MAGIC).then_some(dir)
 }
 
 fn private_folder() -> io::Result<TempDir> {

@@ -1,6 +1,6 @@
 //! When an everyday mount's writes commit, and what programs see if they cannot.
 
-use super::{Mounted, cluster, python};
+use super::{Mounted, cluster, python, tracing_cluster};
 use crate::namenode_disks::SmallDisks;
 use crate::support::{Cluster, can_mount, eventually, small};
 
@@ -110,4 +110,26 @@ fn a_mount_that_is_stopped_in_an_outage_waits_for_all_its_files_at_once() {
     let namenodes = ["nn1", "nn2", "nn3"].map(|name| cluster.node(name).unwrap().pid.unwrap().to_string()).join(" ");
     cluster.sh(&format!("{} {} {namenodes}", python(&cluster, program), mounted.process.id()));
     mounted.process.wait().unwrap();
+}
+
+#[test]
+fn a_write_with_flags_of_its_own_goes_where_they_say() {
+    let Some(cluster) = tracing_cluster() else { return };
+    let _mounted = Mounted::new(&cluster, "mount");
+    cluster.put("/log", b"first,");
+    let program = r#"
+        log, RWF_NOAPPEND = os.open("mount/log", os.O_WRONLY), 0x20
+        for _ in range(2):
+            os.system("printf other, | pactfs write --append /log")
+            os.pwritev(log, [b"mine,"], 0, os.RWF_APPEND)
+            os.fsync(log)
+        log = os.open("mount/log", os.O_WRONLY | os.O_APPEND)
+        try:
+            os.pwritev(log, [b"F"], 0, RWF_NOAPPEND)
+        except OSError as error:
+            assert error.errno == errno.EOPNOTSUPP, "only Linux before 6.9 may refuse it"
+            os.system("printf F | pactfs write --offset 0 /log")
+        os.close(log)"#;
+    cluster.sh(&python(&cluster, program));
+    assert_eq!(cluster.sh("pactfs cat /log"), "First,other,mine,other,mine,");
 }

@@ -9,6 +9,7 @@ use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 
 use super::everyday::check_during;
 use super::{Mounted, cluster};
+use crate::support::eventually;
 
 fn read_by_mapping(file: &File) -> Vec<u8> {
     let size = file.metadata().unwrap().len() as usize;
@@ -157,4 +158,19 @@ fn locks_exclude_wait_and_end_with_their_holder() {
         assert_eq!(cluster.sh(&script), "8\n");
     }
     cluster.sh("flock mount/count sh -c '! flock --timeout 0.1 mount/count true'");
+}
+
+/// Past the size that it knows, the kernel asks nothing.
+#[test]
+fn sendfile_sees_the_growth_of_a_file_that_has_had_no_pages() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mounted = Mounted::new(&cluster, "mount");
+    cluster.put("/d/f", b"old");
+    let (file, copy) = (File::open(mounted.path("d/f")).unwrap(), tempfile::tempfile().unwrap());
+    let moved = File::create_new(mounted.path("d/g")).unwrap();
+    cluster.sh("printf new | pactfs write --append /d/f");
+    eventually("it is sent", || rustix::fs::sendfile(&copy, &file, Some(&mut 3), 9) == Ok(3));
+    drop(file);
+    cluster.sh("pactfs mv /d /e; printf new | pactfs write --append /e/g");
+    eventually("so is one whose folder has moved", || rustix::fs::sendfile(&copy, &moved, None, 9) == Ok(3));
 }

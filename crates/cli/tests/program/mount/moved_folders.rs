@@ -99,3 +99,61 @@ fn a_call_that_ends_with_no_request_leaves_no_old_folder_for_the_next() {
                 assert os.access(name, os.F_OK, dir_fd=inner) == (name == "new"), (way, name)"#;
     cluster.sh(&python(&cluster, program));
 }
+
+/// Each file has a folder of its own, since to find one is to find all that is in it.
+#[test]
+fn open_files_follow_their_folder() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = Mounted::new(&cluster, "mount");
+    cluster.sh("for way in read write cut; do printf old | pactfs put - /$way/f; done");
+    let program = r#"
+        ways = {"read": os.O_RDONLY, "write": os.O_WRONLY | os.O_APPEND, "cut": os.O_WRONLY}
+        reader, writer, cutter = (os.open(f"mount/{way}/f", flags) for way, flags in ways.items())
+        for way in ways:
+            subprocess.run(f"pactfs mv /{way} /{way}.2; printf other | pactfs put - /{way}/f", shell=True, check=True)
+        subprocess.run("printf new | pactfs write --append /read.2/f", shell=True, check=True)
+        os.write(writer, b"new")
+        os.close(writer)
+        os.ftruncate(cutter, 1)
+        print(os.pread(reader, os.fstat(reader).st_size, 0))"#;
+    assert_eq!(cluster.sh(&python(&cluster, program)), "b'oldnew'\n");
+    assert_eq!(cluster.sh("pactfs cat /write.2/f /cut.2/f /write/f /cut/f"), "oldnewootherother");
+}
+
+#[test]
+fn a_folder_that_the_transaction_has_removed_is_not_sought() {
+    let Some(cluster) = cluster(&[]) else { return };
+    cluster
+        .sh("pactfs mkdir -p /work/sample; pactfs run --mount -- sh -ec 'cd $PACTFS_MOUNT/work/sample; echo x > result
+        mkdir tmp; cd tmp; rmdir ../tmp; test -d .; cd $0; env -u PACTFS_TXN pactfs mkdir /unrelated' $PWD");
+}
+
+/// The other thread moves each file as soon as it has been made.
+#[test]
+fn an_exclusive_create_makes_one_file_and_succeeds_whatever_becomes_of_that() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = Mounted::new(&cluster, "mount");
+    let program = r#"
+        import json
+        batch = subprocess.Popen(["pactfs", "batch"], stdin=-1, stdout=-1, text=True)
+        def take():
+            for count in range(0, 10**9, 4):
+                for each in range(count, count + 4):
+                    print(json.dumps({"op": "rename", "from": "/token", "to": f"/taken/{each}"}), file=batch.stdin, flush=True)
+                [batch.stdout.readline() for _ in range(4)]
+                if made == 200:
+                    return
+        os.mkdir("mount/taken")
+        made = 0
+        (taker := threading.Thread(target=take, daemon=True)).start()
+        while made < 200:
+            try:
+                os.close(os.open("mount/token", os.O_RDONLY | os.O_CREAT | os.O_EXCL))
+                made += 1
+            except FileExistsError:
+                pass
+        taker.join()
+        batch.communicate()
+        print(len(os.listdir("mount/taken")) + os.path.exists("mount/token"))"#;
+    assert_eq!(cluster.sh(&python(&cluster, program)), "200\n");
+}

@@ -52,6 +52,18 @@ fn an_open_file_outlives_the_removal_of_another_of_its_links() {
 }
 
 #[test]
+fn an_open_file_keeps_its_name_however_many_other_links_come_and_go() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mounted = Mounted::new(&cluster, "mount");
+    cluster.put("/f", b"one,");
+    let mut file = File::options().append(true).open(mounted.path("f")).unwrap();
+    cluster
+        .sh("cd mount; mv f g; mkdir backup; for n in $(seq 20); do ln g backup/$n; done; cat backup/*; rm -r backup");
+    file.write_all(b"two").and_then(|()| file.sync_all()).unwrap();
+    assert_eq!(cluster.cat("/g"), b"one,two");
+}
+
+#[test]
 fn a_reader_reads_on_if_its_own_mount_writes_and_another_then_renames() {
     let Some(cluster) = cluster(&[]) else { return };
     let mounted = Mounted::new(&cluster, "mount");
@@ -165,4 +177,20 @@ fn a_refusal_comes_from_the_call_and_with_the_number_that_posix_names() {
     for prefix in ["", "pactfs run --cluster ann.toml --mount --"] {
         assert_eq!(cluster.sh(&format!("{prefix} {}", python(&cluster, program))), "EACCES\nEPERM\nEACCES\nx\n");
     }
+}
+
+#[test]
+fn a_writer_is_not_hindered_by_a_link_that_another_keeps_making_and_removing() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let (here, there) = (Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there"));
+    let mut log = File::options().append(true).create(true).open(here.path("log")).unwrap();
+    let write = || (0..200).for_each(|_| log.write_all(b"x").and_then(|()| log.sync_all()).unwrap());
+    let one_at_a_time = std::sync::Mutex::new(());
+    check_during(write, || {
+        let _turn = one_at_a_time.lock();
+        fs::hard_link(there.path("log"), there.path("backup")).unwrap();
+        assert!(here.path("backup").exists());
+        fs::remove_file(there.path("backup")).unwrap();
+    });
+    assert_eq!(cluster.cat("/log").len(), 200);
 }

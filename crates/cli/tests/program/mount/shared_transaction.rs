@@ -107,3 +107,27 @@ fn commands_see_what_was_stored_through_a_mapping() {
         assert_eq!(cluster.sh("pactfs cat /g /f"), "newend");
     }
 }
+
+#[test]
+fn a_nested_run_sees_what_the_outer_has_written_and_is_not_undone_by_it() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    cluster.put("/f", b"-old-");
+    let program = r#"
+        script = "echo; read go; cd $PACTFS_MOUNT; cat f; printf LATER | dd of=f conv=notrunc status=none"
+        inner = subprocess.Popen(["pactfs", "run", "--mount", "--", "sh", "-ec", script], stdin=-1, stdout=-1, text=True)
+        inner.stdout.readline()
+        file = os.open(os.environ["PACTFS_MOUNT"] + "/f", os.O_WRONLY)
+        os.write(file, b"first")
+        print(inner.communicate("\n")[0])"#;
+    assert_eq!(
+        cluster.sh(&format!("pactfs run --mount -- {}; pactfs cat /f", python(&cluster, program))),
+        "first\nLATER"
+    );
+}
+
+#[test]
+fn a_run_does_not_take_another_transactions_mount_for_its_own() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let inner = r#"PACTFS_TXN= pactfs run -- pactfs run --mount -- sh -c "echo inner > \$PACTFS_MOUNT/f""#;
+    assert_eq!(cluster.sh(&format!("! pactfs run --mount -- sh -c '{inner}; false'; pactfs cat /f")), "inner\n");
+}

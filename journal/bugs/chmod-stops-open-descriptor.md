@@ -1,0 +1,15 @@
+# A mode that is closed after `open` stops reads by the open descriptor (open)
+
+**Showed.** An ordinary user could not read back a file that she had made with mode 200, or had given mode 000 while it was open. When its folder lost `x`, her unclosed writes failed with `EACCES`.
+
+**Cause.** The cluster knows nothing of open files. The mount reads and writes by path, with the rights of that moment. Only an owner's writes are exempt from the file's own mode.
+
+**Fix.** None, and none was tried. The cluster would have to exempt an owner's reads too, and to reach a file through a closed folder it would have to honour an earlier `open`. Both change the protocol.
+
+**Test.** `bugs/open/chmod-stops-open-descriptor`.
+
+**Cost.** None.
+
+**Attempt to break it.** None yet.
+
+**Found by.** An independent tester of the clients.

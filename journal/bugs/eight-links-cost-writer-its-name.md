@@ -1,0 +1,15 @@
+# A writer lost its writes after eight other links of its file had come and gone
+
+**Showed.** A file was open for writing while eight backups by `cp -al` were listed and removed. `close` failed with `ESTALE`.
+
+**Cause.** The mount remembered the last eight names of a file, and so forgot that by which it was open.
+
+**Fix.** It also keeps up to eight names by which the file has been opened, until all have closed it.
+
+**Test.** `mount::open_files::an_open_file_keeps_its_name_however_many_other_links_come_and_go`. The reproduction exits 0.
+
+**Cost.** None.
+
+**Attempt to break it.** None yet.
+
+**Found by.** An independent tester of the clients.
