@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use pactfs_types::NodeName;
 
+use crate::declaration::second_loss;
 use crate::message::{DiskReport, Fitness};
 use crate::{Damage, MEMBERS_MIN, Namenode, Past, Process, Standing, View, past};
 
@@ -149,10 +150,13 @@ impl Namenode {
             [lost] if self.declared_lost() == Some(*lost) && lacks_arbiter => {
                 format!("Writes wait: going on without {lost} needs every arbiter to be running.")
             }
-            [lost] => format!(
-                "Writes wait: {lost} may hold commits that the others lack. Start it, with an empty folder if its disk \
-                 is gone; or, if no other namenode's disk was lost or restored, `pactfs admin declare-lost {lost}`."
-            ),
+            [lost] => match self.emptied_namenode() {
+                Some(name) => format!("Writes wait: {}", second_loss(name, *lost)),
+                None => format!(
+                    "Writes wait: {lost} may hold commits that the others lack. Start it, with an empty folder if its \
+                     disk is gone; or, if no other namenode's disk was lost or restored, `pactfs admin declare-lost {lost}`."
+                ),
+            },
             _ => format!("Writes wait: {missing:?} may hold commits that the others lack. Start them."),
         }
     }

@@ -6,12 +6,21 @@
 
 use pactfs_types::{Error, NodeName, Result};
 
-use crate::{Namenode, Process};
+use crate::{Epoch, Namenode, Process, Standing};
 
 pub struct Declaration {
     pub lost: NodeName,
     /// Every other namenode.
     witnesses: Vec<Process>,
+}
+
+/// Why `lost` cannot be declared lost, for the operator.
+pub(crate) fn second_loss(emptied: NodeName, lost: NodeName) -> String {
+    format!(
+        "{emptied} has not been a member since its folder was empty or damaged, so {lost} may hold the only copy of \
+         some commits. Start {lost}, or put {emptied}'s own folder back: its disk may not be mounted. If both are gone, \
+         see \"Only one namenode is left\" in docs/runbooks.md."
+    )
 }
 
 impl Namenode {
@@ -47,7 +56,18 @@ impl Namenode {
             })
         };
         let witnesses = namenodes.iter().filter(|name| **name != lost).map(witness).collect::<Result<_>>()?;
-        Ok(Declaration { lost, witnesses })
+        match self.emptied_namenode() {
+            Some(name) => Err(Error::invalid(second_loss(name, lost))),
+            None => Ok(Declaration { lost, witnesses }),
+        }
+    }
+
+    /// A running namenode whose disk no view has installed a log on, unless all are blank, as at a first start.
+    pub(crate) fn emptied_namenode(&self) -> Option<NodeName> {
+        let heard = self.detector.heard().filter_map(|heard| Some((heard.process.name, heard.report.disk?.standing)));
+        let logs = Vec::from_iter(heard.chain([(self.cx.me.name, self.member.stored().standing())]));
+        let (name, _) = logs.iter().find(|(_, log)| log.log_epoch == Epoch::default())?;
+        logs.iter().any(|(_, log)| *log != Standing::default()).then_some(*name)
     }
 
     /// Who is declared lost, unless we can see that the declaration has lapsed.

@@ -36,6 +36,31 @@ fn a_declaration_does_not_outlive_the_restart_of_another_namenode() {
 }
 
 #[test]
+fn a_declaration_is_refused_beside_a_namenode_that_started_on_an_empty_folder() {
+    let mut world = cluster();
+    world.kill('c');
+    world.work(1.0);
+    "abXY".chars().for_each(|letter| world.kill(letter));
+    let unmounted = std::mem::take(&mut world.node('a').disk);
+    "acXY".chars().for_each(|letter| world.start(letter));
+    world.run(2.0);
+    for letter in ['a', 'c'] {
+        let namenode = world.node(letter).namenode();
+        let refusal = namenode.declare_lost(Some("b".parse().unwrap())).unwrap_err();
+        assert!(refusal.message.starts_with("a has not been a member"), "{refusal}");
+        assert_eq!(namenode.status().advice[0], format!("Writes wait: {}", refusal.message));
+    }
+
+    world.kill('a');
+    world.node('a').disk = unmounted;
+    world.start('a');
+    world.run(2.0);
+    world.node('a').namenode().declare_lost(Some("b".parse().unwrap())).unwrap();
+    world.run(2.0);
+    assert!(world.serves());
+}
+
+#[test]
 fn a_failover_stops_waiting_for_a_hung_disk_once_another_namenode_is_here() {
     let mut world = cluster();
     world.node('c').ticks_per_sync = u64::MAX;
