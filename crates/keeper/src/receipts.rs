@@ -19,6 +19,7 @@ use crate::registry::{Datanode, Registry};
 pub struct BadCopies {
     /// Lost while their transactions were open, so that receipts for them may still be presented. Each is also a row,
     /// for the next coordinator, until its transaction ends. Changed only inside the sequencer.
+    /// A rotten copy is here too, for as long as it is that, so that no restart forgets it.
     pub uncommitted: BTreeSet<(CopyId, NodeName)>,
     /// Corrupt copies of committed blocks. Each is kept until another has been read whole, since most of its chunks are
     /// good and may be the last. The row lists it, unless it was found corrupt while its datanode was written off.
@@ -27,8 +28,12 @@ pub struct BadCopies {
 
 impl BadCopies {
     pub fn load(view: View) -> Self {
-        let uncommitted = view.rows(Key::new(Table::Lost).all()).map(|(key, _)| key.parts().take()).collect();
-        Self { uncommitted, rotten: BTreeSet::new() }
+        let uncommitted: BTreeSet<_> =
+            view.rows(Key::new(Table::Lost).all()).map(|(key, _)| key.parts().take()).collect();
+        // No commit lists a copy that was lost before it.
+        let is_listed =
+            |&(copy, name): &(CopyId, NodeName)| view.block(copy.block).is_some_and(|it| it.lists(name, copy.nonce));
+        Self { rotten: uncommitted.iter().copied().filter(is_listed).collect(), uncommitted }
     }
 
     pub fn void_receipt(&mut self, draft: &mut Draft, loss: (CopyId, NodeName)) {
@@ -36,10 +41,18 @@ impl BadCopies {
         draft.set(Key::new(Table::Lost).with(loss), &());
     }
 
+    pub fn note_rotten(&mut self, draft: &mut Draft, copy: (CopyId, NodeName)) {
+        if self.rotten.insert(copy) {
+            self.void_receipt(draft, copy);
+        }
+    }
+
     /// The copy's transaction has ended.
     pub fn forget(&mut self, draft: &mut Draft, loss: (CopyId, NodeName)) {
-        self.uncommitted.remove(&loss);
-        draft.remove(Key::new(Table::Lost).with(loss));
+        if !self.rotten.contains(&loss) {
+            self.uncommitted.remove(&loss);
+            draft.remove(Key::new(Table::Lost).with(loss));
+        }
     }
 
     pub fn rotten_of(&self, block: BlockId) -> Vec<(CopyId, NodeName)> {

@@ -81,7 +81,7 @@ impl Shared {
     pub fn note_corrupt(&self, draft: &mut Draft, datanode: NodeName, copy: CopyId) {
         tracing::warn!(%datanode, block = %copy.block, "a copy is corrupt");
         if self.may_be_needed(draft.view(), datanode, copy) {
-            self.bad_copies.lock().rotten.insert((copy, datanode));
+            self.bad_copies.lock().note_rotten(draft, (copy, datanode));
         } else {
             self.note_missing(draft, datanode, copy);
             draft.doom_copy(datanode, copy, 0);

@@ -85,10 +85,9 @@ impl Shared {
 
             let (mut lost, mut rotten) = {
                 let bad_copies = self.bad_copies.lock();
-                (
-                    go_round(&mut after_loss, page, |rest| bad_copies.uncommitted.range(rest).copied()),
-                    go_round(&mut after_rotten, page, |rest| bad_copies.rotten.range(rest).copied()),
-                )
+                let mut lost = go_round(&mut after_loss, page, |rest| bad_copies.uncommitted.range(rest).copied());
+                lost.retain(|loss| !bad_copies.rotten.contains(loss));
+                (lost, go_round(&mut after_rotten, page, |rest| bad_copies.rotten.range(rest).copied()))
             };
             lost.retain(|(copy, _)| self.has_ended(copy.block.txn));
             let is_needed = |it: &mut (CopyId, NodeName)| self.may_be_needed(self.view(), it.1, it.0);

@@ -63,7 +63,7 @@ pub enum Table {
     Namenode = 66,
     /// The keeper's: the datanodes it knows.
     Datanode = 80,
-    /// The keeper's: copies that were lost while their transactions were open.
+    /// The keeper's: copies that were lost while their transactions were open, and those known to be corrupt.
     Lost = 81,
     /// The keeper's: the one row that counts its own transactions.
     Gatherings = 82,

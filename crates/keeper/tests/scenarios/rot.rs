@@ -68,3 +68,19 @@ async fn a_copy_that_is_only_mentioned_while_it_is_being_read_is_not_taken_for_g
     rig.tell("b", News::default()).await;
     assert_eq!(rig.listed(block), "a b");
 }
+
+#[tokio::test]
+async fn rot_that_has_been_found_is_remembered_when_everything_restarts() {
+    let mut rig = Rig::start("a@r/h b@r/h").await;
+    let block = rig.committed_block("a b").await;
+    rig.set_copies(block, 2);
+    rig.rounds(2).await;
+    rig.stop("b").await;
+    rig.rot(block, "a", 0b011);
+    notice(&mut rig, block, "a").await;
+    rig.rounds(2).await;
+    rig.fail_over();
+    ["a", "b"].iter().for_each(|datanode| rig.restart(datanode));
+    rig.ask_until(pactfs_types::keeper::Request::Survey { only: None, so_far: None }).await;
+    assert_eq!(rig.intact_copies(block), 2);
+}
