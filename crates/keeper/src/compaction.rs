@@ -36,6 +36,8 @@ const IMPATIENT_ROUNDS: u32 = 12;
 /// The keeper's own transactions, each of which gathers one block.
 pub struct Gatherings {
     next_seq: u64,
+    /// What this reign passed over. Only a history that we lack can have such blocks, so they are kept.
+    leap: std::ops::Range<u64>,
     /// What datanodes have reported storing for each that is open.
     open: BTreeMap<u64, Vec<Receipt>>,
 }
@@ -43,7 +45,8 @@ pub struct Gatherings {
 impl Gatherings {
     pub fn load(view: View, host: &Host) -> Self {
         let next_seq = view.get(&Key::new(Table::Gatherings)).unwrap_or(FIRST_SEQ);
-        Self { next_seq: host.leap_from(next_seq), open: BTreeMap::new() }
+        let leap = next_seq..host.leap_from(next_seq);
+        Self { next_seq: leap.end, leap, open: BTreeMap::new() }
     }
 
     pub fn owns(txn: TxnId) -> bool {
@@ -52,7 +55,8 @@ impl Gatherings {
 
     /// `None` for a client's transaction.
     pub fn has_ended(&self, txn: TxnId) -> Option<bool> {
-        Self::owns(txn).then(|| txn.seq < self.next_seq && !self.open.contains_key(&txn.seq))
+        Self::owns(txn)
+            .then(|| txn.seq < self.next_seq && !self.leap.contains(&txn.seq) && !self.open.contains_key(&txn.seq))
     }
 
     pub fn note(&mut self, receipt: Receipt) {

@@ -404,7 +404,9 @@ impl pactfs_keeper::Coordinator for ForKeeper {
         let ended = ledger::has_ended(View::newest(&this.store), txn);
         // The keeper looks for the transaction's blocks next, and frees those that it does not find.
         this.store.finish_applying();
-        ended && !this.leadership.is_deposed()
+        // Only a history that we lack can have made such blocks, and the operator may yet return to it.
+        let is_foreign = this.sessions.leap.get().is_some_and(|leap| leap.contains(&txn.session));
+        ended && !is_foreign && !this.leadership.is_deposed()
     }
 
     fn oldest_snapshot(&self) -> Position {

@@ -4,6 +4,8 @@
 //! good, when it gets a bit in an outcome row, when a renewal leaves it out, or when its session ends. Outcome rows
 //! hold 64 transactions each, so a batch of commits mostly shares a few.
 
+use std::ops::Range;
+
 use pactfs_host::Host;
 use pactfs_namespace::{Draft, Key, Table, View};
 use pactfs_types::coordinator::Outcome;
@@ -139,9 +141,11 @@ fn last_session(view: View) -> SessionId {
     view.get(&Own::LastSession.key()).unwrap_or_default()
 }
 
-/// The first of a reign, which must be none that was given out before the namenodes were rolled back: blocks are named by it.
-pub(crate) fn first_session_id(view: View, host: &Host) -> SessionId {
-    SessionId(host.leap_from(last_session(view).0))
+/// The ids that a reign passes over, since they may have been given out before the namenodes were rolled back: blocks are
+/// named by them.
+pub(crate) fn leap(view: View, host: &Host) -> Range<SessionId> {
+    let last = last_session(view).0;
+    SessionId(last + 1)..SessionId(host.leap_from(last))
 }
 
 pub(crate) fn new_session_id(draft: &mut Draft, first: SessionId) -> SessionId {

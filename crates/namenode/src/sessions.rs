@@ -33,7 +33,8 @@ const LONG_REQUESTS_MAX: usize = 8;
 pub(crate) struct Sessions {
     open: RwLock<BTreeMap<SessionId, Arc<Session>>>,
     usage: Mutex<FxHashMap<String, Arc<Usage>>>,
-    first_id: std::sync::OnceLock<SessionId>,
+    /// See [`ledger::leap`]. It ends at the first id of this reign.
+    pub leap: std::sync::OnceLock<std::ops::Range<SessionId>>,
 }
 
 /// What one user holds, in all sessions.
@@ -361,7 +362,7 @@ impl Coordinator {
         }
         self.check_ledger_room(&row.user, 1)?;
         let id = self.change(move |this, draft| {
-            let first = *this.sessions.first_id.get_or_init(|| ledger::first_session_id(draft.view(), &this.host));
+            let first = this.sessions.leap.get_or_init(|| ledger::leap(draft.view(), &this.host)).end;
             let id = ledger::new_session_id(draft, first);
             ledger::put_session(draft, id, &row);
             this.charge_ledger(&this.sessions.add(id, row, None), 1);
