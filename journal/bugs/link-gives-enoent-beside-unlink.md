@@ -4,11 +4,13 @@
 
 **Cause.** By reading. After an `unlink` the kernel takes one from its own count of links. If a stat has told it the new count first, that makes 0, and it refuses to link such a file.
 
-**Fix.** None yet.
+**Fix.** In part. The kernel disregards a stat that is answered after it has finished the removal, so for 50 ms other threads' stats of that file wait. The script had failed in ten runs of ten, and then passed in ten of ten, with about 170 rounds each.
 
-**Test.** `bugs/open/link-gives-enoent-beside-unlink`.
+**The rest is open**, though we have not seen it: a remover that stalls in the kernel for longer. The kernel does not say when it has finished. To show the old count would be a wrong answer too.
 
-**Cost.** None.
+**Test.** Only `bugs/open/link-gives-enoent-beside-unlink`, which timing decides.
+
+**Cost.** That wait.
 
 **Attempt to break it.** None yet.
 

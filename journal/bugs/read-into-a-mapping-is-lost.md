@@ -11,10 +11,11 @@ bytes go to pages that belong to no file. The mount had them dropped after each 
 At 256 MiB the newest quarter stays. So a lone thread that fills a mapping in order loses nothing, whoever looks on.
 
 Later the mount came to [put the bytes in the buffer itself](../../crates/mount/src/delivery.rs), before it answers. It finds the buffer in `/proc`, writes each page by its address, and reads that back.
-That closes every trigger below for `read`, `pread` and the `readv` family, if the mapping is on the same mount and that may trace the reader. Copying 16 MiB while another process mapped, truncated or
+That closes every trigger below for `read`, `pread` and the `readv` family, if the mount may trace the reader. It looks at every read while it has such pages of its own, and otherwise at none for 20 ms
+after that descriptor has been read into ordinary memory. Copying 16 MiB while another process mapped, truncated or
 wrote the file, nine runs of ten had lost pages, up to 508 of 4,096. Afterwards fifteen of fifteen lost none.
 
-**The rest is open.** The read must be by `O_DIRECT` from another filesystem. Or it is from an everyday mount, and by AIO or io_uring, or into a mapping on another mount, or by a thread that the mount may not trace.
+**The rest is open.** The read must be by `O_DIRECT` from another filesystem. Or it is from an everyday mount, and by AIO or io_uring, or into a mapping on another mount within those 20 ms, or by a thread that the mount may not trace.
 And one of these must happen to the mapped file during it:
 
 - Anybody on that mount calls `mmap` on it, truncates it, or writes to those pages. A write that extends the file counts for its last page.
@@ -31,13 +32,15 @@ All that it sees is a page that comes back unchanged and is later asked for agai
 between the pin and the drop does not come back at all. To refuse such pages would [refuse sound programs](idle-store-is-refused.md), and still miss that last case.
 
 Three ways would narrow it further, and were weighed but not built. Reads through the page cache pin nothing, but they show [the padding of a growing file](sendfile-can-copy-padding.md) to every `read`, and leave `O_DIRECT`.
-The mount could look at every read's buffer, and not only while it has mapped files of its own, but that takes over half the speed of all small reads.
+The mount could always look at every read's buffer, but that takes over half the speed of all small reads.
 Holding a drop until this mount's reads have been answered misses those of which it has yet to hear and all others', and a stalled read would cost the lease.
 
-**Test.** The seven `mount::outdated_pages::what_is_read_into_a_mapping_outlasts_...`, whose programs lost bytes before their fixes. All check what the cluster holds. `bugs/open/read-into-a-mapping-is-lost` shows what is left.
-It first opened the file, then mapped it again, and now also reads from a second mount.
+**Test.** The eight `mount::outdated_pages::what_is_read_into_a_mapping_outlasts_...`, whose programs lost bytes before their fixes. All check what the cluster holds. `bugs/open/read-into-a-mapping-is-lost` shows what is left.
+It first opened the file, then mapped it again, and now also takes the right to trace from its mount.
 
 **Cost.** Under a lease, a `write` that extends the file takes two more notifications. Fewer pages are read again. While a mount has pages that can be stored to, all its reads are slower: on a very busy machine, 23 MB/s
 for 61 in pieces of 8 KiB, and 230 for 290 in pieces of 1 MiB. AIO on an everyday mount now waits for each transfer as it is submitted.
 
-**Attempt to break it.** An [independent review](../reviews/mount-fixes.md#a-fourth-review-what-drops-pages) of the first part found the lone program above, and added the rest. Nobody else has tried to break that. None yet of the latest part.
+**Attempt to break it.** An [independent review](../reviews/mount-fixes.md#a-fourth-review-what-drops-pages) of the first part found the lone program above, and added the rest. Another tried to make the kept pages wrong. After each of 2,220 random stores, writes, appends, truncations, opens and changes of mode on two mounts,
+a mapping agreed with a model, and so did the cluster in the end. After a broken lease an `open` showed the other's write, even if this mount had committed first. But its lone reader lost up to 24 pages beside a process that did nothing but open the file twice as the
+reading began, which the latest part has mended. Nobody else has tried to break that part.

@@ -2,14 +2,23 @@
 //! may trace the thread.
 
 use std::fs;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
 use nix::libc::c_long;
+use nix::unistd::Uid;
 
 /// A thread sends its request before it goes to sleep, and its call shows only then.
 const SLEEPING_TIME_MAX: Duration = Duration::from_secs(10);
 const SLEEPING_POLL_TIME: Duration = Duration::from_micros(50);
+
+/// The `/proc` of another namespace has other numbers. And Yama would log each look that it refuses.
+static MAY_LOOK: LazyLock<bool> = LazyLock::new(|| {
+    let is_ours = fs::read_link("/proc/self").is_ok_and(|us| us.as_os_str() == &*std::process::id().to_string());
+    let scope = fs::read_to_string("/proc/sys/kernel/yama/ptrace_scope").map_or(0, |it| it.trim().parse().unwrap_or(0));
+    is_ours && (scope == 0 || (scope < 3 && Uid::effective().is_root()))
+});
 
 #[derive(Clone, PartialEq, Eq)]
 pub struct Call {
@@ -23,8 +32,7 @@ pub struct Call {
 impl Call {
     /// It blocks. The thread's request must be unanswered, and one that it waits for.
     pub fn of(thread: u32) -> Option<Self> {
-        // The `/proc` of another namespace has other numbers.
-        if fs::read_link("/proc/self").ok()?.to_str()?.parse() != Ok(std::process::id()) {
+        if !*MAY_LOOK {
             return None;
         }
         let began = Instant::now();

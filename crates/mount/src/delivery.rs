@@ -30,19 +30,20 @@ const TRIES_MAX: usize = 1000;
 /// Each takes a thread that may wait for a page, and some must be left for the notifications that the page waits for.
 static DELIVERIES: Semaphore = Semaphore::const_new(128);
 
-/// `parts` are about to answer a read that `thread` is waiting for, at `offset` in `file`.
-pub async fn deliver(thread: u32, file: INodeNo, offset: u64, parts: Vec<Bytes>) -> Result<()> {
+/// `parts` are about to answer a read that `thread` is waiting for, at `offset` in `file`. False if there was nothing to be done.
+pub async fn deliver(thread: u32, file: INodeNo, offset: u64, parts: Vec<Bytes>) -> Result<bool> {
     let _permit = DELIVERIES.acquire().await;
     let delivering = spawn_blocking(move || {
         let (reader, bytes) = (Pid::from_raw(thread as i32), parts.iter().map(Bytes::len).sum());
-        let Some(places) = find_places(reader, file, offset, bytes) else { return Ok(()) };
+        let Some(places) = find_places(reader, file, offset, bytes) else { return Ok(false) };
         if places.iter().all(|place| is_private(reader, place)) {
-            return Ok(());
+            return Ok(false);
         }
         let mut data = Bytes::from(parts.concat());
         let put_page = |place: Range<usize>| put(reader, place.start, &data.split_to(place.len()));
         match places.into_iter().flat_map(split_by_page).try_for_each(put_page) {
-            Ok(()) | Err(Errno::EPERM | Errno::ENOSYS) => Ok(()),
+            Ok(()) => Ok(true),
+            Err(Errno::EPERM | Errno::ENOSYS) => Ok(false),
             // The mapped file was cut short, or could not be read.
             Err(Errno::EFAULT) => Err(Fault(fuser::Errno::EFAULT)),
             Err(_) => Err(Fault::IO),

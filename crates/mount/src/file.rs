@@ -197,6 +197,8 @@ pub struct OpenFile {
     doubts_told: AtomicU64,
     /// When it was last seen to be written by a call that has no flags of its own.
     pub plain_write_at: Mutex<Option<Instant>>,
+    /// When it was last seen to be read into ordinary memory.
+    pub plain_read_at: Mutex<Option<Instant>>,
     /// With the serial of its version.
     read_ahead: Mutex<(u64, ReadAhead)>,
 }
@@ -507,10 +509,19 @@ impl Tree {
 
     fn add_handle(&self, node: &Arc<Node>, state: &mut State, access: Access) -> OpenFile {
         (state.handles, state.readers) = (state.handles + 1, state.readers + usize::from(access.read));
-        let (knows_of_loss, plain_write_at, read_ahead) = Default::default();
+        let (knows_of_loss, plain_write_at, plain_read_at, read_ahead) = Default::default();
         let (opened_at, doubts_told) = (self.tick(), node.tenure.doubts().into());
         self.nodes.lock().note_opened(node.number);
-        OpenFile { node: node.clone(), access, opened_at, knows_of_loss, doubts_told, plain_write_at, read_ahead }
+        OpenFile {
+            node: node.clone(),
+            access,
+            opened_at,
+            knows_of_loss,
+            doubts_told,
+            plain_write_at,
+            plain_read_at,
+            read_ahead,
+        }
     }
 
     pub async fn read(&self, file: &OpenFile, range: Range<u64>) -> Result<Vec<Bytes>> {
@@ -555,6 +566,10 @@ impl Tree {
     ) -> Result<(Arc<Version>, Stores)> {
         let node = &file.node;
         if state.draft.is_some() {
+            if !self.is_transaction() {
+                // In an outage only we should fail, and the writes should wait.
+                self.refresh(node, state).await?;
+            }
             // The checks below say who must hear of a failure.
             _ = self.settle(node, state).await;
         }
@@ -734,10 +749,21 @@ impl Tree {
         state.drafted_at = begun_at;
         tokio::spawn(async move {
             tokio::time::sleep(DRAFT_AGE_MAX).await;
+            while tree.upgrade()?.is_in_outage(&*node.upgrade()?, begun_at).await {
+                tokio::time::sleep(STAT_TIME).await;
+            }
             let (tree, node) = tree.upgrade().zip(node.upgrade())?;
             let mut state = tree.lock(&node).await.ok().filter(|state| state.drafted_at == begun_at)?;
             tree.settle(&node, &mut state).await.ok()
         });
+    }
+
+    /// Whether writes that were begun then are still waiting, and the cluster has not answered. A commit would only lose them.
+    async fn is_in_outage(&self, node: &Node, begun_at: u64) -> bool {
+        let is_waiting = |state: &State| state.drafted_at == begun_at && (state.draft.is_some() || state.has_stores());
+        !self.is_transaction()
+            && self.lock(node).await.is_ok_and(|state| is_waiting(&state))
+            && self.files.lstat(&FsPath::root()).await.is_err_and(|error| error.kind == ErrorKind::Unavailable)
     }
 
     pub async fn sync(&self, file: &OpenFile) -> Result<()> {

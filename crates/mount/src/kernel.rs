@@ -86,6 +86,9 @@ impl Kernel {
 
     /// Call this before an answer that holds `stat`.
     async fn before_stat(&self, node: &Node, stat: &Stat, thread: u32) {
+        if stat.kind == Kind::File {
+            node.pages.wait_for_unlinking(thread).await;
+        }
         if !self.tree.is_transaction() {
             self.page_cache.before_stat(node, stat, thread).await;
         }
@@ -334,11 +337,11 @@ impl AsyncFilesystem for Kernel {
     }
 
     async fn unlink(&self, request: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
-        self.end_path(request, self.tree.remove(&Name::new(parent, name)?, Removal::File).await)
+        self.end_path(request, self.tree.remove(&Name::new(parent, name)?, Removal::File, request.pid()).await)
     }
 
     async fn rmdir(&self, request: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
-        self.end_path(request, self.tree.remove(&Name::new(parent, name)?, Removal::EmptyFolder).await)
+        self.end_path(request, self.tree.remove(&Name::new(parent, name)?, Removal::EmptyFolder, request.pid()).await)
     }
 
     async fn rename(
@@ -355,7 +358,7 @@ impl AsyncFilesystem for Kernel {
             return Err(Errno::EINVAL);
         }
         let (old, new) = (Name::new(parent, name)?, Name::new(new_parent, new_name)?);
-        self.end_path(request, self.tree.rename(&old, new, flags.is_empty()).await)
+        self.end_path(request, self.tree.rename(&old, new, flags.is_empty(), request.pid()).await)
     }
 
     async fn open(&self, request: &RequestContext, ino: INodeNo, flags: OpenFlags, _: bool) -> Result<OpenResponse> {

@@ -44,6 +44,8 @@ use crate::stores::{Stores, Twins};
 const TAKING_TIME_MAX: Duration = Duration::from_secs(1);
 /// How long a thread is given to enter the kernel, where `/proc` does not say whether it has.
 const ENTERING_TIME: Duration = Duration::from_millis(100);
+/// How long a thread is given to take in the removal of a link.
+const UNLINKING_TIME: Duration = Duration::from_millis(50);
 const TAKING_POLL_TIME: Duration = Duration::from_millis(2);
 
 /// What we know of the kernel's copy of one file.
@@ -72,6 +74,8 @@ struct Facts {
     is_polled: bool,
     /// The thread that may have yet to take in an answer that the kernel cannot disregard, and since when.
     forced: Option<(u32, Instant)>,
+    /// The thread that last removed one of its links, and when.
+    unlinked: Option<(u32, Instant)>,
     /// The handles that can both read and write, and so map for writing. Opening the first drops the pages.
     updaters: usize,
     twins: Twins,
@@ -174,6 +178,20 @@ impl Pages {
         self.facts.lock().forced = Some((thread, Instant::now()));
     }
 
+    /// Call this under the node's lock.
+    pub fn note_unlinked(&self, thread: u32) {
+        self.facts.lock().unlinked = Some((thread, Instant::now()));
+    }
+
+    /// The kernel takes one from its count of links after a removal, even if a stat has told it the new count. At 0 it refuses to
+    /// link the file. It disregards a stat that is answered later, but does not say when that is.
+    pub async fn wait_for_unlinking(&self, thread: u32) {
+        let unlinked = self.facts.lock().unlinked.filter(|&(other, _)| other != thread);
+        if let Some(left) = unlinked.and_then(|(_, at)| UNLINKING_TIME.checked_sub(at.elapsed())) {
+            tokio::time::sleep(left).await;
+        }
+    }
+
     /// Says whether the caller must start to poll the file, since nobody else does.
     pub fn claim_polling(&self) -> bool {
         !std::mem::replace(&mut self.facts.lock().is_polled, true)
@@ -183,6 +201,25 @@ impl Pages {
     pub fn find_stores(&self, offset: u64, written_back: &[u8]) -> (Stores, bool) {
         let (facts, end) = (&mut *self.facts.lock(), offset + written_back.len() as u64);
         (facts.twins.compare(offset, written_back), end < facts.leased_bytes && !end.is_multiple_of(page_size() as u64))
+    }
+
+    /// A transaction cannot have pages dropped, so there the oldest of too many are left without twins.
+    pub fn note_served_in_transaction(&self, pages: Range<u64>, parts: &[Bytes]) {
+        self.edit_twins_in_transaction(|twins| twins.note_served(pages, &parts.concat()));
+    }
+
+    /// There the kernel has made a write in its pages too.
+    pub fn note_written_in_transaction(&self, offset: u64, data: &[u8]) {
+        self.edit_twins_in_transaction(|twins| twins.note_written(offset, data));
+    }
+
+    fn edit_twins_in_transaction(&self, edit: impl FnOnce(&mut Twins)) {
+        let facts = &mut *self.facts.lock();
+        if facts.updaters > 0 {
+            edit(&mut facts.twins);
+            facts.twins.begin_evicting();
+            facts.twins.end_dropping();
+        }
     }
 
     pub fn told_bytes(&self) -> u64 {

@@ -89,6 +89,7 @@ impl Mount {
             let (folder, mounted) = (folder.clone(), tree.upgrade().zip(transfers.upgrade()));
             async move {
                 let Some((tree, transfers)) = mounted else { return };
+                transfers.note_participant();
                 let names = transfers.mapped_files().into_iter().flat_map(|node| tree.nodes.lock().paths(node.number));
                 reopen(names.map(|(_, path)| folder.join(path.as_str().trim_start_matches('/'))).collect()).await;
                 transfers.settle_all().await;

@@ -1,4 +1,4 @@
-//! What programs have stored through shared mappings on an everyday mount: found by twins and diffs, as in a distributed
+//! What programs have stored through shared mappings on an everyday mount, or in a transaction that others use too: found by twins and diffs, as in a distributed
 //! shared memory.
 //!
 //! The kernel writes back whole pages, most of whose bytes nobody here has touched, and which another writer may have
@@ -49,6 +49,20 @@ impl Twins {
             bytes.resize(page_size(), 0);
             self.pages.insert(offset, Twin { bytes, serial: self.pages_served });
             self.pages_served += 1;
+        }
+    }
+
+    /// For a write through the kernel's pages. It does not ask for one that is written whole.
+    pub fn note_written(&mut self, mut offset: u64, mut data: &[u8]) {
+        while !data.is_empty() {
+            let start = (offset % page_size() as u64) as usize;
+            let (written, rest) = data.split_at(data.len().min(page_size() - start));
+            if written.len() == page_size() {
+                self.note_served(offset..offset + page_size() as u64, written);
+            } else if let Some(twin) = self.pages.get_mut(&(offset - start as u64)) {
+                twin.bytes[start..start + written.len()].copy_from_slice(written);
+            }
+            (offset, data) = (offset + written.len() as u64, rest);
         }
     }
 

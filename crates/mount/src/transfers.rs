@@ -1,7 +1,7 @@
 //! Open files by the kernel's handles for them, and its reads and writes of those. Nothing here may block a thread.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Weak};
 use std::task::Poll;
 use std::time::{Duration, Instant};
@@ -38,14 +38,16 @@ pub struct Transfers {
     files: Mutex<FxHashMap<FileHandle, Arc<OpenFile>>>,
     removed: Notify,
     polled_files: AtomicU32,
+    /// Whether another process has used the mounted transaction, and so may change what the kernel has pages of.
+    has_participants: AtomicBool,
     /// Each [`Tenant`] holds a receiver.
     tenants: watch::Sender<()>,
 }
 
 impl Transfers {
     pub fn new(tree: Arc<Tree>, page_cache: Arc<PageCache>) -> Self {
-        let (files, removed, polled_files, tenants) = Default::default();
-        Self { tree, page_cache, files, removed, polled_files, tenants }
+        let (files, removed, polled_files, has_participants, tenants) = Default::default();
+        Self { tree, page_cache, files, removed, polled_files, has_participants, tenants }
     }
 
     pub fn add(&self, file: OpenFile) -> FileHandle {
@@ -86,20 +88,31 @@ impl Transfers {
     ) -> Result<(Vec<Bytes>, Option<Filling>)> {
         let file = self.file(handle)?;
         let Scope::Everyday(client) = &self.tree.scope else {
-            return Ok((file.node.last_write.read_after(|| self.tree.read(&file, range.clone())).await?, None));
+            let parts = file.node.last_write.read_after(|| self.tree.read(&file, range.clone())).await?;
+            if reader.is_none() && self.has_participants.load(Ordering::SeqCst) {
+                file.node.pages.note_served_in_transaction(range, &parts);
+            }
+            return Ok((parts, None));
         };
         let Some(reader) = reader else {
             return self.fill(client, &file, range).await.map(|(parts, filling)| (parts, Some(filling)));
         };
         let parts = self.tree.read(&file, range.clone()).await?;
-        if self.may_have_writable_pages() {
-            deliver(reader, file.node.number, range.start, parts.clone()).await?;
+        // The mapping may be on another mount. But to look takes longer than a small read, so for those we pause.
+        if !is_recent(&file.plain_read_at) || self.may_have_writable_pages() {
+            let is_mapped = deliver(reader, file.node.number, range.start, parts.clone()).await?;
+            *file.plain_read_at.lock() = (!is_mapped).then(Instant::now);
         }
         if !file.node.pages.is_polled() {
             // Or a sendfile would end before this read did.
             self.page_cache.mend(&file.node, 0).await;
         }
         Ok((parts, None))
+    }
+
+    /// Call this before their first request. From then on a mapping writes only what it has changed, as on an everyday mount.
+    pub fn note_participant(&self) {
+        self.has_participants.store(true, Ordering::SeqCst);
     }
 
     /// See [`crate::write_order`].
@@ -205,8 +218,12 @@ impl Transfers {
     ) -> Result<()> {
         let (file, end) = (self.file(handle)?, offset + data.len() as u64);
         let (is_from_cache, is_shared) = (how.contains(WriteFlags::FUSE_WRITE_CACHE), !self.tree.is_transaction());
-        if is_from_cache && is_shared {
+        let has_participants = self.has_participants.load(Ordering::SeqCst);
+        if is_from_cache && (is_shared || has_participants) {
             return self.take_stores(&file, offset, &data).await;
+        }
+        if has_participants {
+            file.node.pages.note_written_in_transaction(offset, &data);
         }
         let call_flags = if is_shared { flags_of_call(&file, thread).await } else { 0 };
         let appends = call_flags & RWF_APPEND != 0 || (flags.0 & O_APPEND != 0 && call_flags & RWF_NOAPPEND == 0);
@@ -300,7 +317,7 @@ impl Transfers {
 
 /// Those of pwritev2(2), which FUSE does not pass on. To look takes longer than a small write, so after another call we pause.
 async fn flags_of_call(file: &OpenFile, thread: u32) -> i32 {
-    if file.plain_write_at.lock().is_some_and(|written_at| written_at.elapsed() < STAT_TIME) {
+    if is_recent(&file.plain_write_at) {
         return 0;
     }
     let number = file.node.number;
@@ -308,4 +325,8 @@ async fn flags_of_call(file: &OpenFile, thread: u32) -> i32 {
     let call = spawn_blocking(move || Call::of(thread).filter(is_ours)).await.unwrap_or_default();
     *file.plain_write_at.lock() = call.is_none().then(Instant::now);
     call.map_or(0, |call| call.arguments[5] as i32)
+}
+
+fn is_recent(seen_at: &Mutex<Option<Instant>>) -> bool {
+    seen_at.lock().is_some_and(|seen_at| seen_at.elapsed() < STAT_TIME)
 }

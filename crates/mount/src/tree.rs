@@ -308,17 +308,17 @@ impl Tree {
         }
     }
 
-    pub async fn remove(&self, name: &Name, what: Removal) -> Result<()> {
+    pub async fn remove(&self, name: &Name, what: Removal, thread: u32) -> Result<()> {
         let node = self.node_at(name).await?;
         let (mut doomed, _names) = self.doom_and_lock_names(node.as_deref()).await?;
         let mut checks = Step::new();
         let path = self.locate(name, &mut checks)?;
         self.run_removal(doomed.as_mut(), &path, checks, Op::Remove { path: path.clone(), what }).await?;
-        self.note_removal(doomed.as_mut(), name);
+        self.note_removal(doomed.as_mut(), name, thread);
         Ok(())
     }
 
-    pub async fn rename(&self, old: &Name, new: Name, replace: bool) -> Result<()> {
+    pub async fn rename(&self, old: &Name, new: Name, replace: bool, thread: u32) -> Result<()> {
         let (moved, replaced) = tokio::try_join!(self.node_at(old), self.node_at(&new))?;
         if let Some(moved) = &moved {
             self.settle_for_new_name(moved).await?;
@@ -327,7 +327,7 @@ impl Tree {
         let mut checks = Step::new();
         let (from, to) = (self.locate(old, &mut checks)?, self.locate(&new, &mut checks)?);
         self.run_removal(doomed.as_mut(), &to, checks, Op::Rename { from, to: to.clone(), replace }).await?;
-        self.note_removal(doomed.as_mut(), &new);
+        self.note_removal(doomed.as_mut(), &new, thread);
         if let Some(moved) = moved {
             self.nodes.lock().rename(moved.number, old, Some(new));
         }
@@ -384,8 +384,11 @@ impl Tree {
         }
     }
 
-    fn note_removal(&self, doomed: Option<&mut Doomed>, name: &Name) {
+    fn note_removal(&self, doomed: Option<&mut Doomed>, name: &Name, thread: u32) {
         let Some(doomed) = doomed else { return };
+        if !doomed.is_needed {
+            doomed.node.pages.note_unlinked(thread);
+        }
         self.nodes.lock().rename(doomed.node.number, name, None);
         doomed.state.is_private |= doomed.is_needed;
     }

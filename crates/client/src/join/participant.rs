@@ -127,7 +127,11 @@ impl Participant {
                 Ok((response?, body))
             }
             Owner::Here(shared) => {
+                let may_write = matches!(request.action, Action::Apply { .. });
                 let answer = shared.act(request, concatenate(body.to_vec())).await;
+                if may_write {
+                    shared.settlers.settle_for(None).await;
+                }
                 answer.ok_or_else(|| Error::expired(ended))?.map(|(response, parts)| (response, concatenate(parts)))
             }
         }

@@ -2,6 +2,8 @@
 //!
 //! Whoever made such a write takes it for done. So before the owner serves anybody else, it has each of them settle what
 //! it has gathered. Their own requests wait for nobody, or two of them could wait for each other.
+//!
+//! It does so again after a write, since settling also has a mount drop the pages that were mapped meanwhile.
 
 use std::io;
 use std::path::Path;
@@ -69,7 +71,7 @@ impl Settler {
         connection.read(1).await.map(|_| Self(connection))
     }
 
-    /// Calls `settle` before each of their requests, until the transaction is no longer shared.
+    /// Calls `settle` before each of their requests and after each write, until the transaction is no longer shared.
     pub async fn serve<F: Future<Output = ()>>(mut self, settle: impl Fn() -> F) {
         while self.0.read(1).await.is_ok() {
             settle().await;

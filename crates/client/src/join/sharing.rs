@@ -137,7 +137,7 @@ pub(super) struct Shared {
     commands: Option<Commands>,
     budget: Budget,
     places_to_stay: Semaphore,
-    settlers: Settlers,
+    pub settlers: Settlers,
     unfinished: Unfinished,
     /// A transaction for each named snapshot being read, so that a name cannot change its meaning in mid-file.
     snapshots: Mutex<BTreeMap<String, Transaction>>,
@@ -202,12 +202,17 @@ impl Shared {
                 drop(request_room);
                 return self.settlers.serve(process, connection).await;
             }
-            let _answer_room = self.budget.room_for_answer(&request.action).await;
+            let rooms = (self.budget.room_for_answer(&request.action).await, request_room);
+            let may_write = matches!(request.action, Action::Apply { .. });
             let (response, body) = match self.act(request, body).await {
                 Some(Ok((response, body))) => (Ok(response), body),
                 Some(Err(error)) => (Err(error), Vec::new()),
                 None => return Ok(()),
             };
+            if may_write {
+                drop(rooms);
+                self.settlers.settle_for(process).await;
+            }
             connection.send(&Reply { response, may_stay: place_to_stay.is_ok() }, &body).await?;
             if place_to_stay.is_err() {
                 return Ok(());

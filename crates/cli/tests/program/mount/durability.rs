@@ -133,3 +133,35 @@ fn a_write_with_flags_of_its_own_goes_where_they_say() {
     cluster.sh(&python(&cluster, program));
     assert_eq!(cluster.sh("pactfs cat /log"), "First,other,mine,other,mine,");
 }
+
+/// The read takes longer to fail than writes wait to be committed, so that too has been tried by its second failure.
+#[test]
+fn an_outage_costs_an_idle_writer_nothing_and_its_readers_only_that_time() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = Mounted::with_flags(&cluster, "mount", &["--timeout", "10s"]);
+    cluster.put("/f", b"old");
+    let program = r#"
+        import signal
+        def read():
+            try:
+                return os.pread(reader, 9, 0)
+            except OSError as error:
+                assert error.errno == errno.EIO
+        def until(holds):
+            deadline = time.monotonic() + 60
+            while not holds():
+                assert time.monotonic() < deadline
+                time.sleep(0.1)
+        writer, reader = os.open("mount/f", os.O_WRONLY), os.open("mount/f", os.O_RDONLY)
+        os.write(writer, b"new")
+        try:
+            [os.kill(int(namenode), signal.SIGSTOP) for namenode in sys.argv[1:]]
+            [until(lambda: read() is None) for _ in range(2)]
+        finally:
+            [os.kill(int(namenode), signal.SIGCONT) for namenode in sys.argv[1:]]
+        until(lambda: read() == b"new")
+        os.close(writer)"#;
+    let namenodes = ["nn1", "nn2", "nn3"].map(|name| cluster.node(name).unwrap().pid.unwrap().to_string()).join(" ");
+    cluster.sh(&format!("{} {namenodes}", python(&cluster, program)));
+    assert_eq!(cluster.cat("/f"), b"new");
+}

@@ -339,6 +339,24 @@ fn what_is_read_into_a_mapping_outlasts_others_who_keep_mapping_the_file() {
     assert!(cluster.cat("/copy") == cluster.cat("/source"));
 }
 
+#[test]
+fn what_is_read_into_a_mapping_outlasts_them_if_the_source_is_on_another_mount() {
+    let Some(cluster) = tracing_cluster() else { return };
+    let _mounted = [Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there")];
+    cluster.put("/source", &random_bytes(16 << 20));
+    let program = r#"
+        with open("there/source", "rb", 0) as source, open("here/copy", "w+b", 0) as copy:
+            copy.truncate(16 << 20)
+            pages = mmap.mmap(copy.fileno(), 0)
+            (reader := threading.Thread(target=source.readinto, args=[pages])).start()
+            while reader.is_alive():
+                mmap.mmap(copy.fileno(), 1).close()
+                reader.join(0.01)
+            pages.flush()"#;
+    cluster.sh(&python(&cluster, program));
+    assert!(cluster.cat("/copy") == cluster.cat("/source"));
+}
+
 /// The library delays the one call by which a mount raises the kernel's size.
 #[test]
 fn a_store_to_what_another_has_appended_is_kept_however_slow_the_mount_is() {

@@ -131,3 +131,31 @@ fn a_run_does_not_take_another_transactions_mount_for_its_own() {
     let inner = r#"PACTFS_TXN= pactfs run -- pactfs run --mount -- sh -c "echo inner > \$PACTFS_MOUNT/f""#;
     assert_eq!(cluster.sh(&format!("! pactfs run --mount -- sh -c '{inner}; false'; pactfs cat /f")), "inner\n");
 }
+
+/// Another process keeps the page in use. At every other byte, the old value is stored again after the command's write.
+#[test]
+fn a_busy_mapping_undoes_no_commands_write_and_loses_no_later_store() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    cluster.put("/f", &[b'.'; 8192]);
+    let program = r#"
+        file, stop = os.open(os.environ["PACTFS_MOUNT"] + "/f", os.O_RDWR), mmap.mmap(-1, 1)
+        pages, parent = mmap.mmap(file, 0), os.getpid()
+        if not os.fork():
+            while not stop[0] and os.getppid() == parent:
+                pages[4095] ^= 1
+                time.sleep(0.0002)
+            os._exit(0)
+        for offset in range(40):
+            subprocess.run(["pactfs", "write", "--offset", str(offset), "/f"], input=b"x", check=True)
+            pages[offset : offset + offset % 2] = b"." * (offset % 2)
+        stop[0] = 1
+        assert os.wait()[1] == 0
+        for offset, length in (4096, 4096), (4100, 1):
+            old = pages[offset]
+            os.pwrite(file, bytes([old + 1]) * length, offset)
+            pages[offset] = old
+        pages.flush()"#;
+    cluster.sh(&format!("pactfs run --mount -- {}", python(&cluster, program)));
+    let saved = String::from_utf8(cluster.cat("/f")).unwrap();
+    assert_eq!((&saved[..40], &saved[4096..4102]), (&*"x.".repeat(20), "./////"));
+}
