@@ -10,7 +10,8 @@ never unfinished. The stack shows that it is their module which takes it.
 
 **A hold by C remains open, and has no fix.** A writer in C may keep all its bytes, and make no call on the file, until it is closed. All that shows of it is one more in the file's count of
 references, and that is all that shows of a harmless holder, or of an argument on the interpreter's stack. A count does not say whose it is. `test_a_commit_refuses_a_file_that_only_c_holds` demands a
-refusal on just the evidence on which the test below demands a commit. Particular holders, such as NumPy's arrays, could be searched one kind at a time, but that would never end the bug, and was not tried.
+refusal on just the evidence on which the test below demands a commit. Searching NumPy's arrays of objects was tried. It mended one in a list, but not one in a running function's variable, in another array or with records. Each
+holder would need a search of its own, which would never end the bug, so it was not kept.
 Without the check half a file would be published, which is worse. The same holds if the program wraps the file in a stream of Arrow's before it gives that to a `CSVWriter`.
 
 **Test.** In `python/tests/test_lent_files.py`, `test_a_commit_closes_a_file_of_parquet_metadata`, `test_a_csv_writer_holds_nothing_back` and the two CSV cases of

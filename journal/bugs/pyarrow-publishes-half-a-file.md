@@ -12,7 +12,7 @@ of the calls that led to `open` is handling a new exception.
 **A part remains open, and has no fix.** Code may catch its failure, leave the `except` block, and then call `close`. `write_until_an_error`, in the
 tests, does that for two callers: for one the error is the end of the input, and for the other a bad row. A trace of both showed the same lines, calls
 and exception, in the same order, until `close` had returned. So even watching every exception could not tell them apart, and to refuse both would stop
-every program that deals with an error while it has a file open. It is the same if another thread's `close` runs only after the block has ended, or if
+every program that deals with an error while it has a file open. That was tried, with `sys.monitoring` on Python 3.12, and it did refuse the sound caller too. It is the same if another thread's `close` runs only after the block has ended, or if
 the program drops a library's writer without closing it and then closes the file or commits.
 A `with` block or a transaction that the exception leaves is safe.
 

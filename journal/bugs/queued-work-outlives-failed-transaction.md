@@ -12,7 +12,8 @@ task. A process notes each commit in a file with no name, which its children rea
 thread has taken a write is for, and to refuse them all would stop every sound worker after one failure.
 Two tests show it. In `test_tasks_that_are_older_than_a_failed_block_go_on`, and in the one that is expected to fail, a task that is older than the block waits until that has failed, and then
 calls `spec.pipe` with a name. The first must be saved and the second must not. They differ only in where the string came from, which passes through nothing of ours.
-Wrapping `queue.Queue` would not mend even that one kind: a worker that has taken a failed block's item may write next for that item or for any other.
+Wrapping `queue.Queue` was tried: each item bore its block's mark, and so did its taker until the next `get`. That stopped a worker that takes one item at a time. But one that takes two before it writes
+still committed the failed item, one that threw the item away was refused its own later write, and `SimpleQueue` and `deque`, which are written in C, were as before. So it was not kept.
 
 **Test.** In `python/tests/test_workers.py`, `test_a_task_that_waits_in_any_pool_…`, `test_a_process_commits_only_if_…` and `test_what_late_work_hands_on_…` failed without the fix.
 `test_work_on_a_queue_of_ones_own_commits_nothing_once_its_block_has_failed` is expected to fail.
