@@ -61,6 +61,7 @@ struct State {
     untouched: Untouched,
     /// Whether it has been asked for anything but its commit.
     has_begun: bool,
+    never_commits: bool,
     /// The commit's step, until nobody waits in the queue before it.
     last_step: Option<Step>,
     /// Here while no task is sending, and with that task otherwise.
@@ -78,11 +79,11 @@ enum Phase {
 struct Waiting {
     steps: Vec<Step>,
     /// Dropped unanswered if the transaction ends. Steps that were certain to succeed have been answered already.
-    answer: Option<oneshot::Sender<Vec<StepResult>>>,
+    answer: Option<oneshot::Sender<Result<Vec<StepResult>>>>,
 }
 
 /// Steps that will run, whether or not anybody waits for their [results](Driver::results).
-pub struct Queued(oneshot::Receiver<Vec<StepResult>>, Prospect);
+pub struct Queued(oneshot::Receiver<Result<Vec<StepResult>>>, Prospect);
 
 enum Work {
     Run(Vec<Waiting>),
@@ -101,6 +102,7 @@ impl Driver {
             proven: Proven::default(),
             untouched: Untouched::default(),
             has_begun: false,
+            never_commits: false,
             before_failing: None,
             last_step: None,
             idle_log,
@@ -110,7 +112,9 @@ impl Driver {
 
     /// Lets it forget its reads. Call this before its first request, and only if nobody can ever commit it.
     pub fn never_commit(&self) {
-        self.state.lock().idle_log.iter_mut().for_each(|log| log.never_commits = true);
+        let mut state = self.state.lock();
+        state.never_commits = true;
+        state.idle_log.iter_mut().for_each(|log| log.never_commits = true);
     }
 
     pub fn snapshot(&self) -> Option<Position> {
@@ -166,7 +170,7 @@ impl Driver {
             state.untouched.note(&steps);
             let prospect = state.proven.judge(&steps);
             if matches!(prospect, Prospect::Certain) && state.queue.len() < UNSENT_STEPS_MAX {
-                _ = answer.send(steps.iter().map(|step| Ok(vec![Answer::Done; step.len()])).collect());
+                _ = answer.send(Ok(steps.iter().map(|step| Ok(vec![Answer::Done; step.len()])).collect()));
                 state.queue.push_back(Waiting { steps, answer: None });
             } else {
                 state.queue.push_back(Waiting { steps, answer: Some(answer) });
@@ -178,7 +182,7 @@ impl Driver {
     }
 
     pub async fn results(&self, Queued(answered, prospect): Queued) -> Result<Vec<StepResult>> {
-        let results = answered.await.map_err(|oneshot::Canceled| self.refusal())?;
+        let results = answered.await.map_err(|oneshot::Canceled| self.refusal())??;
         if let (Prospect::Trial(trial), [Ok(_)]) = (prospect, &results[..]) {
             self.state.lock().proven.confirm(trial);
         }
@@ -309,6 +313,11 @@ impl Driver {
         error
     }
 
+    /// As [`Self::met`], but one that will never commit outlasts an outage: its snapshot could not be had again.
+    pub fn met_reading(&self, error: Error) -> Error {
+        if error.kind == ErrorKind::Unavailable && self.state.lock().never_commits { error } else { self.met(error) }
+    }
+
     /// For an end that the coordinator knows of, or will be told of by the caller. False if it was not open.
     pub fn end_if_open(&self, why: Error) -> bool {
         let state = self.state.lock();
@@ -432,10 +441,14 @@ impl Driver {
                     None => {
                         let waiting =
                             callers.into_iter().zip(shares).filter_map(|(it, share)| Some((it.answer?, share)));
-                        waiting.for_each(|(answer, share)| _ = answer.send(share));
+                        waiting.for_each(|(answer, share)| _ = answer.send(Ok(share)));
                         return Ok(());
                     }
                 }
+            }
+            Ok(Reply::Unanswered(why)) => {
+                callers.into_iter().filter_map(|it| it.answer).for_each(|answer| _ = answer.send(Err(why.clone())));
+                return Ok(());
             }
             Ok(Reply::Committed | Reply::NeedCopies(_)) => Failure::GaveUp(unexpected()),
             Err(failure) => failure,
@@ -457,7 +470,7 @@ impl Driver {
             }
             match self.execute(log, Entry { steps: std::mem::take(&mut steps), receipts }, true).await? {
                 Reply::Committed => return Ok(()),
-                Reply::Open(_) => return Err(Failure::GaveUp(unexpected())),
+                Reply::Open(_) | Reply::Unanswered(_) => return Err(Failure::GaveUp(unexpected())),
                 Reply::NeedCopies(_) if cluster.host.now() >= deadline => {
                     let why = "too few datanodes are in service to hold two copies; `pactfs status` says more";
                     return Err(Failure::GaveUp(Error::unavailable(why)));

@@ -137,7 +137,7 @@ fn out_of_reach(FileRange { path, .. }: &FileRange, miss: &Miss) -> Error {
 /// As much of each range as one round allows, and some of the first.
 pub async fn round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Vec<Result<Portion>>> {
     if let [range] = ranges
-        && let Some(portion) = on_the_side(driver, range).await.map_err(|error| driver.met(error))?
+        && let Some(portion) = on_the_side(driver, range).await.map_err(|error| driver.met_reading(error))?
     {
         return Ok(vec![Ok(portion)]);
     }
@@ -150,9 +150,9 @@ pub async fn round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Vec<Res
         let located = driver.locate(pending.iter().map(|&index| cut_to(&ranges[index], budget)).collect()).await?;
         let mut plan = Plan { is_retry: tries > 0, ..Plan::new(budget) };
         for (&index, located) in pending.iter().zip(located) {
-            plan.add(&ranges[index], located, Some(driver)).await.map_err(|error| driver.met(error))?;
+            plan.add(&ranges[index], located, Some(driver)).await.map_err(|error| driver.met_reading(error))?;
         }
-        let read = plan.carry_out(cluster, &mut kept).await.map_err(|error| driver.met(error))?;
+        let read = plan.carry_out(cluster, &mut kept).await.map_err(|error| driver.met_reading(error))?;
         patience.deadline = patience.deadline + kept.time_well_spent();
         tries += 1;
         vain_locations += u32::from(read.iter().any(|read| matches!(read, Err(Unread::Missed(Miss::NoGoodCopy)))));
@@ -169,7 +169,7 @@ pub async fn round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Vec<Res
                         Err(Error::corrupt(format!("{path} has a block of which {miss}; run `pactfs fsck`")));
                 }
                 Err(Unread::Missed(miss @ Miss::NotNow(_))) if patience.has_run_out() => {
-                    return Err(driver.met(out_of_reach(&ranges[index], &miss)));
+                    return Err(driver.met_reading(out_of_reach(&ranges[index], &miss)));
                 }
                 Err(Unread::Missed(Miss::Queued)) => {
                     patience = cluster.patience();
@@ -186,7 +186,7 @@ pub async fn round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Vec<Res
         }
         driver.blocks.forget_tickets();
         patience.pause(backoff::pause(&cluster.host, tries * 2)).await;
-        cluster.datanodes.refresh(cluster.deadline()).await.map_err(|error| driver.met(error))?;
+        cluster.datanodes.refresh(cluster.deadline()).await.map_err(|error| driver.met_reading(error))?;
     }
 }
 

@@ -41,6 +41,8 @@ pub enum Reply {
     Open(Vec<StepResult>),
     NeedCopies(Vec<u32>),
     Committed,
+    /// It only read, in a transaction that will never commit, so whether it ran makes no difference to later requests.
+    Unanswered(Error),
 }
 
 pub enum Failure {
@@ -97,6 +99,10 @@ impl RequestLog {
                 }
                 Ok(_) => return Err(Failure::GaveUp(unexpected())),
                 Err(LinkError::Failed(error)) => return Err(Failure::Refused(error)),
+                Err(gave_up) if self.never_commits && self.grant().is_some() && !entry.has_effect() => {
+                    self.count += 1;
+                    return Ok(Reply::Unanswered(link_error(gave_up)));
+                }
                 Err(gave_up) => return Err(Failure::GaveUp(link_error(gave_up))),
             };
             let (grant, reply) = match executed {

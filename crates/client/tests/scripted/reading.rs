@@ -4,7 +4,7 @@ use pactfs_client::{FileRange, Options, TO_THE_END};
 use pactfs_types::ErrorKind;
 use pactfs_types::checksum::Chunk;
 
-use crate::stage::{BLOCK_BYTES, Mood, NEVER, Stage, patient};
+use crate::stage::{BLOCK_BYTES, Mood, NEVER, Stage, World, patient};
 use crate::{noise, path, text};
 
 #[tokio::test]
@@ -116,4 +116,43 @@ async fn a_reader_whose_datanodes_are_slow_tries_again_without_a_transaction() {
     let file = path("/a");
     assert_eq!(tokio::join!(stage.client.read(&file), recover).0.unwrap(), data);
     assert!(stage.world().executed.is_empty());
+}
+
+#[tokio::test]
+async fn a_snapshot_that_is_only_read_outlasts_a_read_that_an_outage_has_failed() {
+    let options = Options { timeout: Duration::from_secs(1), datanode_timeout: Duration::from_secs(1), ..patient() };
+    let stage = Stage::new("aaa", options);
+    let (file, data) = (path("/a"), noise(99));
+    while stage.client.put(&file, data.clone()).await.is_err() {}
+    let snapshot = loop {
+        if let Ok(snapshot) = stage.client.consistent().await
+            && snapshot.read(&file).await.is_ok()
+        {
+            break snapshot;
+        }
+    };
+    let txn = snapshot.transaction_id().await.unwrap().unwrap();
+    let outages: [fn(&mut World, bool); 2] = [
+        |world, is_out| world.disks.iter_mut().for_each(|it| it.mood = if is_out { Mood::Unready } else { Mood::Well }),
+        |world, is_out| world.swamped = is_out,
+    ];
+    stage.world().declines_side_reads = true;
+    for outage in outages {
+        outage(&mut stage.world(), true);
+        let failure = snapshot.read(&file).await.unwrap_err();
+        assert_eq!(failure.kind, ErrorKind::Unavailable);
+        outage(&mut stage.world(), false);
+        // On a busy machine a sound read may time out too, but only after it has asked.
+        loop {
+            let (asked, began) = (stage.world().executed.len(), std::time::Instant::now());
+            match snapshot.read_range(&file, 0, 99).await {
+                Ok(read) => break assert_eq!(read, data),
+                Err(error) => assert!(
+                    stage.world().executed.len() > asked || began.elapsed() >= Duration::from_secs(1),
+                    "{error}"
+                ),
+            }
+        }
+    }
+    assert!(!stage.world().aborted.contains(&txn));
 }
