@@ -2,7 +2,8 @@
 //!
 //! The range is read as a row of windows, several at once, each located just before it is fetched. So no ticket
 //! grows old however slowly the caller reads. A small file costs no session; a larger one is read in a transaction,
-//! whose snapshot keeps its blocks from being freed.
+//! whose snapshot keeps its blocks from being freed. In a joined transaction others may give its name to another file
+//! between two windows, so there each checks that the name still leads to the same inode.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,11 +11,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use pactfs_host::Task;
-use pactfs_types::{Error, Result};
+use pactfs_types::{Error, InodeId, Result};
 
 use crate::backend::Backend;
 use crate::cluster::unexpected;
-use crate::{FileRange, PinnedFile, read};
+use crate::{FileRange, Files, PinnedFile, read};
 
 const WINDOW_BYTES: u64 = 2 << 20;
 const WINDOWS_AHEAD_MAX: usize = 8;
@@ -33,6 +34,8 @@ pub struct Reader {
     failure: Option<Error>,
     /// If set, no transaction is needed, and one answer locates many windows.
     pinned: Option<Arc<PinnedFile>>,
+    /// What the name must lead to, where that can change.
+    inode: Option<InodeId>,
 }
 
 struct Window {
@@ -51,6 +54,7 @@ impl Reader {
             ready: VecDeque::new(),
             failure: None,
             pinned: None,
+            inode: None,
         }
     }
 
@@ -74,7 +78,7 @@ impl Reader {
     async fn advance(&mut self) -> Result<()> {
         let Some(window) = self.windows.front_mut() else { return self.start().await };
         let parts = (&mut window.parts).await.map_err(|_| Error::unavailable("the process is ending"))??;
-        if parts.iter().map(|part| part.len() as u64).sum::<u64>() < window.bytes {
+        if bytes_in(&parts) < window.bytes {
             self.windows.clear();
         } else {
             self.windows.pop_front();
@@ -100,6 +104,17 @@ impl Reader {
                 self.backend = outside.begin().await?.files().0;
             }
         }
+        if matches!(&self.backend, Backend::Joined(participant) if participant.sees_changes()) {
+            // A stat reads the size too, so a range that fits in one window is spared it.
+            let first = FileRange { length: self.rest.length.min(WINDOW_BYTES), ..self.rest.clone() };
+            let parts = read_window(&self.backend, first, None).await?;
+            if self.rest.length <= WINDOW_BYTES || bytes_in(&parts) < WINDOW_BYTES {
+                self.ready.extend(parts);
+                self.windows_ahead = 1;
+                return Ok(());
+            }
+            self.inode = Some(Files(self.backend.clone()).stat(&self.rest.path).await?.inode);
+        }
         self.windows_ahead = 1;
         self.start_window();
         Ok(())
@@ -113,13 +128,28 @@ impl Reader {
         self.rest.length -= bytes;
 
         let (done, parts) = oneshot::channel();
-        let (backend, pinned) = (self.backend.clone(), self.pinned.clone());
+        let (backend, pinned, inode) = (self.backend.clone(), self.pinned.clone(), self.inode);
         let reading = self.backend.host().spawn(async move {
             _ = done.send(match pinned {
                 Some(file) => file.read(range.offset..range.offset.saturating_add(range.length)).await,
-                None => read::whole(&backend, &[range]).await.and_then(|mut read| read.pop().ok_or_else(unexpected)?),
+                None => read_window(&backend, range, inode).await,
             });
         });
         self.windows.push_back(Window { bytes, parts, _reading: reading });
     }
+}
+
+async fn read_window(backend: &Backend, range: FileRange, inode: Option<InodeId>) -> Result<Vec<Bytes>> {
+    let parts = read::whole(backend, std::slice::from_ref(&range)).await?.pop().ok_or_else(unexpected)??;
+    match inode {
+        Some(inode) if Files(backend.clone()).stat(&range.path).await?.inode != inode => Err(Error::invalid(format!(
+            "{} was renamed or replaced while it was being read; finish reading it first",
+            range.path
+        ))),
+        _ => Ok(parts),
+    }
+}
+
+fn bytes_in(parts: &[Bytes]) -> u64 {
+    parts.iter().map(|part| part.len() as u64).sum()
 }

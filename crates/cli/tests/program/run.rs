@@ -142,3 +142,14 @@ fn a_command_that_has_written_is_stopped_once_what_it_read_has_changed_and_one_t
     let writer = format!("timeout 100 pactfs run -- sh -c '{read_and_lose}; pactfs mkdir /d; exec sleep 3600'");
     cluster.try_sh(&writer).failed(1, "lost a conflict on /f");
 }
+
+#[test]
+fn a_joined_reader_does_not_go_on_in_a_file_that_has_taken_its_files_name() {
+    let cluster = Cluster::new();
+    cluster.sh("truncate -s 40M old; pactfs put old /table; pactfs put old /new; pactfs ln -s /table /link");
+    cluster.sh("pactfs run -- pactfs cat /link | cmp - old");
+    let swap = "head -c 1 > /dev/null; pactfs mv /new /table; cat > /dev/null";
+    let done = cluster.try_sh(&format!("pactfs run -- bash -o pipefail -c 'pactfs cat /table | {{ {swap}; }}'"));
+    assert_eq!(done.code, Some(1), "{}", done.stderr);
+    assert_eq!(cluster.sh("pactfs ls /"), "link\nnew\ntable\n");
+}

@@ -58,6 +58,11 @@ impl Participant {
         Self { owner: self.owner.clone(), at: Some(snapshot.to_owned()) }
     }
 
+    /// Whether it sees the changes of other participants, as it does not at a named snapshot.
+    pub fn sees_changes(&self) -> bool {
+        self.at.is_none()
+    }
+
     pub async fn describe(&self) -> Result<Description> {
         let asking = || async {
             match self.call(Action::Describe, &[]).await? {
