@@ -1,4 +1,4 @@
-//! `cat` and `get`. Each reads one snapshot; `get` gives its copy its name only once it is whole.
+//! `cat` and `get`. Each reads one snapshot; `get` gives its copy its name only once it is whole and on the disk.
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
@@ -12,8 +12,8 @@ use clap::Args;
 use futures::{StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
 use pactfs_client::{Files, Reader, TO_THE_END};
-use pactfs_types::FsPath;
-use pactfs_types::op::{Detail, Kind, Stat};
+use pactfs_types::op::{Detail, Kind, REMOVED_FOLDER, SYSTEM_FOLDER, Stat};
+use pactfs_types::{Error, ErrorKind, FsPath, InodeId};
 use rustix::fs::{Mode, OFlags};
 
 use super::inspect::At;
@@ -124,8 +124,9 @@ impl Get {
         let draft = draft_builder().tempfile_in(folder_of(&name))?;
         download(files, &self.path, draft.as_file(), &progress).await?;
         keep_attributes(draft.as_file(), stat)?;
-        draft.persist(name)?;
-        Ok(())
+        draft.as_file().sync_all()?;
+        let file = draft.persist(&name)?;
+        Ok(sync_name(&name, &file)?)
     }
 
     async fn get_tree(&self, files: &Files, top: &Stat) -> Result<()> {
@@ -133,7 +134,10 @@ impl Get {
         let is_empty = || self.local.read_dir().is_ok_and(|mut names| names.next().is_none());
         let is_free = self.local.symlink_metadata().map_or(true, |existing| existing.is_dir() && is_empty());
         ensure!(is_free, "that exists; give a new name, or remove it first");
-        let tree = Tree::list(files, &self.path).await?;
+        let mut tree = Tree::list(files, &self.path).await?;
+        if top.inode == InodeId::ROOT {
+            tree.add_kept_files(files).await?;
+        }
         let draft = draft_builder().permissions(Permissions::from_mode(0o700)).tempdir_in(folder_of(&self.local))?;
         let progress = output::byte_progress(Some(tree.bytes()));
         let root = File::open(draft.path())?;
@@ -146,13 +150,16 @@ impl Get {
         };
         futures::stream::iter(made).map(get_one).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
         // Only now, since their modes may keep us from filling them.
-        let named = tree.keep_folders_attributes(&root, top).and_then(|()| fs::rename(draft.path(), &self.local));
+        let named = tree
+            .keep_folders_attributes(&root, top)
+            .and_then(|()| Ok(rustix::fs::syncfs(&root)?))
+            .and_then(|()| fs::rename(draft.path(), &self.local));
         if named.is_ok() {
             _ = draft.keep();
         } else {
             _ = tree.unlock_folders(&root);
         }
-        Ok(named?)
+        Ok(named.and_then(|()| sync_name(&self.local, &root))?)
     }
 }
 
@@ -187,6 +194,47 @@ impl Tree {
         })
         .await?;
         Ok(Self(folders))
+    }
+
+    /// Adds to the root's tree what failed jobs have kept for the users whose folders we may read. No listing of the root
+    /// shows it, but it may be the only copy.
+    async fn add_kept_files(&mut self, files: &Files) -> Result<()> {
+        let system = FsPath::root().join(SYSTEM_FOLDER)?;
+        let removed = system.join(REMOVED_FOLDER)?;
+        let is_out_of_reach = |error: &Error| matches!(error.kind, ErrorKind::NotFound | ErrorKind::Denied);
+        let users = match files.list(&removed, Detail::Stats).await {
+            Err(error) if is_out_of_reach(&error) => return Ok(()),
+            users => users?,
+        };
+        let mut entries = Vec::new();
+        for user in users.into_iter().filter(|user| user.kind == Kind::Dir) {
+            let path = removed.join(&user.name)?;
+            match files.list_page(&path, None, Detail::Stats).await {
+                Err(error) if is_out_of_reach(&error) => continue,
+                Ok(page) if page.entries.is_empty() => continue,
+                page => page?,
+            };
+            let number = self.append(Self::list(files, &path).await?);
+            entries.extend(user.stat.map(|stat| (user.name, stat, Some(number))));
+        }
+        if !entries.is_empty() {
+            for (name, path) in [(REMOVED_FOLDER, removed), (SYSTEM_FOLDER, system)] {
+                let stat = files.stat(&path).await?;
+                self.0.push(Listed { path, entries });
+                entries = vec![(name.to_owned(), stat, Some(self.0.len() - 1))];
+            }
+            self.0[0].entries.extend(entries);
+        }
+        Ok(())
+    }
+
+    /// Gives the number that the top of `other` has here.
+    fn append(&mut self, mut other: Self) -> usize {
+        let top = self.0.len();
+        let entries = other.0.iter_mut().flat_map(|folder| &mut folder.entries);
+        entries.filter_map(|(_, _, number)| number.as_mut()).for_each(|number| *number += top);
+        self.0.append(&mut other.0);
+        top
     }
 
     fn bytes(&self) -> u64 {
@@ -257,8 +305,9 @@ impl<'a> Stop<'a> {
                 *here = open_folder(here, name)?;
             }
             Self::Leave(_) => *here = open_folder(here, "..")?,
-            Self::Other { name, stat: Stat { target: Some(target), .. }, .. } => {
-                rustix::fs::symlinkat(target, &*here, name)?;
+            Self::Other { folder, name, stat: Stat { target: Some(target), .. } } => {
+                let made = rustix::fs::symlinkat(target, &*here, name);
+                made.with_context(|| format!("cannot make the link {name} of {folder}"))?;
             }
             Self::Other { folder, name, stat } => {
                 let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
@@ -273,6 +322,11 @@ impl<'a> Stop<'a> {
 fn open_folder(here: &File, name: &str) -> io::Result<File> {
     let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
     Ok(rustix::fs::openat(here, name, flags, Mode::empty())?.into())
+}
+
+/// Makes the rename of `renamed` to `local` outlast a power cut, also in a folder that cannot be read or synced.
+fn sync_name(local: &Path, renamed: &File) -> io::Result<()> {
+    File::open(folder_of(local)).and_then(|folder| folder.sync_all()).or_else(|_| Ok(rustix::fs::syncfs(renamed)?))
 }
 
 fn folder_of(local: &Path) -> &Path {

@@ -4,6 +4,7 @@ use std::fs;
 
 use serde_json::json;
 
+use crate::namenode_disks::SmallDisks;
 use crate::support::{Cluster, finish, random_bytes};
 
 #[test]
@@ -121,4 +122,32 @@ fn ls_shows_the_set_id_and_sticky_bits() {
             cluster.sh(&format!("pactfs mkdir -p /{mode}/d; pactfs chmod {mode} /{mode}/d; pactfs ls -l /{mode}"));
         assert!(listed.contains(shown), "{listed}");
     }
+}
+
+#[test]
+fn what_get_has_copied_outlasts_a_power_cut() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::around(Cluster::new) else { return };
+    // Nothing but a sync makes the filesystem write within this test's time.
+    let mount = "truncate -s 16M image; mkfs.ext4 -q image; mkdir disk; mount -o loop,commit=600 image disk";
+    if cluster.try_sh(mount).code != Some(0) {
+        return eprintln!("skipped: there is no loop device");
+    }
+    let done = cluster.try_sh(
+        "trap 'umount --lazy disk' EXIT
+        echo precious | pactfs put - /tree/deep/file
+        pactfs get /tree/deep/file disk/file; cp image after-file
+        pactfs get -r /tree disk/tree; cp image after-tree
+        umount disk; mount -o loop after-file disk; cat disk/file
+        umount disk; mount -o loop after-tree disk; cat disk/tree/deep/file",
+    );
+    assert_eq!(done.succeeded(), b"precious\nprecious\n");
+}
+
+#[test]
+fn every_link_that_can_be_made_can_be_copied_out() {
+    let cluster = Cluster::new();
+    let longest = format!("{}x", "x/".repeat(2047));
+    cluster.try_sh(&format!("pactfs ln -s {longest}x /too-long")).failed(1, "too long");
+    cluster.sh(&format!("pactfs ln -s {longest} /longest; pactfs get -r / all"));
+    assert_eq!(cluster.sh("readlink all/longest").trim(), longest);
 }

@@ -81,7 +81,8 @@ impl Transaction {
     }
 
     pub(super) fn symlink(&mut self, target: &str, path: &FsPath) -> Result<()> {
-        let too_long = target.len() > PATH_BYTES_MAX || target.split('/').any(|name| name.len() > NAME_BYTES_MAX);
+        // Linux counts a closing zero, and could not copy a longer link.
+        let too_long = target.len() >= PATH_BYTES_MAX || target.split('/').any(|name| name.len() > NAME_BYTES_MAX);
         if target.is_empty() || too_long || target.contains('\0') {
             return Err(Error::invalid(format!(
                 "the target given for {path} is empty, too long, or holds a zero byte"

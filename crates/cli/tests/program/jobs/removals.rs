@@ -167,3 +167,14 @@ fn an_administrator_who_clears_out_what_is_kept_does_not_stop_jobs() {
     }
     rig.sh(&format!("pactfs rm -r {}; echo x | {ANN} put - /new/b; {ANN} job resume job", folder_in(&said)));
 }
+
+#[test]
+fn a_copy_of_the_root_has_what_is_kept_for_whoever_may_read_it() {
+    let rig = rig();
+    rig.sh(&format!("pactfs get -r / before; [ ! -e before/.pactfs ]; echo precious | {ANN} put - /reads/a"));
+    let job = "max_attempts = 1\nmap.command = 'pactfs rm /reads/a; echo'\nreduce.command = 'false'";
+    let said = rig.refused(&format!("{ANN} job run {}", rig.spec("job", "/in", job)));
+    let kept = format!("{}/map-00000/reads/a", folder_in(&said));
+    let copies = format!("pactfs get -r / all; {ANN} get -r / anns; {BOB} get -r / bobs; [ ! -e bobs/.pactfs ]");
+    assert_eq!(rig.sh(&format!("{copies}; cat all{kept} anns{kept} all/in")), "precious\nprecious\nx\n");
+}
