@@ -2,13 +2,14 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pactfs_host::{Host, Network};
 use pactfs_net::TlsNetwork;
 use pactfs_types::config::{Layout, Roster};
-use pactfs_types::coordinator::{FileLease, OpenTransaction, Outcome, Request, Response, Standing, Status};
+use pactfs_types::coordinator::{Comparison, FileLease, OpenTransaction, Outcome, Request, Response, Standing, Status};
 use pactfs_types::datanode::DatanodeInfo;
-use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Result, TxnId, User};
+use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Result, TxnId, User, keeper};
 
 use crate::backend::{Backend, Outside};
 use crate::cluster::{Cluster, unexpected};
@@ -149,6 +150,20 @@ impl Client {
         match request {
             Request::Keeper(Drain(_) | Undrain(_) | Forget { .. }) => self.account.cluster.order(request).await,
             _ => self.account.cluster.ask(request).await,
+        }
+    }
+
+    /// Compares the name-replicas. That is one request, in which each reads all its rows, so it is given time for them.
+    pub async fn compare_replicas(&self) -> Result<Comparison> {
+        /// About forty times what a row took on a fast disk.
+        const ROW_TIME: Duration = Duration::from_micros(100);
+        let cluster = &self.account.cluster;
+        let answer = cluster.ask(&Request::Keeper(keeper::Request::Space)).await?;
+        let Response::Keeper(keeper::Response::Space(space)) = answer else { return Err(unexpected()) };
+        let rows = u32::try_from(space.files.saturating_add(space.blocks)).unwrap_or(u32::MAX);
+        match cluster.ask_until(&Request::CompareReplicas, cluster.deadline() + ROW_TIME * rows).await? {
+            Response::Compared(comparison) => Ok(comparison),
+            _ => Err(unexpected()),
         }
     }
 

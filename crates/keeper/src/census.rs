@@ -7,6 +7,7 @@
 //!
 //! So the count is a lower bound, and a zero is withheld until nothing could be hiding behind it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pactfs_namespace::{Block, View};
@@ -27,6 +28,8 @@ pub struct Census {
     pub unchecked: u32,
     /// Some block lists fewer than two copies.
     pub is_endangered: bool,
+    /// Every copy that some block lists is corrupt.
+    pub is_damaged: bool,
 }
 
 /// The count of blocks that are short only because of stranded copies.
@@ -94,13 +97,31 @@ impl Shared {
         let short = stranded.blocks() + self.view().counters().under_replicated_blocks;
         let is_complete = unchecked == 0 && stranded.last_round.is_some() && self.bad_copies.lock().rotten.is_empty();
         let is_endangered = short > 0 && self.view().short_blocks(0..COPIES_MIN, None).next().is_some();
+        let (corrupt, is_damaged) = self.blocks_short_by_rot();
+        // They may be among the others.
+        let short = short.max(corrupt);
         Census {
             live,
             dead,
             under_replicated_blocks: (short > 0 || is_complete).then_some(short),
             unchecked,
             is_endangered,
+            is_damaged,
         }
+    }
+
+    /// The rows go on listing corrupt copies. Of a page of those: how many blocks they leave short, and whether they
+    /// leave one with no intact copy.
+    fn blocks_short_by_rot(&self) -> (u64, bool) {
+        let page = self.config.page;
+        let ids = BTreeSet::from_iter(self.bad_copies.lock().rotten.iter().take(page).map(|(copy, _)| copy.block));
+        let (mut short, mut is_damaged) = (0, false);
+        for (id, block) in ids.into_iter().filter_map(|id| Some((id, self.view().block(id)?))) {
+            let intact = self.bad_copies.lock().intact(id, &block.copies).len();
+            short += u64::from(intact < block.wanted.into());
+            is_damaged |= intact == 0;
+        }
+        (short, is_damaged)
     }
 
     pub async fn count_stranded(self: Arc<Self>) {

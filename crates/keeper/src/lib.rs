@@ -140,6 +140,11 @@ impl Keeper {
         placement::place(&self.shared.registry.read(), &wish, &mut self.shared.rng())
     }
 
+    /// Why [`Self::place`] would refuse any block just now, if it would.
+    pub fn check_takers(&self) -> Result<(), Refusal> {
+        placement::check_takers(&self.shared.registry.read())
+    }
+
     /// The receipt, if the datanode that it names has signed it.
     pub fn authenticate(&self, signed: &Signed<Receipt>) -> Option<Authentic> {
         Authentic::new(&self.shared.key, signed)

@@ -126,20 +126,8 @@ pub struct Wish<'a> {
 
 /// Datanodes for a new block, in order of preference: the copies, and then the spares.
 pub fn place(registry: &Registry, wish: &Wish, rng: &mut impl Rng) -> Result<Vec<NodeName>, Refusal> {
+    check_takers(registry)?;
     let takers = registry.takers();
-    if takers.count() < COPIES_MIN.into() {
-        let count = |test: &dyn Fn(&Datanode) -> bool| registry.all().filter(|datanode| test(datanode)).count();
-        // Those that are down may be about to return, as when all restart and a full one reports first.
-        let with_room = count(&|datanode| registry.would_take_copies(datanode));
-        let in_service = count(&Datanode::is_in_service);
-        return Err(if in_service < COPIES_MIN.into() {
-            Refusal::Busy(format!("a write needs 2 datanodes in service, and there are {in_service}"))
-        } else if with_room >= COPIES_MIN.into() {
-            Refusal::Busy("a write needs 2 datanodes with room, and those that had some are down".into())
-        } else {
-            Error::datanodes_full().into()
-        });
-    }
     let count = takers.count().min(usize::from(wish.copies) + wish.spares);
     let (mut chosen, mut sites) = (Vec::with_capacity(count), Sites::new());
     let mut group = None;
@@ -170,6 +158,24 @@ pub fn place(registry: &Registry, wish: &Wish, rng: &mut impl Rng) -> Result<Vec
         group.get_or_insert_with(|| registry.takers_around(next.site.host, GROUP_HOSTS_MIN));
     }
     Ok(chosen)
+}
+
+/// Whether enough datanodes take copies for any block to be written.
+pub fn check_takers(registry: &Registry) -> Result<(), Refusal> {
+    if registry.takers().count() < COPIES_MIN.into() {
+        let count = |test: &dyn Fn(&Datanode) -> bool| registry.all().filter(|datanode| test(datanode)).count();
+        // Those that are down may be about to return, as when all restart and a full one reports first.
+        let with_room = count(&|datanode| registry.would_take_copies(datanode));
+        let in_service = count(&Datanode::is_in_service);
+        return Err(if in_service < COPIES_MIN.into() {
+            Refusal::Busy(format!("a write needs 2 datanodes in service, and there are {in_service}"))
+        } else if with_room >= COPIES_MIN.into() {
+            Refusal::Busy("a write needs 2 datanodes with room, and those that had some are down".into())
+        } else {
+            Error::datanodes_full().into()
+        });
+    }
+    Ok(())
 }
 
 /// A group may have busier writers than the others, or fewer hosts in some rack.

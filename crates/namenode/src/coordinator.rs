@@ -303,6 +303,10 @@ impl Coordinator {
         status.datanodes_sick = self.keeper.sick_datanodes();
         status.advice.extend(status.datanodes_sick.iter().map(|(name, sickness)| sickness.advice(*name)));
         status.under_replicated_blocks = census.under_replicated_blocks;
+        status.advice.extend(self.why_files_are_refused());
+        if census.is_damaged {
+            status.advice.push("Every copy of some block is corrupt. If that lasts, run `pactfs fsck`.".to_owned());
+        }
         if census.is_endangered {
             status.advice.push("Some blocks have fewer than two copies. If that lasts, run `pactfs fsck`.".to_owned());
         }
@@ -322,6 +326,22 @@ impl Coordinator {
         }
         *status.batching = self.pipeline.figures();
         status.commits = Some(Box::new(self.commits.lock().clone()));
+    }
+
+    /// What keeps even a small new file out, though other commits such as removals go on.
+    pub fn why_files_are_refused(&self) -> Option<String> {
+        const SMALL_FILE_ROW_BYTES: usize = 1024;
+        if self.reserve.is_short_of(SMALL_FILE_ROW_BYTES) {
+            let advice =
+                "The namenodes' disks are too full for new files. Remove files or snapshots, or give them room.";
+            return Some(advice.to_owned());
+        }
+        let why = match self.keeper.check_takers().err()? {
+            Refusal::Busy(why) => why,
+            Refusal::Failed(error) => error.message,
+            Refusal::NotCoordinator => return None,
+        };
+        Some(format!("No data can be written: {why}."))
     }
 
     /// Whether a decided batch has recorded the end of `txn`.

@@ -134,6 +134,11 @@ impl Namenode {
     pub fn space(&self) -> Option<Space> {
         Some(self.node.coordinator()?.keeper.space())
     }
+
+    /// Whether this is the coordinator, and a lack of room or of datanodes keeps new files out.
+    pub fn refuses_files(&self) -> bool {
+        self.node.coordinator().is_some_and(|coordinator| coordinator.why_files_are_refused().is_some())
+    }
 }
 
 impl Node {

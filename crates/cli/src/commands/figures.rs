@@ -26,6 +26,8 @@ impl Measured for Namenode {
         metrics.commits(commits);
         metrics.admitting(&status.admitting);
         metrics.batching(&status.batching);
+        let help = "Whether a lack of room or of datanodes keeps new files out.";
+        metrics.gauge("pactfs_refuses_files", help, self.refuses_files());
         metrics.gauge("pactfs_open_transactions", "Open transactions.", status.open_transactions);
         metrics.gauge("pactfs_datanodes_live", "Datanodes that report.", status.datanodes_live);
         metrics.gauge("pactfs_datanodes_dead", "Datanodes that do not.", status.datanodes_dead);

@@ -8,7 +8,6 @@ use anyhow::{Result, bail, ensure};
 use clap::Subcommand;
 use pactfs_client::{Client, TO_THE_END};
 use pactfs_jobs::Sickness;
-use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::op::{Answer, Op};
 use pactfs_types::{FsPath, keeper};
 use serde_json::json;
@@ -133,7 +132,7 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
 }
 
 async fn fsck(context: &Context, client: &Client) -> Result<()> {
-    let Response::Compared(replicas) = client.request(&Request::CompareReplicas).await? else { bail!(UNEXPECTED) };
+    let replicas = client.compare_replicas().await?;
     let replicas_agree = replicas.damaged.is_empty() && replicas.odd.is_empty();
     let (id, progress) = (rand::random(), output::progress(None, "{spinner} {human_pos} copies read"));
     let found = loop {

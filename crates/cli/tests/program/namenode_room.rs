@@ -6,7 +6,7 @@ use pactfs_cluster::Settings;
 use pactfs_types::op::{AttributeChange, Op, Removal, USER_NOTE_BYTES_MAX};
 use pactfs_types::{ErrorKind, FsPath};
 
-use crate::last_copy::{await_flush, follower, rot};
+use crate::last_copy::{await_advice, await_flush, follower, rot};
 use crate::namenode_disks::{SmallDisks, add_notes, connect};
 use crate::support::{Cluster, eventually, small};
 
@@ -244,4 +244,16 @@ fn jobs_that_find_no_room_for_their_seals_wait_for_it_and_can_be_cancelled() {
     cluster.sh("pactfs job cancel job-29");
     cluster.sh("rm cluster/nn?/filler; for n in {0..28}; do timeout 100 pactfs job wait job-$n; done");
     assert_eq!(cluster.sh("pactfs ls / | grep -c out-"), "29\n");
+}
+
+#[test]
+fn status_says_what_keeps_new_files_out() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
+    leave_free(cluster, "nn?", 24);
+    await_advice(cluster, "too full for new files");
+    cluster.sh("rm cluster/nn?/filler");
+    eventually("there is room", || !cluster.sh("pactfs status").contains("too full"));
+    let datanodes = cluster.ps().into_iter().filter(|node| node.name.starts_with("dn"));
+    datanodes.skip(1).for_each(|node| _ = cluster.sh(&format!("pactfs cluster kill --dir cluster {}", node.name)));
+    await_advice(cluster, "No data can be written");
 }

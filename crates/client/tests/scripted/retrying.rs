@@ -105,3 +105,18 @@ async fn a_put_whose_time_runs_out_as_it_asks_for_a_ticket_blames_the_datanodes(
     let error = stage.client.put(&path("/a"), noise(10)).await.unwrap_err();
     assert!(error.message.contains("two datanodes could not be written to"), "{error}");
 }
+
+#[tokio::test]
+async fn comparing_many_rows_may_take_longer_than_the_timeout() {
+    let timeout = Duration::from_secs(1);
+    let stage = Stage::new("aaa", Options { timeout, ..patient() });
+    stage.world().file_count = 10_000_000;
+    stage.world().comparison_time = 2 * timeout;
+    // On a busy machine the question before it may time out, but not every time.
+    for _ in 0..10 {
+        if stage.client.compare_replicas().await.is_ok() {
+            return;
+        }
+    }
+    panic!("it never waits long enough");
+}

@@ -88,6 +88,9 @@ pub struct World {
     pub swamped: bool,
     /// How long tickets take to reach the client.
     pub ticket_time: Duration,
+    /// How many files the coordinator claims, and how long it takes to compare them.
+    pub file_count: u64,
+    pub comparison_time: Duration,
     pub side_reads: usize,
     /// Their answers, once made, wait while this is set.
     pub holds_side_reads: bool,
@@ -171,6 +174,10 @@ async fn act_coordinator(world: Arc<Mutex<World>>, call: Call<Coordinator>) -> R
     let ticket_time = world.lock().ticket_time;
     if matches!(answer, Some(Ok(Response::Tickets(_)))) && !ticket_time.is_zero() {
         tokio::time::sleep(ticket_time).await;
+    }
+    if matches!(answer, Some(Ok(Response::Compared(_)))) {
+        let comparison_time = world.lock().comparison_time;
+        tokio::time::sleep(comparison_time).await;
     }
     while matches!(answer, Some(Ok(Response::Located(_)))) && world.lock().holds_side_reads {
         tokio::time::sleep(Duration::from_millis(1)).await;
@@ -298,6 +305,11 @@ impl World {
                 Response::Outcome(Outcome::Aborted)
             }
             Request::Keeper(keeper::Request::Holders(_)) => Response::Keeper(keeper::Response::Holders(Vec::new())),
+            Request::Keeper(keeper::Request::Space) => Response::Keeper(keeper::Response::Space(keeper::Space {
+                files: self.file_count,
+                ..Default::default()
+            })),
+            Request::CompareReplicas => Response::Compared(Default::default()),
             _ => Response::Done,
         };
         (!self.mute).then_some(Ok(response))

@@ -84,3 +84,17 @@ async fn rot_that_has_been_found_is_remembered_when_everything_restarts() {
     rig.ask_until(pactfs_types::keeper::Request::Survey { only: None, so_far: None }).await;
     assert_eq!(rig.intact_copies(block), 2);
 }
+
+#[tokio::test]
+async fn a_block_whose_copies_are_all_corrupt_is_counted_as_short() {
+    let mut rig = Rig::start("a@r/h b@r/h c@r/h").await;
+    let block = rig.committed_block("a b c").await;
+    for holder in ["a", "b", "c"] {
+        rig.rot(block, holder, 0b001);
+    }
+    for holder in ["a", "b", "c"] {
+        notice(&mut rig, block, holder).await;
+    }
+    rig.until("it is counted", |rig| rig.keeper.census().under_replicated_blocks == Some(1)).await;
+    rig.until("it is told", |rig| rig.keeper.census().is_damaged).await;
+}

@@ -1,0 +1,15 @@
+# A block whose copies were all corrupt showed in no status or metric
+
+**Showed.** A reader and `fsck` had found it lost. `status` said "not all counted yet" and gave no advice, and `pactfs_under_replicated_blocks` was left out.
+
+**Cause.** Corrupt copies stay listed until a good one is known, so the block was not counted as short; and while any is known, a zero is withheld.
+
+**Fix.** Blocks that corrupt copies leave short are counted, and `status` says so if one has no intact copy. Only a page of those copies is looked at, so the count is still a lower bound.
+
+**Test.** `a_block_whose_copies_are_all_corrupt_is_counted_as_short`, in `crates/keeper/tests/scenarios/rot.rs`, failed without the fix. The reproduction then exited 0.
+
+**Cost.** While copies are corrupt, each status reads up to a page of rows more.
+
+**Attempt to break it.** None yet.
+
+**Found by.** An independent tester of the operator's tools.
