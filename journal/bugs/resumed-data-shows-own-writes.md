@@ -5,7 +5,7 @@
 **Cause.** A resumed job gets a new snapshot, which holds its own commits. The comparison of what tasks saw allows for a job's own changes, and did so for `data` too.
 
 **Fix.** The picture of a job now knows which names and listings the job has changed itself. Before a resumed job publishes, all that its tasks saw through `data` is checked against that, and it fails if any was. Resuming is refused at once if a finished task has changed another's input.
-So the wrong answer has become [a refusal](job-that-changes-its-data-cannot-resume.md). What a task that was shown such a change wrote outside `$PACTFS_OUT` stays, as after any failure. A file that was written in place is noticed when it is looked at by name.
+So the wrong answer has become [a refusal](job-that-changes-its-data-cannot-resume.md). What a task that was shown such a change wrote outside `$PACTFS_OUT` stays, as after any failure.
 
 **Test.** `a_resumed_job_publishes_nothing_that_rests_on_being_shown_its_own_changes` has six jobs that must fail and two that must publish. Without the fix all published. The reproduction now exits 0.
 

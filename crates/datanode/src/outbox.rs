@@ -16,6 +16,10 @@ pub struct Outbox {
     new: BTreeSet<CopyId>,
     /// Copies whose transaction was open at their last verdict.
     waiting: BTreeSet<CopyId>,
+    /// Those of `new` that a check has found unlisted, as after this datanode was written off.
+    strays: BTreeSet<CopyId>,
+    /// Strays that were kept, and have yet to be read. Once a check has ended, good copies may be given up for ours.
+    unread: BTreeSet<CopyId>,
     /// Ordered deleted. Each is news once the store no longer has it.
     deleting: BTreeSet<CopyId>,
     missing: BTreeSet<CopyId>,
@@ -41,6 +45,8 @@ impl Outbox {
             store,
             new: BTreeSet::new(),
             waiting: BTreeSet::new(),
+            strays: BTreeSet::new(),
+            unread: BTreeSet::new(),
             deleting: BTreeSet::new(),
             missing: BTreeSet::new(),
             corrupt: BTreeSet::new(),
@@ -68,6 +74,8 @@ impl Outbox {
             }
         }
         remove_all(&mut self.new, &dropped);
+        remove_all(&mut self.strays, &dropped);
+        let is_settled = self.strays.is_empty() && self.unread.is_empty();
         let deleted = self.deleting.iter().filter(|copy| self.store.condition(**copy).is_none());
         News {
             stored,
@@ -76,7 +84,7 @@ impl Outbox {
             corrupt: first_items(&self.corrupt),
             fetched: first_items(&self.fetched),
             unfetched: first_items(&self.unfetched),
-            checked: self.checked.filter(|_| self.missing.len().max(self.corrupt.len()) <= ITEMS_MAX),
+            checked: self.checked.filter(|_| is_settled && self.missing.len().max(self.corrupt.len()) <= ITEMS_MAX),
             fetching: Vec::new(),
             probed: self.probed,
             has_more,
@@ -102,6 +110,9 @@ impl Outbox {
 
         for (stored, verdict) in news.stored.iter().zip(&orders.verdicts) {
             self.new.remove(&stored.copy);
+            if self.strays.remove(&stored.copy) && *verdict == Verdict::Keep {
+                self.unread.insert(stored.copy);
+            }
             match verdict {
                 Verdict::Keep => _ = self.waiting.remove(&stored.copy),
                 Verdict::Open => _ = self.waiting.insert(stored.copy),
@@ -127,7 +138,18 @@ impl Outbox {
         self.take_store_events();
         let kept =
             unlisted.iter().filter(|stored| !self.waiting.contains(&stored.copy) && self.new.insert(stored.copy));
-        kept.map(|stored| u64::from(stored.bytes)).sum()
+        let kept = Vec::from_iter(kept);
+        self.strays.extend(kept.iter().map(|stored| stored.copy));
+        kept.iter().map(|stored| u64::from(stored.bytes)).sum()
+    }
+
+    pub fn some_unread(&self) -> Vec<CopyId> {
+        first_items(&self.unread)
+    }
+
+    pub fn reading_ended(&mut self, read: &[CopyId], findings: Findings) {
+        remove_all(&mut self.unread, read);
+        self.corrupt.extend(findings.corrupt);
     }
 
     pub fn check_ended(&mut self, checked: Checked, findings: Findings) {

@@ -47,6 +47,7 @@ pub struct Reporter {
 enum Event {
     FetchEnded { block: BlockId, whole: Option<CopyId> },
     CheckEnded(Checked, Findings),
+    ReadingEnded(Vec<CopyId>, Findings),
     ProbePassed(Probe),
 }
 
@@ -56,6 +57,7 @@ struct Reporting {
     cue: Option<Cue>,
     fetches: BTreeMap<BlockId, (watch::Sender<Fetch>, Task)>,
     check: Option<(u64, Task)>,
+    reading: Option<Task>,
     probe: Option<Task>,
     events: mpsc::Sender<Event>,
     /// The last thing that went wrong, which is logged only once.
@@ -73,6 +75,7 @@ impl Reporter {
             cue: None,
             fetches: BTreeMap::new(),
             check: None,
+            reading: None,
             probe: None,
             events,
             trouble: None,
@@ -169,6 +172,7 @@ impl Reporting {
             self.start_check(check);
         }
         self.outbox.heard(news, &orders);
+        self.read_unread();
         if let Some(probe) = orders.probe.filter(|&probe| self.probe.is_none() && self.outbox.probed != Some(probe)) {
             self.start_probe(probe, orders.filesystem);
         }
@@ -201,6 +205,18 @@ impl Reporting {
         self.check = Some((id, self.node.work_host.spawn(checking)));
     }
 
+    fn read_unread(&mut self) {
+        let copies = if self.reading.is_none() { self.outbox.some_unread() } else { Vec::new() };
+        if copies.is_empty() {
+            return;
+        }
+        let (host, store, events) = (self.node.work_host.clone(), self.node.store.clone(), self.events.clone());
+        self.reading = Some(self.node.work_host.spawn(async move {
+            let findings = scrub::examine_each(&host, &store, copies.clone(), true).await;
+            _ = events.send(Event::ReadingEnded(copies, findings)).await;
+        }));
+    }
+
     fn start_probe(&mut self, probe: Probe, filesystem: FilesystemId) {
         let Reporter { work_host, disk, store, .. } = &self.node;
         let (host, disk, store, events) = (work_host.clone(), disk.clone(), store.clone(), self.events.clone());
@@ -231,6 +247,10 @@ impl Reporting {
             Event::FetchEnded { block, whole } => {
                 self.fetches.remove(&block);
                 self.outbox.fetch_ended(block, whole);
+            }
+            Event::ReadingEnded(copies, findings) => {
+                self.reading = None;
+                self.outbox.reading_ended(&copies, findings);
             }
             Event::ProbePassed(probe) => (self.probe, self.outbox.probed) = (None, Some(probe)),
             Event::CheckEnded(checked, findings) => {

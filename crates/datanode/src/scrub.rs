@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use pactfs_host::Host;
+use pactfs_types::CopyId;
 use pactfs_types::datanode::Refusal;
 use pactfs_types::keeper::Check;
 
@@ -39,6 +40,12 @@ pub async fn examine(host: &Host, store: &Arc<BlockStore>, check: Check) -> Find
     if read {
         copies.extend(unlisted(store, &check).iter().map(|stored| stored.copy));
     }
+    let mut findings = examine_each(host, store, copies, read).await;
+    findings.missing.retain(|copy| check.listed.binary_search(copy).is_ok());
+    findings
+}
+
+pub async fn examine_each(host: &Host, store: &Arc<BlockStore>, copies: Vec<CopyId>, read: bool) -> Findings {
     let examine_one = |copy| async move {
         loop {
             let result = match store.condition(copy) {
@@ -57,7 +64,7 @@ pub async fn examine(host: &Host, store: &Arc<BlockStore>, check: Check) -> Find
     while let Some((copy, result)) = results.next().await {
         match result {
             Ok(()) => {}
-            Err(Refusal::NoCopy) => findings.missing.extend(check.listed.binary_search(&copy).ok().map(|_| copy)),
+            Err(Refusal::NoCopy) => findings.missing.push(copy),
             Err(_) => findings.corrupt.push(copy),
         }
     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use pactfs_host::Instant;
 use pactfs_namespace::{Block, Draft};
 use pactfs_types::coordinator::Refusal;
-use pactfs_types::keeper::Response;
+use pactfs_types::keeper::{JUST_WRITTEN_OFF, Response};
 use pactfs_types::{BlockId, Error, NodeName};
 
 use crate::registry::{Datanode, Mark, Presence};
@@ -23,7 +23,8 @@ const ABANDONED_HEARTBEATS: u32 = 200;
 /// How far the look at every block has come.
 #[derive(Clone, Copy)]
 pub struct Forgetting {
-    began: Mark,
+    /// Of the probes, if it waits for any.
+    began: Option<Mark>,
     after: Option<BlockId>,
     asked_at: Instant,
 }
@@ -31,16 +32,23 @@ pub struct Forgetting {
 impl Shared {
     /// One page of the work of forgetting a datanode.
     pub async fn forget_page(self: &Arc<Self>, name: NodeName, force: bool) -> Result<Response, Refusal> {
+        // One that came back empty may only have had its disk unmounted.
+        let may_hold_more = |it: &Datanode| !it.row.draining || it.row.has_unlisted || !it.row.inventoried;
+        // A refusal is to change nothing, so it looks before it writes the datanode off, as well as after.
+        let has_copies = self.view().copies_on(name, None).next().is_some();
+        let is_next = |it: &Datanode| it.presence == Presence::Down && !it.row.written_off;
+        let must_look = !force && self.registry.read().is(name, |it| is_next(it) && (has_copies || may_hold_more(it)));
+        if must_look && let Some(doubt) = self.look_at_every_block(name, false)? {
+            return Ok(Response::Waiting(doubt));
+        }
         if let Some(doubt) = self.sequence(move |shared, draft| shared.unlist_page(draft, name, force)).await?? {
             return Ok(Response::Waiting(doubt));
         }
-        // One that came back empty may only have had its disk unmounted.
-        let may_hold_more =
-            self.registry.read().is(name, |it| !it.row.draining || it.row.has_unlisted || !it.row.inventoried);
-        if may_hold_more
-            && !force
-            && let Some(doubt) = self.look_at_every_block(name)?
-        {
+        if !force && let Some(doubt) = self.doubt_about_open_blocks(name) {
+            return Ok(Response::Waiting(doubt));
+        }
+        let must_look = !force && self.registry.read().is(name, may_hold_more);
+        if must_look && let Some(doubt) = self.look_at_every_block(name, true)? {
             return Ok(Response::Waiting(doubt));
         }
         let remove = move |shared: &Self, draft: &mut Draft| {
@@ -62,7 +70,11 @@ impl Shared {
             let mut registry = self.registry.write();
             let Some(datanode) = registry.get(name) else { return Ok(None) };
             match datanode.presence {
-                Presence::Down => registry.edit_row(draft, name, |row| row.written_off = true),
+                Presence::Down if datanode.row.written_off => {}
+                Presence::Down => {
+                    registry.edit_row(draft, name, |row| row.written_off = true);
+                    return Ok(Some(JUST_WRITTEN_OFF.to_owned()));
+                }
                 Presence::Presumed => return Ok(Some(format!("{name} may still be running"))),
                 Presence::Reporting => {
                     let why = format!("{name} is still reporting; drain it, stop it, wait 2 s, and forget it");
@@ -85,17 +97,17 @@ impl Shared {
     }
 
     /// Takes the next step. Returns `None` once no block needs `name`, or else what to wait for.
-    pub fn look_at_every_block(&self, name: NodeName) -> Result<Option<String>, Error> {
+    pub fn look_at_every_block(&self, name: NodeName, probes: bool) -> Result<Option<String>, Error> {
         let now = self.host.now();
         let is_fresh = |it: &Forgetting| now - it.asked_at < self.config.heartbeat * ABANDONED_HEARTBEATS;
-        let so_far = self.forgettings.lock().remove(&name).filter(is_fresh);
-        let (began, mut after) =
-            so_far.map_or_else(|| (self.registry.write().order_probes(), None), |it| (it.began, it.after));
+        let so_far = self.forgettings.lock().remove(&name).filter(|it| is_fresh(it) && it.began.is_some() == probes);
+        let (began, mut after) = so_far
+            .map_or_else(|| (probes.then(|| self.registry.write().order_probes()), None), |it| (it.began, it.after));
         let mut blocks = self.view().blocks(after);
         let mut doubt = None;
         for _ in 0..self.config.page * PAGES_PER_REQUEST {
             let Some((id, block)) = blocks.next() else { return Ok(None) };
-            doubt = self.doubt_about_others(name, id, &block, Some(began))?;
+            doubt = self.doubt_about_others(name, id, &block, began)?;
             if doubt.is_some() {
                 break;
             }

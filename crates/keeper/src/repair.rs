@@ -164,7 +164,8 @@ impl Shared {
         let (mut readers, holders) = (trusted(&need.intact), trusted(&need.holders));
         drop(registry);
         if readers.is_empty() {
-            if holders.len() < 2 || self.order_copies(need.clone(), None) != TopUp::Ordered(0) {
+            // A lone one is read again, since it may have failed for a passing reason.
+            if holders.len() >= 2 && self.order_copies(need.clone(), None) != TopUp::Ordered(0) {
                 return;
             }
             readers = holders;

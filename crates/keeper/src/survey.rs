@@ -104,10 +104,11 @@ impl Shared {
         if !self.registry.read().is(name, |datanode| datanode.row.written_off) {
             return Ok(());
         }
+        self.doubt_about_open_blocks(name).map_or(Ok(()), Err)?;
         let needed = |_| {
             format!("{name} is dead, and may hold the last copy of some blocks; start it or the other dead datanodes")
         };
-        self.look_at_every_block(name).map_err(needed)?.map_or(Ok(()), Err)
+        self.look_at_every_block(name, true).map_err(needed)?.map_or(Ok(()), Err)
     }
 
     /// Why a draining datanode still has copies.

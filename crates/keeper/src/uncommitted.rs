@@ -92,6 +92,19 @@ impl Shared {
         Some(self.order_copies(need, None))
     }
 
+    /// Names an open transaction with a block that none but written-off datanodes may have, and `name` among them.
+    pub fn doubt_about_open_blocks(&self, name: NodeName) -> Option<String> {
+        let is_held = |(_, block): &(&BlockId, &OpenBlock)| block.copies.iter().any(|copy| copy.datanode == name);
+        let held =
+            Vec::from_iter(self.uncommitted.lock().blocks.iter().filter(is_held).map(|(id, it)| (*id, it.clone())));
+        let is_stranded = |(id, block): &&(BlockId, OpenBlock)| {
+            let can_commit = receipts::judge(&self.registry.read(), &self.bad_copies.lock(), &block.copies).is_some();
+            !can_commit && self.need_of(*id, block).is_none() && !self.has_ended(id.txn)
+        };
+        let (id, _) = held.iter().find(is_stranded)?;
+        Some(format!("{name} may hold the last copy of a block of open transaction {}", id.txn))
+    }
+
     fn need_of(&self, id: BlockId, block: &OpenBlock) -> Option<Need> {
         let (registry, bad_copies) = (self.registry.read(), self.bad_copies.lock());
         if receipts::judge(&registry, &bad_copies, &block.copies).is_some() {

@@ -34,6 +34,8 @@ use crate::{BlockId, CopyId, FilesystemId, Incarnation, NodeName, Position, Reig
 
 /// The most items in any one list of a report or of orders.
 pub const ITEMS_MAX: usize = 4096;
+/// What [`Response::Waiting`] says when a request to forget a datanode has made its first change.
+pub const JUST_WRITTEN_OFF: &str = "it is written off, and its blocks are being copied elsewhere";
 
 /// What a datanode's next report must quote, to be heard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

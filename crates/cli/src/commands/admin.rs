@@ -94,11 +94,10 @@ impl Admin {
             }
         };
         let is_draining = matches!(request, keeper::Request::Survey { only: Some(_), .. });
-        see_through(client, request).await.map_err(|error| match is_draining {
-            true => {
-                Error::unknown(format!("the drain has begun, and goes on; ask again to wait for it ({error:#})")).into()
-            }
-            false => error,
+        let mut begun = is_draining.then_some("the drain has begun, and goes on; ask again to wait for it");
+        see_through(client, request, &mut begun).await.map_err(|error| match begun {
+            Some(begun) => Error::unknown(format!("{begun} ({error:#})")).into(),
+            None => error,
         })?;
         if is_wait_safe && is_one_machine(&client.datanodes().await.unwrap_or_default()) {
             done = "it is safe to take one disk, or a machine without datanodes; those are all on one".to_owned();
@@ -112,8 +111,9 @@ fn is_one_machine(datanodes: &[DatanodeInfo]) -> bool {
     BTreeSet::from_iter(in_service.map(|datanode| &datanode.host)).len() == 1
 }
 
-/// Repeats `request` until the keeper says that its work is done, and shows what it waits for.
-async fn see_through(client: &Client, mut request: keeper::Request) -> Result<()> {
+/// Repeats `request` until the keeper says that its work is done, and shows what it waits for. `begun` tells of what
+/// would have changed even if it failed.
+async fn see_through(client: &Client, mut request: keeper::Request, begun: &mut Option<&str>) -> Result<()> {
     let (progress, mut logged_at) = (output::progress(None, "{spinner} {msg}"), Instant::now());
     loop {
         let why = match ask_keeper(client, request.clone()).await? {
@@ -127,6 +127,9 @@ async fn see_through(client: &Client, mut request: keeper::Request) -> Result<()
             }
             _ => bail!(UNEXPECTED),
         };
+        if why == keeper::JUST_WRITTEN_OFF {
+            *begun = Some("the datanode is written off, but not forgotten; ask again");
+        }
         if progress.is_hidden() && logged_at.elapsed() >= LOG_PAUSE {
             logged_at = Instant::now();
             eprintln!("still waiting: {why}");

@@ -245,3 +245,15 @@ fn three_copies_that_each_have_the_only_good_instance_of_a_chunk_are_mended() {
         for name in dn1 dn2 dn3; do pactfs cluster start --dir cluster $name; done; pactfs admin wait-safe; pactfs fsck");
     assert!(cluster.cat("/data") == data);
 }
+
+#[test]
+fn a_datanode_that_was_given_up_reads_the_copies_that_it_brings_back() {
+    let rot_while_away = |cluster: &Cluster| {
+        cluster.kill("dn1").unwrap();
+        eventually("it is forgotten", || cluster.try_sh("pactfs admin forget dn1").code == Some(0));
+        segments(cluster, "dn1").iter().for_each(|file| file.write_all_at(&[0; 100], 100_000).unwrap());
+        cluster.start("dn1").unwrap();
+        eventually("it is back", || cluster.json("blocks /data")[0]["datanodes"].as_array().unwrap().len() == 2);
+    };
+    is_made_up_for(rot_while_away, WAIT_SAFE);
+}

@@ -57,11 +57,13 @@ pub enum Sighting {
     Listing(FsPath, Aspect, Digest),
     /// One that led past a missing name, or to what the task itself had put there.
     Question(FsPath, Aspect),
-    /// Of snapshots, or of the note of what another sighting has found.
+    /// Of snapshots, or of the note of what another sighting has found. With [`WRITTEN`], the task changes that in place.
     Other(Look, Digest),
     /// Of each folder that it has passed, in a tree that it removes whole. These come last.
     Removed(FsPath, InodeId),
 }
+
+const WRITTEN: Aspect = Aspect::Target;
 
 /// How much a task has made of a name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -93,8 +95,12 @@ impl Reads {
     }
 
     pub fn has_looked(&self) -> bool {
-        let is_look =
-            |sighting: &Arc<Sighting>| !matches!(**sighting, Sighting::Name(.., Heed::Passed) | Sighting::Removed(..));
+        let is_look = |sighting: &Arc<Sighting>| {
+            !matches!(
+                **sighting,
+                Sighting::Name(.., Heed::Passed) | Sighting::Removed(..) | Sighting::Other(Look::At(_, WRITTEN), _)
+            )
+        };
         self.is_partial || self.filed.is_some() || self.seen.iter().chain(&self.pinned).any(is_look)
     }
 

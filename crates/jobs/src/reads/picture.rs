@@ -11,7 +11,7 @@ use pactfs_types::op::SYSTEM_FOLDER;
 use pactfs_types::{FsPath, InodeId, PATH_BYTES_MAX, Position, TxnId};
 
 use super::digests::{Digest, NOTHING, Thing, Version, is_listing};
-use super::{Heed, Left, Reads, Sighting};
+use super::{Heed, Left, Reads, Sighting, WRITTEN};
 
 const BYTES_MAX: usize = 192 << 20;
 /// What a name or a question takes in memory beside its text.
@@ -32,6 +32,8 @@ pub(super) struct Picture {
     pub notes: HashMap<Holds, Digest>,
     pub snapshots: BTreeSet<(Look, Digest)>,
     transactions: HashSet<TxnId>,
+    /// What the job has changed in place.
+    written: HashSet<Holds>,
     /// In the order in which they were met.
     meddling: Vec<(Look, Meddled)>,
     /// Missing parents that may have been merged with a folder that no task has seen.
@@ -354,7 +356,10 @@ impl Picture {
             Sighting::Listing(path, aspect, _) => (path, Thing::Folder, Some(*aspect)),
             _ => return None,
         };
-        if matches!(thing, Thing::File(_, version) if self.transactions.contains(&version.changed_by)) {
+        let holds = if let Thing::File(inode, _) = thing { Some(Holds::File(inode)) } else { self.holds_at(path) };
+        if holds.is_some_and(|holds| self.written.contains(&holds))
+            || matches!(thing, Thing::File(_, version) if self.transactions.contains(&version.changed_by))
+        {
             return Some(path);
         }
         let (mut folder, mut names) = (ROOT, path.names().peekable());
@@ -399,6 +404,12 @@ impl Picture {
                 self.ask(path, *aspect);
             }
             Sighting::Question(path, aspect) => self.ask(path, *aspect),
+            Sighting::Other(Look::At(path, WRITTEN), _) => {
+                self.written.extend(self.holds_at(path));
+                if let Some(folder) = path.parent().and_then(|parent| self.folder_at(&parent)) {
+                    self.folders[folder].own_change[1] += 1;
+                }
+            }
             Sighting::Other(Look::At(path, aspect), note) => {
                 if let Some(holds @ (Holds::Folder(_) | Holds::File(_))) = self.holds_at(path)
                     && self.notes.entry(holds).or_insert(*note) != note

@@ -11,8 +11,8 @@ use pactfs_client::{Aspect, Deed, Footprint, Look};
 use pactfs_types::op::{Entry, Kind, SYSTEM_FOLDER};
 use pactfs_types::{FsPath, Result};
 
-use super::digests::{Ask, Thing, answers, find, is_listing, list};
-use super::{Heed, Left, Reads, Sighting};
+use super::digests::{Ask, NOTHING, Thing, answers, find, is_listing, list};
+use super::{Heed, Left, Reads, Sighting, WRITTEN};
 
 /// As in following a path.
 const LINKS_FOLLOWED_MAX: u32 = 40;
@@ -38,11 +38,13 @@ struct Sketch {
     /// What it has taken for folders, for want of having asked.
     unknown: BTreeSet<String>,
     nodes: Vec<Node>,
-    /// These four go by where things were before the transaction.
+    /// These five go by where things were before the transaction.
     heeded: BTreeMap<String, Heed>,
     looks: BTreeSet<(String, Aspect)>,
     /// The folders that have been used, in trees that have been removed whole.
     removed: BTreeSet<String>,
+    /// What is older, and has been given other bytes or attributes.
+    written: BTreeSet<String>,
     /// How often each has been looked up in vain.
     misses: BTreeMap<String, usize>,
     questions: BTreeSet<(String, Aspect)>,
@@ -91,9 +93,18 @@ pub(super) async fn retrace(now: &impl Ask, own: &impl Ask, footprint: Footprint
 
 /// The name itself, with no link on the way to it.
 pub(super) async fn real_name(now: &impl Ask, path: &FsPath) -> Result<FsPath> {
+    real_path(now, path, Aspect::Name, Walk::ToName).await
+}
+
+/// What it leads to, likewise.
+pub(super) async fn real_target(now: &impl Ask, path: &FsPath) -> Result<FsPath> {
+    real_path(now, path, Aspect::Target, Walk::ThroughLinks).await
+}
+
+async fn real_path(now: &impl Ask, path: &FsPath, aspect: Aspect, walk: Walk) -> Result<FsPath> {
     let (path, mut footprint) = (path.clone().without_final_slash(), Footprint::default());
-    footprint.note_look(&path, Aspect::Name);
-    let place = Sketch::of(now, &footprint).await?.map(|mut it| it.walk(&path, Walk::ToName, Heed::Looked));
+    footprint.note_look(&path, aspect);
+    let place = Sketch::of(now, &footprint).await?.map(|mut it| it.walk(&path, walk, Heed::Looked));
     Ok(place.and_then(|place| parse(&place.path)).unwrap_or(path))
 }
 
@@ -268,9 +279,13 @@ impl Sketch {
     }
 
     fn make_if_missing(&mut self, path: &FsPath, walk: Walk, kind: Kind) {
-        if let Place { slot, node: None, .. } = self.walk(path, walk, Heed::Passed) {
-            let made = self.add(Node::new(kind, None));
-            self.set(slot, Some(made));
+        let Place { slot, node, .. } = self.walk(path, walk, Heed::Passed);
+        match node.map(|node| &self.nodes[node]) {
+            Some(Node { origin, is_copy, .. }) => self.written.extend(origin.clone().filter(|_| !is_copy)),
+            None => {
+                let made = self.add(Node::new(kind, None));
+                self.set(slot, Some(made));
+            }
         }
     }
 
@@ -491,6 +506,8 @@ impl Sketch {
             let sum = list(now, &folder, aspect, None, note).await?;
             seen.insert(Sighting::Listing(folder, aspect, sum));
         }
+        let written = self.written.iter().filter_map(|path| outer(path));
+        seen.extend(written.map(|path| Sighting::Other(Look::At(path, WRITTEN), NOTHING)));
         let removed = Vec::from_iter(self.removed.iter().filter_map(|path| outer(path)));
         find(now, &removed, |index, found| {
             seen.extend(found.map(|stat| Sighting::Removed(removed[index].clone(), stat.inode)));

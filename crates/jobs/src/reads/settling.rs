@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::digests::{Ask, Digest, NOTHING, Thing, answers, find, is_listing, way_to};
 use super::picture::{Answer, Holds, Picture, ROOT, Slot};
 use super::remains::first_changed;
-use super::retracing::real_name;
+use super::retracing::{real_name, real_target};
 use super::{Heed, Reads, Sighting};
 
 /// What a path takes in memory beside its text.
@@ -124,7 +124,20 @@ impl Settled {
                 Answer::Missing(name) if is_published(&name.parse()?) => {
                     self.expected.insert((Look::At(path, *aspect), NOTHING));
                 }
-                Answer::Unknown if picture.displaced.contains(question) => unknown.push(Look::At(path, *aspect)),
+                Answer::Unknown if picture.displaced.contains(question) => {
+                    // The job's link may lead to its output, which is left out only by its own path.
+                    let real = if output.is_some() && is_listing(*aspect) {
+                        real_target(now, &path).await?
+                    } else {
+                        path.clone()
+                    };
+                    if output.is_none_or(|output| real.below(output).is_none()) {
+                        unknown.push(Look::At(
+                            if is_published(&real) && is_listing(*aspect) { real } else { path },
+                            *aspect,
+                        ));
+                    }
+                }
                 _ => {}
             }
         }

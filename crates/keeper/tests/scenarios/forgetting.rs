@@ -134,3 +134,47 @@ async fn a_dead_datanode_is_not_called_drained_while_it_may_hold_a_block_that_th
         rig.rounds(1).await;
     }
 }
+
+#[tokio::test]
+async fn a_refusal_to_forget_a_datanode_changes_nothing() {
+    let mut rig = Rig::start(FOUR).await;
+    let blocks = rig.committed_blocks(11, "a c d").await;
+    let last = rig.committed_block("a b").await;
+    rig.set_copies(last, 2);
+    rig.config.fetches_max = 0;
+    rig.fail_over();
+    rig.rounds(3).await;
+    rig.stop("a").await;
+    rig.stop("b").await;
+    assert!(refusal(&mut rig, forget("a", false)).await.contains("--force"));
+    rig.rounds(20).await;
+    assert!(blocks.iter().all(|&block| rig.listed(block) == "a c d"));
+    rig.restart("b");
+    rig.rounds(3).await;
+    rig.ask_until(forget("a", false)).await;
+}
+
+#[tokio::test]
+async fn nor_is_a_dead_datanode_drained_or_forgotten_while_it_has_the_last_copy_of_an_open_transactions_block() {
+    let mut rig = Rig::start(FOUR).await;
+    (rig.config.grace, rig.config.fetches_max) = (Duration::ZERO, 0);
+    rig.fail_over();
+    rig.rounds(3).await;
+    let block = rig.store_block("a b");
+    rig.rounds(10).await;
+    rig.stop("a").await;
+    rig.stop("b").await;
+    rig.wipe("b");
+    rig.restart("b");
+    rig.rounds(10).await;
+    rig.ask(Request::Drain(name("a"))).await.unwrap();
+    let drained = Request::Survey { only: Some(name("a")), so_far: None };
+    for mut request in [drained.clone(), forget("a", false)] {
+        for _ in 0..50 {
+            assert!(rig.ask_again(&mut request).is_none(), "an operator is told to go ahead");
+            rig.rounds(1).await;
+        }
+    }
+    rig.abort(block);
+    rig.ask_until(drained).await;
+}

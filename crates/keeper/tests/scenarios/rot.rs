@@ -41,6 +41,23 @@ async fn three_copies_with_one_good_chunk_each_are_mended() {
 }
 
 #[tokio::test]
+async fn the_last_copy_is_read_again_after_one_read_of_it_has_failed() {
+    let mut rig = Rig::start(FOUR).await;
+    rig.config.fetches_max = 0;
+    rig.fail_over();
+    rig.rounds(3).await;
+    let block = rig.committed_block("a b").await;
+    rig.stop("a").await;
+    rig.wipe("a");
+    rig.restart("a");
+    notice(&mut rig, block, "b").await;
+    rig.until("one copy is left", |rig| rig.listed(block) == "b").await;
+    rig.config.fetches_max = 1;
+    rig.fail_over();
+    rig.until("it has been copied", |rig| rig.intact_copies(block) > 1).await;
+}
+
+#[tokio::test]
 async fn a_corrupt_copy_that_no_row_lists_is_kept_for_its_good_chunks() {
     let mut rig = Rig::start(FOUR).await;
     let block = rig.committed_block("a b").await;

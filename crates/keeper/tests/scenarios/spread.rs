@@ -228,3 +228,18 @@ async fn compaction_gives_up_no_copy_on_a_machine_that_is_full() {
     }
     panic!("it is not compacted once there is room");
 }
+
+#[tokio::test]
+async fn a_dead_datanode_has_no_say_in_which_rack_its_machine_is() {
+    for (old, new) in [(1, 2), (2, 1)] {
+        let mut rig = Rig::start(&format!("dead@{old}/l a@{new}/l b@{new}/m x@{old}/r")).await;
+        rig.config.grace = Duration::ZERO;
+        rig.fail_over();
+        rig.rounds(3).await;
+        let old = rig.committed_block("dead b x").await;
+        rig.stop("dead").await;
+        rig.until("it is written off", |rig| !rig.listed(old).contains("dead")).await;
+        let block = rig.store_block("a b");
+        assert!(!rig.commit(block, "a b"));
+    }
+}

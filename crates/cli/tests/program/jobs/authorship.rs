@@ -353,3 +353,17 @@ fn what_others_put_in_a_folder_that_a_job_has_added_to_one_that_it_listed_makes_
     }
     assert!(misjudged.is_empty(), "{misjudged:?}");
 }
+
+#[test]
+fn a_job_is_not_stale_for_its_own_link_to_its_output_in_a_folder_that_it_listed() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    for (name, target) in [("direct", "/out/direct"), ("above", "/out")] {
+        let command =
+            format!("replace = true\nmap.command = 'pactfs ls /{name}; pactfs ln -s {target} /{name}/latest'");
+        let run = format!("pactfs job run {}", rig.spec(name, "/in", &command));
+        rig.put(&format!("/{name}/sample"), "x\n");
+        check_says(&rig.sh(&format!("{run}; {run}")), &["up to date"]);
+        check_says(&rig.sh(&format!("pactfs rm /{name}/latest; {run} --again; {run}")), &["up to date"]);
+    }
+}

@@ -313,6 +313,8 @@ fn a_resumed_job_publishes_nothing_that_rests_on_being_shown_its_own_changes() {
         ("removed", false, "pactfs rm $D/ref", "cat $S/ref || true"),
         ("moved", false, "pactfs mv $D/done $D/moved", "cat $S/moved/old || true"),
         ("listed", false, "pactfs cp $D/ref $D/done/new", "ls $S/done"),
+        ("closed", false, "pactfs chmod 600 $D/ref", "stat $S/ref"),
+        ("hidden", false, "echo own | pactfs write --append $D/ref", "cat $S/ref"),
         ("input", false, "echo own | pactfs put - $D/in/1", "true"),
     ] {
         ["ref", "done/old", "in/0", "in/1"].iter().for_each(|file| rig.put(&format!("/{name}/{file}"), "x\n"));
@@ -321,6 +323,9 @@ fn a_resumed_job_publishes_nothing_that_rests_on_being_shown_its_own_changes() {
              map.command = 'S=$PACTFS_DATA$D; [ $PACTFS_TASK = 0 ] || {{ [ -e $LOCAL/{name} ] && {{ {map}; }}; }}'"
         );
         rig.refused(&format!("pactfs job run {}", rig.spec(name, &format!("/{name}/in"), &stages)));
+        if name == "hidden" {
+            rig.sh("echo other | pactfs write --append /hidden/ref");
+        }
         let resumed = rig.try_sh(&format!("touch local/{name}; pactfs job resume {name}"));
         if resumed.code != Some(0) {
             check_says(&resumed.stderr, &[&format!("the job itself changed /{name}/"), "--again"]);

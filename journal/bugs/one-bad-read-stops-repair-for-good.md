@@ -1,0 +1,15 @@
+# One failed read of a block's last copy stopped its repair for good
+
+**Showed.** With two copies, one datanode was lost, and one read of the other failed for a passing reason. After 150 s no second copy had been ordered. An `fsck` set it going.
+
+**Cause.** A lone copy that was taken for corrupt was never read again.
+
+**Fix.** Its holder is told to read it again, as is done when there are several.
+
+**Test.** `the_last_copy_is_read_again_after_one_read_of_it_has_failed` failed without the fix. The reproduction now exits 0.
+
+**Cost.** A lone copy that really is corrupt is read again at each retry.
+
+**Attempt to break it.** None yet.
+
+**Found by.** An independent tester of the core.

@@ -1,0 +1,15 @@
+# Unread copies still took the place of good ones, if they spread a block or another holder was away
+
+**Showed.** As in [the bug before](returning-copies-displace-good-ones.md), with a good holder away for 7 s, or the good copies on one machine. 433 to 815 of 12,000 blocks went with one more disk.
+
+**Cause.** In those cases the returning copy is rightly kept. But it was counted on without having been read.
+
+**Fix.** A datanode reads each copy that a check found unlisted and that it was told to keep, before it says that the check has ended. Until then it is not trusted, so no good copy is given up for one of its own, and `wait-safe` waits.
+
+**Test.** `a_datanode_that_was_given_up_reads_the_copies_that_it_brings_back` failed without the fix. The reproduction now exits 0 in both its modes.
+
+**Cost.** After a datanode that was written off returns, `wait-safe` waits for it to read all that it keeps. If it restarts meanwhile, the rest go unread, and their rot is like any that nobody has met.
+
+**Attempt to break it.** None yet.
+
+**Found by.** An independent tester of the fix before it.
