@@ -1,11 +1,11 @@
 //! Publication: one transaction, with the submitter's rights, that renames a job's output into place.
 
 use pactfs_client::{Client, Files};
-use pactfs_types::op::{Answer, AttributeChange, Kind, Op, Removal, Stat};
-use pactfs_types::{Error, Result};
+use pactfs_types::op::{Answer, AttributeChange, Detail, Kind, Op, Removal, Stat};
+use pactfs_types::{Error, FsPath, Result};
 
 use super::inputs::is_absence;
-use super::ledger::{Ledger, encode, folder, stat};
+use super::ledger::{Ledger, encode, folder, persist, stat};
 use super::provenance::{InputDigest, Publication};
 use crate::JobState;
 use crate::job::Job;
@@ -37,6 +37,9 @@ impl Ledger {
         inputs: InputDigest,
         read_data: bool,
     ) -> Result<JobState> {
+        if job.spec.replace {
+            persist(&self.host, || check_no_link_is_broken(submitter, job)).await?;
+        }
         self.transact(submitter, |txn| async move {
             let (id, output) = (job.id, &job.spec.output);
             let looks = [id.work(), job.published(), id.cancelled(), id.out(), output.clone()].map(stat);
@@ -86,6 +89,72 @@ pub(super) async fn rehearse(submitter: &Client, spec: &Spec) -> Result<Inherite
         _ => None,
     };
     Ok(Inherited { group, copies })
+}
+
+/// A link in the new output may lead to the only copy of a file, in the old one. Whether the new one has a file of that name is
+/// known only once all tasks have finished. So if it has links, this publishes it in a transaction that it never commits.
+async fn check_no_link_is_broken(submitter: &Client, job: &Job) -> Result<()> {
+    let (now, output) = (submitter.consistent().await?, &job.spec.output);
+    if unless_refused(now.lstat(output).await)?.is_none() {
+        return Ok(());
+    }
+    let (mut unlisted, mut rehearsal) = (vec![(job.id.out(), output.clone(), None)], None);
+    while let Some((folder, published, after)) = unlisted.pop() {
+        // Tasks may leave folders that even their owner cannot list, and the job may have ended.
+        let Some(page) = unless_refused(now.list_page(&folder, after, Detail::Stats).await)? else { continue };
+        let last = page.entries.last().filter(|_| page.more);
+        unlisted.extend(last.map(|last| (folder.clone(), published.clone(), Some(last.name.clone()))));
+        let mut links = Vec::new();
+        for entry in page.entries {
+            let (Ok(path), Ok(lasting)) = (folder.join(&entry.name), published.join(&entry.name)) else { continue };
+            match entry.stat.and_then(|stat| stat.target) {
+                Some(target) => links.extend(spelt_out(&published, &target).map(|target| (lasting, target))),
+                None => unlisted.extend((entry.kind == Kind::Dir).then_some((path, lasting, None))),
+            }
+        }
+        if links.is_empty() {
+            continue;
+        }
+        let txn = match &mut rehearsal {
+            Some(txn) => txn,
+            None => {
+                let (txn, mut step) = (submitter.begin().await?, make_way(&job.spec, true)?);
+                step.push(Op::Rename { from: job.id.out(), to: output.clone(), replace: false });
+                // Publication itself will say why not.
+                let Some(_) = unless_refused(txn.run(step).await)? else { return Ok(()) };
+                rehearsal.insert(txn)
+            }
+        };
+        let follow = |path: &FsPath| vec![Op::Stat { path: path.clone(), follow: true }];
+        let before = now.run_steps(links.iter().map(|(_, target)| follow(target)).collect()).await?;
+        let afterwards = txn.run_steps(links.iter().map(|(link, _)| follow(link)).collect()).await?;
+        for ((link, target), (before, afterwards)) in links.iter().zip(before.into_iter().zip(afterwards)) {
+            if unless_refused(before)?.is_some() && unless_refused(afterwards)?.is_none() {
+                return Err(Error::invalid(format!(
+                    "{link:.200} is a link to {target:.200}, which publication replaces, so it would lead nowhere; \
+                     copy what is to be kept of the old output"
+                )));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Gives nothing for an error that trying again would not mend.
+fn unless_refused<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if !error.kind.ends_transaction() => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// The target of a link in `folder` as a path, taking each `..` to undo the name before it.
+fn spelt_out(folder: &FsPath, target: &str) -> Option<FsPath> {
+    let start = if target.starts_with('/') { FsPath::root() } else { folder.clone() };
+    target.split('/').try_fold(start, |path, name| match name {
+        ".." => Some(path.parent().unwrap_or(path)),
+        name => path.join(name).ok(),
+    })
 }
 
 fn make_way(spec: &Spec, occupied: bool) -> Result<Vec<Op>> {

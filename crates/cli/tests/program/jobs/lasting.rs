@@ -53,3 +53,20 @@ fn what_is_meant_for_the_folder_above_the_output_is_not_thrown_away() {
     check_says(&rig.refused(&format!("pactfs job run {spec}")), &["a.txt", "thrown away"]);
     assert_eq!(rig.cat("/raw/a"), b"only copy");
 }
+
+#[test]
+fn replacing_an_output_destroys_nothing_that_the_new_one_links_to() {
+    let rig = Rig::new(1, 2);
+    rig.put("/in", "x\n");
+    rig.put("/out/job/a", "only copy");
+    rig.sh("pactfs ln -s /out/job /alias");
+    let stages = |command| format!("replace = true\nmap = {{ outputs = ['*'], command = '{command}' }}");
+    for command in ["ln -s /out/job/a .", "ln -s /alias/a b", "mkdir d; ln -s ../../job/a d/a"] {
+        let spec = rig.spec("job", "/in", &stages(command));
+        check_says(&rig.refused(&format!("pactfs job run {spec}")), &["is a link to", "publication replaces"]);
+        assert_eq!(rig.cat("/out/job/a"), b"only copy");
+    }
+    let sound = stages("echo new > a; ln -s /out/job/a latest; ln -s /in source; ln -s /out/job/never later");
+    rig.sh(&format!("pactfs job run {}", rig.spec("job", "/in", &sound)));
+    assert_eq!(rig.sh("pactfs cat /out/job/latest /out/job/source"), "new\nx\n");
+}
