@@ -45,7 +45,8 @@ pub enum Request {
     /// With an `id`, it is about that job even if the name has passed to another. Answered by `Job`; with `hold`, only
     /// once the job ends or [`HOLD_TIME`] has passed.
     Status { job: WhichJob, id: Option<String>, hold: bool },
-    /// About a published job: in all respects, or only in what its tasks saw beside their input. Answered by `Staleness`.
+    /// About a published job: in all respects, or only in what its tasks, and those of the jobs that it waited for, saw
+    /// beside their input. Answered by `Staleness`.
     Check { job: WhichJob, id: String, only_reads: bool },
     /// Answered by `Job`, once it has ended.
     Cancel { job: WhichJob, holder: Option<JobId> },

@@ -8,6 +8,7 @@
 //! | failed only by waiting | makes a new one | makes a new one | resumes it | cancels it |
 //! | failed, or was cancelled | makes a new one | makes a new one | is refused | changes nothing |
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -271,10 +272,35 @@ impl Active {
     ) -> Result<Difference> {
         match self.settled(name).await? {
             Some(named) if named.status.id == id && named.status.state == JobState::Published => {
-                self.compare(user, &named, only_reads).await
+                match self.compare(user, &named, only_reads).await? {
+                    None if only_reads => self.compare_chain(user, &named).await,
+                    difference => Ok(difference),
+                }
             }
             _ => Ok(None),
         }
+    }
+
+    /// Compares the reads of the jobs that `last` has waited for, directly or not. Whoever joined those with `submit`
+    /// could not be told of them.
+    async fn compare_chain(&self, user: &User, last: &Named) -> Result<Difference> {
+        let (mut unseen, mut seen) = (last.predecessors.clone(), BTreeSet::new());
+        while let Some(Awaited { name, id }) = unseen.pop() {
+            if !seen.insert(id.clone()) {
+                continue;
+            }
+            let Some(named) = self.ledger.named(&JobName { name: name.clone(), ..last.name() }).await? else {
+                continue;
+            };
+            if named.status.id != id || named.status.ended_ms < Some(last.status.submitted_ms) {
+                continue;
+            }
+            if let Some(why) = self.compare(user, &named, true).await? {
+                return Ok(Some(format!("the job {name}, which it comes after, must run again first: {why}")));
+            }
+            unseen.extend(named.predecessors);
+        }
+        Ok(None)
     }
 
     async fn compare(&self, user: &User, named: &Named, only_reads: bool) -> Result<Difference> {

@@ -169,6 +169,37 @@ fn joining_a_running_job_does_not_answer_with_an_old_reference() {
 }
 
 #[test]
+fn joining_the_end_of_a_running_chain_does_not_answer_with_an_old_reference() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    let join_chain = |names: &[&str], is_corrected: bool| {
+        rig.put("/ref", "wrong\n");
+        rig.arm("publishing");
+        let mut spec = rig.spec(names[0], "/in", "map.command = 'pactfs cat /ref'");
+        rig.sh(&format!("pactfs job submit {spec}"));
+        rig.reach("publishing");
+        for pair in names.windows(2) {
+            let stages = format!("after = ['{}']\nmap.command = 'cat'", pair[0]);
+            spec = rig.spec(pair[1], &format!("/out/{}", pair[0]), &stages);
+            rig.sh(&format!("pactfs job submit {spec}"));
+        }
+        if is_corrected {
+            rig.put("/ref", "corrected\n");
+        }
+        rig.arm("holding-status");
+        let joined = rig.spawn(&format!("pactfs job run {spec}"));
+        rig.reach("holding-status");
+        rig.release("publishing");
+        rig.release("holding-status");
+        joined.wait_with_output().unwrap()
+    };
+    assert_eq!(join_chain(&["first", "second"], false).status.code(), Some(0));
+    let joined = join_chain(&["index", "align", "call"], true);
+    check_says(&String::from_utf8_lossy(&joined.stderr), &["job index", "/ref has changed", "--again"]);
+    assert_eq!(joined.status.code(), Some(1));
+}
+
+#[test]
 fn a_job_that_is_retired_while_its_name_is_looked_up_is_not_taken_to_be_running() {
     let rig = Rig::new(1, 1);
     rig.put("/in", "x\n");
