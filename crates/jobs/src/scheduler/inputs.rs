@@ -83,6 +83,7 @@ impl Walk<'_> {
                 }
             }
         }
+        matches.retain(|(_, node)| node.is_folder || !glob.must_be_folder());
         Ok(matches)
     }
 

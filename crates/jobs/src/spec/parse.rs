@@ -140,7 +140,7 @@ impl Source {
         }
         Ok(Spec {
             name: name.clone(),
-            input: written.input.get_ref().iter().map(|input| self.path(input)).collect::<Result<_, _>>()?,
+            input: written.input.get_ref().iter().map(|input| self.input(input)).collect::<Result<_, _>>()?,
             format: written.format,
             split_bytes: written.split.as_ref().map(|split| self.size("split", split)).transpose()?,
             output,
@@ -235,6 +235,14 @@ impl Source {
             toml::Value::String(text) if !text.contains('\0') => Ok((name.to_owned(), text.clone())),
             toml::Value::Integer(number) => Ok((name.to_owned(), number.to_string())),
             _ => self.mistake(value, format!("{name} must be a whole number, or a string with no NUL in it")),
+        }
+    }
+
+    /// A final slash has a glob match only folders. Elsewhere it makes no other spec.
+    fn input(&self, text: &Spanned<String>) -> Result<FsPath, Mistake> {
+        match text.get_ref().contains(['*', '?', '[']) {
+            true => text.get_ref().parse().or_else(|error| self.mistake(text, error)),
+            false => self.path(text),
         }
     }
 

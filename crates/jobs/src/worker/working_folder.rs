@@ -108,6 +108,10 @@ impl WorkingFolder {
             paths.sort();
             paths.dedup();
         }
+        if output.ends_with('/') || output.ends_with("/.") {
+            // A link is never followed, and may stand for a folder.
+            paths.retain(|path| !matches!(self.look(path), Ok(Some(found)) if !found.is_dir() && !found.is_symlink()));
+        }
         Ok(paths)
     }
 
@@ -243,6 +247,12 @@ mod tests {
         for (output, says) in [("link/y.bam", "nothing"), ("*.vcf", "nothing"), ("p*", "FIFO"), ("odd", "UTF-8")] {
             assert!(find(output).contains(says), "{output}: {}", find(output));
         }
+    }
+
+    #[test]
+    fn an_entry_with_a_final_slash_matches_no_file() {
+        let (_dir, folder) = folder_made_by("mkdir a; touch a/x scratch; ln -s a link");
+        assert_eq!(Vec::from_iter(folder.find(&["*/".to_owned()]).unwrap().into_keys()), ["a", "a/x", "link"]);
     }
 
     #[test]

@@ -92,3 +92,17 @@ fn a_job_reads_the_output_that_it_replaces_only_if_its_input_names_that() {
     rig.sh(&format!("pactfs job run --again {}", rig.spec("inside", "/out/inside/part-*", stages)));
     assert_eq!(rig.output("inside"), "x\n");
 }
+
+#[test]
+fn a_glob_with_a_final_slash_matches_only_folders() {
+    let rig = Rig::new(1, 2);
+    rig.put("/runs/a/reads", "A\n");
+    rig.put("/store/reads", "B\n");
+    rig.put("/runs/merged", "A\nB\n");
+    rig.sh("pactfs ln -s /store /runs/b; pactfs ln -s merged /runs/latest");
+    assert_eq!(rig.run("folders", "/runs/*/", "map.command = 'cat'"), "A\nB\n");
+    assert!(
+        rig.sh(&format!("pactfs job run {} 2>&1", rig.spec("folders", "/runs/*/", "map.command = 'cat'")))
+            .contains("up to date")
+    );
+}
