@@ -10,6 +10,7 @@ use pactfs_types::{ErrorKind, Result};
 use super::active::Active;
 use super::board::TICK;
 use super::ledger::{await_room, encode, persist};
+use super::publication::{Inherited, rehearse};
 use crate::JobState;
 use crate::job::{Awaited, Job, JobName};
 use crate::waypoint::waypoint;
@@ -21,7 +22,12 @@ impl Active {
             let endings = job.awaited.iter().map(|awaited| Box::pin(self.await_ending(&job, awaited)));
             let Some((state, index, _)) = self.unless_ended(job.id, select_all(endings)).await else { return Ok(None) };
             if state? == Some(JobState::Published) {
-                let stopping = await_room(&self.host, || self.ledger.stop_awaiting(&job, &job.awaited[index].id));
+                let Some(inherited) = self.unless_ended(job.id, self.inherited_now(&job)).await else {
+                    return Ok(None);
+                };
+                let published = &job.awaited[index].id;
+                let stopping =
+                    await_room(&self.host, || self.ledger.stop_awaiting(&job, published, inherited.as_ref()));
                 let Some(now) = stopping.await? else { return Ok(None) };
                 job = Arc::new(now);
                 self.step(|board| board.jobs.get_mut(&job.id).map(|progress| progress.job = job.clone()));
@@ -35,6 +41,14 @@ impl Active {
             }
         }
         Ok(Some(job))
+    }
+
+    /// For a job that is about to start, since those before it may have made the folder that it publishes in. Whatever
+    /// would bar its publication may yet be mended.
+    async fn inherited_now(&self, job: &Job) -> Option<Inherited> {
+        let [_] = job.awaited[..] else { return None };
+        let submitter = self.submitter(&job.user);
+        await_room(&self.host, || persist(&self.host, || rehearse(&submitter, &job.spec))).await.ok()
     }
 
     /// Resumes each of a user's jobs that failed only by waiting, and that nothing hinders any more.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pactfs_client::{Client, Transaction};
 use pactfs_types::config::COPIES_MIN;
-use pactfs_types::op::{Answer, AttributeChange, IfExists, Op, Removal, WriteAt};
+use pactfs_types::op::{Answer, AttributeChange, IfExists, Kind, Op, Removal, WriteAt};
 use pactfs_types::{Error, ErrorKind, FsPath, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -190,18 +190,29 @@ impl Ledger {
     }
 
     /// Records that the job need no longer wait for the one with the id `published`, and pins its input if that was the
-    /// last. Returns the job as it then is, if it has not ended.
-    pub async fn stop_awaiting(&self, job: &Job, published: &str) -> Result<Option<Job>> {
+    /// last. Its output, which is still empty, takes on what is `inherited`. Returns the job as it then is, if it has not ended.
+    pub async fn stop_awaiting(
+        &self,
+        job: &Job,
+        published: &str,
+        inherited: Option<&Inherited>,
+    ) -> Result<Option<Job>> {
         let id = job.id;
         self.transact(self.writer_of(encode(job).len()), |txn| async move {
-            let [Some(note)] = self.look(&txn, [read_note(id.folder())]).await? else { return Ok(None) };
+            let [Some(note), out] = self.look(&txn, [read_note(id.folder()), stat(id.out())]).await? else {
+                return Ok(None);
+            };
             let mut job = note_in::<Job>(note)?;
             if job.pinned_at.is_some() {
                 return Ok(Some(job));
             }
             job.awaited.retain(|awaited| awaited.id != published);
             let (job, pinning) = pin_unless_waiting(&txn, job)?;
-            let step = pinning.into_iter().chain([Op::WriteNote { path: id.folder(), note: encode(&job) }]);
+            // The submitter could have put something else in its place.
+            let is_own = matches!(out, Some(Answer::Stat(out)) if out.kind == Kind::Dir && out.owner == job.user.name);
+            let inheriting = inherited.filter(|_| is_own).map(|inherited| inherit(&job, inherited));
+            let note = Op::WriteNote { path: id.folder(), note: encode(&job) };
+            let step = pinning.into_iter().chain(inheriting).chain([note]);
             waypoint("starting").await;
             txn.commit_with(step.collect()).await.map(|()| Some(job))
         })
@@ -333,12 +344,6 @@ fn pin_unless_waiting(txn: &Transaction, mut job: Job) -> Result<(Job, Option<Op
 fn make_folder(job: &Job, inherited: &Inherited) -> Result<Vec<Op>> {
     let (owner, group) = (Some(job.user.name.clone()), Some(job.user.primary_group().to_owned()));
     let submitters = AttributeChange { owner, group, ..Default::default() };
-    let out = match &inherited.group {
-        Some(OutputGroup(group)) => {
-            AttributeChange { group: Some(group.clone()), mode: Some(OutputGroup::MODE), ..submitters.clone() }
-        }
-        None => submitters.clone(),
-    };
     let mut step = vec![
         Op::Mkdir { path: job.users_removed()?, parents: true, mode: Some(0o700) },
         Op::SetAttributes { path: job.users_removed()?, change: AttributeChange { group: None, ..submitters.clone() } },
@@ -347,12 +352,22 @@ fn make_folder(job: &Job, inherited: &Inherited) -> Result<Vec<Op>> {
         folder(job.id.work(), 0o700),
         Op::SetAttributes { path: job.id.work(), change: submitters.clone() },
         folder(job.id.out(), 0o755),
-        Op::SetAttributes { path: job.id.out(), change: AttributeChange { copies: Some(inherited.copies), ..out } },
+        inherit(job, inherited),
         folder(job.wins(), 0o700),
         Op::SetAttributes { path: job.wins(), change: AttributeChange { copies: Some(COPIES_MIN), ..submitters } },
     ];
     step.extend(job.spec.reduce.as_ref().map(|_| open_for_maps(job)));
     Ok(step)
+}
+
+fn inherit(job: &Job, inherited: &Inherited) -> Op {
+    let (group, mode) = match &inherited.group {
+        Some(OutputGroup(group)) => (group.as_str(), OutputGroup::MODE),
+        None => (job.user.primary_group(), 0o755),
+    };
+    let (owner, group, copies) = (Some(job.user.name.clone()), Some(group.to_owned()), Some(inherited.copies));
+    let change = AttributeChange { owner, group, mode: Some(mode), copies, ..Default::default() };
+    Op::SetAttributes { path: job.id.out(), change }
 }
 
 fn id_in(record: Option<&Answer>) -> Result<Option<JobId>> {

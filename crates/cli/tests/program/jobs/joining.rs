@@ -32,3 +32,19 @@ fn an_output_wants_the_copies_of_the_folder_that_it_is_published_in() {
         pactfs job run safe.toml"#);
     assert_eq!(rig.json("stat /vault/new/out/part-00000")["copies"], 4);
 }
+
+#[test]
+fn a_job_that_waited_takes_the_copies_and_group_of_its_folder_as_that_is_when_it_starts() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "a line\n");
+    rig.arm("publishing");
+    rig.sh(&format!("pactfs job submit {}", rig.spec("first", "/in", "map.command = 'cat'")));
+    rig.reach("publishing");
+    rig.sh(r#"printf '%s\n' 'name = "second"' 'input = ["/in"]' 'output = "/vault/out"' 'after = ["first"]' 'map.command = "cat"' > second.toml
+        pactfs job submit second.toml
+        pactfs mkdir /vault; pactfs chown :lab /vault; pactfs chmod 2770 /vault; pactfs set-copies 4 /vault"#);
+    rig.release("publishing");
+    rig.sh("pactfs job wait second");
+    let part = rig.json("stat /vault/out/part-00000");
+    assert_eq!((&part["copies"], &part["group"]), (&4.into(), &"lab".into()));
+}
