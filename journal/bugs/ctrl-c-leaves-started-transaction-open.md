@@ -19,4 +19,5 @@ and all that shows the unwinding is that thread's frames, which change as they a
 **Cost.** A transaction that is entered through an `ExitStack` or a `contextmanager` scans the heap as it begins.
 
 **Attempt to break it.** An independent review found that a `contextmanager` whose traceback was kept, and an interrupt within `start_transaction`, left one open too. It wrote the fixes for those, for
-`ExitStack` and for `end_transaction`, which nobody else has yet tried to break.
+`ExitStack` and for `end_transaction`. An independent tester found that those [missed nested wrappers](ctrl-c-leaves-nested-wrapper-open.md) and
+[ended a sound transaction](handed-on-stack-ends-transaction.md). Both are fixed.

@@ -14,6 +14,6 @@ is closed together with it. The checks in `put_file` are gone.
 **Cost.** Four more methods of fsspec's are wrapped. A cache's transaction refuses a file that is still open. In return, a whole file may be written through a cache inside an `except` block.
 A missing footer is still not seen through a cache; that is part of [an open bug](pyarrow-publishes-half-a-file.md).
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester found that [writers of one path still shared a local file](cache-splices-dropped-file.md), which is fixed.
 
 **Found by.** An independent review of the fixes to the Python package.

@@ -120,3 +120,13 @@ A file of 6,000 scattered writes was also copied by the client and by fsspec, in
 NumPy is still a strict expected failure, and no test that demanded a refusal was removed. This review changed no existing test.
 
 **Not tried.** Failing nodes, and other versions of Python, fsspec or pyarrow. Nobody else has yet tried to break this review's fixes.
+
+## A sixth review, of the fifth's fixes
+
+The reviewer wrote none of them. Each fix's file says what was tried on it and found.
+
+**pytest's crash.** Twenty expected failures, with finalizers that raise during a collection, gave the same `SystemError` from `ast.parse` on Python 3.11.7 without the hook in `conftest.py`, and none with it.
+
+**Existing tests.** Three that were expected to fail must now pass, with the same steps: the crash in a finalizer, and the cases `on_a_stack` and `by_two_calls` of Ctrl-C.
+
+**Not tried.** Failing nodes, Python 3.14, and other versions of fsspec.

@@ -10,9 +10,12 @@ import contextlib
 import functools
 import io
 import os
+import shutil
+import uuid
 import warnings
+import weakref
 from collections.abc import Callable
-from typing import IO, TYPE_CHECKING, Any
+from typing import IO, TYPE_CHECKING, Any, cast
 
 from fsspec import AbstractFileSystem
 from fsspec.core import OpenFile
@@ -36,14 +39,20 @@ def _around(owner: type, name: str) -> Callable[[Callable[..., Any]], None]:
 
 
 class CachedFile(LocalTempFile):  # type: ignore[misc]
-    """It heeds the same signs as our own files, and keeps no half for the cache's readers either."""
+    """It heeds the same signs as our own files, and is a draft that nobody else sees until it has closed whole."""
 
     closed: bool
+    fn: str
 
-    def note_opened(self) -> None:
+    def note_opened(self, cached_name: str) -> None:
+        self._cached_name = cached_name
         self._failures_allowed = _signs.failures()
         self._finalizer_allowed = _signs.in_finalizer()
         self.is_discarded = False
+        # A `with` hands out the local file itself, so that is where a write that fails must be seen.
+        raw = _io.raw_of(self.fh)
+        self._writes_begun: list[None] = []
+        vars(raw)["write"] = functools.partial(_counted_write, weakref.ref(raw), self._writes_begun)
 
     def close(self) -> None:
         if self.closed:
@@ -52,6 +61,8 @@ class CachedFile(LocalTempFile):  # type: ignore[misc]
             return self.note_dropped()
         try:
             self._check_whole()
+            os.replace(self.fn, self._cached_name)
+            self.fn = self._cached_name
             super().close()
         except BaseException:
             # Or the next `close` would return as if it had been saved.
@@ -71,7 +82,7 @@ class CachedFile(LocalTempFile):  # type: ignore[misc]
             warnings.warn(f"{self.path} was never closed, so what was written to it is discarded", RuntimeWarning)
 
     def discard(self) -> None:
-        # Once only, since the next file for this path has the same local name.
+        # Once only, since after its close it has the name that the next file for this path will get.
         if not self.is_discarded:
             self.is_discarded = True
             with contextlib.suppress(OSError):
@@ -86,6 +97,22 @@ class CachedFile(LocalTempFile):  # type: ignore[misc]
                 raise errors._of("invalid", message) if isinstance(failure, (Exception, GeneratorExit)) else failure
         if self.is_discarded:
             raise errors._of("invalid", f"{self.path} was discarded, or failed to close; write it again")
+        self.fh.close()
+        if self._writes_begun:
+            raise errors._of("invalid", f"a write to {self.path} did not finish; write the file again")
+
+    def __reduce__(self) -> Any:
+        raise TypeError(f"{self.path} is open for writing, and cannot be sent to another process")
+
+    def __del__(self) -> None:
+        self.note_dropped()
+
+
+def _counted_write(raw: weakref.ref[Any], begun: list[None], data: ReadableBuffer) -> int:
+    begun.append(None)
+    count = io.FileIO.write(cast(io.FileIO, raw()), data)
+    del begun[-1]
+    return count
 
 
 class CompressedCopy(io.BufferedIOBase):
@@ -130,16 +157,26 @@ class CompressedCopy(io.BufferedIOBase):
 
 
 @_around(LocalTempFile, "__init__")
-def _open_cached(theirs: Callable[..., None], file: Any, *args: Any, **options: Any) -> None:
+def _open_cached(
+    theirs: Callable[..., None], file: Any, fs: Any, path: str, fn: str, mode: str = "wb", *args: Any, **options: Any
+) -> None:
     from .fsspec import PactFileSystem
 
-    theirs(file, *args, **options)
-    fs = file.fs
-    while isinstance(fs, AbstractFileSystem) and not issubclass(type(fs), PactFileSystem):
-        fs = getattr(fs, "fs", None)
-    if issubclass(type(fs), PactFileSystem):
-        file.__class__ = CachedFile
-        file.note_opened()
+    beneath = fs
+    while isinstance(beneath, AbstractFileSystem) and not issubclass(type(beneath), PactFileSystem):
+        beneath = getattr(beneath, "fs", None)
+    if not issubclass(type(beneath), PactFileSystem):
+        return theirs(file, fs, path, fn, mode, *args, **options)
+    if "x" in mode and fs.exists(path):
+        raise errors._of("exists", f"{path} exists")
+    draft = f"{fn}.{uuid.uuid4().hex}"
+    if ("a" in mode or "r" in mode) and os.path.exists(fn):
+        shutil.copyfile(fn, draft)
+    theirs(file, fs, path, draft, mode, *args, **options)
+    if "x" in mode:
+        file.kwargs["mode"] = "create"
+    CachedFile.note_opened(file, fn)
+    file.__class__ = CachedFile
 
 
 @_around(WholeFileCacheFileSystem, "commit_many")

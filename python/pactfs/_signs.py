@@ -22,7 +22,7 @@ import tarfile
 import threading
 import weakref
 import zipfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from types import AsyncGeneratorType, CoroutineType, FrameType, GeneratorType, MethodType, TracebackType
 from typing import Any
 
@@ -91,22 +91,18 @@ class OuterBlock:
     for as long as it runs, so it can be seen to be over.
     """
 
-    def __init__(self, enterer: FrameType | None) -> None:
-        outer = enterer and enterer.f_back
-        self._stack: Any = None
-        wrapper = None
-        if enterer and enterer.f_code is contextlib.ExitStack.enter_context.__code__:
-            wrapper = self._stack = enterer.f_locals["self"]
-        elif outer and outer.f_code is contextlib._GeneratorContextManager.__enter__.__code__:
-            # It is not kept, since dropping it ends the transaction too.
-            wrapper = outer.f_locals["self"]
-        self._thread, self._wrapper = threading.get_ident(), id(wrapper)
+    def __init__(self, wrapper: Any, generator: weakref.ref[Any] | None) -> None:
+        # Neither a `contextmanager` nor its generator is kept, since dropping them ends the transaction too.
+        self._stack = wrapper if isinstance(wrapper, contextlib.ExitStack) else None
         self._callbacks = getattr(self._stack, "_exit_callbacks", None)
-        self._held = [
+        self._generator = generator
+        self._thread, self._wrapper = threading.get_ident(), id(wrapper)
+        exits = [
             weakref.ref(each)
-            for each in ([] if wrapper is None else gc.get_referrers(wrapper))
+            for each in gc.get_referrers(wrapper)
             if type(each) is MethodType and each.__func__ in _EXITS
         ]
+        self._held = [each for each in exits if _only_a_statement_holds(each)]
 
     def is_over(self) -> bool:
         """Only its own thread can tell."""
@@ -115,8 +111,56 @@ class OuterBlock:
         # `pop_all` hands them to another stack.
         if getattr(self._stack, "_exit_callbacks", None) is not self._callbacks:
             return False
+        # A generator that has ended has left its transaction open on purpose.
+        if self._generator and not getattr(self._generator(), "gi_frame", None):
+            return False
         # Python drops the method as it calls it.
         return not any(it.f_code.co_name == "__exit__" and self._wrapper in _variables(it) for it in frames())
+
+
+def outer_blocks() -> list[OuterBlock]:
+    """Those that are being entered, and will end a transaction that the caller's caller begins."""
+    enter_context = contextlib.ExitStack.enter_context.__code__
+    found: list[OuterBlock] = []
+    for depth, frame in enumerate(frames()):
+        if depth == 2 and frame.f_code is enter_context:
+            wrapper, generator = frame.f_locals["self"], None
+        elif frame.f_code is contextlib._GeneratorContextManager.__enter__.__code__:
+            outer = frame.f_back if frame.f_back and frame.f_back.f_code is enter_context else frame
+            wrapper, generator = outer.f_locals["self"], weakref.ref(frame.f_locals["self"].gen)
+        else:
+            continue
+        found.append(OuterBlock(wrapper, generator))
+        if type(wrapper) in (contextlib.ExitStack, _FilledStack):
+            wrapper.__class__ = _FilledStack
+            wrapper._transactions = [each for each in wrapper._transactions if each[0]] + [(found, generator)]
+    return found
+
+
+class _FilledStack(contextlib.ExitStack):
+    """What a stack becomes when it is given a transaction, since its `with` may be yet to begin."""
+
+    # The outer blocks of each, of which there are none once it has ended.
+    _transactions: Sequence[tuple[list[OuterBlock], weakref.ref[Any] | None]] = ()
+
+    def __enter__(self) -> _FilledStack:
+        for blocks, generator in self._transactions:
+            if blocks:
+                blocks.append(OuterBlock(self, generator))
+        return self
+
+    def pop_all(self) -> _FilledStack:
+        heir = super().pop_all()
+        heir._transactions, self._transactions = self._transactions, ()
+        return heir
+
+
+def _only_a_statement_holds(method: weakref.ref[Any]) -> bool:
+    """Another stack, an object or a variable may drop it without meaning anything."""
+    if any(id(method()) in _variables(frame) for frame in frames()):
+        return False
+    running = (FrameType, GeneratorType, CoroutineType, AsyncGeneratorType)
+    return method() is not None and all(isinstance(each, running) for each in gc.get_referrers(method()))
 
 
 class Loan:

@@ -92,12 +92,15 @@ class _RealTransaction(fsspec.transaction.Transaction):
     """fsspec's own defers each file and then commits them one by one. Ours covers every operation, and is atomic."""
 
     awaits_block = is_open = failed = _must_leave = False
-    _outer: _signs.OuterBlock | None = None
     __exit__ = _SureExit()
+
+    def __init__(self, *args: Any, **options: Any) -> None:
+        super().__init__(*args, **options)
+        self._outer: list[_signs.OuterBlock] = []
 
     def __enter__(self) -> _RealTransaction:
         if self.awaits_block or not self.is_open:
-            self._outer = _signs.OuterBlock(sys._getframe().f_back)
+            self._outer = _signs.outer_blocks()
         if not self.awaits_block:
             self.start()
         self.awaits_block = False
@@ -133,7 +136,8 @@ class _RealTransaction(fsspec.transaction.Transaction):
             self.txn.abort()
 
     def abandon_if_left(self) -> None:
-        if self._outer and self._outer.is_over():
+        if any(each.is_over() for each in self._outer):
+            self.awaits_block = False
             self.abandon()
 
     def _leave(self) -> None:
@@ -146,7 +150,8 @@ class _RealTransaction(fsspec.transaction.Transaction):
             self.fs.__dict__.pop("end_transaction", None)
             self.fs._transaction = None
             super().complete(False)
-        self._must_leave, self._outer = False, None
+        self._outer.clear()
+        self._must_leave = False
 
 
 def _begun_for(identity: str) -> _RealTransaction | None:
@@ -317,6 +322,7 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
         was_open = transaction.is_open
         try:
             transaction.start()
+            transaction._outer = _signs.outer_blocks()
             self.end_transaction = _Ending.calls(transaction)
         except BaseException:
             if not was_open:

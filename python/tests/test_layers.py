@@ -3,6 +3,7 @@
 import contextlib
 import gc
 import io
+import os
 import weakref
 import zipfile
 
@@ -62,6 +63,39 @@ def test_a_cache_uploads_and_keeps_nothing_that_a_finalizer_closes(client, cache
 def test_a_finalizer_may_write_a_whole_file_through_a_cache(client, cache, path):
     Owner(lambda: begun(cache, path).close())
     assert client.read(path) == b"half"
+
+
+@pytest.mark.parametrize("mode", ["w", "wb", "a", "ab"])
+def test_a_cached_file_that_is_dropped_is_no_part_of_the_next(client, cache, path, mode):
+    file = begun(cache, path, mode)
+    file.flush()
+    assert cache.cat(path) == b"old"
+    with pytest.warns(RuntimeWarning, match="never closed"):
+        file = cache.open(path, mode)
+    file.write(b"2" if "b" in mode else "2")
+    file.close()
+    assert client.read(path) == cache.cat(path) == (b"old2" if "a" in mode else b"2")
+
+
+def test_a_cached_file_is_not_uploaded_after_a_write_has_failed(client, cache, path):
+    with pytest.raises(errors.Invalid, match="did not finish"), cache.open(path, "wb") as file:
+        with open("/dev/full", "wb") as full, open(os.dup(file.fileno()), "wb") as own:
+            os.dup2(full.fileno(), file.fileno())
+            with pytest.raises(OSError):
+                file.write(bytes(1 << 20))
+            os.dup2(own.fileno(), file.fileno())
+    assert client.read(path) == b"old"
+
+
+def test_a_cache_replaces_no_file_in_mode_x(client, cache, home, path):
+    with pytest.raises(FileExistsError):
+        begun(cache, path, "xb").close()
+    file = begun(cache, f"{home}/raced", "xb")
+    client.put(f"{home}/raced", b"rival")
+    with pytest.raises(FileExistsError):
+        file.close()
+    begun(cache, f"{home}/new", "xb").close()
+    assert [client.read(f"{home}/{name}") for name in ("f", "raced", "new")] == [b"old", b"rival", b"half"]
 
 
 def test_no_close_of_a_cached_file_returns_once_one_has_failed(client, cache, path):

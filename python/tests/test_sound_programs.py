@@ -199,6 +199,49 @@ def in_a_kept_generator(spec, arm):
         arm()
 
 
+def in_nested_wrappers(spec, arm):
+    @contextlib.contextmanager
+    def inner():
+        with contextlib.ExitStack() as stack:
+            stack.enter_context(spec.transaction)
+            yield
+
+    @contextlib.contextmanager
+    def outer():
+        with inner():
+            yield
+
+    with kept(outer()):
+        arm()
+
+
+def in_a_generator_on_a_stack(spec, arm):
+    @contextlib.contextmanager
+    def transaction():
+        with spec.transaction:
+            yield
+
+    with kept(contextlib.ExitStack()) as stack:
+        KEPT.append(transaction())
+        stack.enter_context(KEPT[-1])
+        arm()
+
+
+def on_a_stack_that_was_filled_first(spec, arm):
+    stack = kept(contextlib.ExitStack())
+    stack.enter_context(spec.transaction)
+    with stack:
+        arm()
+
+
+def on_a_stack_that_was_handed_it(spec, arm):
+    with contextlib.ExitStack() as first:
+        first.enter_context(spec.transaction)
+        stack = kept(first.pop_all())
+    with stack:
+        arm()
+
+
 def by_two_calls_from_the_start(spec, arm):
     arm()
     spec.start_transaction()
@@ -217,6 +260,7 @@ def in_a_wrapper_of_ones_own(spec, arm):
         arm()
 
 
+NOT_ON_3_10 = pytest.mark.skipif(sys.version_info < (3, 11), reason="a profiler's error skips a generator's handlers")
 UNSEEN = pytest.mark.xfail(strict=True, raises=StillThere, reason="nothing shows that the program meant to end it")
 
 
@@ -229,7 +273,11 @@ UNSEEN = pytest.mark.xfail(strict=True, raises=StillThere, reason="nothing shows
         by_two_calls,
         on_a_kept_stack,
         in_a_kept_generator,
+        in_nested_wrappers,
+        pytest.param(in_a_generator_on_a_stack, marks=NOT_ON_3_10),
         by_two_calls_from_the_start,
+        on_a_stack_that_was_filled_first,
+        on_a_stack_that_was_handed_it,
         pytest.param(in_a_wrapper_of_ones_own, marks=UNSEEN),
     ],
 )
@@ -334,4 +382,52 @@ def test_a_wrapper_of_ones_own_may_keep_its_transaction_for_its_next_block(clien
     spec.touch(f"{home}/f")
     with wrapper:
         assert client.listdir(home) == []
+    assert client.listdir(home) == ["f"]
+
+
+def test_a_transaction_lasts_though_its_stacks_guard_has_let_go(client, home):
+    spec = fsspec.filesystem("pactfs")
+    with contextlib.ExitStack() as guard:
+        stack = guard.enter_context(contextlib.ExitStack())
+        end = stack.__exit__
+        stack.enter_context(spec.transaction)
+        guard.pop_all()
+    del end
+    with stack:
+        spec.touch(f"{home}/f")
+        assert client.listdir(home) == []
+    assert client.listdir(home) == ["f"]
+
+
+def test_a_transaction_ends_with_a_generator_that_began_it_and_was_cut_short(client, home):
+    @contextlib.contextmanager
+    def transaction():
+        spec.start_transaction()
+        yield
+        spec.end_transaction()
+
+    def interrupt(frame, event, _):
+        if event == "call":
+            raise KeyboardInterrupt
+
+    spec = fsspec.filesystem("pactfs")
+    with pytest.raises(KeyboardInterrupt), kept(transaction()):
+        spec.touch(f"{home}/within")
+        sys.setprofile(interrupt)
+    spec.touch(f"{home}/later")
+    assert client.listdir(home) == ["later"]
+
+
+def test_a_transaction_may_outlast_the_generator_that_began_it(client, home):
+    @contextlib.contextmanager
+    def begun():
+        spec.start_transaction()
+        yield
+
+    spec = fsspec.filesystem("pactfs")
+    with kept(begun()):
+        pass
+    spec.touch(f"{home}/f")
+    assert client.listdir(home) == []
+    spec.end_transaction()
     assert client.listdir(home) == ["f"]
