@@ -13,6 +13,6 @@ for the second time. One that has changed meanwhile had a finalizer, and that fu
 
 **Cost.** The package relies on two offsets in the frames of CPython 3.11 and 3.12. They were checked against the headers of 3.11.2, 3.11.7 and 3.12.1.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester found [another crash, on 3.13.0](commit-crashes-beside-a-generator.md), which is fixed in the same way.
 
 **Found by.** The author of the fix for the crash in a collection.

@@ -334,9 +334,9 @@ def _variables(frame: FrameType) -> list[int]:
     code = frame.f_code
     if not code.co_flags & inspect.CO_OPTIMIZED:
         return []
-    if (3, 11) <= sys.version_info < (3, 13):
-        # Here `f_locals` runs finalizers as it copies, and crashes if the function ends meanwhile. So this follows
-        # `frame->f_frame->localsplus`, anew and within one step for each. Python keeps that valid while we hold `frame`.
+    if (3, 11) <= sys.version_info < (3, 14):
+        # Here `f_locals` can crash if the function ends meanwhile. So this follows `frame->f_frame->localsplus`, anew
+        # and within one step for each. Python keeps that valid while we hold `frame`.
         word = ctypes.sizeof(ctypes.c_size_t)
         f_frame = ctypes.POINTER(ctypes.c_size_t).from_address(id(frame) + object.__basicsize__ + word)
         localsplus = 8 + 8 // word

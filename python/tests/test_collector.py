@@ -134,6 +134,27 @@ def test_a_thread_may_end_at_any_finalizer_while_its_variables_are_counted():
     subprocess.run([sys.executable, "-c", ENDING_HOLDER + ENDS_IN_A_FINALIZER], check=True, timeout=PATIENCE_S)
 
 
+CLOSED_GENERATOR = """
+import resource, sys
+from pactfs._signs import _variables
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+
+def records():
+    record = [1]
+    yield sys._getframe()
+
+for _ in range(1000):
+    # What the frame's memory held before is no address.
+    litter = [bytes([0x11]) * size for size in range(8, 400, 8) for _ in range(20)]
+    del litter
+    _variables(next(records()))
+"""
+
+
+def test_a_generator_may_be_dropped_before_its_variables_are_counted():
+    subprocess.run([sys.executable, "-c", CLOSED_GENERATOR], check=True, timeout=PATIENCE_S)
+
+
 # The profiler stands for a switch of threads at any call.
 HALF_MADE_TUPLE = """
 import gc, sys, threading
