@@ -4,12 +4,12 @@
 
 **Cause.** If the file had moved between its making and its opening, the mount began again.
 
-**Fix.** A call whose file has been made succeeds. If that has lost its name by then, reads and writes fail with `ESTALE`.
+**Fix.** A call whose file has been made succeeds. If that has lost its name by then, writes fail with `ESTALE`.
 
 **Test.** `mount::moved_folders::an_exclusive_create_makes_one_file_and_succeeds_whatever_becomes_of_that`. The reproduction exits 0.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester found that [reads failed too](new-file-cannot-be-read.md), which is fixed.
 
 **Found by.** An independent tester of the clients.

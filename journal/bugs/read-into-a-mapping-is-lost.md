@@ -31,9 +31,11 @@ makes the next store fault. Nor can a drop be put off until the reads are over, 
 All that it sees is a page that comes back unchanged and is later asked for again. A program that stores a byte's own value, or whose read was of the same bytes, sends just the same requests. And a page that was cleaned
 between the pin and the drop does not come back at all. To refuse such pages would [refuse sound programs](idle-store-is-refused.md), and still miss that last case.
 
-Three ways would narrow it further, and were weighed but not built. Reads through the page cache pin nothing, but they show [the padding of a growing file](sendfile-can-copy-padding.md) to every `read`, and leave `O_DIRECT`.
+Two ways would narrow it further, and were weighed but not built. Reads through the page cache pin nothing, but they show [the padding of a growing file](sendfile-can-copy-padding.md) to every `read`, and leave `O_DIRECT`.
 The mount could always look at every read's buffer, but that takes over half the speed of all small reads.
-Holding a drop until this mount's reads have been answered misses those of which it has yet to hear and all others', and a stalled read would cost the lease.
+
+A third was built and not kept: to hold back the drop for a recall until this mount's reads had been answered. With a mount that could not trace the reader, six copies of 16 MiB lost 2,297 pages, against 2,392 without it.
+As far as we can tell, most are pinned by a read that is still waiting for its other pages, and of which the mount has yet to hear.
 
 **Test.** The eight `mount::outdated_pages::what_is_read_into_a_mapping_outlasts_...`, whose programs lost bytes before their fixes. All check what the cluster holds. `bugs/open/read-into-a-mapping-is-lost` shows what is left.
 It first opened the file, then mapped it again, and now also takes the right to trace from its mount.
@@ -43,4 +45,4 @@ for 61 in pieces of 8 KiB, and 230 for 290 in pieces of 1 MiB. AIO on an everyda
 
 **Attempt to break it.** An [independent review](../reviews/mount-fixes.md#a-fourth-review-what-drops-pages) of the first part found the lone program above, and added the rest. Another tried to make the kept pages wrong. After each of 2,220 random stores, writes, appends, truncations, opens and changes of mode on two mounts,
 a mapping agreed with a model, and so did the cluster in the end. After a broken lease an `open` showed the other's write, even if this mount had committed first. But its lone reader lost up to 24 pages beside a process that did nothing but open the file twice as the
-reading began, which the latest part has mended. Nobody else has tried to break that part.
+reading began, which the latest part has mended. An independent tester found two bugs in that part, since fixed: [a stray write](readv-writes-outside-its-buffers.md), and [a needless `EFAULT`](read-into-write-only-mapping-fails.md).

@@ -4,11 +4,11 @@
 
 **Cause.** A file was polled only once the kernel had asked for a page of it. Past the size that it knows, the kernel asks for none.
 
-**Fix.** The mount asks for the sizes of the other files that are open for reading too, 64 in one request every 20 ms, and raises the kernel's. One that is no longer where it was seen is sought once a second.
+**Fix.** The mount asks for the sizes of the other open files too, 64 in one request every 20 ms, and raises the kernel's. One that is no longer where it was seen is sought once a second.
 
 **Test.** `mount::growth::sendfile_sees_the_growth_of_a_file_that_has_had_no_pages`. The reproduction exits 0.
 
-**Cost.** A mount on which any file is open for reading sends the coordinator 50 more requests a second.
+**Cost.** A mount on which any file is open sends the coordinator 50 more requests a second.
 
 **Attempt to break it.** None yet.
 

@@ -11,6 +11,6 @@ before it commits those, and they still fail with `ESTALE` if the folder moves j
 
 **Cost.** A few more requests each time that a file which another client has removed is polled, read or written.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester found three ways round it, since fixed: [another link](linked-writer-loses-moved-folder.md), [a second move](writer-loses-twice-moved-folder.md) and [a mapping](mapping-does-not-follow-moved-folder.md).
 
 **Found by.** An independent tester of the clients.

@@ -11,9 +11,9 @@ use std::fs::File;
 use std::io::{IoSlice, IoSliceMut};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use fuser::INodeNo;
 use nix::errno::Errno;
 use nix::libc::{self, SYS_pread64, SYS_preadv, SYS_preadv2, SYS_read, SYS_readv};
 use nix::sys::uio::{RemoteIoVec, process_vm_readv, process_vm_writev};
@@ -24,6 +24,7 @@ use tokio::task::spawn_blocking;
 
 use crate::calls::Call;
 use crate::fault::{Fault, Result};
+use crate::file::OpenFile;
 
 /// How often one page may be dropped just as we write to it, before the read fails.
 const TRIES_MAX: usize = 1000;
@@ -31,11 +32,11 @@ const TRIES_MAX: usize = 1000;
 static DELIVERIES: Semaphore = Semaphore::const_new(128);
 
 /// `parts` are about to answer a read that `thread` is waiting for, at `offset` in `file`. False if there was nothing to be done.
-pub async fn deliver(thread: u32, file: INodeNo, offset: u64, parts: Vec<Bytes>) -> Result<bool> {
+pub async fn deliver(thread: u32, file: Arc<OpenFile>, offset: u64, parts: Vec<Bytes>) -> Result<bool> {
     let _permit = DELIVERIES.acquire().await;
     let delivering = spawn_blocking(move || {
         let (reader, bytes) = (Pid::from_raw(thread as i32), parts.iter().map(Bytes::len).sum());
-        let Some(places) = find_places(reader, file, offset, bytes) else { return Ok(false) };
+        let Some(places) = find_places(reader, &file, offset, bytes) else { return Ok(false) };
         if places.iter().all(|place| is_private(reader, place)) {
             return Ok(false);
         }
@@ -53,7 +54,7 @@ pub async fn deliver(thread: u32, file: INodeNo, offset: u64, parts: Vec<Bytes>)
 }
 
 /// The addresses, in order, for so many `bytes` from `offset`. One call can make several requests.
-fn find_places(reader: Pid, file: INodeNo, offset: u64, mut bytes: usize) -> Option<Vec<Range<usize>>> {
+fn find_places(reader: Pid, file: &OpenFile, offset: u64, mut bytes: usize) -> Option<Vec<Range<usize>>> {
     const AT_POSITION: u64 = u64::MAX;
     let call = Call::of(reader.as_raw() as u32)?;
     let [_, address, count, asked_offset, ..] = call.arguments;
@@ -63,9 +64,17 @@ fn find_places(reader: Pid, file: INodeNo, offset: u64, mut bytes: usize) -> Opt
         number if [SYS_readv, SYS_preadv, SYS_preadv2].contains(&number) => read_vector(reader, address, count)?,
         _ => return None,
     };
-    let position = call.position_in(file)?;
+    let position = call.position_in(file.node.number)?;
     let is_at_position = [SYS_read, SYS_readv].contains(&call.number) || asked_offset == AT_POSITION;
     let mut done = offset.checked_sub(if is_at_position { position } else { asked_offset })? as usize;
+    // The kernel goes by its own copy of a vector, which the call's earlier requests may have overwritten.
+    if ![SYS_read, SYS_pread64].contains(&call.number) {
+        let mut vectors = file.vectors.lock();
+        if done == 0 {
+            vectors.insert(reader.as_raw(), buffers.clone());
+        }
+        vectors.get(&reader.as_raw()).filter(|&first| *first == buffers)?;
+    }
     let mut places = Vec::new();
     for (start, length) in buffers {
         let skipped = done.min(length);
@@ -100,13 +109,12 @@ fn split_by_page(place: Range<usize>) -> impl Iterator<Item = Range<usize>> {
     pages.map(move |page| page.max(place.start)..place.end.min(page + page_size()))
 }
 
-/// Within one page. Our write pins it too, and so is checked.
+/// Within one page. Our write pins it too, and so is checked, unless the mapping may only be written.
 fn put(reader: Pid, address: usize, data: &[u8]) -> nix::Result<()> {
     let mut found = vec![0; data.len()];
     for _ in 0..TRIES_MAX {
         process_vm_writev(reader, &[IoSlice::new(data)], &[RemoteIoVec { base: address, len: data.len() }])?;
-        get(reader, address, &mut found)?;
-        if found == data {
+        if get(reader, address, &mut found).is_err() || found == data {
             return Ok(());
         }
     }

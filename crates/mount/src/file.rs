@@ -21,12 +21,13 @@ use pactfs_client::Files;
 use pactfs_types::op::{AttributeChange, FILE_BYTES_MAX, Kind, Op, Stat, StepResult, WriteAt, held_path};
 use pactfs_types::{ErrorKind, FsPath};
 use parking_lot::Mutex;
-use tokio::sync::RwLockReadGuard;
+use rustc_hash::FxHashMap;
+use tokio::sync::{MutexGuard, RwLockReadGuard};
 
 use crate::attributes::{Accounts, now_ns};
 use crate::draft::{Draft, Transcript};
 use crate::fault::{Fault, Result};
-use crate::nodes::Node;
+use crate::nodes::{Name, Node, join};
 use crate::read_ahead::{ReadAhead, Source};
 use crate::spill::Spill;
 use crate::stores::Stores;
@@ -40,10 +41,12 @@ const DRAFT_AGE_MAX: Duration = Duration::from_secs(5);
 const VERSION_READS_MAX: u64 = 1024;
 /// An outage must not cost a write this as well as its own timeout.
 const LAST_LOOK_TIME_MAX: Duration = Duration::from_secs(1);
+/// How long after a loss others wait for its authors to hear of it.
+const TELLING_TIME_MAX: Duration = Duration::from_secs(20);
 /// About a third of what a transaction can take. After that a private file's writes go to a [`Spill`].
 const PRIVATE_EDITS_MAX: usize = 32 << 10;
 /// How often others may move a file's folder, or remove the name that we chose, just as we use it.
-const FINDINGS_MAX: usize = 100;
+pub const FINDINGS_MAX: usize = 100;
 
 /// What we hold of one file. Its lock comes before the tree's lock on names.
 pub struct State {
@@ -72,6 +75,8 @@ pub struct State {
     loss: Option<(u64, Fault)>,
     /// The authors of lost writes.
     losers: Vec<Arc<AtomicBool>>,
+    /// Until when they are waited for.
+    losers_due: Instant,
 }
 
 impl State {
@@ -91,6 +96,7 @@ impl State {
             authors: Vec::new(),
             loss: None,
             losers: Vec::new(),
+            losers_due: Instant::now(),
         }
     }
 
@@ -199,6 +205,8 @@ pub struct OpenFile {
     pub plain_write_at: Mutex<Option<Instant>>,
     /// When it was last seen to be read into ordinary memory.
     pub plain_read_at: Mutex<Option<Instant>>,
+    /// Each thread's buffers, as they were when it last began a readv(2).
+    pub vectors: Mutex<FxHashMap<i32, Vec<(usize, usize)>>>,
     /// With the serial of its version.
     read_ahead: Mutex<(u64, ReadAhead)>,
 }
@@ -247,6 +255,18 @@ struct Site<'a> {
 
 /// Stats.
 impl Tree {
+    /// As [`Self::lock`], for whoever would be refused for a hidden loss. A writer that is not idle soon closes, or is told.
+    pub async fn lock_to_look<'a>(&self, node: &'a Node) -> Result<MutexGuard<'a, State>> {
+        loop {
+            let state = self.lock(node).await?;
+            if self.is_transaction() || state.check_no_hidden_loss().is_ok() || Instant::now() >= state.losers_due {
+                return Ok(state);
+            }
+            drop(state);
+            tokio::time::sleep(STAT_TIME).await;
+        }
+    }
+
     /// A file that has gone keeps the stat that it had.
     pub async fn refresh(&self, node: &Node, state: &mut State) -> Result<()> {
         let asked_at = Instant::now();
@@ -386,13 +406,23 @@ impl Tree {
             return false;
         }
         *tries += 1;
-        let is_there = async || self.run_where_seen(node, state, |path| vec![stat_op(path)]).await.is_ok();
-        let has_other_names = self.nodes.lock().paths(node.number).len() > 1;
-        if has_other_names && is_there().await {
-            return true;
+        let names = self.nodes.lock().paths(node.number);
+        for (name, _) in names {
+            if self.has_name(node, &name).await.is_ok() {
+                return true;
+            }
         }
-        let folder = self.nodes.lock().folder_of(node.number);
-        folder != INodeNo::ROOT && self.follow(folder).await.is_ok() && is_there().await
+        false
+    }
+
+    /// Follows its folder, and looks at the snapshot where that was found, since it may have moved again.
+    async fn has_name(&self, node: &Node, name: &Name) -> Result<()> {
+        let Pinned { files, path } = match name.folder {
+            INodeNo::ROOT => Pinned { files: self.files.clone(), path: FsPath::root() },
+            folder => self.follow(folder).await?,
+        };
+        let is_same = Op::Expect { path: join(&path, &name.name)?, inode: node.inode };
+        files.run(vec![is_same]).await.map(drop).map_err(Fault::of_known_file)
     }
 
     async fn run_where_seen(&self, node: &Node, state: &State, ops: impl FnOnce(&FsPath) -> Vec<Op>) -> Result<Stat> {
@@ -425,7 +455,7 @@ impl Tree {
         let found = paths.iter().zip(&results).find(|(_, result)| result.is_ok()).ok_or(Fault::STALE)?.0.1.clone();
         for ((name, _), result) in paths.iter().zip(results) {
             if result.is_err_and(|error| error.kind == ErrorKind::NotFound) {
-                self.nodes.lock().rename(node.number, name, None);
+                self.nodes.lock().note_missing(node.number, name);
             }
         }
         Ok(found)
@@ -509,7 +539,7 @@ impl Tree {
 
     fn add_handle(&self, node: &Arc<Node>, state: &mut State, access: Access) -> OpenFile {
         (state.handles, state.readers) = (state.handles + 1, state.readers + usize::from(access.read));
-        let (knows_of_loss, plain_write_at, plain_read_at, read_ahead) = Default::default();
+        let (knows_of_loss, plain_write_at, plain_read_at, vectors, read_ahead) = Default::default();
         let (opened_at, doubts_told) = (self.tick(), node.tenure.doubts().into());
         self.nodes.lock().note_opened(node.number);
         OpenFile {
@@ -520,6 +550,7 @@ impl Tree {
             doubts_told,
             plain_write_at,
             plain_read_at,
+            vectors,
             read_ahead,
         }
     }
@@ -529,8 +560,12 @@ impl Tree {
             if stores.is_empty() { parts } else { vec![stores.lay_over(range.start, parts.concat())] }
         };
         let (version, stores) = {
-            let state = &mut *self.lock(&file.node).await?;
-            let (version, stores) = self.version_after(file, state, &range, None).await?;
+            let state = &mut *self.lock_to_look(&file.node).await?;
+            let (version, stores) = match self.version_after(file, state, &range, None).await {
+                // It went before we could open it.
+                Err(Fault::STALE) if state.stat.size == 0 && state.loss.is_none() => return Ok(Vec::new()),
+                found => found?,
+            };
             if let Some(spill) = &state.spill {
                 return Ok(vec![stores.lay_over(range.start, spill.read(&*version, range).await?)]);
             }
@@ -830,6 +865,7 @@ impl Tree {
         (state.draft, state.loss) = (None, Some((self.tick(), fault)));
         state.losers.retain(|knows| !knows.load(Ordering::SeqCst));
         state.losers.append(&mut state.authors);
+        state.losers_due = Instant::now() + TELLING_TIME_MAX;
         node.pages.note_state(state.shown().size, true);
         self.note_failure("write to", node, fault);
         fault

@@ -122,7 +122,7 @@ impl Kernel {
         let (truncates, mut flags) = (opening.truncates, FopenFlags::empty());
         flags.set(FopenFlags::FOPEN_NOFLUSH, !opening.access.write);
         flags.set(FopenFlags::FOPEN_DIRECT_IO, !is_transaction);
-        let mut state = self.tree.lock(node).await?;
+        let mut state = self.tree.lock_to_look(node).await?;
         let told = state.shown();
         let opened = self.tree.open(node, &mut state, Opening { is_reserved: reservation.is_some(), ..opening }).await;
         let may_be_pinned = node.tenure.is_leased() && node.pages.has_updaters() && node.pages.may_have_pages();
@@ -198,7 +198,7 @@ impl AsyncFilesystem for Kernel {
 
     async fn getattr(&self, request: &RequestContext, ino: INodeNo, _: Option<FileHandle>) -> Result<AttrResponse> {
         let node = self.end_path(request, self.tree.node(ino))?;
-        let mut state = self.tree.lock(&node).await?;
+        let mut state = self.tree.lock_to_look(&node).await?;
         state.check_no_hidden_loss()?;
         let stat = self.tree.refresh(&node, &mut state).await.map(|()| state.shown())?;
         drop(state);

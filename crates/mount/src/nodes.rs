@@ -225,6 +225,13 @@ impl Nodes {
         self.name_of(number).map_or(INodeNo::ROOT, |name| name.folder)
     }
 
+    /// One by which it is open is kept, since it may only be that its folder has moved.
+    pub fn note_missing(&mut self, number: INodeNo, name: &Name) {
+        if self.known.get(&number).is_some_and(|known| !known.opened_as.contains(name)) {
+            self.rename(number, name, None);
+        }
+    }
+
     /// Notes that a name has gone, and the one that it became, if any.
     pub fn rename(&mut self, number: INodeNo, old: &Name, new: Option<Name>) {
         let Some(known) = self.known.get_mut(&number) else { return };

@@ -28,7 +28,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::fault::{Fault, Result};
-use crate::file::STAT_TIME;
+use crate::file::{FINDINGS_MAX, STAT_TIME};
 use crate::nodes::Node;
 use crate::page_cache::PageCache;
 use crate::transfers::Transfers;
@@ -267,21 +267,21 @@ impl Tenant {
         self.tree.needs_lease(&self.node) && self.transfers.strong_count() > 0
     }
 
-    /// It holds no lock while it waits, so a rename by this mount may come in between.
+    /// It holds no lock while it waits, so a rename may come in between.
     async fn take(&self) -> Cover {
-        let mut tried = None;
-        loop {
-            let path = match self.tree.shared_path(&self.node).await {
+        for _ in 0..FINDINGS_MAX {
+            let taken = match self.tree.shared_path(&self.node).await {
                 Ok(None) => return Cover::Needless,
-                Ok(Some(path)) if tried.as_ref() != Some(&path) => tried.insert(path),
-                _ => return Cover::Lacking,
+                Ok(Some(path)) => self.client.take_lease(&path, self.node.inode).await.map_err(Fault::of_known_file),
+                Err(fault) => Err(fault),
             };
-            match self.client.take_lease(path, self.node.inode).await.map_err(Fault::of_known_file) {
+            match taken {
                 Ok(lease) => return Cover::Lease(lease),
-                Err(Fault::STALE) => {}
-                Err(_) => return Cover::Lacking,
+                Err(Fault::STALE) if self.tree.learn_newest(&self.node).await.is_ok() => {}
+                Err(_) => break,
             }
         }
+        Cover::Lacking
     }
 
     /// Answers the fills that are waiting, and gives their programs a moment to use the pages.

@@ -100,7 +100,7 @@ impl Transfers {
         let parts = self.tree.read(&file, range.clone()).await?;
         // The mapping may be on another mount. But to look takes longer than a small read, so for those we pause.
         if !is_recent(&file.plain_read_at) || self.may_have_writable_pages() {
-            let is_mapped = deliver(reader, file.node.number, range.start, parts.clone()).await?;
+            let is_mapped = deliver(reader, file.clone(), range.start, parts.clone()).await?;
             *file.plain_read_at.lock() = (!is_mapped).then(Instant::now);
         }
         if !file.node.pages.is_polled() {
@@ -174,8 +174,8 @@ impl Transfers {
         None
     }
 
-    /// Raises the size of the files that are open for reading and not polled. The kernel sends no request for a sendfile(2) or a
-    /// page fault past the size that it knows.
+    /// Raises the size of the files that are open and not polled. The kernel sends no request for a sendfile(2) or a
+    /// page fault past the size that it knows, and takes that for the place of an append.
     pub async fn watch_sizes(this: Weak<Self>) -> Option<()> {
         let (mut catching_up, mut sought_at) = (FxHashMap::<_, JoinHandle<()>>::default(), Instant::now());
         let mut due = Vec::new();
@@ -185,7 +185,7 @@ impl Transfers {
             let this = this.upgrade()?;
             if due.is_empty() {
                 let files = this.files.lock();
-                let watched = files.values().filter(|file| file.access.read && !file.node.pages.is_polled());
+                let watched = files.values().filter(|file| !file.node.pages.is_polled());
                 due.extend(
                     FxHashMap::from_iter(watched.map(|file| (file.node.number, file.node.clone()))).into_values(),
                 );

@@ -252,7 +252,7 @@ impl Tree {
 
     /// Whoever links or renames a file into place means its bytes to be there first.
     async fn settle_for_new_name(&self, node: &Node) -> Result<()> {
-        let state = &mut *self.lock(node).await?;
+        let state = &mut *self.lock_to_look(node).await?;
         self.settle(node, state).await?;
         state.check_no_hidden_loss()
     }

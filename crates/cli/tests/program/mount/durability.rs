@@ -1,5 +1,7 @@
 //! When an everyday mount's writes commit, and what programs see if they cannot.
 
+use pactfs_types::Role;
+
 use super::{Mounted, cluster, python, tracing_cluster};
 use crate::namenode_disks::SmallDisks;
 use crate::support::{Cluster, can_mount, eventually, small};
@@ -164,4 +166,30 @@ fn an_outage_costs_an_idle_writer_nothing_and_its_readers_only_that_time() {
     let namenodes = ["nn1", "nn2", "nn3"].map(|name| cluster.node(name).unwrap().pid.unwrap().to_string()).join(" ");
     cluster.sh(&format!("{} {namenodes}", python(&cluster, program)));
     assert_eq!(cluster.cat("/f"), b"new");
+}
+
+/// To close a copy of the descriptor loses the writes, and does not count as being told.
+#[test]
+fn after_a_loss_others_wait_for_the_writer_to_close() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = Mounted::with_flags(&cluster, "mount", &["--timeout", "10s"]);
+    cluster.put("/f", b"old");
+    let program = r#"
+        import concurrent.futures, contextlib
+        writer, reader = os.open("mount/f", os.O_WRONLY), os.open("mount/f", os.O_RDONLY)
+        [os.kill(int(datanode), 9) for datanode in sys.argv[1:]]
+        os.write(writer, b"newer")
+        with contextlib.suppress(OSError):
+            os.close(os.dup(writer))
+            sys.exit("nothing was lost")
+        looks = [lambda: os.fstat(reader), lambda: os.fstat(os.open("mount/f", os.O_RDONLY))]
+        looks = [concurrent.futures.ThreadPoolExecutor().submit(look) for look in looks]
+        # If they have yet to begin, the test proves less but still passes.
+        concurrent.futures.wait(looks, 1)
+        with contextlib.suppress(OSError):
+            os.close(writer)
+        print([look.result().st_size for look in looks])"#;
+    let datanodes = cluster.ps().into_iter().filter(|node| node.role == Role::Datanode);
+    let datanodes = Vec::from_iter(datanodes.map(|node| node.pid.unwrap().to_string())).join(" ");
+    assert_eq!(cluster.sh(&format!("{} {datanodes}", python(&cluster, program))), "[3, 3]\n");
 }

@@ -5,6 +5,7 @@ use std::io::{Seek, SeekFrom, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use rustix::fs::{AtFlags, StatxFlags, statx};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 
 use super::everyday::check_during;
@@ -173,4 +174,17 @@ fn sendfile_sees_the_growth_of_a_file_that_has_had_no_pages() {
     drop(file);
     cluster.sh("pactfs mv /d /e; printf new | pactfs write --append /e/g");
     eventually("so is one whose folder has moved", || rustix::fs::sendfile(&copy, &moved, None, 9) == Ok(3));
+}
+
+#[test]
+fn the_kernel_learns_where_an_appender_will_write() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mounted = Mounted::new(&cluster, "mount");
+    cluster.put("/f", b"old");
+    let mut file = File::options().append(true).open(mounted.path("f")).unwrap();
+    cluster.sh("printf other | pactfs write --append /f");
+    let unasked = || statx(&file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE).unwrap();
+    eventually("it has the size", || unasked().stx_size == 8);
+    file.write_all(b"!").unwrap();
+    assert_eq!(file.stream_position().unwrap(), 9);
 }

@@ -157,3 +157,65 @@ fn an_exclusive_create_makes_one_file_and_succeeds_whatever_becomes_of_that() {
         print(len(os.listdir("mount/taken")) + os.path.exists("mount/token"))"#;
     assert_eq!(cluster.sh(&python(&cluster, program)), "200\n");
 }
+
+#[test]
+fn a_file_follows_its_folder_though_it_is_linked_or_mapped_or_that_keeps_moving() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = [Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there")];
+    cluster.sh("pactfs mkdir /backup; for way in linked mapped restless; do printf old | pactfs put - /$way/f; done");
+    let program = r#"
+        def linked():
+            file = os.open("here/linked/f", os.O_WRONLY)
+            os.link("there/linked/f", "there/backup/f")
+            os.stat("here/backup/f")
+            os.rename("there/linked", "there/linked.2")
+            os.fstat(file)
+            os.unlink("there/backup/f")
+            os.write(file, b"new")
+            os.close(file)
+        def mapped():
+            pages = mmap.mmap(os.open("here/mapped/f", os.O_RDWR), 3)
+            os.rename("there/mapped", "there/mapped.2")
+            pages[:] = b"new"
+            pages.flush()
+        def restless():
+            file = os.open("here/restless/f", os.O_WRONLY | os.O_SYNC)
+            def move():
+                for old, new in [("", ".1")] + [(".1", ".2"), (".2", ".1")] * 20 + [(".1", ".2")]:
+                    os.rename(f"there/restless{old}", f"there/restless{new}")
+            (mover := threading.Thread(target=move)).start()
+            while os.pwrite(file, b"new", 0) and mover.is_alive():
+                pass
+        globals()[sys.argv[1]]()"#;
+    let command = python(&cluster, program);
+    let said = cluster.sh(&format!(
+        "for way in linked mapped restless; do {command} $way && pactfs cat /$way.2/f || echo $way; done"
+    ));
+    assert_eq!(said, "newnewnew");
+}
+
+#[test]
+fn a_new_file_that_another_takes_at_once_reads_as_empty() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = Mounted::new(&cluster, "mount");
+    let program = r#"
+        import json
+        batch, is_done = subprocess.Popen(["pactfs", "batch"], stdin=-1, stdout=-1, text=True), False
+        def take():
+            while not is_done:
+                for _ in range(4):
+                    print(json.dumps({"op": "rename", "from": "/f", "to": f"/{os.urandom(8).hex()}"}), file=batch.stdin, flush=True)
+                [batch.stdout.readline() for _ in range(4)]
+        (taker := threading.Thread(target=take, daemon=True)).start()
+        made = 0
+        while made < 200:
+            try:
+                with open("mount/f", "x+b", 0) as file:
+                    assert file.read(1) == b""
+                made += 1
+            except FileExistsError:
+                pass
+        is_done = True
+        taker.join()"#;
+    cluster.sh(&python(&cluster, program));
+}

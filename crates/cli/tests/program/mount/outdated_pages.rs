@@ -357,6 +357,29 @@ fn what_is_read_into_a_mapping_outlasts_them_if_the_source_is_on_another_mount()
     assert!(cluster.cat("/copy") == cluster.cat("/source"));
 }
 
+/// The file's first bytes overwrite the vector, with one that leads elsewhere.
+#[test]
+fn a_read_fills_a_mapping_that_cannot_be_read_and_nothing_beyond_its_buffers() {
+    let Some(cluster) = tracing_cluster() else { return };
+    let _mounted = Mounted::new(&cluster, "here");
+    let program = r#"
+        import struct
+        size, kept = 3 << 20, mapped("kept", b"AAAA")
+        buffer, bystander = mmap.mmap(-1, size), mmap.mmap(-1, size)
+        vector = lambda pages: struct.pack("PN", ctypes.addressof(ctypes.c_char.from_buffer(pages)), size)
+        data = vector(bystander).ljust(size, b"x")
+        with open("here/source", "w+b", 0) as source, open("local", "w+b", 0) as local:
+            source.write(data)
+            source.seek(0)
+            buffer[:16] = vector(buffer)
+            assert ctypes.CDLL(None).readv(source.fileno(), (ctypes.c_char * 16).from_buffer(buffer), 1) == size
+            print(buffer[:] == data, bystander[:] == bytes(size))
+            local.truncate(size)
+            os.preadv(source.fileno(), [mmap.mmap(local.fileno(), size, prot=mmap.PROT_WRITE)], 0)
+            print(local.read() == data)"#;
+    assert_eq!(cluster.sh(&python(&cluster, &format!("{HELPERS}{program}"))), "True True\nTrue\n");
+}
+
 /// The library delays the one call by which a mount raises the kernel's size.
 #[test]
 fn a_store_to_what_another_has_appended_is_kept_however_slow_the_mount_is() {
