@@ -11,4 +11,8 @@ The first case, which is `SPARE=120 bugs/open/tight-namenode-repeats-checkpoints
 
 **Cost.** More and smaller flushes, while such a namenode catches up.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran the first case's load. With 90, 120 and 200 MiB free the namenode rejoined within seconds, without a checkpoint. With 90 and 120 it was also killed every two seconds or so for 25 s,
+and rejoined within 3 s of the load's end. The replicas agreed each time. But the fix asks for flushes only while catching up: with 70 MiB it rejoined, and then [filled its disk for good](tight-member-fills-its-disk-with-its-log.md), twice in two.
+That is fixed, by flushes that would now probably let this fix's test pass without it.
+
+The harness's option of free space leaves every other test as strict. They all start their nodes without it, and the disk then answers what the real one does, as before.

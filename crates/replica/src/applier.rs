@@ -19,6 +19,8 @@ use crate::{Config, lineage};
 const INLINE_BYTES_MAX: usize = 8 << 10;
 /// The brake acts between steps of this size, so that its pauses are many and short.
 const STEP_BYTES: usize = 256 << 10;
+/// A log that has filled the disk cannot be trimmed, since the store has no room to be flushed. So we flush long before.
+const FREE_BYTES_PER_UNFLUSHED_BYTE: u64 = 8;
 
 fn apply(log: &DiskLog, store: &Store, position: Position, batch: &[u8]) {
     let mark_at = |position| log.mark_at(position).expect("the log reaches back to the store");
@@ -89,8 +91,10 @@ pub async fn apply_decided(shared: Arc<Shared>) {
         shared.timed(&spent.applying_us, applying).await;
         shared.progress.notify_waiters();
         let unflushed = store.unflushed_bytes();
-        if unflushed >= config.flush_bytes {
+        if unflushed >= shared.with(|core| core.flush_bytes) {
             shared.wake_flusher.notify_one();
+        }
+        if unflushed >= config.flush_bytes {
             let added = unflushed.saturating_sub(unflushed_before);
             let pause = shared.with(|core| core.brake.pause(added, unflushed, config.unflushed_bytes_max));
             if !pause.is_zero() && !shared.with(|core| core.has_inherited(last)) {
@@ -105,10 +109,14 @@ pub async fn flush_and_trim(shared: Arc<Shared>) {
     // Of a namenode that we have yet to hear, we know only that it may want all that we started with.
     let first = shared.log.first_position();
     loop {
+        let free_bytes = shared.blocking(|shared| shared.log.free_bytes().unwrap_or(u64::MAX)).await;
+        let flush_bytes =
+            (free_bytes / FREE_BYTES_PER_UNFLUSHED_BYTE).max(config.fetch_bytes as u64 / 2).min(config.flush_bytes);
+        shared.with(|core| core.flush_bytes = flush_bytes);
         let is_due = host.timeout(config.flush_interval, shared.wake_flusher.notified()).await.is_err();
         let (began, bytes) = (host.now(), store.unflushed_bytes());
         let is_awaited = shared.with(|core| core.awaited_flush) > store.flushed();
-        if !is_due && !is_awaited && bytes < config.flush_bytes.min(config.unflushed_bytes_max) {
+        if !is_due && !is_awaited && bytes < flush_bytes.min(config.unflushed_bytes_max) {
             continue;
         }
         let others: Vec<_> = shared.with(|core| core.node.others_decided().map(|it| it.unwrap_or(first)).collect());

@@ -6,7 +6,8 @@
 //!
 //! Batches take room twice, in the log and in the store, and a log is trimmed only once the store has been flushed. So on a
 //! tight disk we flush between pieces. With no room even so, or no store to lose, we tell the source how long a backlog we have
-//! room for, and take a checkpoint in place of a longer one.
+//! room for, and take a checkpoint in place of a longer one. Under load that leaves a backlog too, and another would gain
+//! little, so after one we go on with less room.
 //!
 //! A checkpoint destroys our store, so its source must first find our last batch in its own [`lineage`].
 
@@ -36,6 +37,7 @@ pub async fn keep_up(shared: Arc<Shared>) {
     let mut caller: Option<Caller> = None;
     let mut last_used = host.now();
     loop {
+        shared.with(|core| core.has_fresh_store &= !core.node.is_member());
         let Some((source, ours)) = shared.with(|core| core.node.catch_up_source()) else {
             // Between two pieces we wait here for the disk. Hanging up lets the source trim its log.
             caller.take_if(|_| host.now() - last_used > shared.config.dial_timeout);
@@ -80,10 +82,13 @@ async fn step(shared: &Arc<Shared>, caller: &mut Caller, ours: &Standing) -> Opt
 /// `None` if any backlog will do, since the log is trimmed before it runs short.
 async fn backlog_bytes_max(shared: &Arc<Shared>, ours: &Standing) -> Option<u64> {
     let Shared { host, config, store, .. } = &**shared;
-    // The next piece, and the rest if we are then admitted.
-    let step_bytes = (config.fetch_bytes + config.settings.recent_bytes) as u64;
+    // The next piece, and the rest if we are then admitted. A fresh store makes do with room for two pieces. With less, a
+    // flush could find none, and then nothing can be trimmed or given up.
+    let rest_bytes =
+        if shared.with(|core| core.has_fresh_store) { config.fetch_bytes } else { config.settings.recent_bytes };
+    let step_bytes = (config.fetch_bytes + rest_bytes) as u64;
     let mut bytes = shared.blocking(room_for_batches).await?;
-    if bytes < step_bytes && store.unflushed_bytes() >= config.fetch_bytes as u64 {
+    if bytes < step_bytes && store.unflushed_bytes() >= config.fetch_bytes as u64 / 2 {
         let applied = store.applied();
         shared.with(|core| core.awaited_flush = applied);
         shared.wake_flusher.notify_one();
@@ -227,6 +232,7 @@ async fn replace_store(
         core.set_applied(shared.store.applied());
         if replaced.is_ok() {
             core.findings.note_import();
+            core.has_fresh_store = mark.position > Position(0);
         }
     });
     replaced

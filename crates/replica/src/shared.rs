@@ -65,6 +65,10 @@ pub struct Core {
     pub unapplied_bytes: usize,
     /// Catching up has no room to go on until the store has been flushed this far.
     pub awaited_flush: Position,
+    /// [`Config::flush_bytes`], or less on a tight disk.
+    pub flush_bytes: u64,
+    /// We have taken a checkpoint since we were last a member.
+    pub has_fresh_store: bool,
     pub brake: Brake,
     pub findings: Findings,
     /// The store's oldest read, and for how long it has been that.
@@ -96,6 +100,8 @@ impl Shared {
             decided: VecDeque::new(),
             unapplied_bytes: 0,
             awaited_flush: Position(0),
+            flush_bytes: config.flush_bytes,
+            has_fresh_store: false,
             brake: Brake::default(),
             findings: Findings::default(),
             oldest_read: None,

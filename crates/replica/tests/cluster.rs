@@ -342,6 +342,56 @@ async fn a_namenode_with_little_room_flushes_as_often_as_catching_up_needs() {
     tokio::time::timeout(Duration::from_secs(300), catching_up).await.expect("no progress");
 }
 
+/// No flush ever falls due, by time or by size. One namenode has just come back, far behind, on a disk with little room.
+async fn with_a_tight_namenode(free_bytes: u64, scenario: impl AsyncFnOnce(&mut Trial, &str)) {
+    let mut config = Config { flush_interval: Duration::from_secs(86_400), fetch_bytes: 2048, ..Config::default() };
+    (config.reserve_bytes, config.settings.recent_bytes) = (512, 8192);
+    let trial = async {
+        let mut trial = Trial { cluster: Cluster::start(config), acknowledged: 0 };
+        let [_, away, _] = trial.cluster.whole().await;
+        trial.write(10).await;
+        trial.check().await;
+        trial.cluster.kill(&away);
+        trial.write(200).await;
+        trial.cluster.start_node_with_room(&away, Some(free_bytes));
+        scenario(&mut trial, &away).await;
+        trial.check().await;
+    };
+    tokio::time::timeout(Duration::from_secs(300), trial).await.expect("no progress");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_member_with_little_room_flushes_before_its_log_has_taken_it() {
+    with_a_tight_namenode(128 << 10, async |trial, tight| {
+        trial.check().await;
+        let store = trial.cluster.nodes[tight].namenode.clone().unwrap().1;
+        let joined_at = store.applied();
+        while store.flushed() <= joined_at {
+            trial.write(1).await;
+            // A writer that went on would reach the size at which any store is flushed.
+            until(|| store.unflushed_bytes() < 32 << 10).await;
+        }
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_namenode_with_little_room_rejoins_though_each_checkpoint_leaves_more_than_fits_at_once() {
+    with_a_tight_namenode(32 << 10, async |trial, tight| {
+        let (node, folder) = (&trial.cluster.nodes[tight], trial.cluster.folder_of(tight).join("store"));
+        let (replica, flush_turn) = (node.namenode.clone().unwrap().0, node.flush_turn.clone());
+        let is_import = |file: fs::DirEntry| file.file_name().to_str().unwrap().starts_with("rows.next-");
+        while !replica.is_member() {
+            let _stalled = flush_turn.lock().await;
+            tokio::time::sleep(Duration::from_millis(2)).await;
+            if fs::read_dir(&folder).unwrap().map(Result::unwrap).any(is_import) {
+                trial.write(40).await;
+            }
+        }
+    })
+    .await;
+}
+
 const LAST_KEY: &str = "the last commit";
 
 impl Trial {
