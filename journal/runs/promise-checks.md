@@ -4,6 +4,51 @@ These are the runs behind [the list of promises](../../docs/promise-list.md), th
 All were on one machine of 32 cores that was busy with builds and tests. *Load* is its load average over a minute, lowest and highest.
 Unless a note says so, no breach below was one that starvation explains.
 
+## While the known issues of `06686bb` were being fixed
+
+Every `faults/run` had the Python client. *Full disks* is as in the section on `e9bd3a6`. Each reproduction had an empty table of task accounts.
+
+| commit | check | seed | length | load | result |
+|---|---|---|---|---|---|
+| `06686bb` | `faults/run --racks --harsh` | 12001 | 14 min, 60 faults, 8 harsh interludes | 67–179 | held |
+| `06686bb` | `faults/run` | 12002 | 8 min, 46 faults | 105–238 | held |
+| `06686bb` | `faults/run --racks` | 12003 | 7 min, 44 faults | 113–182 | held |
+| `06686bb` | `faults/run --harsh` | 10301 | 10 min, 33 faults, 6 harsh interludes | 107–164 | held |
+| `06686bb` | `faults/run`, full disks | 6003 | 2 min, 27 faults | 100–129 | held |
+| `06686bb` | `faults/run --racks --harsh --only "slow link"` | 9211 | one interlude | 156–183 | held |
+| `06686bb` | `faults/run --racks --harsh`, only a cold coordinator and stale pages | 8304 | 2 of each | 143–206 | held |
+| `06686bb` | `outside` | 12101 | 744 s, 216 faults, 164,434 operations | 67–179 | held |
+| `06686bb` | `outside` | 10502 | 502 s, 179 faults | 105–238 | held |
+| `06686bb` | `outside --impatient` | 12102 | 426 s, 139 faults | 114–159 | **Broke M6** (1) |
+| `06686bb` | `outside` | 9202 | 434 s, 127 faults | 100–182 | held |
+| `06686bb` | `outside` | 8303 | 526 s, 167 faults | 126–183 | held |
+| `06686bb` | `faults/outside/doctor`, on the record of 9202 | | | | The judge found all 22 |
+| `06686bb` | `outside --only forget` (2) | 12103 | 339 s, 31 scenes | 103–159 | held, with no refusal |
+| `06686bb` | the same, from a copy of the rig that always stops a second datanode first | 12104; with a file of two copies, 12105 | 8 and 5 scenes | 135–165 | held, with 0 and 4 refusals |
+| `06686bb` | `faults/outside/probe` | | | 67–119 | all eight held, and so did the new ones of F8, O3 and X7 |
+| `06686bb` | a refused `admin forget`, by itself | | | about 90 | **Broke T2** (3), 3 times of 3 |
+| `06686bb` | 20 outcomes, asked for each minute, with 12 kills of the coordinator | | 64 min | 61–238 | held: right for 61 minutes, and then said to be forgotten |
+| `06686bb` | `e9bd3a6`'s program and folders against this one | | | about 106 | held (4) |
+| `06686bb` | jobs of about 1,000,000 tasks | | | 100–238 | **Broke J25** in two ways (5) |
+| `06686bb` | the simulator | 2,000 from 12110000; with jobs, 1,500 from 12120000; scattered, 700 from 12130000 | | 105–238 | held |
+| `06686bb` | the 7 acceptance checks and 23 older reproductions | | | 53–132 | all passed |
+| `06686bb` | the 145 reproductions, once each | | | 105–238 | 141 no longer showed their bug, and 4 could not tell (6) |
+| `06686bb` | eight reproductions, brought up to date (6) | | | 116–155 | none showed its bug |
+| `06686bb` | the 9 scripts in `bugs/open` | | | 155–172 | **Each showed its bug** |
+| `06686bb` | 53 scripts of new bugs, nearly all by other independent testers | | | 123–169 | **49 showed their bug** (7) |
+
+1. **A reader on a mount got `EIO` after 3 s**, as two namenodes came back from a pause of 34 s. A writer of that file on the same mount failed at the same moment. This is [lost-writes-fail-readers](../bugs/lost-writes-fail-readers.md), as known.
+2. The judge used to fail every refusal of `forget`, which was wrong: see (7) of the next section. It now passes one that names a datanode which the scene had stopped, if the command succeeds once that is back.
+   The record of 12105 was spoilt in five ways, and the judge failed each. [An independent reader](../reviews/changed-tests.md) checked the change, and made it demand exit code 1.
+3. It exited 1, but had written the datanode off and taken its copies out of the lists. Nothing was lost. This is [refused-forget-writes-datanode-off](../bugs/refused-forget-writes-datanode-off.md).
+4. Each version's command was refused by the other's cluster. This version's namenodes and datanodes refused the old folders, changed no byte in them, and the old version then read its file. A first try failed by a slip in the script, which took another command's exit code.
+5. A list of exactly 1,000,000 lines was refused, since the list counted as a task: [job-of-a-million-lines-is-refused](../bugs/job-of-a-million-lines-is-refused.md).
+   **A job of 999,997 maps and 2 reduces ran all its maps, for 28 minutes, and then failed**, since the transaction that ends the map stage had read too much: `large-job-fails-after-its-last-map`.
+   Its coordinator and its scheduler had each been killed once. Another user's small jobs took a second or so meanwhile. With no faults, jobs of 50,000 and 530,000 maps were right. Their maps made no commits, which is what counts.
+6. They are the same as in the table of the next section. Four speak an older wire and cannot tell: `last-transaction-number-commits-twice`, `copies-of-a-block-can-differ`, `burst-of-submissions-blocks-all-jobs` and `renewals-stall-every-commit`.
+   Three more speak it and pass in vain, and a fourth is outrun. The copies were made afresh. Two of them could not tell at first, until they allowed for long session numbers. That of `renewals-fill-namenode-disks` was refused after 3 pairs.
+7. So on `06686bb` far more promises were broken than random faults showed. Their stories are in `journal/bugs`. Of the other four, `run-mount-mapping-undoes-pwrite` is a race, and three were found in later fixes.
+
 ## While the known issues of `4fc7029` were being fixed
 
 | commit | its subject |
@@ -78,7 +123,7 @@ Every `faults/run` had the Python client. *Full disks* is as in the section on `
    No bytes were wrong, and the cluster had been silent for over the timeout, but not for those calls, and mount.md does not tell of this. It was not reproduced by itself.
    It [has been since](../bugs/lost-writes-fail-readers.md), and that review found that mount.md did mention the refusal.
 
-Not yet done: 30 minutes of each recorder on a commit after `5f0be01`, any run on a commit after `dc9dd36`, and seed 7101 on a quiet machine. The Python tests of known issues were not run in these checks.
+The Python tests of known issues were not run in these checks.
 
 ### Reproductions that no longer tell
 
