@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester found [a way round it](relinked-writer-loses-its-name.md), since fixed.
 
 **Found by.** An independent tester of the clients.

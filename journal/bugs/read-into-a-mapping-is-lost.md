@@ -11,11 +11,11 @@ bytes go to pages that belong to no file. The mount had them dropped after each 
 At 256 MiB the newest quarter stays. So a lone thread that fills a mapping in order loses nothing, whoever looks on.
 
 Later the mount came to [put the bytes in the buffer itself](../../crates/mount/src/delivery.rs), before it answers. It finds the buffer in `/proc`, writes each page by its address, and reads that back.
-That closes every trigger below for `read`, `pread` and the `readv` family, if the mount may trace the reader. It looks at every read while it has such pages of its own, and otherwise at none for 20 ms
+That closes every trigger below for `read` and `pread`, if the mount may trace the reader. It looks at every read while it has such pages of its own, and otherwise at none for 20 ms
 after that descriptor has been read into ordinary memory. Copying 16 MiB while another process mapped, truncated or
-wrote the file, nine runs of ten had lost pages, up to 508 of 4,096. Afterwards fifteen of fifteen lost none.
+wrote the file, nine runs of ten had lost pages, up to 508 of 4,096. Afterwards none of five with `read` did.
 
-**The rest is open.** The read must be by `O_DIRECT` from another filesystem. Or it is from an everyday mount, and by AIO or io_uring, or into a mapping on another mount within those 20 ms, or by a thread that the mount may not trace.
+**The rest is open.** The read must be by `O_DIRECT` from another filesystem. Or it is from an everyday mount, and by the `readv` family, AIO or io_uring, or into a mapping on another mount within those 20 ms, or by a thread that the mount may not trace.
 And one of these must happen to the mapped file during it:
 
 - Anybody on that mount calls `mmap` on it, truncates it, or writes to those pages. A write that extends the file counts for its last page.
@@ -25,6 +25,8 @@ And one of these must happen to the mapped file during it:
 - The mapping is under `run --mount` or a task's `mount`, where there is no lease, and the file is opened or its size or time changes.
 
 We saw losses from `mmap`, a truncation and a recall. The others come from reading the code. `chmod`, `link`, `rename` and a reader on another mount lost nothing.
+
+By reading, the mount could write to the buffer after its call has ended in two cases: if root aborts the connection just then, or if io_uring reads the same file in that thread as the call returns.
 
 **Why no whole fix is possible.** The kernel drops the pages at `mmap` and after a truncation without asking, and no notification of ours spares a pinned page. A lease cannot be returned with pages left, since only a drop
 makes the next store fault. Nor can a drop be put off until the reads are over, or the loss reported. The pages are pinned before the mount hears of the read, and of `O_DIRECT` on another filesystem it never hears.

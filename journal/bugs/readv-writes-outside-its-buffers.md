@@ -4,11 +4,11 @@
 
 **Cause.** The fix of [`read-into-a-mapping-is-lost`](read-into-a-mapping-is-lost.md) read the vector from the caller for each request of the call. The kernel reads it once.
 
-**Fix.** The mount writes nothing unless the vector is as it was at the call's first request. Another thread that changes the vector before then would still mislead it.
+**Fix.** The mount no longer writes for any call that has a vector. At first it only checked that the vector was as at the call's first request, but another thread could have changed it before then.
 
 **Test.** `mount::outdated_pages::a_read_fills_a_mapping_that_cannot_be_read_and_nothing_beyond_its_buffers`. The reproduction exits 0.
 
-**Cost.** None.
+**Cost.** What `readv` and `preadv` put in a mapping can be lost again.
 
 **Attempt to break it.** None yet.
 

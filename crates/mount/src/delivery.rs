@@ -5,17 +5,18 @@
 //! no file. So before we answer we put the same bytes in the buffer ourselves, by its address, which leads to the pages that
 //! the file has now. From there on they are stores like any other.
 //!
-//! That takes the right to trace the reader, and a call that names its buffer, as those of io_uring do not.
+//! That takes the right to trace the reader, and a call whose registers hold its buffer. Those of readv(2) do not: its vector is
+//! in memory, and may have changed since the kernel copied it.
 
 use std::fs::File;
 use std::io::{IoSlice, IoSliceMut};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
 
 use bytes::Bytes;
+use fuser::INodeNo;
 use nix::errno::Errno;
-use nix::libc::{self, SYS_pread64, SYS_preadv, SYS_preadv2, SYS_read, SYS_readv};
+use nix::libc::{SYS_pread64, SYS_read};
 use nix::sys::uio::{RemoteIoVec, process_vm_readv, process_vm_writev};
 use nix::unistd::Pid;
 use rustix::param::page_size;
@@ -24,7 +25,6 @@ use tokio::task::spawn_blocking;
 
 use crate::calls::Call;
 use crate::fault::{Fault, Result};
-use crate::file::OpenFile;
 
 /// How often one page may be dropped just as we write to it, before the read fails.
 const TRIES_MAX: usize = 1000;
@@ -32,17 +32,17 @@ const TRIES_MAX: usize = 1000;
 static DELIVERIES: Semaphore = Semaphore::const_new(128);
 
 /// `parts` are about to answer a read that `thread` is waiting for, at `offset` in `file`. False if there was nothing to be done.
-pub async fn deliver(thread: u32, file: Arc<OpenFile>, offset: u64, parts: Vec<Bytes>) -> Result<bool> {
+pub async fn deliver(thread: u32, file: INodeNo, offset: u64, parts: Vec<Bytes>) -> Result<bool> {
     let _permit = DELIVERIES.acquire().await;
     let delivering = spawn_blocking(move || {
         let (reader, bytes) = (Pid::from_raw(thread as i32), parts.iter().map(Bytes::len).sum());
-        let Some(places) = find_places(reader, &file, offset, bytes) else { return Ok(false) };
-        if places.iter().all(|place| is_private(reader, place)) {
+        let Some(place) = find_place(thread, file, offset, bytes) else { return Ok(false) };
+        if is_private(reader, &place) {
             return Ok(false);
         }
         let mut data = Bytes::from(parts.concat());
         let put_page = |place: Range<usize>| put(reader, place.start, &data.split_to(place.len()));
-        match places.into_iter().flat_map(split_by_page).try_for_each(put_page) {
+        match split_by_page(place).try_for_each(put_page) {
             Ok(()) => Ok(true),
             Err(Errno::EPERM | Errno::ENOSYS) => Ok(false),
             // The mapped file was cut short, or could not be read.
@@ -53,44 +53,13 @@ pub async fn deliver(thread: u32, file: Arc<OpenFile>, offset: u64, parts: Vec<B
     delivering.await.unwrap_or(Err(Fault::IO))
 }
 
-/// The addresses, in order, for so many `bytes` from `offset`. One call can make several requests.
-fn find_places(reader: Pid, file: &OpenFile, offset: u64, mut bytes: usize) -> Option<Vec<Range<usize>>> {
-    const AT_POSITION: u64 = u64::MAX;
-    let call = Call::of(reader.as_raw() as u32)?;
-    let [_, address, count, asked_offset, ..] = call.arguments;
-    let (address, count) = (address as usize, count as usize);
-    let buffers = match call.number {
-        number if [SYS_read, SYS_pread64].contains(&number) => vec![(address, count)],
-        number if [SYS_readv, SYS_preadv, SYS_preadv2].contains(&number) => read_vector(reader, address, count)?,
-        _ => return None,
-    };
-    let position = call.position_in(file.node.number)?;
-    let is_at_position = [SYS_read, SYS_readv].contains(&call.number) || asked_offset == AT_POSITION;
-    let mut done = offset.checked_sub(if is_at_position { position } else { asked_offset })? as usize;
-    // The kernel goes by its own copy of a vector, which the call's earlier requests may have overwritten.
-    if ![SYS_read, SYS_pread64].contains(&call.number) {
-        let mut vectors = file.vectors.lock();
-        if done == 0 {
-            vectors.insert(reader.as_raw(), buffers.clone());
-        }
-        vectors.get(&reader.as_raw()).filter(|&first| *first == buffers)?;
-    }
-    let mut places = Vec::new();
-    for (start, length) in buffers {
-        let skipped = done.min(length);
-        let taken = bytes.min(length - skipped);
-        places.push(start.checked_add(skipped)?..start.checked_add(skipped + taken)?);
-        (done, bytes) = (done - skipped, bytes - taken);
-    }
-    places.retain(|place| !place.is_empty());
-    (bytes == 0).then_some(places)
-}
-
-/// The start and length of each `iovec`.
-fn read_vector(reader: Pid, address: usize, count: usize) -> Option<Vec<(usize, usize)>> {
-    let mut vector = vec![[[0; size_of::<usize>()]; 2]; count.min(libc::UIO_MAXIOV as usize)];
-    get(reader, address, vector.as_flattened_mut().as_flattened_mut()).ok()?;
-    Some(vector.into_iter().map(|words| words.map(usize::from_ne_bytes).into()).collect())
+/// The addresses for so many `bytes` from `offset`. One call can make several requests.
+fn find_place(thread: u32, file: INodeNo, offset: u64, bytes: usize) -> Option<Range<usize>> {
+    let call = Call::of(thread).filter(|call| [SYS_read, SYS_pread64].contains(&call.number))?;
+    let ([_, address, count, asked_offset, ..], position) = (call.arguments, call.position_in(file)?);
+    let done = offset.checked_sub(if call.number == SYS_read { position } else { asked_offset })?;
+    let end = done.checked_add(bytes as u64).filter(|&end| done < end && end <= count)?;
+    Some(address.checked_add(done)? as usize..address.checked_add(end)? as usize)
 }
 
 /// Whether it is ordinary memory. Pinned pages of that are always present.

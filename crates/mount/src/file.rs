@@ -21,7 +21,6 @@ use pactfs_client::Files;
 use pactfs_types::op::{AttributeChange, FILE_BYTES_MAX, Kind, Op, Stat, StepResult, WriteAt, held_path};
 use pactfs_types::{ErrorKind, FsPath};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use tokio::sync::{MutexGuard, RwLockReadGuard};
 
 use crate::attributes::{Accounts, now_ns};
@@ -205,8 +204,6 @@ pub struct OpenFile {
     pub plain_write_at: Mutex<Option<Instant>>,
     /// When it was last seen to be read into ordinary memory.
     pub plain_read_at: Mutex<Option<Instant>>,
-    /// Each thread's buffers, as they were when it last began a readv(2).
-    pub vectors: Mutex<FxHashMap<i32, Vec<(usize, usize)>>>,
     /// With the serial of its version.
     read_ahead: Mutex<(u64, ReadAhead)>,
 }
@@ -539,7 +536,7 @@ impl Tree {
 
     fn add_handle(&self, node: &Arc<Node>, state: &mut State, access: Access) -> OpenFile {
         (state.handles, state.readers) = (state.handles + 1, state.readers + usize::from(access.read));
-        let (knows_of_loss, plain_write_at, plain_read_at, vectors, read_ahead) = Default::default();
+        let (knows_of_loss, plain_write_at, plain_read_at, read_ahead) = Default::default();
         let (opened_at, doubts_told) = (self.tick(), node.tenure.doubts().into());
         self.nodes.lock().note_opened(node.number);
         OpenFile {
@@ -550,7 +547,6 @@ impl Tree {
             doubts_told,
             plain_write_at,
             plain_read_at,
-            vectors,
             read_ahead,
         }
     }

@@ -64,6 +64,15 @@ struct Known {
     opened_as: Vec<Name>,
 }
 
+impl Known {
+    /// For an open file that has lost a name by which it was opened.
+    fn keep_other_names(&mut self) {
+        self.opened_as.retain(|name| self.names.contains(name));
+        let others = Vec::from_iter(self.names.iter().filter(|name| !self.opened_as.contains(name)).cloned());
+        self.opened_as.extend(others.into_iter().take(NAMES_MAX.saturating_sub(self.opened_as.len())));
+    }
+}
+
 #[derive(Default)]
 pub struct Nodes {
     known: FxHashMap<INodeNo, Known>,
@@ -227,8 +236,9 @@ impl Nodes {
 
     /// One by which it is open is kept, since it may only be that its folder has moved.
     pub fn note_missing(&mut self, number: INodeNo, name: &Name) {
-        if self.known.get(&number).is_some_and(|known| !known.opened_as.contains(name)) {
-            self.rename(number, name, None);
+        match self.known.get_mut(&number) {
+            Some(known) if known.opened_as.contains(name) => known.keep_other_names(),
+            _ => self.rename(number, name, None),
         }
     }
 
@@ -236,8 +246,11 @@ impl Nodes {
     pub fn rename(&mut self, number: INodeNo, old: &Name, new: Option<Name>) {
         let Some(known) = self.known.get_mut(&number) else { return };
         known.home = known.home.map(|home| new.as_ref().map_or(home, |new| new.folder));
-        if let Some((opened_as, new)) = known.opened_as.iter_mut().find(|name| *name == old).zip(new.clone()) {
-            *opened_as = new;
+        if let Some(place) = known.opened_as.iter().position(|name| name == old) {
+            match &new {
+                Some(new) => known.opened_as[place] = new.clone(),
+                None => known.keep_other_names(),
+            }
         }
         self.edit_names(number, |names| {
             names.retain(|name| name != old && Some(name) != new.as_ref());
@@ -301,6 +314,18 @@ mod tests {
             changed_by,
             changed_before_job: changed,
         }
+    }
+
+    #[test]
+    fn an_open_file_that_is_put_in_place_by_a_link_keeps_that_name() {
+        let (mut nodes, name) =
+            (Nodes::new(stat(0, Kind::Dir)), |name: &str| Name { folder: INodeNo::ROOT, name: name.into() });
+        let file = nodes.remember(name("draft"), stat(1, Kind::File)).number;
+        nodes.note_opened(file);
+        nodes.remember(name("final"), stat(1, Kind::File));
+        nodes.rename(file, &name("draft"), None);
+        (0..2 * NAMES_MAX).for_each(|backup| _ = nodes.remember(name(&backup.to_string()), stat(1, Kind::File)));
+        assert_eq!(nodes.paths(file)[0].1.as_str(), "/final");
     }
 
     /// The kernel keeps only the folders of the name by which a file was opened.

@@ -100,7 +100,7 @@ impl Transfers {
         let parts = self.tree.read(&file, range.clone()).await?;
         // The mapping may be on another mount. But to look takes longer than a small read, so for those we pause.
         if !is_recent(&file.plain_read_at) || self.may_have_writable_pages() {
-            let is_mapped = deliver(reader, file.clone(), range.start, parts.clone()).await?;
+            let is_mapped = deliver(reader, file.node.number, range.start, parts.clone()).await?;
             *file.plain_read_at.lock() = (!is_mapped).then(Instant::now);
         }
         if !file.node.pages.is_polled() {

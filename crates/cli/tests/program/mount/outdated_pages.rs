@@ -284,8 +284,7 @@ fn what_is_read_into_a_mapping_outlasts_the_dropping_of_the_very_page() {
         datanodes = [node["pid"] for node in nodes if node["role"] == "datanode"]
         reads = {
             "read": lambda: source.readinto(view[1:5]),
-            "readv": lambda: os.readv(source.fileno(), [view[1:2], view[:0], view[2:5]]),
-            "preadv": lambda: os.preadv(source.fileno(), [view[1:3], view[3:]], 2),
+            "pread": lambda: ctypes.CDLL(None).pread(source.fileno(), (ctypes.c_char * 7).from_buffer(view, 1), 7, ctypes.c_long(2)),
         }
         drops = {
             "mmap": lambda: mmap.mmap(copy.fileno(), 8).close(),
@@ -327,9 +326,8 @@ fn what_is_read_into_a_mapping_outlasts_others_who_keep_mapping_the_file() {
             copy.truncate(8 << 20)
             view, step = memoryview(pages := mmap.mmap(copy.fileno(), 0)), 2_500_001
             def read():
-                for start in range(0, len(view), 2 * step):
+                for start in range(0, len(view), step):
                     source.readinto(view[start : start + step])
-                    os.readv(source.fileno(), [view[start + step :][:77], view[start + step :][77:step]])
             (reader := threading.Thread(target=read)).start()
             while reader.is_alive():
                 mmap.mmap(copy.fileno(), 1).close()
@@ -375,7 +373,8 @@ fn a_read_fills_a_mapping_that_cannot_be_read_and_nothing_beyond_its_buffers() {
             assert ctypes.CDLL(None).readv(source.fileno(), (ctypes.c_char * 16).from_buffer(buffer), 1) == size
             print(buffer[:] == data, bystander[:] == bytes(size))
             local.truncate(size)
-            os.preadv(source.fileno(), [mmap.mmap(local.fileno(), size, prot=mmap.PROT_WRITE)], 0)
+            source.seek(0)
+            source.readinto(mmap.mmap(local.fileno(), size, prot=mmap.PROT_WRITE))
             print(local.read() == data)"#;
     assert_eq!(cluster.sh(&python(&cluster, &format!("{HELPERS}{program}"))), "True True\nTrue\n");
 }
