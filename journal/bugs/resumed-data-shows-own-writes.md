@@ -5,9 +5,9 @@
 **Cause.** A resumed job gets a new snapshot, which holds its own commits. The comparison of what tasks saw allows for a job's own changes, and did so for `data` too.
 
 **Fix.** The picture of a job now knows which names and listings the job has changed itself. Before a resumed job publishes, all that its tasks saw through `data` is checked against that, and it fails if any was. Resuming is refused at once if a finished task has changed another's input.
-So the wrong answer has become [a refusal](job-that-changes-its-data-cannot-resume.md). What a task that was shown such a change wrote outside `$PACTFS_OUT` stays, as after any failure.
+So the wrong answer has become [a refusal](job-that-changes-its-data-cannot-resume.md), but for [names that are only listed](resumed-listing-shows-own-names.md). What a task that was shown such a change wrote outside `$PACTFS_OUT` stays, as after any failure.
 
-**Test.** `a_resumed_job_publishes_nothing_that_rests_on_being_shown_its_own_changes` has six jobs that must fail and two that must publish. Without the fix all published. The reproduction now exits 0.
+**Test.** `a_resumed_job_publishes_nothing_that_rests_on_being_shown_its_own_changes` has jobs that must fail and jobs that must publish. Without the fix all published. The reproduction now exits 0.
 
 **Cost.** Such jobs must be run with `--again`. So must a resumed job with `data` whose record grows too large to be checked, if its earlier tasks used their transactions. Publishing a resumed job reads its records twice.
 

@@ -54,7 +54,7 @@ pub(super) struct Folder {
     pub names: BTreeMap<String, Slot>,
     /// The sums of their [shares](Thing::shares).
     known: [Digest; 2],
-    /// How much of those is the job's own doing.
+    /// How much of those is the job's own doing, to names that it found there. One that it adds counts if it is looked at.
     own_change: [Digest; 2],
     /// For each way in which it has been listed, the sum of all other names. No change of the job's alters that.
     pub rest: BTreeMap<Aspect, Digest>,
@@ -594,10 +594,13 @@ impl Picture {
             other => self.thing(other).identity(),
         };
         let Folder { names, known: before, .. } = &self.folders[folder];
-        let (change, before) = (identity(holds) - names.get(name).map_or(NOTHING, |old| identity(old.holds)), *before);
+        let (old, own) = names.get(name).map_or((NOTHING, NOTHING), |old| (identity(old.holds), old.own_change));
+        let (change, was_there, before) = (identity(holds) - old, old != own, *before);
         self.set(folder, name, holds);
         let Folder { names, known, own_change, .. } = &mut self.folders[folder];
-        *own_change = [0, 1].map(|share| own_change[share] + known[share] - before[share]);
+        if was_there {
+            *own_change = [0, 1].map(|share| own_change[share] + known[share] - before[share]);
+        }
         names.get_mut(name).into_iter().for_each(|slot| slot.own_change += change);
     }
 
