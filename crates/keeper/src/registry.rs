@@ -270,13 +270,14 @@ impl Registry {
         Site { rack: Site::id_of(&location.rack), host: Site::id_of(&location.host) }
     }
 
-    /// A machine is in one rack, whatever its datanodes say, or two copies on it would pass for far apart. Those that
-    /// stay count first, and then a rack that somebody has named. Where all give one machine, as on a trial cluster, their racks are all that can tell.
+    /// A machine is in one rack, whatever its datanodes say, or two copies on it would pass for far apart. A rack that
+    /// somebody has named counts first, and then those that stay. Where all give one machine, as on a trial cluster, their
+    /// racks are all that can tell.
     fn settle_sites(&mut self) {
         let mut racks = BTreeMap::<u64, (bool, bool, u64)>::new();
         for datanode in &mut self.datanodes {
             datanode.site = Self::site(&datanode.row.location);
-            let claim = (!datanode.stays(), datanode.row.location.rack == DEFAULT_RACK, datanode.site.rack);
+            let claim = (datanode.row.location.rack == DEFAULT_RACK, !datanode.stays(), datanode.site.rack);
             racks.entry(datanode.site.host).and_modify(|first| *first = claim.min(*first)).or_insert(claim);
         }
         for datanode in self.datanodes.iter_mut().filter(|_| racks.len() > 1) {

@@ -230,6 +230,15 @@ async fn compaction_gives_up_no_copy_on_a_machine_that_is_full() {
 }
 
 #[tokio::test]
+async fn a_machine_stays_in_its_rack_when_the_only_datanode_that_named_it_is_drained() {
+    let mut rig = Rig::start("named@1/l a@default/l b@1/m x@2/r").await;
+    rig.ask(pactfs_types::keeper::Request::Drain(crate::rig::name("named"))).await.unwrap();
+    rig.rounds(3).await;
+    let block = rig.store_block("a b");
+    assert!(!rig.commit(block, "a b"));
+}
+
+#[tokio::test]
 async fn a_dead_datanode_has_no_say_in_which_rack_its_machine_is() {
     for (old, new) in [(1, 2), (2, 1)] {
         let mut rig = Rig::start(&format!("dead@{old}/l a@{new}/l b@{new}/m x@{old}/r")).await;
