@@ -11,6 +11,6 @@ new with [the last fix](fsspec-cache-heeds-few-signs.md). A `close` also publish
 
 **Cost.** Modes `a` and `r+` first copy the local file. A cached file that is open for writing can no longer be pickled, and its `name` changes as it closes.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester found that [the drafts of two appenders replaced each other](cache-loses-overlapping-append.md), which is fixed.
 
 **Found by.** An independent tester of recent fixes.

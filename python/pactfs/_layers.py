@@ -11,6 +11,7 @@ import functools
 import io
 import os
 import shutil
+import threading
 import uuid
 import warnings
 import weakref
@@ -26,6 +27,10 @@ from . import _io, _signs, errors
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
+
+_LOCKS = 64
+# Files of one path close in turn. By process, since a fork may catch a lock held.
+_closing: dict[tuple[int, int], threading.RLock] = {}
 
 
 def _around(owner: type, name: str) -> Callable[[Callable[..., Any]], None]:
@@ -44,8 +49,8 @@ class CachedFile(LocalTempFile):  # type: ignore[misc]
     closed: bool
     fn: str
 
-    def note_opened(self, cached_name: str) -> None:
-        self._cached_name = cached_name
+    def note_opened(self, cached_name: str, taken_from: tuple[int, ...] | None) -> None:
+        self._cached_name, self._taken_from = cached_name, taken_from
         self._failures_allowed = _signs.failures()
         self._finalizer_allowed = _signs.in_finalizer()
         self.is_discarded = False
@@ -61,9 +66,13 @@ class CachedFile(LocalTempFile):  # type: ignore[misc]
             return self.note_dropped()
         try:
             self._check_whole()
-            os.replace(self.fn, self._cached_name)
-            self.fn = self._cached_name
-            super().close()
+            with _closing.setdefault((os.getpid(), hash(self._cached_name) % _LOCKS), threading.RLock()):
+                if self._taken_from not in (None, _version(self._cached_name)):
+                    message = f"{self.path} was changed through its cache while this was open; write it again"
+                    raise errors._of("conflict", message)
+                super().close()
+                os.replace(self.fn, self._cached_name)
+                self.fn = self._cached_name
         except BaseException:
             # Or the next `close` would return as if it had been saved.
             self.closed = False
@@ -106,6 +115,15 @@ class CachedFile(LocalTempFile):  # type: ignore[misc]
 
     def __del__(self) -> None:
         self.note_dropped()
+
+
+def _version(name: str) -> tuple[int, ...]:
+    """Of a cache's copy, or nothing if there is none."""
+    try:
+        stat = os.stat(name)
+    except FileNotFoundError:
+        return ()
+    return stat.st_ino, stat.st_size, stat.st_mtime_ns
 
 
 def _counted_write(raw: weakref.ref[Any], begun: list[None], data: ReadableBuffer) -> int:
@@ -170,12 +188,13 @@ def _open_cached(
     if "x" in mode and fs.exists(path):
         raise errors._of("exists", f"{path} exists")
     draft = f"{fn}.{uuid.uuid4().hex}"
-    if ("a" in mode or "r" in mode) and os.path.exists(fn):
+    taken_from = _version(fn) if "a" in mode or "r" in mode else None
+    if taken_from:
         shutil.copyfile(fn, draft)
     theirs(file, fs, path, draft, mode, *args, **options)
     if "x" in mode:
         file.kwargs["mode"] = "create"
-    CachedFile.note_opened(file, fn)
+    CachedFile.note_opened(file, fn, taken_from)
     file.__class__ = CachedFile
 
 

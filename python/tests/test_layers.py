@@ -87,6 +87,16 @@ def test_a_cached_file_is_not_uploaded_after_a_write_has_failed(client, cache, p
     assert client.read(path) == b"old"
 
 
+@pytest.mark.parametrize("mode, saved", [("ab", b"oldhalf"), ("r+b", b"half")])
+def test_of_two_that_change_one_cached_file_at_once_the_later_is_refused(client, cache, path, mode, saved):
+    later = cache.open(path, mode)
+    later.write(b"2")
+    begun(cache, path, mode).close()
+    with pytest.raises(errors.Conflict):
+        later.close()
+    assert client.read(path) == cache.cat(path) == saved
+
+
 def test_a_cache_replaces_no_file_in_mode_x(client, cache, home, path):
     with pytest.raises(FileExistsError):
         begun(cache, path, "xb").close()

@@ -1,0 +1,15 @@
+# Of two overlapping appends through a cache, one was lost
+
+**Showed.** Four threads appended 40 records through `simplecache` or `filecache`. Every `close` returned, and 14 to 26 were gone. Two files in mode `r+` lost a patch likewise, and once a `close` uploaded its rival's bytes.
+
+**Cause.** [Each writer's draft](cache-splices-dropped-file.md) began as a copy, and the last to close replaced the whole file. It was uploaded under the name that all share.
+
+**Fix.** Files of one path close in turn. One whose draft was taken from a copy that has since changed raises `Conflict`. The draft is uploaded first, and renamed afterwards.
+
+**Test.** `test_of_two_that_change_one_cached_file_at_once_the_later_is_refused`, in `python/tests/test_layers.py`, failed without the fix. The reproduction then met that `Conflict`; made to allow for it, it lost no record.
+
+**Cost.** Overlapping appends through one cache conflict, as those without one do not. A cache still cannot know of changes that did not go through it.
+
+**Attempt to break it.** None yet.
+
+**Found by.** An independent tester of recent fixes.
