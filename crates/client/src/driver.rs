@@ -39,6 +39,8 @@ const COMMIT_VALUES_MAX: usize = wire::USER_VALUES_MAX / 2;
 /// The most that a small write gains when it is given the start of a block.
 const PIECE_VALUES: usize = 7;
 const REQUEST_RECEIPTS_MAX: usize = 16_384;
+/// Renewing many receipts can outlast the timeout though all is well. But the coordinator may never count the new ones.
+const UNTIMED_RESTORES_MAX: u32 = 3;
 /// How long we try to learn the outcome of a commit that we have given up on.
 const LAST_WORD_TIME: Duration = Duration::from_secs(1);
 
@@ -461,7 +463,7 @@ impl Driver {
     async fn send_commit(&self, log: &mut RequestLog, mut steps: Vec<Step>) -> Result<(), Failure> {
         let cluster = &self.account.cluster;
         self.blocks.flush_named().await.map_err(Failure::GaveUp)?;
-        let (deadline, mut tries) = (cluster.deadline(), 0);
+        let (mut deadline, mut tries) = (cluster.deadline(), 0);
         loop {
             let mut receipts = self.blocks.take_unsent_receipts();
             while receipts.len() > REQUEST_RECEIPTS_MAX {
@@ -479,6 +481,9 @@ impl Driver {
                     cluster.host.sleep(backoff::pause(&cluster.host, tries)).await;
                     tries += 1;
                     self.blocks.restore(indexes).await.map_err(Failure::GaveUp)?;
+                    if tries <= UNTIMED_RESTORES_MAX {
+                        deadline = cluster.deadline();
+                    }
                 }
             }
         }

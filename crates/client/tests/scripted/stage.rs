@@ -95,6 +95,8 @@ pub struct World {
     /// Their answers, once made, wait while this is set.
     pub holds_side_reads: bool,
     pub declines_side_reads: bool,
+    /// Every datanode restarts just before each of so many tries at a commit.
+    pub restarts: u32,
     /// Receipts with the place of their datanode, which count only while its incarnation lasts.
     receipts: Vec<(usize, Receipt)>,
     files: BTreeMap<FsPath, Vec<(TxnId, Piece)>>,
@@ -328,6 +330,10 @@ impl World {
         }
         *next = execute.number + 1;
         self.executed.push(execute.clone());
+        if execute.commit && self.restarts > 0 {
+            self.restarts -= 1;
+            self.disks.iter_mut().for_each(|disk| disk.incarnation += 1);
+        }
         for receipt in execute.receipts {
             let place = self.datanodes.iter().position(|info| info.name == receipt.claim.datanode).unwrap();
             self.receipts.push((place, receipt.claim));

@@ -176,6 +176,18 @@ async fn copies_on_restarted_datanodes_are_signed_again_and_lost_ones_are_made_a
 }
 
 #[tokio::test]
+async fn renewing_receipts_for_longer_than_the_timeout_leaves_time_for_another_restart() {
+    let timeout = Duration::from_secs(6);
+    let stage = Stage::new("aaa", Options { timeout, probe_timeout: NEVER, ..patient() });
+    let txn = stage.client.begin().await.unwrap();
+    txn.put(&path("/a"), noise(32 * BLOCK_BYTES)).await.unwrap();
+    txn.flush().await.unwrap();
+    stage.world().disks.iter_mut().for_each(|disk| disk.mood = Mood::Busy(timeout / 8));
+    stage.world().restarts = 2;
+    txn.commit().await.unwrap();
+}
+
+#[tokio::test]
 async fn receipts_for_other_bytes_under_a_blocks_id_are_not_taken() {
     let stage = Stage::new("aaa", patient());
     let txn = stage.client.begin().await.unwrap();
