@@ -33,17 +33,29 @@ impl Mount {
             // Its programs were told that their writes had been taken, and cannot make them again.
             let client = context.client_with(Options { waits_for_room: true, ..Options::from_env() })?;
             let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+            let mut hangup = (!ignores_hangup()).then(|| signal(SignalKind::hangup())).transpose()?;
             let mut mount = start(Scope::Everyday(client.clone()), &self.dir).await?;
             output::note(format_args!("mounted on {}", self.dir.display()));
             tokio::select! {
                 () = mount.unmounted() => {}
                 _ = interrupt.recv() => {}
                 _ = terminate.recv() => {}
+                Some(()) = async { hangup.as_mut()?.recv().await } => {}
             }
             let finished = mount.finish().await;
             client.close().await;
             finished
         })
+    }
+}
+
+/// As under `nohup`. A handler would undo that.
+fn ignores_hangup() -> bool {
+    // SAFETY: zero is valid for `sigaction`, and with no new action the call only fills in the old one.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(libc::SIGHUP, std::ptr::null(), &raw mut action);
+        action.sa_sigaction == libc::SIG_IGN
     }
 }
 

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::os::unix::fs::FileExt;
+use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use pactfs_cluster::Settings;
 use pactfs_types::Role;
 use rustix::process::Signal;
 
-use super::{Mounted, cluster, cluster_with, has_mounts, skip};
+use super::{Mounted, cluster, cluster_with, has_mounts, python, skip};
 use crate::support::{Cluster, eventually, random_bytes, small};
 
 fn coordinator(cluster: &Cluster) -> String {
@@ -102,6 +103,29 @@ fn a_killed_mount_is_unmounted_and_keeps_what_was_synced() {
     eventually("nothing is mounted", || !has_mounts(cluster.scratch()));
     let _again = Mounted::new(&cluster, "mount");
     assert_eq!(cluster.sh("ls -A mount; cat mount/f"), "f\nsynced");
+}
+
+#[test]
+fn a_hangup_ends_a_mount_with_its_writes_committed_unless_it_was_told_to_ignore_that() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let mount = |name, flag| Mounted::by(&cluster, name, cluster.prepare("env").args([flag, "pactfs", "mount", name]));
+    let (mut plain, immune) = (mount("plain", "--default-signal=HUP"), mount("immune", "--ignore-signal=HUP"));
+    immune.signal(Signal::HUP);
+    cluster.put("/f", b"old");
+    let program = "
+        mapping = mmap.mmap(os.open('plain/f', os.O_RDWR), 3)
+        mapping[:] = b'new'
+        print(flush=True)
+        sys.stdin.read()";
+    let mut writer = cluster.prepare("sh");
+    writer.args(["-c", &python(&cluster, program)]).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut writer = writer.spawn().unwrap();
+    writer.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+    plain.signal(Signal::HUP);
+    plain.process.wait().unwrap();
+    writer.wait().unwrap();
+    assert_eq!(cluster.cat("/f"), b"new");
+    assert_eq!(fs::read(immune.path("f")).unwrap(), b"new");
 }
 
 /// Its thread that drops a page waited for a read of that page, and so kept open the connection whose end would fail it.
