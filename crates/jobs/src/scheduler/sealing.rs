@@ -4,10 +4,11 @@
 use std::sync::Arc;
 
 use pactfs_client::{Client, Files};
-use pactfs_types::op::{IfExists, NOTE_BYTES_MAX, Op, Removal, WriteAt};
-use pactfs_types::{ErrorKind, Result};
+use pactfs_types::op::{Detail, IfExists, NOTE_BYTES_MAX, Op, Removal, WriteAt};
+use pactfs_types::{Error, ErrorKind, Result};
 
 use super::ledger::{Ledger, Timeline, decode, encode, note_in, pages, read_note, stat};
+use super::registry::absent_as_none;
 use super::win_records::read_wins;
 use crate::Stage;
 use crate::job::{self, Job, TaskId, Win};
@@ -28,8 +29,13 @@ impl Ledger {
                 [Some(_), None] => {}
                 _ => return load_seal(&txn, job).await,
             }
-            // A map that commits from here on changes this listing, and so one of the two conflicts.
-            let (recorded, mut wins) = (read_wins(&txn, job, wins.len() as u32).await?, wins.to_vec());
+            // The records are more than a transaction may read, and none is ever rewritten.
+            let recorded = absent_as_none(read_wins(&self.client, job, wins.len() as u32).await)?;
+            // A map that commits after our snapshot changes this listing, and so one of the two conflicts.
+            txn.run(vec![Op::List { path: job.wins(), after: None, limit: 1, detail: Detail::Names }]).await?;
+            // The next try will find out why.
+            let recorded = recorded.ok_or_else(|| Error::unavailable("the job's records have just gone"))?;
+            let mut wins = wins.to_vec();
             for (task, win) in recorded.into_iter().filter(|(task, _)| task.stage == Stage::Map) {
                 wins[task.index as usize] = Arc::new(win);
             }

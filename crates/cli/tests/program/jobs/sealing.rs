@@ -154,3 +154,21 @@ fn a_reduce_keeps_no_more_of_saved_runs_than_its_own_lines() {
     let grown_mib = rig.peak_memory_mib("worker1").saturating_sub(before_mib);
     assert!(grown_mib < 110, "{grown_mib} MiB");
 }
+
+/// A transaction may read a million rows, which is less than the records of the largest job. One that had read this record
+/// would conflict, and come to the armed waypoint again.
+#[test]
+fn the_transaction_that_seals_a_job_reads_no_maps_record() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    let stages = "map.command = 'pactfs mkdir /mark; cat'\nreduce.command = 'cat'";
+    rig.arm("sealing");
+    rig.sh(&format!("pactfs job submit {}", rig.spec("job", "/in", stages)));
+    rig.reach("sealing");
+    let work = format!("/.pactfs/jobs/active/{}/work", rig.status("job").id);
+    rig.sh(&format!("pactfs chmod 640 {work}/$(pactfs ls {work} | grep -e '-0/*$')/map-00000"));
+    rig.arm("sealing");
+    rig.release("sealing");
+    eventually("the job ended", || rig.status("job").state.is_final());
+    assert_eq!(rig.output("job"), "x\n");
+}
