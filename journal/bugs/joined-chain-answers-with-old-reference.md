@@ -11,6 +11,6 @@
 **Cost.** The check takes longer. A `run` that has joined also exits 1 if it was a later job of the chain that changed what an earlier one read; that one is then stale by the usual rule.
 A `run` that makes a new job checks nothing, as before, even if a `submit` before it has joined.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester found [a way round](new-job-after-joined-submit-uses-old-reference.md).
 
 **Found by.** An independent tester of jobs.

@@ -12,6 +12,6 @@ target exists now, and the link would then lead nowhere. A task's commit cannot 
 **Cost.** A job that replaces an output lists its new one once. The mistake shows only when all tasks have run. Folders that the submitter cannot list are not checked, and neither are
 links outside the output. A link whose target's name the new output also has leads to the new file.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester found [a way round](link-through-link-loses-replaced-file.md).
 
 **Found by.** An independent tester of jobs.

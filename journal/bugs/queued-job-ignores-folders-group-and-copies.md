@@ -10,6 +10,6 @@
 
 **Cost.** One more rehearsal of publication for each job that has waited. If that is refused, the output keeps what it got at submission. A change to the folder while tasks run is still not noticed.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester found [a way round](repeated-after-ignores-folders-copies.md).
 
 **Found by.** An independent tester of jobs.
