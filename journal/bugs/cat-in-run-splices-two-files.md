@@ -10,6 +10,6 @@
 
 **Cost.** In a task or under `run`, a read of over 2 MiB fetches its first window twice, and makes one more request for each. It also counts as reading the file's size, even with `--length`. Smaller reads are as before.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester found that `mv` and `cp` now make it fail, but that [`put` still spliced](cat-in-run-splices-put.md), which is fixed.
 
 **Found by.** An independent tester of the clients.

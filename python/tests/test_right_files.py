@@ -9,6 +9,7 @@ import sys
 import fsspec
 import pandas
 import pytest
+from conftest import PROGRAM
 
 import pactfs
 from pactfs import errors
@@ -246,3 +247,13 @@ def test_a_librarys_own_instance_takes_part_in_the_transaction(client, spec, hom
         asyncio.run(asyncio.to_thread(as_zarr_does))
         assert client.listdir(home) == []
     assert client.listdir(home) == ["f"]
+
+
+SPLICE = "head -c 1 > /dev/null; echo new | $PACTFS put - $FILE; cat > /dev/null"
+
+
+def test_cat_under_run_does_not_go_on_in_what_put_has_written(cluster, client, home):
+    client.put(f"{home}/f", b"old\n" * (10 << 20))
+    script = f"PACTFS={PROGRAM} FILE={home}/f; $PACTFS cat $FILE | {{ {SPLICE}; }}"
+    cluster.run("run", "--", "bash", "-o", "pipefail", "-c", script, code=1)
+    assert client.read(f"{home}/f", 0, 4) == b"old\n"

@@ -3,7 +3,8 @@
 //! The range is read as a row of windows, several at once, each located just before it is fetched. So no ticket
 //! grows old however slowly the caller reads. A small file costs no session; a larger one is read in a transaction,
 //! whose snapshot keeps its blocks from being freed. In a joined transaction others may give its name to another file
-//! between two windows, so there each checks that the name still leads to the same inode.
+//! between two windows, so there each checks that the name still leads to the same inode, and that this
+//! has not been written afresh.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,7 +12,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use pactfs_host::Task;
-use pactfs_types::{Error, InodeId, Result};
+use pactfs_types::op::{Answer, Op};
+use pactfs_types::{BlockId, Error, FsPath, InodeId, Result};
 
 use crate::backend::Backend;
 use crate::cluster::unexpected;
@@ -35,7 +37,27 @@ pub struct Reader {
     /// If set, no transaction is needed, and one answer locates many windows.
     pinned: Option<Arc<PinnedFile>>,
     /// What the name must lead to, where that can change.
-    inode: Option<InodeId>,
+    identity: Option<Identity>,
+}
+
+/// A file's inode, and where the first byte that was read of it lies. `put` keeps the one and changes the other.
+#[derive(Clone, Copy, PartialEq)]
+struct Identity {
+    inode: InodeId,
+    offset: u64,
+    place: Option<(BlockId, u32)>,
+}
+
+impl Identity {
+    async fn of(backend: &Backend, path: &FsPath, offset: u64) -> Result<Self> {
+        let step =
+            vec![Op::Stat { path: path.clone(), follow: true }, Op::Locate { path: path.clone(), offset, length: 1 }];
+        let answers = Files(backend.clone()).run(step).await?;
+        let [Answer::Stat(stat), Answer::Located(located)] = &answers[..] else { return Err(unexpected()) };
+        let first = located.extents.first();
+        let place = first.and_then(|it| Some((located.blocks.get(it.block as usize)?.id, it.block_offset)));
+        Ok(Self { inode: stat.inode, offset, place })
+    }
 }
 
 struct Window {
@@ -54,7 +76,7 @@ impl Reader {
             ready: VecDeque::new(),
             failure: None,
             pinned: None,
-            inode: None,
+            identity: None,
         }
     }
 
@@ -113,7 +135,7 @@ impl Reader {
                 self.windows_ahead = 1;
                 return Ok(());
             }
-            self.inode = Some(Files(self.backend.clone()).stat(&self.rest.path).await?.inode);
+            self.identity = Some(Identity::of(&self.backend, &self.rest.path, self.rest.offset).await?);
         }
         self.windows_ahead = 1;
         self.start_window();
@@ -128,24 +150,26 @@ impl Reader {
         self.rest.length -= bytes;
 
         let (done, parts) = oneshot::channel();
-        let (backend, pinned, inode) = (self.backend.clone(), self.pinned.clone(), self.inode);
+        let (backend, pinned, identity) = (self.backend.clone(), self.pinned.clone(), self.identity);
         let reading = self.backend.host().spawn(async move {
             _ = done.send(match pinned {
                 Some(file) => file.read(range.offset..range.offset.saturating_add(range.length)).await,
-                None => read_window(&backend, range, inode).await,
+                None => read_window(&backend, range, identity).await,
             });
         });
         self.windows.push_back(Window { bytes, parts, _reading: reading });
     }
 }
 
-async fn read_window(backend: &Backend, range: FileRange, inode: Option<InodeId>) -> Result<Vec<Bytes>> {
+async fn read_window(backend: &Backend, range: FileRange, identity: Option<Identity>) -> Result<Vec<Bytes>> {
     let parts = read::whole(backend, std::slice::from_ref(&range)).await?.pop().ok_or_else(unexpected)??;
-    match inode {
-        Some(inode) if Files(backend.clone()).stat(&range.path).await?.inode != inode => Err(Error::invalid(format!(
-            "{} was renamed or replaced while it was being read; finish reading it first",
-            range.path
-        ))),
+    match identity {
+        Some(identity) if Identity::of(backend, &range.path, identity.offset).await? != identity => {
+            Err(Error::invalid(format!(
+                "{} was renamed or replaced while it was being read; finish reading it first",
+                range.path
+            )))
+        }
         _ => Ok(parts),
     }
 }
