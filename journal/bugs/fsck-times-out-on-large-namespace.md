@@ -10,6 +10,6 @@
 
 **Cost.** If the namenodes fail during the comparison, `fsck` waits that much longer before it gives up.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester found that [folders get no time](fsck-times-out-on-many-folders.md), which is open.
 
 **Found by.** An independent tester of the operator's tools.
