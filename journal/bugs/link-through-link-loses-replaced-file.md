@@ -4,11 +4,11 @@
 
 **Cause.** [The check](link-into-replaced-output-loses-file.md) looks a relative target up below the old output, where the first link is not.
 
-**Fix.** Open. Also counting a link as sound if it leads somewhere before publication should mend it.
+**Fix.** A link also counts as sound before publication if it leads somewhere from where it lies.
 
-**Test.** `bugs/open/link-through-link-loses-replaced-file` is expected to fail.
+**Test.** `replacing_an_output_destroys_nothing_through_two_links`.
 
-**Cost.** None.
+**Cost.** One more look for each link.
 
 **Attempt to break it.** None yet.
 

@@ -4,9 +4,9 @@
 
 **Cause.** [What it inherits](queued-job-ignores-folders-group-and-copies.md) is worked out again only when one entry is left to wait for, and both go at once.
 
-**Fix.** Open. Comparing the entries' ids should mend it.
+**Fix.** It is worked out when all entries that are left mean one job.
 
-**Test.** `bugs/open/repeated-after-ignores-folders-copies` is expected to fail.
+**Test.** `a_job_that_names_another_twice_still_takes_the_copies_of_its_folder`.
 
 **Cost.** None.
 

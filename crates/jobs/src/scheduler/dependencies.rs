@@ -46,7 +46,9 @@ impl Active {
     /// For a job that is about to start, since those before it may have made the folder that it publishes in. Whatever
     /// would bar its publication may yet be mended.
     async fn inherited_now(&self, job: &Job) -> Option<Inherited> {
-        let [_] = job.awaited[..] else { return None };
+        if job.awaited.iter().any(|awaited| awaited.id != job.awaited[0].id) {
+            return None;
+        }
         let submitter = self.submitter(&job.user);
         await_room(&self.host, || persist(&self.host, || rehearse(&submitter, &job.spec))).await.ok()
     }

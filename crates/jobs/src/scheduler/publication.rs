@@ -108,7 +108,7 @@ async fn check_no_link_is_broken(submitter: &Client, job: &Job) -> Result<()> {
         for entry in page.entries {
             let (Ok(path), Ok(lasting)) = (folder.join(&entry.name), published.join(&entry.name)) else { continue };
             match entry.stat.and_then(|stat| stat.target) {
-                Some(target) => links.extend(spelt_out(&published, &target).map(|target| (lasting, target))),
+                Some(target) => links.extend(spelt_out(&published, &target).map(|target| (path, lasting, target))),
                 None => unlisted.extend((entry.kind == Kind::Dir).then_some((path, lasting, None))),
             }
         }
@@ -126,10 +126,14 @@ async fn check_no_link_is_broken(submitter: &Client, job: &Job) -> Result<()> {
             }
         };
         let follow = |path: &FsPath| vec![Op::Stat { path: path.clone(), follow: true }];
-        let before = now.run_steps(links.iter().map(|(_, target)| follow(target)).collect()).await?;
-        let afterwards = txn.run_steps(links.iter().map(|(link, _)| follow(link)).collect()).await?;
-        for ((link, target), (before, afterwards)) in links.iter().zip(before.into_iter().zip(afterwards)) {
-            if unless_refused(before)?.is_some() && unless_refused(afterwards)?.is_none() {
+        let before = now.run_steps(links.iter().map(|(.., target)| follow(target)).collect()).await?;
+        let in_place = now.run_steps(links.iter().map(|(path, ..)| follow(path)).collect()).await?;
+        let afterwards = txn.run_steps(links.iter().map(|(_, link, _)| follow(link)).collect()).await?;
+        for ((_, link, target), ((before, in_place), afterwards)) in
+            links.iter().zip(before.into_iter().zip(in_place).zip(afterwards))
+        {
+            let is_sound = unless_refused(before)?.is_some() || unless_refused(in_place)?.is_some();
+            if is_sound && unless_refused(afterwards)?.is_none() {
                 return Err(Error::invalid(format!(
                     "{link:.200} is a link to {target:.200}, which publication replaces, so it would lead nowhere; \
                      copy what is to be kept of the old output"

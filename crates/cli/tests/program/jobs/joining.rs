@@ -48,3 +48,17 @@ fn a_job_that_waited_takes_the_copies_and_group_of_its_folder_as_that_is_when_it
     let part = rig.json("stat /vault/out/part-00000");
     assert_eq!((&part["copies"], &part["group"]), (&4.into(), &"lab".into()));
 }
+
+#[test]
+fn a_job_that_names_another_twice_still_takes_the_copies_of_its_folder() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "a line\n");
+    rig.arm("publishing");
+    rig.sh(&format!("pactfs job submit {}", rig.spec("first", "/in", "map.command = 'cat'")));
+    rig.reach("publishing");
+    let second = rig.spec("second", "/in", "after = ['first', 'first']\nmap.command = 'cat'");
+    rig.sh(&format!("pactfs job submit {second}; pactfs mkdir /out; pactfs set-copies 4 /out"));
+    rig.release("publishing");
+    rig.sh("pactfs job wait second");
+    assert_eq!(rig.json("stat /out/second/part-00000")["copies"], 4);
+}

@@ -70,3 +70,13 @@ fn replacing_an_output_destroys_nothing_that_the_new_one_links_to() {
     rig.sh(&format!("pactfs job run {}", rig.spec("job", "/in", &sound)));
     assert_eq!(rig.sh("pactfs cat /out/job/latest /out/job/source"), "new\nx\n");
 }
+
+#[test]
+fn replacing_an_output_destroys_nothing_through_two_links() {
+    let rig = Rig::new(1, 2);
+    rig.put("/in", "x\n");
+    rig.put("/out/job/a", "only copy");
+    let stages = "replace = true\nmap = { outputs = ['*'], command = 'ln -s /out/job old; ln -s old/a .' }";
+    check_says(&rig.refused(&format!("pactfs job run {}", rig.spec("job", "/in", stages))), &["publication replaces"]);
+    assert_eq!(rig.cat("/out/job/a"), b"only copy");
+}
