@@ -43,6 +43,8 @@ pub enum Deed {
     Look(Look),
     /// What the path leads to has been changed, or made as a file.
     Write(FsPath),
+    /// That is how a writer asks whether it may.
+    WriteNothing(FsPath),
     Mkdir {
         path: FsPath,
         parents: bool,
@@ -87,7 +89,7 @@ pub struct Footprint {
 impl Deed {
     /// Whether it may alter where other paths lead.
     fn redirects(&self) -> bool {
-        !matches!(self, Self::Look(_) | Self::Write(_))
+        !matches!(self, Self::Look(_) | Self::Write(_) | Self::WriteNothing(_))
     }
 
     fn bytes(&self) -> usize {
@@ -96,6 +98,7 @@ impl Deed {
                 Self::Look(Look::Snapshot(name)) => name.as_ref().map_or(0, String::len),
                 Self::Look(Look::At(path, _))
                 | Self::Write(path)
+                | Self::WriteNothing(path)
                 | Self::Mkdir { path, .. }
                 | Self::Remove { path, .. } => path.as_str().len(),
                 Self::Symlink { path, target } => path.as_str().len() + target.len(),
@@ -127,7 +130,9 @@ impl Footprint {
             match deed {
                 deed if has_succeeded => self.note(deed),
                 Deed::Look(_) => self.note(deed),
-                Deed::Write(path) | Deed::Mkdir { path, .. } => self.note_look(&path, Aspect::Target),
+                Deed::Write(path) | Deed::WriteNothing(path) | Deed::Mkdir { path, .. } => {
+                    self.note_look(&path, Aspect::Target)
+                }
                 Deed::Remove { path, .. } | Deed::Symlink { path, .. } => self.note_look(&path, Aspect::Name),
                 Deed::Rename { to, .. } | Deed::Link { to, .. } => self.note_look(&to, Aspect::Name),
                 // A link is not copied over the file that it leads to.
@@ -142,7 +147,10 @@ impl Footprint {
 
     fn note(&mut self, deed: Deed) {
         // What is held has been looked at by its name before.
-        let is_held = matches!(&deed, Deed::Look(Look::At(path, _)) | Deed::Write(path) if is_held_path(path));
+        let is_held = match &deed {
+            Deed::Look(Look::At(path, _)) | Deed::Write(path) | Deed::WriteNothing(path) => is_held_path(path),
+            _ => false,
+        };
         // A kernel looks once at a name that it is about to make. A second look shows that something else wanted it.
         let times_max = if matches!(deed, Deed::Look(Look::At(_, Aspect::Name))) { 2 } else { 1 };
         if self.is_partial || is_held || self.recent.get(&deed) == Some(&times_max) {
@@ -151,7 +159,7 @@ impl Footprint {
         if deed.redirects() {
             self.recent.clear();
         }
-        if matches!(deed, Deed::Look(_) | Deed::Write(_) | Deed::Mkdir { .. }) {
+        if matches!(deed, Deed::Look(_) | Deed::Write(_) | Deed::WriteNothing(_) | Deed::Mkdir { .. }) {
             *self.recent.entry(deed.clone()).or_default() += 1;
         }
         self.bytes += deed.bytes();
@@ -192,6 +200,7 @@ pub(crate) fn trace(step: &[Op]) -> Trace {
             Op::List { path, detail: Detail::StatsAndNotes, .. } => deeds.push(look(path, Notes)),
             Op::ListSnapshots => deeds.push(Deed::Look(Look::Snapshot(None))),
             Op::Mkdir { path, parents, .. } => deeds.push(Deed::Mkdir { path: path.clone(), parents: *parents }),
+            Op::Write { path, pieces, .. } if pieces.is_empty() => deeds.push(Deed::WriteNothing(path.clone())),
             Op::Create { path, .. }
             | Op::Write { path, .. }
             | Op::Truncate { path, .. }

@@ -161,6 +161,7 @@ impl Sketch {
             Deed::Look(Look::At(path, Aspect::Name)) => self.look(path, to_read(path), Aspect::Name),
             Deed::Look(Look::At(path, aspect)) => self.look(path, Walk::ThroughLinks, *aspect),
             Deed::Write(path) => self.make_if_missing(path, Walk::ThroughLinks, Kind::File),
+            Deed::WriteNothing(path) => _ = self.walk(path, Walk::ThroughLinks, Heed::Passed),
             Deed::Mkdir { path, parents: false } => self.make_if_missing(path, Walk::ToName, Kind::Dir),
             Deed::Mkdir { path, parents: true } => _ = self.walk(path, Walk::MakingFolders, Heed::Passed),
             Deed::Remove { path, is_recursive: true } => self.remove_tree(path),

@@ -303,7 +303,7 @@ fn a_resumed_job_publishes_nothing_that_rests_on_being_shown_its_own_changes() {
     if !crate::support::can_mount() {
         return;
     }
-    let rig = Rig::new(1, 1);
+    let rig = Rig::without_accounts(1, 1);
     let mut misjudged = Vec::new();
     for (name, may_publish, setup, map) in [
         ("apart", true, "pactfs cp $D/ref $D/copy; pactfs rm $D/done/old", "cat $S/ref; ls $S/in"),
@@ -314,6 +314,7 @@ fn a_resumed_job_publishes_nothing_that_rests_on_being_shown_its_own_changes() {
         ("moved", false, "pactfs mv $D/done $D/moved", "cat $S/moved/old || true"),
         ("listed", false, "pactfs rm $D/done/old", "ls $S/done"),
         ("globbed", false, "pactfs cp $D/ref $D/done/new", "cat $S/done/*"),
+        ("opened", true, "cat <> $PACTFS_MOUNT$D/ref", "cat $S/ref"),
         ("beside", true, "pactfs mkdir $D/effects", "ls $S"),
         ("closed", false, "pactfs chmod 600 $D/ref", "stat $S/ref"),
         ("hidden", false, "echo own | pactfs write --append $D/ref", "cat $S/ref"),
@@ -321,7 +322,7 @@ fn a_resumed_job_publishes_nothing_that_rests_on_being_shown_its_own_changes() {
     ] {
         ["ref", "done/old", "in/0", "in/1"].iter().for_each(|file| rig.put(&format!("/{name}/{file}"), "x\n"));
         let stages = format!(
-            "{KEEP_GOING}\nenv.D = '/{name}'\nsetup.command = '{setup}'\nmap.data = true\n\
+            "{KEEP_GOING}\nenv.D = '/{name}'\nsetup.mount = true\nsetup.command = '{setup}'\nmap.data = true\n\
              map.command = 'S=$PACTFS_DATA$D; [ $PACTFS_TASK = 0 ] || {{ [ -e $LOCAL/{name} ] && {{ {map}; }}; }}'"
         );
         rig.refused(&format!("pactfs job run {}", rig.spec(name, &format!("/{name}/in"), &stages)));
