@@ -8,7 +8,7 @@
 
 **Test.** `the_last_copy_is_read_again_after_one_read_of_it_has_failed` failed without the fix. The reproduction now exits 0.
 
-**Cost.** A lone copy that really is corrupt is read again at each retry.
+**Cost.** A lone copy that really is corrupt was read again at each retry, until [a later fix](lone-corrupt-copy-is-read-without-end.md).
 
 **Attempt to break it.** None yet.
 

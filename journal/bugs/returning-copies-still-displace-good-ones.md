@@ -8,7 +8,7 @@
 
 **Test.** `a_datanode_that_was_given_up_reads_the_copies_that_it_brings_back` failed without the fix. The reproduction now exits 0 in both its modes.
 
-**Cost.** After a datanode that was written off returns, `wait-safe` waits for it to read all that it keeps. If it restarts meanwhile, the rest go unread, and their rot is like any that nobody has met.
+**Cost.** After a datanode that was written off returns, `wait-safe` waits for it to read all that it keeps. If it restarts meanwhile, it reads all that it has, since [a later fix](restart-lets-unread-copies-displace-good-ones.md).
 
 **Attempt to break it.** None yet.
 

@@ -20,6 +20,7 @@ use crate::repair::Need;
 use crate::shared::Shared;
 
 const TICKET_AGE_MAX: Duration = Duration::from_millis(TICKET_LIFE_MS / 4);
+const REREAD_GAP_MAX: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub struct Fetches {
@@ -28,6 +29,8 @@ pub struct Fetches {
     targets: BTreeMap<BlockId, SmallVec<[NodeName; 2]>>,
     /// Blocks whose fetch failed, and when to try again.
     resting: BTreeMap<BlockId, Instant>,
+    /// Blocks whose lone corrupt copy has been read again: when that was, and how long to wait before the next time.
+    rereads: BTreeMap<BlockId, (Instant, Duration)>,
 }
 
 /// One datanode's fetches.
@@ -70,6 +73,17 @@ impl Fetches {
 
     pub fn is_resting(&self, block: BlockId) -> bool {
         self.resting.contains_key(&block)
+    }
+
+    /// Whether to read a lone corrupt copy again now. Each time doubles the wait for the next.
+    pub fn take_reread(&mut self, block: BlockId, now: Instant, config: &Config) -> bool {
+        let gap = match self.rereads.get(&block) {
+            Some(&(at, gap)) if now < at + gap => return false,
+            Some(&(_, gap)) => REREAD_GAP_MAX.min(2 * gap),
+            None => config.fetch_retry,
+        };
+        self.rereads.insert(block, (now, gap));
+        true
     }
 
     pub fn targets(&self, block: BlockId) -> &[NodeName] {
@@ -167,6 +181,7 @@ impl Fetches {
         }
         expired.into_iter().for_each(|(block, target)| _ = self.end(block, target));
         self.resting.retain(|_, retry| *retry > now);
+        self.rereads.retain(|_, (at, _)| now < *at + 2 * REREAD_GAP_MAX);
     }
 }
 

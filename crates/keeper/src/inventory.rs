@@ -6,6 +6,9 @@
 //! unlisted one is not condemned, only put forward for a verdict.
 //!
 //! A pass runs flat out after a datanode starts or comes back, and for fsck. Otherwise it creeps.
+//!
+//! A datanode reads the unlisted copies that it is told to keep before it ends a slice, but a restart forgets which they
+//! were. So if it may have brought some back, and its first pass may have been cut short, the next reads every copy.
 
 use std::sync::Arc;
 
@@ -83,7 +86,7 @@ impl Inventory {
 
 impl Shared {
     /// A datanode whose slice cannot be read soon is answered without one, and has another chance at its next report.
-    pub async fn next_check(self: &Arc<Self>, name: NodeName) -> Option<Check> {
+    pub async fn next_check(self: &Arc<Self>, name: NodeName, joined_settled: bool) -> Option<Check> {
         let after = self.due_slice(name)?;
         let _reading = self.host.timeout(self.config.tick, self.slice_readers.acquire()).await.ok()?;
         let (shared, page) = (self.clone(), self.config.page.min(ITEMS_MAX));
@@ -92,6 +95,8 @@ impl Shared {
         let through = listed.get(page - 1).map(|copy| copy.block);
         let is_rotten = |&copy: &CopyId| self.bad_copies.lock().rotten.contains(&(copy, name));
         let mut on_trial = Vec::from_iter(listed.iter().copied().filter(is_rotten));
+        let may_have_unread =
+            !joined_settled && self.registry.read().is(name, |it| it.row.has_unlisted && !it.row.inventoried);
 
         let mut inventories = self.inventories.lock();
         // Meanwhile fsck may have started the pass over.
@@ -101,7 +106,7 @@ impl Shared {
         on_trial.retain(|_| inventory.reading);
         inventory.slice = Some(Slice { id, through, copies: listed.len() as u64, on_trial });
         inventory.due = self.host.now() + self.config.inventory_gap;
-        Some(Check { id, after, through, listed, read: inventory.reading })
+        Some(Check { id, after, through, listed, read: inventory.reading || may_have_unread })
     }
 
     /// Where the datanode's next slice starts, if it is time for one.

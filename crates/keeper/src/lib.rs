@@ -82,6 +82,8 @@ pub trait Coordinator: Send + Sync + 'static {
     /// The oldest snapshot of any transaction that may still commit. One that is too new can cause a needless conflict,
     /// and nothing worse.
     fn oldest_snapshot(&self) -> Position;
+    /// Whether a transaction from before this reign may still commit blocks.
+    fn has_inherited_writers(&self) -> bool;
     /// The clock of this reign's tickets.
     fn now_ms(&self) -> u64;
     /// For how long the sequencer has been at work in this reign.

@@ -163,6 +163,7 @@ impl Shared {
         };
         let (mut readers, holders) = (trusted(&need.intact), trusted(&need.holders));
         drop(registry);
+        let is_lone = readers.is_empty() && holders.len() == 1;
         if readers.is_empty() {
             // A lone one is read again, since it may have failed for a passing reason.
             if holders.len() >= 2 && self.order_copies(need.clone(), None) != TopUp::Ordered(0) {
@@ -175,7 +176,10 @@ impl Shared {
         readers.retain(|&name| registry.is(name, |it| fetches.has_room(it, now, &self.config)));
         let is_due = fetches.targets(id).is_empty() && !fetches.is_resting(id);
         // At random, since one may fail every time, as for lack of room.
-        if is_due && let Some(&reader) = readers.choose(&mut self.rng()) {
+        if is_due
+            && let Some(&reader) = readers.choose(&mut self.rng())
+            && (!is_lone || fetches.take_reread(id, now, &self.config))
+        {
             fetches.start(reader, self.repair_order(&registry, reader, &need), None, now, &self.config);
         }
     }

@@ -31,6 +31,8 @@ pub struct Dialogue {
     cued_in: Mark,
     /// The registry may show this datanode's row before it is decided, if the report that changed it was abandoned.
     row_in_doubt: bool,
+    /// This coordinator saw the datanode join, and no inventory of it had been left unfinished.
+    joined_settled: bool,
     revocations_told: u64,
     /// Its last report ended a fetch. The next tick may have another for it, which should not wait for a heartbeat.
     has_fetched: bool,
@@ -131,6 +133,7 @@ impl Shared {
                 registry.heard(name, gauges);
                 return Ok(());
             }
+            dialogue.joined_settled = !registry.is(name, |datanode| !datanode.row.inventoried);
             // The process whose receipts are about is gone, and its disk may have gone with it.
             registry.mark_down(name, "it has restarted");
         }
@@ -139,7 +142,8 @@ impl Shared {
             tracing::info!(datanode = %name, addr = location.addr, "datanode has joined; taking its inventory");
             let mut registry = shared.registry.write();
             let draining = registry.is(name, |datanode| datanode.row.draining);
-            let has_unlisted = registry.is(name, |datanode| datanode.row.has_unlisted);
+            // One that was forgotten may not have been wiped.
+            let has_unlisted = registry.get(name).map_or(gauges.used_bytes > 0, |datanode| datanode.row.has_unlisted);
             let row =
                 DatanodeRow { location, incarnation, inventoried: false, draining, written_off: false, has_unlisted };
             registry.write_row(draft, name, row);
@@ -234,7 +238,7 @@ impl Shared {
         is_idle: bool,
     ) -> Orders {
         let delete = self.doomed(dialogue, name);
-        let check = self.next_check(name).await;
+        let check = self.next_check(name, dialogue.joined_settled).await;
         let (ended, revoked) = {
             let mut watches = self.watches.lock();
             (watches.take_ended(name), watches.revoked_since(&mut dialogue.revocations_told))

@@ -92,14 +92,24 @@ impl Shared {
         Some(self.order_copies(need, None))
     }
 
-    /// Names an open transaction with a block that none but written-off datanodes may have, and `name` among them.
+    /// Tells of an open transaction with a block that `name`, which is written off, may have, and no other surely has.
     pub fn doubt_about_open_blocks(&self, name: NodeName) -> Option<String> {
+        let is_unheard = self.registry.read().is(name, |datanode| datanode.told_all_in.is_none());
+        if is_unheard && self.coordinator.has_inherited_writers() {
+            return Some(format!(
+                "{name} may hold the last copy of a block of a transaction that is older than the coordinator; \
+                 start it, or see `pactfs txn list`"
+            ));
+        }
         let is_held = |(_, block): &(&BlockId, &OpenBlock)| block.copies.iter().any(|copy| copy.datanode == name);
         let held =
             Vec::from_iter(self.uncommitted.lock().blocks.iter().filter(is_held).map(|(id, it)| (*id, it.clone())));
         let is_stranded = |(id, block): &&(BlockId, OpenBlock)| {
             let can_commit = receipts::judge(&self.registry.read(), &self.bad_copies.lock(), &block.copies).is_some();
-            !can_commit && self.need_of(*id, block).is_none() && !self.has_ended(id.txn)
+            let is_sure = |&holder: &NodeName| self.registry.read().is(holder, Datanode::is_accounted_for);
+            !can_commit
+                && !self.need_of(*id, block).is_some_and(|need| need.intact.iter().any(is_sure))
+                && !self.has_ended(id.txn)
         };
         let (id, _) = held.iter().find(is_stranded)?;
         Some(format!("{name} may hold the last copy of a block of open transaction {}", id.txn))

@@ -433,6 +433,10 @@ impl pactfs_keeper::Coordinator for ForKeeper {
         self.coordinator.upgrade().map_or(Position(0), |this| this.sessions.oldest_snapshot(this.store.applied()))
     }
 
+    fn has_inherited_writers(&self) -> bool {
+        self.coordinator.upgrade().is_none_or(|this| this.sessions.has_inherited_writers())
+    }
+
     fn sequencing_time(&self) -> Duration {
         Duration::from_micros(self.pipeline.figures().sequencing_us)
     }

@@ -78,6 +78,8 @@ struct State {
     is_presumed_dead: bool,
     /// Held until the client has told this reign of every snapshot that an earlier one gave it.
     inheritance: Option<Arc<Inheritance>>,
+    /// Once it has, its transactions below this are those that may be older than this reign.
+    inherited_below: u64,
     txns: FxHashMap<u64, Arc<OpenTxn>>,
 }
 
@@ -110,6 +112,7 @@ impl Sessions {
             silence: Duration::ZERO,
             is_presumed_dead: false,
             inheritance,
+            inherited_below: 0,
             txns: FxHashMap::default(),
         };
         let (user, state, renewing) = (Arc::new(row.user), Mutex::new(state), Default::default());
@@ -164,6 +167,16 @@ impl Sessions {
             grants.filter(|grant| !grant.read_only).map(|grant| grant.snapshot).chain(unknown).min()
         };
         self.all().iter().filter_map(oldest_of).fold(newest, Position::min)
+    }
+
+    /// Whether a transaction from before this reign may still commit blocks. A plain write has no snapshot until it does.
+    pub fn has_inherited_writers(&self) -> bool {
+        self.all().iter().any(|session| {
+            let state = session.state.lock();
+            let may_write = |seq| state.txns.get(seq).is_none_or(|open| !open.snapshot.lock().grant.claim.read_only);
+            let mut inherited = state.marks.still_open.iter().take_while(|&&seq| seq < state.inherited_below);
+            state.inheritance.is_some() || inherited.any(may_write)
+        })
     }
 
     pub async fn admit_long_request(&self, user: &User) -> OwnedSemaphorePermit {
@@ -441,7 +454,9 @@ impl Coordinator {
         state.txns.retain(|&seq, _| marks.allow(seq));
         state.marks = marks;
         // Only now: whatever this lets be pruned comes after the row that ends the transactions which could see it.
-        state.inheritance.take_if(|_| complete);
+        if state.inheritance.take_if(|_| complete).is_some() {
+            state.inherited_below = state.marks.done_below;
+        }
         open.retain(|&seq| {
             !state.txns.contains_key(&seq) && ledger::recorded(draft.view(), txn(seq)) == Some(Outcome::Aborted)
         });

@@ -178,3 +178,46 @@ async fn nor_is_a_dead_datanode_drained_or_forgotten_while_it_has_the_last_copy_
     rig.abort(block);
     rig.ask_until(drained).await;
 }
+
+#[tokio::test]
+async fn nor_is_it_forgotten_while_the_other_holder_of_an_open_transactions_block_is_down() {
+    let mut rig = Rig::start(FOUR).await;
+    rig.store_block("a b");
+    rig.rounds(10).await;
+    rig.stop("a").await;
+    rig.stop("b").await;
+    for _ in 0..50 {
+        assert!(rig.ask_again(&mut forget("a", false)).is_none(), "an operator is told to go ahead");
+        rig.rounds(1).await;
+    }
+    rig.restart("b");
+    rig.ask_until(forget("a", false)).await;
+}
+
+#[tokio::test]
+async fn nor_is_it_drained_or_forgotten_by_a_new_coordinator_that_has_never_heard_of_that_block() {
+    let mut rig = Rig::start(FOUR).await;
+    (rig.config.grace, rig.config.fetches_max) = (Duration::ZERO, 0);
+    rig.fail_over();
+    rig.rounds(3).await;
+    rig.log.set_inherited_writers(true);
+    rig.store_block("a b");
+    rig.rounds(10).await;
+    rig.stop("a").await;
+    rig.stop("b").await;
+    rig.wipe("b");
+    rig.restart("b");
+    rig.rounds(10).await;
+    rig.fail_over();
+    rig.rounds(10).await;
+    rig.ask(Request::Drain(name("a"))).await.unwrap();
+    let drained = Request::Survey { only: Some(name("a")), so_far: None };
+    for mut request in [drained.clone(), forget("a", false)] {
+        for _ in 0..50 {
+            assert!(rig.ask_again(&mut request).is_none(), "an operator is told to go ahead");
+            rig.rounds(1).await;
+        }
+    }
+    rig.log.set_inherited_writers(false);
+    rig.ask_until(drained).await;
+}

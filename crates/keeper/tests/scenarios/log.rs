@@ -31,11 +31,16 @@ struct State {
     ended: BTreeSet<TxnId>,
     /// How often the sequencer's time has been read since it became busy.
     busy_readings: Option<u32>,
+    has_inherited_writers: bool,
 }
 
 impl Log {
     pub fn new(store: Store) -> Self {
         Self { sequencer: Mutex::new(Sequencer::new(store.clone())), store, state: Mutex::default() }
+    }
+
+    pub fn set_inherited_writers(&self, has_any: bool) {
+        self.state.lock().has_inherited_writers = has_any;
     }
 
     pub fn make_busy(&self) {
@@ -109,6 +114,10 @@ impl Coordinator for Log {
 
     fn oldest_snapshot(&self) -> Position {
         self.store.applied()
+    }
+
+    fn has_inherited_writers(&self) -> bool {
+        self.state.lock().has_inherited_writers
     }
 
     fn sequencing_time(&self) -> Duration {

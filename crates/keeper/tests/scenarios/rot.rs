@@ -1,11 +1,13 @@
 //! No corrupt copy goes until a whole good one is known to exist.
 
+use std::time::Duration;
+
 use pactfs_types::BlockId;
-use pactfs_types::keeper::News;
+use pactfs_types::keeper::{News, Request};
 
 use crate::FOUR;
 use crate::datanode::ALL_CHUNKS;
-use crate::rig::Rig;
+use crate::rig::{Rig, name};
 
 async fn notice(rig: &mut Rig, block: BlockId, holder: &str) {
     let corrupt = vec![rig.receipts(block, holder)[0].claim().copy];
@@ -34,7 +36,7 @@ async fn three_copies_with_one_good_chunk_each_are_mended() {
             }
             // Nothing else would read a copy that the mending had no need to judge.
             rig.until("one is good", |rig| rig.intact_copies(block) > 0).await;
-            rig.ask_until(pactfs_types::keeper::Request::Fsck { id: 1 }).await;
+            rig.ask_until(Request::Fsck { id: 1 }).await;
             is_mended(&mut rig, block).await;
         }
     }
@@ -98,7 +100,7 @@ async fn rot_that_has_been_found_is_remembered_when_everything_restarts() {
     rig.rounds(2).await;
     rig.fail_over();
     ["a", "b"].iter().for_each(|datanode| rig.restart(datanode));
-    rig.ask_until(pactfs_types::keeper::Request::Survey { only: None, so_far: None }).await;
+    rig.ask_until(Request::Survey { only: None, so_far: None }).await;
     assert_eq!(rig.intact_copies(block), 2);
 }
 
@@ -114,4 +116,64 @@ async fn a_block_whose_copies_are_all_corrupt_is_counted_as_short() {
     }
     rig.until("it is counted", |rig| rig.keeper.census().under_replicated_blocks == Some(1)).await;
     rig.until("it is told", |rig| rig.keeper.census().is_damaged).await;
+}
+
+#[tokio::test]
+async fn a_last_copy_that_stays_corrupt_is_read_ever_less_often() {
+    let mut rig = Rig::start(FOUR).await;
+    rig.config.fetches_max = 0;
+    rig.fail_over();
+    rig.rounds(3).await;
+    let block = rig.committed_block("a b").await;
+    rig.stop("a").await;
+    rig.wipe("a");
+    rig.restart("a");
+    rig.corrupt(block, "b");
+    rig.until("one copy is left", |rig| rig.listed(block) == "b").await;
+    rig.config.fetches_max = 1;
+    let (began, mut readings) = (tokio::time::Instant::now(), 0);
+    rig.fail_over();
+    for _ in 0..500 {
+        readings += rig.report("b").await.fetch.len() as u32;
+        rig.pause().await;
+    }
+    let retries = began.elapsed().div_duration_f64(rig.config.fetch_retry) as u64;
+    assert!((1..=retries.ilog2() + 2).contains(&readings), "it was read {readings} times");
+}
+
+#[tokio::test]
+async fn a_datanode_that_restarts_while_it_brings_copies_back_is_told_to_read_them_all() {
+    for (is_forgotten, fails_over) in [(false, false), (false, true), (true, false)] {
+        let mut rig = Rig::start(FOUR).await;
+        (rig.config.grace, rig.config.fetches_max) = (Duration::ZERO, 0);
+        rig.fail_over();
+        rig.rounds(3).await;
+        let block = rig.committed_block("a b").await;
+        rig.stop("a").await;
+        rig.until("it is written off", |rig| rig.listed(block) == "b").await;
+        if is_forgotten {
+            rig.ask_until(Request::Forget { datanode: name("a"), force: false }).await;
+        }
+        let first_check_reads = async |rig: &mut Rig| loop {
+            if let Some(check) = rig.report("a").await.check {
+                break check.read;
+            }
+        };
+        rig.restart("a");
+        assert!(!first_check_reads(&mut rig).await, "it reads only those that it is told to keep");
+        // They are listed now, and it is still reading them.
+        let mut report = rig.write_report("a");
+        report.news.checked = None;
+        rig.send("a", report).await.unwrap();
+        assert_eq!(rig.listed(block), "a b");
+        rig.restart("a");
+        if fails_over {
+            rig.config.grace = Duration::MAX;
+            rig.fail_over();
+        }
+        assert!(first_check_reads(&mut rig).await, "unread copies are trusted");
+        rig.rounds(10).await;
+        rig.restart("a");
+        assert!(!first_check_reads(&mut rig).await, "every restart reads the whole disk");
+    }
 }
