@@ -192,8 +192,10 @@ impl Transfers {
                 seeks_moved = sought_at.elapsed() >= SEEKING_GAP;
                 sought_at = if seeks_moved { Instant::now() } else { sought_at };
             }
-            let nodes = due.split_off(due.len().saturating_sub(POLLS_AT_ONCE_MAX as usize));
+            let mut nodes = due.split_off(due.len().saturating_sub(POLLS_AT_ONCE_MAX as usize));
             catching_up.retain(|_, task| !task.is_finished());
+            // Such a task may be waiting for a commit, whose answers would queue behind ours.
+            nodes.retain(|node| !catching_up.contains_key(&node.number));
             for (node, size) in this.tree.peek_at_sizes(nodes).await {
                 if size.map_or(seeks_moved, |size| size > node.pages.told_bytes()) {
                     let (this, number) = (this.clone(), node.number);
@@ -201,7 +203,7 @@ impl Transfers {
                         _ = this.tree.poll(&node).await;
                         this.page_cache.mend(&node, 0).await;
                     };
-                    catching_up.entry(number).or_insert_with(|| tokio::spawn(catch_up));
+                    catching_up.insert(number, tokio::spawn(catch_up));
                 }
             }
         }

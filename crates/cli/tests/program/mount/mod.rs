@@ -14,6 +14,7 @@ mod posix;
 mod shared_transaction;
 mod tools;
 mod transaction;
+mod watching;
 
 use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
