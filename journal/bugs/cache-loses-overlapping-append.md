@@ -10,6 +10,7 @@
 
 **Cost.** Overlapping appends through one cache conflict, as those without one do not. A cache still cannot know of changes that did not go through it.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester still lost appends [among processes](cache-shared-by-processes-loses-appends.md), [after a late download](cache-late-download-undoes-write.md) and [by `open_files`](cache-open-files-append-empties-file.md),
+and found [a needless `Conflict`](cache-refetch-fails-only-writer.md). All are fixed, and the check is now against the cluster's file.
 
 **Found by.** An independent tester of recent fixes.

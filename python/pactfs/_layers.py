@@ -7,20 +7,30 @@ garbage collector. Their methods are wrapped here, and act as before on any othe
 from __future__ import annotations
 
 import contextlib
+import fcntl
 import functools
+import hashlib
 import io
 import os
 import shutil
+import sys
 import threading
 import uuid
 import warnings
 import weakref
-from collections.abc import Callable
+import zlib
+from collections.abc import Callable, Iterator
 from typing import IO, TYPE_CHECKING, Any, cast
 
 from fsspec import AbstractFileSystem
 from fsspec.core import OpenFile
-from fsspec.implementations.cached import LocalTempFile, WholeFileCacheFileSystem, WriteCachedTransaction
+from fsspec.implementations.cached import (
+    CachingFileSystem,
+    LocalTempFile,
+    WholeFileCacheFileSystem,
+    WriteCachedTransaction,
+)
+from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.implementations.zip import ZipFileSystem
 
 from . import _io, _signs, errors
@@ -28,9 +38,12 @@ from . import _io, _signs, errors
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
 
+    from ._files import Files
+
 _LOCKS = 64
-# Files of one path close in turn. By process, since a fork may catch a lock held.
-_closing: dict[tuple[int, int], threading.RLock] = {}
+# By process, since a fork may catch a lock held. The list is empty unless the lock's owner has the lock file too.
+_turns: dict[tuple[int, int], tuple[threading.RLock, list[None]]] = {}
+_cache_folders: set[str] = set()
 
 
 def _around(owner: type, name: str) -> Callable[[Callable[..., Any]], None]:
@@ -43,17 +56,93 @@ def _around(owner: type, name: str) -> Callable[[Callable[..., Any]], None]:
     return replace
 
 
+@contextlib.contextmanager
+def _in_turn(cached_name: str) -> Iterator[None]:
+    """Threads and processes replace a cache's copy one at a time."""
+    folder, name = os.path.split(cached_name)
+    number = zlib.crc32(os.fsencode(name)) % _LOCKS
+    lock, held = _turns.setdefault((os.getpid(), number), (threading.RLock(), []))
+    with lock, contextlib.ExitStack() as stack:
+        if not held:
+            stack.callback(held.clear)
+            held.append(None)
+            file = stack.enter_context(open(os.path.join(folder, f".pactfs-lock-{os.getuid()}-{number}"), "ab"))
+            # Some filesystems have no locks.
+            with contextlib.suppress(OSError):
+                fcntl.flock(file, fcntl.LOCK_EX)
+                # Closing would leave it to a child that was forked meanwhile.
+                stack.callback(fcntl.flock, file, fcntl.LOCK_UN)
+        yield
+
+
+def download_ending(target: str) -> Callable[[str], None]:
+    """What puts a download that begins now in its place. A cache keeps a copy that it has been given meanwhile."""
+    if os.path.dirname(target) not in _cache_folders:
+        return lambda draft: os.replace(draft, target)
+    before = _version(target)
+
+    def end(draft: str) -> None:
+        with _in_turn(target):
+            if _version(target) in (before, ()):
+                os.replace(draft, target)
+
+    return end
+
+
+class _Origin:
+    """The cluster's file that an append or a patch begins from. A cache's copy may be old, or missing."""
+
+    def __init__(self, spec: Any, path: str, draft: str, must_exist: bool) -> None:
+        self._spec, self._path = spec, spec._strip_protocol(path)
+        try:
+            spec.get_file(path, draft)
+        except errors.NotFound:
+            if must_exist:
+                raise
+            open(draft, "xb").close()
+        self._size = os.path.getsize(draft)
+        with open(draft, "rb") as file:
+            self._digest = _digest(file)
+
+    def save(self, draft: str) -> None:
+        files = self._spec._files_to_change
+        is_alone = files is self._spec.client and not files.joined
+        with files.transaction() if is_alone else contextlib.nullcontext(files) as txn:
+            if not self._is_unchanged(txn):
+                raise errors._of("conflict", f"{self._path} was changed while this was open; write it again")
+            with open(draft, "rb") as source:
+                has_only_grown = _digest(source, self._size) == self._digest
+                source.seek(self._size if has_only_grown else 0)
+                with txn.open(self._path, "ab" if has_only_grown else "wb", parents=True) as target:
+                    shutil.copyfileobj(source, target, _io.BUFFER_BYTES)
+
+    def _is_unchanged(self, txn: Files) -> bool:
+        try:
+            with txn.open(self._path, "rb") as file:
+                return _digest(file) == self._digest
+        except errors.NotFound:
+            return self._size == 0
+
+
+def _digest(file: IO[bytes], length: int = sys.maxsize) -> bytes:
+    digest = hashlib.sha256()
+    while length and (data := file.read(min(length, _io.BUFFER_BYTES))):
+        digest.update(data)
+        length -= len(data)
+    return digest.digest()
+
+
 class CachedFile(LocalTempFile):  # type: ignore[misc]
     """It heeds the same signs as our own files, and is a draft that nobody else sees until it has closed whole."""
 
     closed: bool
     fn: str
 
-    def note_opened(self, cached_name: str, taken_from: tuple[int, ...] | None) -> None:
-        self._cached_name, self._taken_from = cached_name, taken_from
+    def note_opened(self, cached_name: str, origin: _Origin | None) -> None:
+        self._cached_name, self._origin = cached_name, origin
         self._failures_allowed = _signs.failures()
         self._finalizer_allowed = _signs.in_finalizer()
-        self.is_discarded = False
+        self.is_discarded = self._is_uploaded = False
         # A `with` hands out the local file itself, so that is where a write that fails must be seen.
         raw = _io.raw_of(self.fh)
         self._writes_begun: list[None] = []
@@ -66,10 +155,7 @@ class CachedFile(LocalTempFile):  # type: ignore[misc]
             return self.note_dropped()
         try:
             self._check_whole()
-            with _closing.setdefault((os.getpid(), hash(self._cached_name) % _LOCKS), threading.RLock()):
-                if self._taken_from not in (None, _version(self._cached_name)):
-                    message = f"{self.path} was changed through its cache while this was open; write it again"
-                    raise errors._of("conflict", message)
+            with _in_turn(self._cached_name):
                 super().close()
                 os.replace(self.fn, self._cached_name)
                 self.fn = self._cached_name
@@ -82,7 +168,10 @@ class CachedFile(LocalTempFile):  # type: ignore[misc]
     def commit(self) -> None:
         if self.is_discarded or not self.closed:
             raise errors._of("invalid", f"{self.path} was not closed, so it is not uploaded")
-        super().commit()
+        # A transaction of `filecache` asks again, though the close has uploaded it.
+        if not self._is_uploaded:
+            self._origin.save(self.fn) if self._origin else super().commit()
+            self._is_uploaded = True
 
     def note_dropped(self) -> None:
         was_open, self.closed = not self.closed, True
@@ -174,28 +263,62 @@ class CompressedCopy(io.BufferedIOBase):
         self._dealloc_warn(self)
 
 
+def _layers_down_to_ours(fs: Any) -> list[Any]:
+    """`fs` and those beneath it, the last being ours; or none."""
+    from .fsspec import PactFileSystem
+
+    layers = []
+    while isinstance(fs, AbstractFileSystem):
+        layers.append(fs)
+        if issubclass(type(fs), PactFileSystem):
+            return layers
+        fs = getattr(fs, "fs", None)
+    return []
+
+
+def _path_beneath(layers: list[Any], path: str) -> str:
+    for layer in layers[:-1]:
+        if issubclass(type(layer), DirFileSystem):
+            path = layer._join(path)
+        elif not issubclass(type(layer), CachingFileSystem) or layer.compression:
+            raise errors._of("invalid", f"{path} cannot be appended to or patched through these layers; use no cache")
+    return path
+
+
+@_around(WholeFileCacheFileSystem, "_mkcache")
+def _make_folder(theirs: Callable[..., None], cache: Any) -> None:
+    theirs(cache)
+    _cache_folders.add(os.path.realpath(cache.storage[-1]))
+
+
 @_around(LocalTempFile, "__init__")
 def _open_cached(
     theirs: Callable[..., None], file: Any, fs: Any, path: str, fn: str, mode: str = "wb", *args: Any, **options: Any
 ) -> None:
-    from .fsspec import PactFileSystem
-
-    beneath = fs
-    while isinstance(beneath, AbstractFileSystem) and not issubclass(type(beneath), PactFileSystem):
-        beneath = getattr(beneath, "fs", None)
-    if not issubclass(type(beneath), PactFileSystem):
+    if not (layers := _layers_down_to_ours(fs)):
         return theirs(file, fs, path, fn, mode, *args, **options)
     if "x" in mode and fs.exists(path):
         raise errors._of("exists", f"{path} exists")
     draft = f"{fn}.{uuid.uuid4().hex}"
-    taken_from = _version(fn) if "a" in mode or "r" in mode else None
-    if taken_from:
-        shutil.copyfile(fn, draft)
+    origin = None
+    if "a" in mode or "r" in mode:
+        if not options.get("autocommit", True):
+            message = f"a cache's transaction cannot append to {path}, or patch it; use that of pactfs beneath it"
+            raise errors._of("invalid", message)
+        origin = _Origin(layers[-1], _path_beneath(layers, path), draft, must_exist="r" in mode)
     theirs(file, fs, path, draft, mode, *args, **options)
     if "x" in mode:
         file.kwargs["mode"] = "create"
-    CachedFile.note_opened(file, fn, taken_from)
+    CachedFile.note_opened(file, fn, origin)
     file.__class__ = CachedFile
+
+
+@_around(WholeFileCacheFileSystem, "open_many")
+def _open_many(theirs: Callable[..., Any], cache: Any, files: Any, **options: Any) -> Any:
+    """In mode `r+`, fsspec's own hands out the cache's copies, and uploads nothing."""
+    if "r" in files.mode and "+" in files.mode and _layers_down_to_ours(cache):
+        return [cache._open(file.path, files.mode, **options) for file in files]
+    return theirs(cache, files, **options)
 
 
 @_around(WholeFileCacheFileSystem, "commit_many")

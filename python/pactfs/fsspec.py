@@ -611,6 +611,7 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
         target = os.path.realpath(lpath)
         draft = os.path.join(os.path.dirname(target), f".pactfs-{uuid.uuid4().hex}")
         os.makedirs(os.path.dirname(target), exist_ok=True)
+        put_in_place = _layers.download_ending(target)
         try:
             with open(draft, "xb"):
                 if os.path.exists(target):
@@ -618,7 +619,7 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
                     open(target, "ab").close()
                     shutil.copymode(target, draft)
             super().get_file(rpath, draft, *args, **options)
-            os.replace(draft, target)
+            put_in_place(draft)
         finally:
             if os.path.exists(draft):
                 os.remove(draft)

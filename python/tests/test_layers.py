@@ -4,6 +4,9 @@ import contextlib
 import gc
 import io
 import os
+import shutil
+import subprocess
+import sys
 import weakref
 import zipfile
 
@@ -11,6 +14,7 @@ import fsspec
 import pyarrow
 import pyarrow.parquet
 import pytest
+from conftest import StillThere
 
 from pactfs import errors
 from pactfs.fsspec import PactFileSystem
@@ -95,6 +99,105 @@ def test_of_two_that_change_one_cached_file_at_once_the_later_is_refused(client,
     with pytest.raises(errors.Conflict):
         later.close()
     assert client.read(path) == cache.cat(path) == saved
+
+
+@pytest.mark.parametrize("mode, saved", [("ab", b"oldnew"), ("r+b", b"new")])
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+def test_open_files_changes_a_file_that_its_cache_does_not_hold(client, path, cache, mode, saved):
+    with fsspec.open_files([f"{cache}::pactfs://{path}"], mode) as files:
+        files[0].write(b"new")
+    assert client.read(path) == saved
+
+
+@pytest.mark.parametrize("mode, saved", [("ab", b"newerhalf"), ("r+b", b"halfr")])
+def test_a_change_through_a_cache_begins_from_the_clusters_file(client, cache, path, mode, saved):
+    cache.cat(path)
+    client.put(path, b"newer")
+    begun(cache, path, mode).close()
+    assert client.read(path) == cache.cat(path) == saved
+
+
+@pytest.mark.parametrize("mode", ["ab", "r+b"])
+def test_a_change_through_a_cache_undoes_nobody_elses(client, cache, path, mode):
+    file = begun(cache, path, mode)
+    client.put(path, b"new")
+    with pytest.raises(errors.Conflict):
+        file.close()
+    assert client.read(path) == b"new"
+
+
+PATCHERS = """
+import fsspec, multiprocessing, pactfs, sys
+
+def patch(offset):
+    while True:
+        try:
+            with fsspec.open(sys.argv[1], "r+b", simplecache={"cache_storage": sys.argv[2]}) as file:
+                file.seek(offset)
+                file.write(b"x")
+            return
+        except pactfs.Conflict:
+            pass
+
+with multiprocessing.get_context("fork").Pool(4) as pool:
+    pool.map(patch, range(40))
+"""
+
+
+@pytest.mark.parametrize("is_joined", [False, True])
+def test_processes_that_share_a_cache_lose_no_change(cluster, client, path, tmp_path, is_joined):
+    command = [sys.executable, "-c", PATCHERS, f"simplecache::pactfs://{path}", tmp_path]
+    cluster.run("run", "--", *command) if is_joined else subprocess.run(command, check=True)
+    assert client.read(path) == b"x" * 40
+
+
+def test_a_late_download_replaces_no_newer_copy(client, cache, path, monkeypatch):
+    def get_file(*args, theirs=fsspec.AbstractFileSystem.get_file, **options):
+        theirs(*args, **options)
+        begun(cache, path).close()
+
+    monkeypatch.setattr(fsspec.AbstractFileSystem, "get_file", get_file)
+    cache.open(path).close()
+    assert client.read(path) == cache.cat(path) == b"half"
+
+
+def test_a_download_is_no_rival_to_an_append(client, cache, path):
+    file = begun(cache, path, "ab")
+    cache._get_cached_file_before_open(path)
+    file.close()
+    assert client.read(path) == cache.cat(path) == b"oldhalf"
+
+
+def test_an_append_through_a_cache_joins_the_transaction_beneath(client, cache, home, path):
+    inside = fsspec.filesystem("simplecache", fs=fsspec.filesystem("dir", path=home, fs=cache.fs))
+    with cache.fs.transaction:
+        for _ in range(2):
+            begun(cache, path, "ab").close()
+            begun(inside, "new/f", "ab").close()
+        assert client.read(path) == b"old"
+    assert (client.read(path), client.read(f"{home}/new/f")) == (b"oldhalfhalf", b"halfhalf")
+
+
+@pytest.mark.parametrize("mode, saved", [("ab", b"oldhalf"), ("r+b", b"half")])
+def test_a_caches_transaction_makes_a_change_once_or_refuses_it(client, cache, path, mode, saved):
+    is_deferred = cache.protocol == "simplecache"
+    with pytest.raises(errors.Invalid) if is_deferred else contextlib.nullcontext(), cache.transaction:
+        begun(cache, path, mode).close()
+        client.append(path, b"!")
+    assert client.read(path) == (b"old" if is_deferred else saved + b"!")
+
+
+@pytest.mark.xfail(strict=True, raises=StillThere, reason="the parts of one transaction do not conflict")
+def test_a_patch_through_a_cache_undoes_no_write_of_its_own_transaction(client, cache, path, monkeypatch):
+    def upload(*args, theirs=shutil.copyfileobj):
+        transaction.txn.write(path, 2, b"2")
+        theirs(*args)
+
+    with cache.fs.transaction as transaction, cache.open(path, "r+b") as file:
+        file.write(b"1")
+        monkeypatch.setattr(shutil, "copyfileobj", upload)
+    if client.read(path) != b"1l2":
+        raise StillThere
 
 
 def test_a_cache_replaces_no_file_in_mode_x(client, cache, home, path):

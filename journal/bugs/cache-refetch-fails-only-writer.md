@@ -1,0 +1,15 @@
+# A reader's download failed the only writer of a cached file
+
+**Showed.** An append's `close` raised `Conflict` after a reader had fetched the unchanged file again. It was new with [an earlier fix](cache-loses-overlapping-append.md).
+
+**Cause.** The check compared the inode and time of the cache's copy, which a download changes too.
+
+**Fix.** An append [begins from the cluster's file, and is checked against it](cache-shared-by-processes-loses-appends.md).
+
+**Test.** `test_a_download_is_no_rival_to_an_append`, in `python/tests/test_layers.py`, failed without the fix. The reproduction then exited 0.
+
+**Cost.** None beyond that fix's.
+
+**Attempt to break it.** None yet.
+
+**Found by.** An independent tester of recent fixes.
