@@ -4,7 +4,7 @@
 
 **Cause.** By reading. After an `unlink` the kernel takes one from its own count of links. If a stat has told it the new count first, that makes 0, and it refuses to link such a file.
 
-**Fix.** In part. The kernel disregards a stat that is answered after it has finished the removal, so for 50 ms other threads' stats of that file wait. The script had failed in ten runs of ten, and then passed in ten of ten, with about 170 rounds each.
+**Fix.** In part. The kernel disregards a stat that is answered after it has finished the removal, so on an everyday mount, for 50 ms, other threads' stats of that file wait. In a transaction they do not, since that [gave old sizes](delayed-stat-hides-commands-append.md). The script had failed in ten runs of ten, and then passed in ten of ten, with about 170 rounds each.
 
 **The rest is open**, though we have not seen it: a remover that stalls in the kernel for longer. The kernel does not say when it has finished. To show the old count would be a wrong answer too.
 

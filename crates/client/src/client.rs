@@ -173,6 +173,11 @@ impl Client {
         cluster.ask_each_namenode(request, cluster.options.timeout).await
     }
 
+    /// As in its [`Options`].
+    pub fn timeout(&self) -> Duration {
+        self.account.cluster.options.timeout
+    }
+
     /// Waits briefly for copies still on their way, and ends the session, which aborts its open transactions.
     pub async fn close(&self) {
         self.account.close().await;

@@ -23,6 +23,7 @@ use pactfs_types::{ErrorKind, FsPath};
 use parking_lot::Mutex;
 use tokio::sync::{MutexGuard, RwLockReadGuard};
 
+use crate::Scope;
 use crate::attributes::{Accounts, now_ns};
 use crate::draft::{Draft, Transcript};
 use crate::fault::{Fault, Result};
@@ -38,8 +39,6 @@ pub const STAT_TIME: Duration = Duration::from_millis(20);
 const DRAFT_AGE_MAX: Duration = Duration::from_secs(5);
 /// A transaction remembers each of its requests, so a version is replaced after this many even if it is still current.
 const VERSION_READS_MAX: u64 = 1024;
-/// An outage must not cost a write this as well as its own timeout.
-const LAST_LOOK_TIME_MAX: Duration = Duration::from_secs(1);
 /// How long after a loss others wait for its authors to hear of it.
 const TELLING_TIME_MAX: Duration = Duration::from_secs(20);
 /// About a third of what a transaction can take. After that a private file's writes go to a [`Spill`].
@@ -359,7 +358,7 @@ impl Tree {
             return Ok(());
         }
         if size.is_some_and(|size| size > 0) {
-            self.take_last_look(node, state).await;
+            self.take_last_look(node, state).await?;
         }
         self.count_edits(state, 1);
         let step = |path: &FsPath| {
@@ -733,11 +732,16 @@ impl Tree {
 
     /// Call this before changing the file's bytes. If that must be done again, it should be on top of what others have written.
     /// If it cannot be, we must know beforehand whether its folder has moved.
-    async fn take_last_look(&self, node: &Node, state: &mut State) {
-        let has_one_try = state.draft.as_ref().is_some_and(|draft| !draft.has_transcript()) && !self.is_transaction();
-        if self.may_need_redoing(state) || has_one_try {
-            _ = tokio::time::timeout(LAST_LOOK_TIME_MAX, self.refresh(node, state)).await;
+    /// It fails only if it has used up the change's own timeout, which an outage must not cost twice.
+    async fn take_last_look(&self, node: &Node, state: &mut State) -> Result<()> {
+        let Scope::Everyday(client) = &self.scope else { return Ok(()) };
+        let has_one_try = state.draft.as_ref().is_some_and(|draft| !draft.has_transcript());
+        if !self.may_need_redoing(state) && !has_one_try {
+            return Ok(());
         }
+        let began = Instant::now();
+        let looked = self.refresh(node, state).await;
+        if began.elapsed() >= client.timeout() { looked } else { Ok(()) }
     }
 
     fn count_edits(&self, state: &mut State, edits: usize) {
@@ -804,8 +808,11 @@ impl Tree {
     }
 
     pub async fn settle(&self, node: &Node, state: &mut State) -> Result<()> {
-        if !state.stores.is_empty() || state.draft.is_some() {
-            self.take_last_look(node, state).await;
+        if (!state.stores.is_empty() || state.draft.is_some())
+            && let Err(fault) = self.take_last_look(node, state).await
+        {
+            state.stores = Stores::default();
+            return Err(self.lose_writes(node, state, fault));
         }
         if !state.stores.is_empty() {
             let stores = std::mem::take(&mut state.stores);

@@ -84,14 +84,15 @@ impl Kernel {
         if self.tree.is_transaction() { STAT_TIME } else { Duration::ZERO }
     }
 
-    /// Call this before an answer that holds `stat`.
+    /// Call this before an answer that holds `stat`. In a transaction the kernel keeps that, so it must not grow old here.
     async fn before_stat(&self, node: &Node, stat: &Stat, thread: u32) {
+        if self.tree.is_transaction() {
+            return;
+        }
         if stat.kind == Kind::File {
             node.pages.wait_for_unlinking(thread).await;
         }
-        if !self.tree.is_transaction() {
-            self.page_cache.before_stat(node, stat, thread).await;
-        }
+        self.page_cache.before_stat(node, stat, thread).await;
     }
 
     async fn look_up(&self, name: &Name, thread: u32) -> fault::Result<(Arc<Node>, Stat)> {

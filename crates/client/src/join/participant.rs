@@ -132,7 +132,7 @@ impl Participant {
                 Ok((response?, body))
             }
             Owner::Here(shared) => {
-                let may_write = matches!(request.action, Action::Apply { .. });
+                let may_write = request.action.may_write();
                 let answer = shared.act(request, concatenate(body.to_vec())).await;
                 if may_write {
                     shared.settlers.settle_for(None).await;

@@ -10,7 +10,7 @@ use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use pactfs_types::op::{Piece, Step, StepResult};
+use pactfs_types::op::{Op, Piece, Step, StepResult};
 use pactfs_types::{Result, TxnId, wire};
 use rustix::io::Errno;
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
@@ -61,6 +61,17 @@ pub enum Action {
     /// The transaction must not commit until `Settle` has named this file too.
     Owe(String),
     Settle(String),
+}
+
+impl Action {
+    /// Whether it can change a file's bytes.
+    pub fn may_write(&self) -> bool {
+        let writes = |op: &Op| matches!(op, Op::Truncate { .. } | Op::Create { .. });
+        match self {
+            Self::Run(steps) => steps.iter().flatten().any(writes),
+            action => matches!(action, Self::Apply { .. }),
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

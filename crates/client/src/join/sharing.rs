@@ -203,7 +203,7 @@ impl Shared {
                 return self.settlers.serve(process, connection).await;
             }
             let rooms = (self.budget.room_for_answer(&request.action).await, request_room);
-            let may_write = matches!(request.action, Action::Apply { .. });
+            let may_write = request.action.may_write();
             let (response, body) = match self.act(request, body).await {
                 Some(Ok((response, body))) => (Ok(response), body),
                 Some(Err(error)) => (Err(error), Vec::new()),

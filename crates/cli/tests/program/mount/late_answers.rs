@@ -173,3 +173,34 @@ async fn readers_of_a_removed_file_find_no_hole_where_another_had_written() {
         assert_eq!(block_in_place(|| cluster.sh(&python(&cluster, &program))), expected);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_if_the_coordinator_was_slow_to_tell_of_that() {
+    const SLOWNESS: std::time::Duration = std::time::Duration::from_secs(3);
+    let Some(cluster) = block_in_place(|| cluster(&["python3"])) else { return };
+    let (_mount, rival) = mount_with_rival(&cluster, false).await;
+    block_in_place(|| cluster.put("/f", b"old"));
+    let program = "
+        file = os.open('mount/f', os.O_RDWR)
+        os.mkdir('opened')
+        while not os.path.exists('appended'):
+            time.sleep(0.01)
+        os.pwrite(file, b'!', 6)
+        os.fsync(file)
+        assert not os.path.exists('mount/f')
+        print(os.pread(file, 9, 0).decode(), end='')";
+    let scratch = cluster.scratch().to_owned();
+    let delaying = tokio::spawn(async move {
+        block_in_place(|| crate::support::eventually("it is open", || scratch.join("opened").exists()));
+        // The mount gets no answer while this is held.
+        let mut plan = rival.plan.lock().await;
+        *plan = Some((Due::IsAsLongAs(7), Op::Remove { path: path("/f"), what: Removal::File }));
+        let mut change = rival.client.change().await.unwrap();
+        change.write(&path("/f"), WriteAt::End, "new".into()).await.unwrap();
+        change.apply().await.unwrap();
+        std::fs::create_dir(scratch.join("appended")).unwrap();
+        tokio::time::sleep(SLOWNESS).await;
+    });
+    assert_eq!(block_in_place(|| cluster.sh(&python(&cluster, program))), "oldnew!");
+    delaying.await.unwrap();
+}
