@@ -1,9 +1,30 @@
 # What the fixes to `e9bd3a6` cost
 
-At the last timing the troubled night's median was 8% longer, which is within the spread of its runs. Renames are 20% slower (30% at the timing before), random writes 13%, creates 10% and large writes 8%. We did not
+At the last timing the troubled night was no slower. Renames are 30% slower (20% at the timing before), stats 17% (3%), creates 15% (10%) and random writes 11% (13%). We did not
 look for which fixes are the cause, though a move now writes more rows. Data folders of `e9bd3a6`, `4b73d99` and `4fc7029` are refused, and nothing converts them.
 
 ## Speed
+
+### At `5a96348`
+
+`e9bd3a6` (before) and `5a96348` (after) were timed as below. These are all the runs.
+
+| | before | after | before | after | before | after | median before | median after |
+|---|---|---|---|---|---|---|---|---|
+| **troubled night, s** | 11.2 | 10.8 | 11.0 | 10.6 | 10.2 | 10.6 | **11.0** | **10.6** |
+| its longest write stall, s | 0.62 | 0.61 | 0.62 | 0.60 | 0.62 | 0.61 | 0.62 | 0.61 |
+| its commit p99, ms | 506 | 519 | 504 | 498 | 510 | 508 | 506 | 508 |
+| its analysts' p99, ms | 30 | 28 | 29 | 27 | 28 | 27 | 29 | 27 |
+| its small jobs' p99, s | 0.24 | 0.23 | 0.23 | 0.21 | 0.28 | 0.22 | 0.24 | 0.22 |
+| writing, MB/s | 1,089 | 1,004 | 1,031 | 1,064 | 985 | 950 | 1,031 | 1,004 |
+| reading, MB/s | 7,078 | 6,542 | 6,526 | 6,432 | 6,889 | 6,657 | 6,889 | 6,542 |
+| random writes, thousands a second | 18.8 | 18.2 | 20.9 | 18.8 | 21.3 | 18.5 | 20.9 | 18.5 |
+| creates, thousands a second | 82.3 | 70.8 | 86.9 | 74.5 | 83.5 | 71.1 | 83.5 | 71.1 |
+| renames, thousands a second | 78.0 | 58.2 | 83.3 | 60.7 | 84.9 | 56.0 | 83.3 | 58.2 |
+| stats, thousands a second | 334 | 273 | 365 | 293 | 347 | 287 | 347 | 287 |
+
+The nights' seeds were 3546027976, 1144977978, 3416597737, 861076644, 2008144505 and 1813313346. For random writes, creates, renames and stats every run after is slower than every run before.
+The processors waited for the host for 3 s at most in each. The mount, Python and later fixes were not timed.
 
 ### At `eca285c`
 
@@ -157,3 +178,24 @@ A job on datanodes that stay full fails after four minutes again, and a worker t
 | a copy of over 4,096 pieces | conflicts with any write to its original | [million-pieces-cannot-be-copied](bugs/million-pieces-cannot-be-copied.md) |
 | commands | `cp` follows a link unless it has `-r`, and `batch` refuses fields that it does not know | [cp-copies-link-not-file](bugs/cp-copies-link-not-file.md), [batch-ignores-misspelt-field](bugs/batch-ignores-misspelt-field.md) |
 | Python | closing an empty or compressed file scans the heap, about 11 ms | [file-published-beneath-open-writer](bugs/file-published-beneath-open-writer.md) |
+
+### Since `06686bb`
+
+No version number changed, and an independent tester had `06686bb` and `5ae6938` read each other's data folders. The first four rows add to what is stored, in encodings that there already were.
+
+| what | the change | for |
+|---|---|---|
+| a namenode's log | a failover that aborts batches leaves a copy of them in `log/*.cut`, until an operator removes it | [undecided-commit-is-cut-after-restores](bugs/undecided-commit-is-cut-after-restores.md) |
+| a corrupt copy | has a row, in the table of lost copies | [restart-forgets-known-rot](bugs/restart-forgets-known-rot.md) |
+| a job with `keep_going` | has a link beside its folder, through which `$PACTFS_OUT` leads | [resume-changes-pactfs-out](bugs/resume-changes-pactfs-out.md) |
+| a task's record | also says what it has changed in place, so it sooner grows too large | [resumed-data-shows-own-touch](bugs/resumed-data-shows-own-touch.md) |
+| a resumed job | fails if `data` has shown it its own changes | [resumed-data-shows-own-writes](bugs/resumed-data-shows-own-writes.md) |
+| a job that adds a folder to one that it has listed | is stale once anybody else puts anything there | [new-parent-of-output-hides-new-files](bugs/new-parent-of-output-hides-new-files.md) |
+| a datanode that was written off and returns | reads all that it keeps, and `wait-safe` waits for that | [returning-copies-still-displace-good-ones](bugs/returning-copies-still-displace-good-ones.md), [restart-lets-unread-copies-displace-good-ones](bugs/restart-lets-unread-copies-displace-good-ones.md) |
+| `drain` and `forget` of a dead datanode | wait for lost blocks and for open transactions, and after a failover for all older writers | [drain-passes-written-off-datanode](bugs/drain-passes-written-off-datanode.md), [failover-lets-drain-pass-open-blocks](bugs/failover-lets-drain-pass-open-blocks.md) |
+| `declare-lost` | is refused beside a namenode on an empty folder | [declare-lost-beside-a-blank-namenode](bugs/declare-lost-beside-a-blank-namenode.md) |
+| compaction | waits while the datanodes that would keep a file's spread are full or down | [compaction-leaves-old-data-on-one-machine](bugs/compaction-leaves-old-data-on-one-machine.md) |
+| a mount with pages that can be stored to | reads 8 KiB at a time about 2.6 times slower, and writes to its readers' memory itself; AIO on an everyday mount waits for each transfer | [read-into-a-mapping-is-lost](bugs/read-into-a-mapping-is-lost.md) |
+| a mount with any file open | sends 50 more requests a second | [sendfile-misses-growth](bugs/sendfile-misses-growth.md) |
+| `get` | waits for the local disk | [get-names-a-copy-that-is-not-on-disk](bugs/get-names-a-copy-that-is-not-on-disk.md) |
+| Python | relies on two offsets in CPython's frames, and an append through a cache reads the whole file twice | [commit-crashes-in-a-finalizer](bugs/commit-crashes-in-a-finalizer.md), [cache-late-download-undoes-write](bugs/cache-late-download-undoes-write.md) |
