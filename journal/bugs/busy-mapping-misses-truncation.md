@@ -6,7 +6,7 @@
 
 **Fix.** The same is done after a request that truncates or creates a file.
 
-**Test.** `mount::commands_beside::a_mapping_that_is_being_read_follows_a_commands_truncation`.
+**Test.** `mount::commands_beside::a_mapping_that_is_being_read_follows_a_commands_truncation`. It fails without the fix. The reproduction exits 0.
 
 **Cost.** Such a request waits once more for the transaction's mounts.
 

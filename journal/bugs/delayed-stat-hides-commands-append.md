@@ -4,7 +4,7 @@
 
 **Cause.** By reading. After a removal [stats waited for 50 ms](link-gives-enoent-beside-unlink.md), and were then answered with what had been found before. In a transaction the kernel keeps a stat for 20 ms, and cuts reads to its size.
 
-**Fix.** In part: in a transaction stats no longer wait. A stat that is merely slow can do the same, and did in 2 reads of 400 before the wait was added. To have the kernel drop its stat at every `open` might close that, and was not tried.
+**Fix.** In part: in a transaction stats no longer wait. The script then missed no append in four runs of 200 reads. A stat that is merely slow can do the same, and did in 2 reads of 400 before the wait was added. To have the kernel drop its stat at every `open` might close that, and was not tried.
 
 **Test.** Only `bugs/open/delayed-stat-hides-commands-append`, which timing decides.
 

@@ -6,7 +6,7 @@
 
 **Fix.** The stat is awaited. If it fails after a whole timeout, the change fails with it, as it would have after its own.
 
-**Test.** `mount::late_answers::nor_if_the_coordinator_was_slow_to_tell_of_that` holds back the mount's answers for 3 s.
+**Test.** `mount::late_answers::nor_if_the_coordinator_was_slow_to_tell_of_that` holds back the mount's answers for 3 s. It fails without the fix.
 
 **Cost.** On a slow cluster, a commit to a file that is open for reading waits for the stat however long that takes.
 
