@@ -11,6 +11,6 @@ Otherwise a later store of the old value would leave no difference. Beyond 256 M
 
 **Cost.** After a first command, a file that is open for both reading and writing takes up to 256 MiB more memory, and its mappings are written back more slowly. Each write by a command has the mount settle twice.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester found that [a write between two stores](run-mount-merge-undoes-command.md) was still undone.
 
 **Found by.** An independent tester of the clients.

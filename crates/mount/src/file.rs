@@ -43,6 +43,8 @@ const VERSION_READS_MAX: u64 = 1024;
 const TELLING_TIME_MAX: Duration = Duration::from_secs(20);
 /// About a third of what a transaction can take. After that a private file's writes go to a [`Spill`].
 const PRIVATE_EDITS_MAX: usize = 32 << 10;
+/// How many a mounted transaction spends on writing stores apart.
+const EXTRA_EDITS_MAX: usize = 8 << 10;
 /// How often others may move a file's folder, or remove the name that we chose, just as we use it.
 pub const FINDINGS_MAX: usize = 100;
 
@@ -451,7 +453,7 @@ impl Tree {
         let found = paths.iter().zip(&results).find(|(_, result)| result.is_ok()).ok_or(Fault::STALE)?.0.1.clone();
         for ((name, _), result) in paths.iter().zip(results) {
             if result.is_err_and(|error| error.kind == ErrorKind::NotFound) {
-                self.nodes.lock().note_missing(node.number, name);
+                self.nodes.lock().note_missing(node.number, name, self.is_transaction());
             }
         }
         Ok(found)
@@ -688,7 +690,7 @@ impl Tree {
         }
         match done {
             Done::Writes(writes) => writes.ok_or(Fault::STALE)?.apply(&old.files, &old.path, node.inode).await?,
-            Done::Stores(stores) => stores.apply(&old.files, &old.path, node.inode).await?,
+            Done::Stores(stores) => stores.apply(stores.runs(), &old.files, &old.path, node.inode).await?,
         }
         let Stat { size, mtime_ns, .. } = old.files.lstat(&old.path).await?;
         let stat = Stat { size, mtime_ns, ..state.stat.clone() };
@@ -846,15 +848,27 @@ impl Tree {
     async fn apply_stores(&self, node: &Node, state: &mut State, stores: &Stores) -> Result<()> {
         self.spill_if_due(state).await?;
         let Some((spill, beneath)) = state.spill.as_mut().zip(state.version.as_deref()) else {
-            self.count_edits(state, stores.runs().len());
+            let runs = self.runs_to_write(stores);
+            self.count_edits(state, runs.len());
             let site = self.site(node, state).await?;
-            return stores.apply(&site.files, &site.path, node.inode).await.map_err(Fault::of_known_file);
+            return stores.apply(runs, &site.files, &site.path, node.inode).await.map_err(Fault::of_known_file);
         };
         for run in stores.runs() {
             let old = spill.read(beneath, run.clone()).await?;
             spill.write(run.start, stores.lay_over(run.start, old)).await?;
         }
         Ok(())
+    }
+
+    /// Nothing keeps a transaction's commands from writing between two stores while we do, so there the bytes between are left
+    /// alone for as long as it can spare the edits.
+    fn runs_to_write(&self, stores: &Stores) -> Vec<Range<u64>> {
+        let runs = stores.runs();
+        let can_spare = |exact: &Vec<_>| {
+            let add = |spent: usize| Some(spent + exact.len() - runs.len()).filter(|&spent| spent <= EXTRA_EDITS_MAX);
+            self.extra_edits.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add).is_ok()
+        };
+        self.is_transaction().then(|| stores.exact_runs()).flatten().filter(can_spare).unwrap_or(runs)
     }
 
     async fn note_settled(&self, node: &Node, state: &mut State, applied: Result<Done>) -> Result<()> {

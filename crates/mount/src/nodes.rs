@@ -234,12 +234,16 @@ impl Nodes {
         self.name_of(number).map_or(INodeNo::ROOT, |name| name.folder)
     }
 
-    /// One by which it is open is kept, since it may only be that its folder has moved.
-    pub fn note_missing(&mut self, number: INodeNo, name: &Name) {
-        match self.known.get_mut(&number) {
-            Some(known) if known.opened_as.contains(name) => known.keep_other_names(),
-            _ => self.rename(number, name, None),
+    /// An open file keeps it as its last, since it may only be that its folder has moved. One that `is_held` by a transaction
+    /// keeps only those by which it is open.
+    pub fn note_missing(&mut self, number: INodeNo, name: &Name, is_held: bool) {
+        let Some(known) = self.known.get_mut(&number) else { return };
+        if known.opened_as.contains(name) {
+            known.keep_other_names();
+        } else if known.opened_as.is_empty() || is_held {
+            return self.rename(number, name, None);
         }
+        known.names.sort_by_key(|other| other == name);
     }
 
     /// Notes that a name has gone, and the one that it became, if any.
@@ -326,6 +330,18 @@ mod tests {
         nodes.rename(file, &name("draft"), None);
         (0..2 * NAMES_MAX).for_each(|backup| _ = nodes.remember(name(&backup.to_string()), stat(1, Kind::File)));
         assert_eq!(nodes.paths(file)[0].1.as_str(), "/final");
+    }
+
+    /// Its size is watched at that path.
+    #[test]
+    fn an_open_file_is_sought_last_where_it_was_missing() {
+        let (mut nodes, name) =
+            (Nodes::new(stat(0, Kind::Dir)), |name: &str| Name { folder: INodeNo::ROOT, name: name.into() });
+        nodes.remember(name("kept"), stat(1, Kind::File));
+        let file = nodes.remember(name("gone"), stat(1, Kind::File)).number;
+        nodes.note_opened(file);
+        nodes.note_missing(file, &name("gone"), false);
+        assert_eq!(nodes.path(file).unwrap().as_str(), "/kept");
     }
 
     /// The kernel keeps only the folders of the name by which a file was opened.

@@ -24,6 +24,7 @@ use crate::attributes::now_ns;
 const TWIN_BYTES_MAX: usize = 256 << 20;
 /// As many edits as a draft may have, at worst.
 const STORED_PAGES_MAX: usize = 4096;
+const EXACT_RUNS_MAX: usize = 1024;
 
 /// Pages as the kernel last had them from us, or we from it, by offset.
 #[derive(Default)]
@@ -181,10 +182,25 @@ impl Stores {
         runs
     }
 
-    /// Commits, or adds to the transaction that `files` is.
-    pub async fn apply(&self, files: &Files, path: &FsPath, inode: InodeId) -> Result<()> {
+    /// Of the stored bytes alone, unless those are too scattered.
+    pub fn exact_runs(&self) -> Option<Vec<Range<u64>>> {
+        let mut runs: Vec<Range<u64>> = Vec::new();
+        let bytes = self.0.iter().flat_map(|(&offset, page)| (offset..).zip(&page.stored));
+        for (offset, _) in bytes.filter(|(_, stored)| stored.is_some()) {
+            let is_full = runs.len() == EXACT_RUNS_MAX;
+            match runs.last_mut() {
+                Some(run) if run.end == offset => run.end += 1,
+                _ if is_full => return None,
+                _ => runs.push(offset..offset + 1),
+            }
+        }
+        Some(runs)
+    }
+
+    /// Commits `runs`, or adds them to the transaction that `files` is.
+    pub async fn apply(&self, runs: Vec<Range<u64>>, files: &Files, path: &FsPath, inode: InodeId) -> Result<()> {
         let range = |run: Range<u64>| FileRange { path: path.clone(), offset: run.start, length: run.end - run.start };
-        let ranges = &Vec::from_iter(self.runs().into_iter().map(range));
+        let ranges = &Vec::from_iter(runs.into_iter().map(range));
         if ranges.is_empty() {
             return Ok(());
         }
@@ -215,6 +231,7 @@ mod tests {
         assert!(twins.compare(page, b"oXd\0Y").runs().is_empty());
         stores.add(twins.compare(page, b"ZXd"));
         assert_eq!(stores.runs().pop(), Some(page..page + 5));
+        assert_eq!(stores.exact_runs(), Some(vec![page..page + 2, page + 4..page + 5]));
         assert_eq!(stores.lay_over(page - 1, b"theirs!".to_vec()), "tZXirY!");
         assert_eq!(stores.lay_over(page + 1, b"ab".to_vec()), "Xb");
     }

@@ -5,7 +5,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use fuser::{Errno, INodeNo};
@@ -36,6 +36,8 @@ pub struct Tree {
     /// Each work [with priority](Self::with_priority) that is overdue holds a receiver.
     overdue: watch::Sender<()>,
     pub read_ahead_budget: Budget,
+    /// Those that a transaction has taken because stores were written apart.
+    pub extra_edits: AtomicUsize,
     ticks: AtomicU64,
     has_ended: AtomicBool,
     first_failure: Mutex<Option<String>>,
@@ -69,6 +71,7 @@ impl Tree {
             names: RwLock::default(),
             overdue: watch::Sender::default(),
             read_ahead_budget: Budget::default(),
+            extra_edits: AtomicUsize::new(0),
             ticks: AtomicU64::new(1),
             has_ended: AtomicBool::new(false),
             first_failure: Mutex::default(),

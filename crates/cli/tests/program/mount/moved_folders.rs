@@ -219,3 +219,19 @@ fn a_new_file_that_another_takes_at_once_reads_as_empty() {
         taker.join()"#;
     cluster.sh(&python(&cluster, program));
 }
+
+#[test]
+fn a_writer_keeps_a_link_whose_folder_has_moved() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = Mounted::new(&cluster, "mount");
+    let program = r#"
+        os.mkdir("mount/results")
+        file = os.open("mount/draft", os.O_WRONLY | os.O_CREAT)
+        os.link("mount/draft", "mount/results/file")
+        subprocess.run(["pactfs", "mv", "/results", "/moved"], check=True)
+        os.unlink("mount/draft")
+        os.write(file, b"new")
+        os.close(file)"#;
+    cluster.sh(&python(&cluster, program));
+    assert_eq!(cluster.cat("/moved/file"), b"new");
+}

@@ -159,3 +159,30 @@ fn a_busy_mapping_undoes_no_commands_write_and_loses_no_later_store() {
     let saved = String::from_utf8(cluster.cat("/f")).unwrap();
     assert_eq!((&saved[..40], &saved[4096..4102]), (&*"x.".repeat(20), "./////"));
 }
+
+/// The log keeps each command's write waiting after the mapped file has settled.
+#[test]
+fn a_mapping_undoes_no_commands_write_between_two_of_its_stores() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    cluster.put("/f", &[b'.'; 4096]);
+    let program = r#"
+        folder, stop, parent = os.environ["PACTFS_MOUNT"], mmap.mmap(-1, 1), os.getpid()
+        pages, log = mmap.mmap(os.open(folder + "/f", os.O_RDWR), 0), open(folder + "/log", "wb", 0)
+        def store(count):
+            pages[0] = pages[4095] = count % 251
+            pages.flush()
+        for work in store, lambda count: log.write(bytes(10000)):
+            if not os.fork():
+                for count in range(5000):
+                    if stop[0] or os.getppid() != parent:
+                        break
+                    work(count)
+                    time.sleep(0.0002)
+                os._exit(0)
+        for offset in range(100, 300):
+            subprocess.run(["pactfs", "write", "--offset", str(offset), "/f"], input=b"x", check=True)
+        stop[0] = 1
+        assert os.wait()[1] == os.wait()[1] == 0"#;
+    cluster.sh(&format!("pactfs run --mount -- {}", python(&cluster, program)));
+    assert_eq!(String::from_utf8_lossy(&cluster.cat("/f")[100..300]), "x".repeat(200));
+}
