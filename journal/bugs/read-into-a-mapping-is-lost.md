@@ -40,7 +40,7 @@ A third was built and not kept: to hold back the drop for a recall until this mo
 As far as we can tell, most are pinned by a read that is still waiting for its other pages, and of which the mount has yet to hear.
 
 **Test.** The eight `mount::outdated_pages::what_is_read_into_a_mapping_outlasts_...`, whose programs lost bytes before their fixes. All check what the cluster holds. `bugs/open/read-into-a-mapping-is-lost` shows what is left.
-It first opened the file, then mapped it again, and now also takes the right to trace from its mount.
+It first opened the file, then mapped it again, and now also takes the right to trace from its mount. It tries `readv` too, on a mount that keeps that right.
 
 **Cost.** Under a lease, a `write` that extends the file takes two more notifications. Fewer pages are read again. While a mount has pages that can be stored to, all its reads are slower: on a very busy machine, 23 MB/s
 for 61 in pieces of 8 KiB, and 230 for 290 in pieces of 1 MiB. AIO on an everyday mount now waits for each transfer as it is submitted.

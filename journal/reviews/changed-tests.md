@@ -2,6 +2,7 @@
 
 An independent reader, who wrote none of them, read the whole difference from `e9bd3a6` to `4d48eec` of every test, fault rig, model and planted bug that lost or changed a line.
 **None that `e9bd3a6` had is weaker.** Of the later ones, [two demand something else](#younger-than-e9bd3a6) than they did. A link leads to an earlier verdict, with which this one agrees; other rows are this reader's alone.
+A second reader [went on to `27e99ad`](#from-4d48eec-to-27e99ad), and found two that had lost cases as a fix was partly undone.
 All is by reading, unless a row says otherwise. Every patch applies, but none was run for this.
 
 | file | what changed | verdict |
@@ -66,3 +67,29 @@ These changed after `06686bb`. Earlier changes to such tests are judged in the o
 | `bugs/open/path-descriptor-sees-old-folder` | Its mounts may not trace it. | As strict. Both old cases must now pass, in `a_call_that_ends_with_no_request_...`. That test and the one above skip themselves where tracing is forbidden. |
 | `mount/durability.rs`, `moved_folders.rs`, `outdated_pages.rs` | Imports. Five tests also check what the cluster holds. | Stricter. |
 | `test_collector.py`, `test_sound_programs.py` | Three cases that were expected to fail must pass. | Stricter. The one that is still expected to fail is new. |
+
+## From `4d48eec` to `27e99ad`
+
+Another independent reader, who wrote none of these but the one change that is marked. Every patch applies, but none was run for this. No test that `e9bd3a6` had became weaker.
+
+| file | what changed | verdict |
+|---|---|---|
+| `faults/outside/judge` (`b0dc2ea`, `1473912`) | An owed refusal of `forget` could exit 1 or 3, and then only 1. Now it must exit 3 if it says that the datanode is written off, and otherwise 1. | Each message has one right code, so it is stricter than at `4d48eec`. `b0dc2ea` was wrong once `forget` [told of a late refusal](../bugs/refused-forget-writes-datanode-off.md), since 1 says that nothing changed. The judge takes the message's word for that. `probe O3` still demands 1 where both were down beforehand, and `a_refusal_to_forget_a_datanode_changes_nothing` that nothing is written off. |
+| `jobs/resuming.rs` (`119b291`) | In `a_resumed_job_publishes_nothing_…`, `listed` removes a name where it added one. `globbed` reads an added one, and `beside` must publish. | **Weaker by one case**, since that part of the fix [was undone](../bugs/fault-runs-samples-cannot-resume.md) to pass an unchanged fault test. The case is now `bugs/open/resumed-listing-shows-own-names`. `beside` demands the very publication that this script calls a bug, and checks no content. |
+| `jobs/resuming.rs` (`228f2c0`, `5a96348`) | Three more cases. Every `setup` has a mount, and tasks run without accounts of their own. | Stricter. Each old case has the same commands and verdict, and a refusal must still name the job's own change. Accounts play no part in that. |
+| `mount/outdated_pages.rs` (`3465a9d`) | Two tests no longer try `readv` or `preadv`, and one tries `pread`. A third fills a write-only mapping by `read`. | **Weaker**, since that part of the fix [was undone](../bugs/readv-writes-outside-its-buffers.md). No test showed the loss that came back, so this reader added `readv` to `bugs/open/read-into-a-mapping-is-lost`. It showed in 15 runs of 15, and not on the program from before. |
+| `mount/faults.rs`, `namenode_history.rs`, `namenode_room.rs`; client: `reading.rs`; keeper: `rot.rs` | Imports. | As strict. |
+| client: `stage.rs`; keeper: `log.rs` | New delays, restarts and answers, off unless set. | As strict. |
+| replica: `a_namenode_with_little_room_flushes_as_often_as_catching_up_needs` | Nothing. | It demands the same, but [later flushes](../bugs/tight-namenode-waits-for-timed-flushes.md) would probably let it pass without its own fix. |
+| `model/model.cpp` | No declaration is made beside a namenode that no view has installed, unless all are blank. | It has fewer schedules, and the same invariants. The code [refuses those declarations](../bugs/declare-lost-beside-a-blank-namenode.md) too. |
+| the mutants `job_seal_ignores_records`, `unlisted_copies_kept`; planted bug 5 | Context alone. | The same mistakes. |
+| `python/tests` | Only additions. | The three cases that had to pass at `4d48eec` still must. One more is expected to fail, for a new bug. |
+| **`bugs/open`** | | |
+| `lost-writes-fail-readers` | It pauses the datanodes, and not the namenodes. | Narrowed, and as strict about the rest. The old case must now pass, in `an_outage_costs_an_idle_writer_nothing_…`. |
+| `read-into-a-mapping-is-lost` | Its one mount may not trace it. | Narrowed. A source on another mount must now pass, in `..._outlasts_them_if_the_source_is_on_another_mount`. |
+| `rwf-append-overwrites-anothers-append` | The other append comes after the write, and not before it. | Narrowed. It is now marked as a race, so CI will not notice if it stops showing, and it asks only that the other's bytes survive. |
+| `link-through-link-loses-replaced-file`, `repeated-after-ignores-folders-copies` | Removed. | Fixed. An ordinary test makes the same demand of each. |
+| `failover-lets-drain-pass-open-blocks` | Removed. | Fixed. Two tests of the keeper have its cases, but stand in for the sessions, so [their part](../bugs/failover-lets-drain-pass-open-blocks.md) has no test. |
+| `restart-lets-unread-copies-displace-good-ones` | Removed. | Its test demands that every copy be read. The script itself [passed only because `wait-safe` timed out](../bugs/restart-lets-unread-copies-displace-good-ones.md), so no run has shown the files to outlast the loss of the other disk. |
+
+The README's 32 known issues match the 27 scripts and the 6 Python cases that are expected to fail, of which `pyarrow-publishes-half-a-file` has two. A script need not show every route that its issue names.
