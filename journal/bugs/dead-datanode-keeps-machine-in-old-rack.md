@@ -8,7 +8,7 @@
 
 **Test.** `a_dead_datanode_has_no_say_in_which_rack_its_machine_is` failed without the fix. The reproduction now exits 0.
 
-**Cost.** None. If live datanodes of one machine name two racks, one of those is still taken, and may be the wrong one.
+**Cost.** None. If live datanodes of one machine name two racks, one of those is still taken, and [may be the wrong one](machine-that-names-two-racks.md).
 
 **Attempt to break it.** None yet.
 

@@ -9,7 +9,7 @@ target exists now, and the link would then lead nowhere. A task's commit cannot 
 
 **Test.** `replacing_an_output_destroys_nothing_that_the_new_one_links_to` failed without the fix. The reproduction now exits 0.
 
-**Cost.** A job that replaces an output lists its new one once. The mistake shows only when all tasks have run. Folders that the submitter cannot list are not checked, and neither are
+**Cost.** A job that replaces an output lists its new one once. The mistake shows only when all tasks have run. Folders that the submitter cannot list [are not checked](unlistable-link-loses-replaced-file.md), and neither are
 links outside the output. A link whose target's name the new output also has leads to the new file.
 
 **Attempt to break it.** An independent tester found [a way round](link-through-link-loses-replaced-file.md).

@@ -24,7 +24,8 @@ refused, and [those of the standard library and of Arrow's file formats are](fil
 **Test.** In `python/tests/test_whole_files.py`: `test_a_destructor_of_pyarrows_publishes_nothing`, `test_an_exit_stack_that_fails_publishes_nothing`
 and `test_a_close_at_exit_publishes_nothing_after_a_crash`, and the two `test_a_close_on_another_thread_heeds_…`. They failed without the fix. The
 reproduction then exited 0. What remains is `test_a_close_after_a_failure_that_was_swallowed_publishes_nothing`, which is expected to fail. The test
-before it is the sound caller's. `test_a_file_whose_writer_was_dropped_unclosed_is_not_published`, in `test_lent_files.py`, is expected to fail too.
+before it is the sound caller's. `test_a_file_whose_writer_was_dropped_unclosed_is_not_published`, in `test_lent_files.py`, is expected to fail too,
+and so is `test_a_file_is_not_published_beneath_a_layer_whose_parquet_writer_is_open`: [a layer hides the format's mark](footer-behind-zlib-is-missed.md).
 
 **Cost.** A compressed or buffered stream of pyarrow's that is never closed is now discarded, as a plain one was. With pyarrow loaded, opening and
 closing a file for writing each read the stack. That needs glibc's `backtrace`. A whole file that is handed to another thread to close is refused too, if its

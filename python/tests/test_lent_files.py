@@ -256,6 +256,29 @@ def test_a_file_whose_writer_was_dropped_unclosed_is_not_published(client, home)
         raise StillThere
 
 
+class Hex(io.RawIOBase):
+    def __init__(self, file):
+        self.file = file
+
+    def writable(self):
+        return True
+
+    def write(self, data):
+        self.file.write(bytes(data).hex().encode())
+        return len(data)
+
+
+@pytest.mark.xfail(strict=True, raises=StillThere, reason="the file does not see the format's mark")
+def test_a_file_is_not_published_beneath_a_layer_whose_parquet_writer_is_open(client, home):
+    with contextlib.suppress(errors.Invalid), client.open(f"{home}/f", "wb") as file:
+        layer = Hex(file)
+        writer = filled(pyarrow.parquet.ParquetWriter(layer, TABLE.schema))
+    layer.file = io.BytesIO()
+    writer.close()
+    if client.exists(f"{home}/f"):
+        raise StillThere
+
+
 def test_a_file_may_be_emptied_of_an_unfinished_ipc_file_and_used_for_another_format(client, home):
     with client.open(f"{home}/f", "w+b") as file:
         UNFINISHED["ipc"](file)

@@ -1,6 +1,7 @@
 """Calls act on the cluster, the transaction and the files that were meant, and hide no error."""
 
 import asyncio
+import contextlib
 import os
 import pickle
 import shutil
@@ -9,7 +10,7 @@ import sys
 import fsspec
 import pandas
 import pytest
-from conftest import PROGRAM
+from conftest import PROGRAM, StillThere
 
 import pactfs
 from pactfs import errors
@@ -257,3 +258,13 @@ def test_cat_under_run_does_not_go_on_in_what_put_has_written(cluster, client, h
     script = f"PACTFS={PROGRAM} FILE={home}/f; $PACTFS cat $FILE | {{ {SPLICE}; }}"
     cluster.run("run", "--", "bash", "-o", "pipefail", "-c", script, code=1)
     assert client.read(f"{home}/f", 0, 4) == b"old\n"
+
+
+@pytest.mark.xfail(strict=True, raises=StillThere, reason="`put` keeps the file's inode")
+def test_a_file_in_a_transaction_does_not_go_on_in_what_put_has_written(client, home):
+    client.put(f"{home}/f", b"old\n" * (10 << 20))
+    with contextlib.suppress(errors.Invalid), client.transaction() as txn, txn.open(f"{home}/f", "rb") as file:
+        assert file.read(4) == b"old\n"
+        txn.put(f"{home}/f", b"new\n" * (10 << 20))
+        if b"new" in file.read():
+            raise StillThere
