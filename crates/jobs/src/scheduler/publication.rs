@@ -13,6 +13,7 @@ use crate::spec::Spec;
 use crate::waypoint::waypoint;
 
 const SET_GROUP_ID: u16 = 0o2000;
+const NAMES_FOLLOWED_MAX: usize = 40;
 
 /// The group that a set-group-id folder would have given to the output, had that been made in place.
 pub(super) struct OutputGroup(pub String);
@@ -133,7 +134,9 @@ async fn check_no_link_is_broken(submitter: &Client, job: &Job) -> Result<()> {
             links.iter().zip(before.into_iter().zip(in_place).zip(afterwards))
         {
             let is_sound = unless_refused(before)?.is_some() || unless_refused(in_place)?.is_some();
-            if is_sound && unless_refused(afterwards)?.is_none() {
+            if unless_refused(afterwards)?.is_none()
+                && (is_sound || is_meant_through_new_links(target, output, &now, txn).await?)
+            {
                 return Err(Error::invalid(format!(
                     "{link:.200} is a link to {target:.200}, which publication replaces, so it would lead nowhere; \
                      copy what is to be kept of the old output"
@@ -142,6 +145,25 @@ async fn check_no_link_is_broken(submitter: &Client, job: &Job) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Whether `target` leads to something `now`, once the links on its way that are in the `published` output have been followed.
+async fn is_meant_through_new_links(target: &FsPath, output: &FsPath, now: &Files, published: &Files) -> Result<bool> {
+    let (mut way, mut rest) = (output.clone(), target.below(output).unwrap_or_default().to_owned());
+    for _ in 0..NAMES_FOLLOWED_MAX {
+        let Some((name, further)) = rest.split_once('/') else { break };
+        let next = way.join(name)?;
+        let Some(link) = unless_refused(published.lstat(&next).await)?.and_then(|stat| stat.target) else {
+            (way, rest) = (next, further.to_owned());
+            continue;
+        };
+        let Some(meant) = spelt_out(&way, &format!("{link}/{further}")) else { break };
+        if unless_refused(now.stat(&meant).await)?.is_some() {
+            return Ok(true);
+        }
+        (way, rest) = (output.clone(), meant.below(output).unwrap_or_default().to_owned());
+    }
+    Ok(false)
 }
 
 /// Gives nothing for an error that trying again would not mend.

@@ -80,3 +80,17 @@ fn replacing_an_output_destroys_nothing_through_two_links() {
     check_says(&rig.refused(&format!("pactfs job run {}", rig.spec("job", "/in", stages))), &["publication replaces"]);
     assert_eq!(rig.cat("/out/job/a"), b"only copy");
 }
+
+#[test]
+fn nor_what_it_reaches_through_a_relative_link_of_its_own() {
+    let rig = Rig::new(1, 2);
+    rig.put("/in", "x\n");
+    rig.put("/out/job/a", "only copy");
+    let stages = |command| format!("replace = true\nmap = {{ outputs = ['*'], command = '{command}' }}");
+    for command in ["ln -s ../job old; ln -s old/a .", "mkdir d; ln -s ../../job d/old; ln -s d/old/a b"] {
+        let spec = rig.spec("job", "/in", &stages(command));
+        check_says(&rig.refused(&format!("pactfs job run {spec}")), &["is a link to", "publication replaces"]);
+    }
+    let sound = stages("mkdir d; echo new > d/a; ln -s d e; ln -s e/a b; ln -s e/never c; ln -s loop/x loop");
+    rig.sh(&format!("pactfs job run {}", rig.spec("job", "/in", &sound)));
+}
