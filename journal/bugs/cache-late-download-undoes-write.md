@@ -10,6 +10,6 @@
 
 **Cost.** The end of a download can wait for an upload through the same cache.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester found that [a download then gave way to an older one](cache-keeps-older-download.md). Now it fetches the file again instead.
 
 **Found by.** An independent tester of recent fixes.

@@ -44,6 +44,8 @@ _LOCKS = 64
 # By process, since a fork may catch a lock held. The list is empty unless the lock's owner has the lock file too.
 _turns: dict[tuple[int, int], tuple[threading.RLock, list[None]]] = {}
 _cache_folders: set[str] = set()
+_copies_of: weakref.WeakKeyDictionary[Files, list[str]] = weakref.WeakKeyDictionary()
+_failed: weakref.WeakSet[Files] = weakref.WeakSet()
 
 
 def _around(owner: type, name: str) -> Callable[[Callable[..., Any]], None]:
@@ -75,18 +77,43 @@ def _in_turn(cached_name: str) -> Iterator[None]:
         yield
 
 
-def download_ending(target: str) -> Callable[[str], None]:
-    """What puts a download that begins now in its place. A cache keeps a copy that it has been given meanwhile."""
+def download(spec: Any, fetch: Callable[[], object], draft: str, target: str) -> None:
+    """Fetches `draft`, and puts it in its place."""
+    before, txn = _version(target), spec._current_transaction()
+    fetch()
     if os.path.dirname(target) not in _cache_folders:
-        return lambda draft: os.replace(draft, target)
-    before = _version(target)
+        return os.replace(draft, target)
+    with _in_turn(target):
+        # Of this and a copy that has arrived meanwhile, either may be the newer.
+        if _version(target) not in (before, ()) and not _are_alike(draft, target):
+            fetch()
+        _keep_copy(draft, target, txn)
 
-    def end(draft: str) -> None:
-        with _in_turn(target):
-            if _version(target) in (before, ()):
-                os.replace(draft, target)
 
-    return end
+def _are_alike(first: str, second: str) -> bool:
+    try:
+        with open(first, "rb") as one, open(second, "rb") as other:
+            return _digest(one) == _digest(other)
+    except FileNotFoundError:
+        return False
+
+
+def _keep_copy(draft: str, cached_name: str, txn: Files | None) -> None:
+    os.replace(draft, cached_name)
+    if txn:
+        _copies_of.setdefault(txn, []).append(os.path.abspath(cached_name))
+        if txn in _failed:
+            drop_copies(txn)
+
+
+def drop_copies(txn: Files) -> None:
+    """What caches took in during a transaction that has failed may never have been in the cluster."""
+    _failed.add(txn)
+    names = _copies_of.get(txn, [])
+    with contextlib.suppress(IndexError):
+        while True:
+            with contextlib.suppress(OSError):
+                os.remove(names.pop())
 
 
 class _Origin:
@@ -156,8 +183,9 @@ class CachedFile(LocalTempFile):  # type: ignore[misc]
         try:
             self._check_whole()
             with _in_turn(self._cached_name):
+                txn = _layers_down_to_ours(self.fs)[-1]._current_transaction()
                 super().close()
-                os.replace(self.fn, self._cached_name)
+                _keep_copy(self.fn, self._cached_name, txn)
                 self.fn = self._cached_name
         except BaseException:
             # Or the next `close` would return as if it had been saved.

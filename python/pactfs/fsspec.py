@@ -124,8 +124,12 @@ class _RealTransaction(fsspec.transaction.Transaction):
                 return self.abandon()
             raise errors._of("invalid", "no transaction is open")
         self._leave()
-        self.txn.commit() if commit else self.txn.abort()
-        self.failed = not commit
+        try:
+            self.txn.commit() if commit else self.txn.abort()
+            self.failed = not commit
+        finally:
+            if self.failed:
+                _layers.drop_copies(self.txn)
         if commit:
             self.watch.note_commit()
 
@@ -134,6 +138,7 @@ class _RealTransaction(fsspec.transaction.Transaction):
             self._leave()
         if self.failed:
             self.txn.abort()
+            _layers.drop_copies(self.txn)
 
     def abandon_if_left(self) -> None:
         if any(each.is_over() for each in self._outer):
@@ -611,15 +616,13 @@ class PactFileSystem(AbstractFileSystem, metaclass=_CachedByCluster):
         target = os.path.realpath(lpath)
         draft = os.path.join(os.path.dirname(target), f".pactfs-{uuid.uuid4().hex}")
         os.makedirs(os.path.dirname(target), exist_ok=True)
-        put_in_place = _layers.download_ending(target)
         try:
             with open(draft, "xb"):
                 if os.path.exists(target):
                     # A rename would replace a file that the user may not write.
                     open(target, "ab").close()
                     shutil.copymode(target, draft)
-            super().get_file(rpath, draft, *args, **options)
-            put_in_place(draft)
+            _layers.download(self, functools.partial(super().get_file, rpath, draft, *args, **options), draft, target)
         finally:
             if os.path.exists(draft):
                 os.remove(draft)

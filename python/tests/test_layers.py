@@ -161,6 +161,48 @@ def test_a_late_download_replaces_no_newer_copy(client, cache, path, monkeypatch
     assert client.read(path) == cache.cat(path) == b"half"
 
 
+def test_a_download_gives_way_to_no_older_copy(client, cache, path, monkeypatch):
+    def get_file(spec, source, draft, theirs=fsspec.AbstractFileSystem.get_file, **options):
+        monkeypatch.undo()
+        cache._get_cached_file_before_open(path)
+        client.put(path, b"new")
+        theirs(spec, source, draft, **options)
+
+    monkeypatch.setattr(fsspec.AbstractFileSystem, "get_file", get_file)
+    with cache.open(path) as file:
+        assert file.read() == cache.cat(path) == b"new"
+
+
+@pytest.mark.parametrize("way", ["ab", "r+b", "wb", "download"])
+@pytest.mark.parametrize("end", [ZeroDivisionError, errors.Conflict])
+def test_a_cache_keeps_nothing_of_a_transaction_that_fails(client, cache, home, path, way, end):
+    client.put(f"{home}/rival", b"1")
+    with pytest.raises(end), cache.fs.transaction:
+        cache.fs.cat(f"{home}/rival")
+        cache.fs.pipe(path, b"half") if way == "download" else begun(cache, path, way).close()
+        assert cache.cat(path).endswith(b"half")
+        client.put(f"{home}/rival", b"2") if end is errors.Conflict else 1 / 0
+    assert client.read(path) == cache.cat(path) == b"old"
+
+
+FAILING_WRITER = """
+import fsspec, sys
+
+with fsspec.open(sys.argv[1], "wb", simplecache={"cache_storage": sys.argv[2]}) as file:
+    file.write(b"aborted")
+sys.exit(1)
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=StillThere, reason="a process does not learn how its joined transaction ends")
+def test_a_cache_keeps_nothing_of_a_run_that_fails(cluster, path, tmp_path):
+    url = f"simplecache::pactfs://{path}"
+    cluster.run("run", "--", sys.executable, "-c", FAILING_WRITER, url, tmp_path, code=1)
+    with fsspec.open(url, simplecache={"cache_storage": str(tmp_path)}) as file:
+        if file.read() != b"old":
+            raise StillThere
+
+
 def test_a_download_is_no_rival_to_an_append(client, cache, path):
     file = begun(cache, path, "ab")
     cache._get_cached_file_before_open(path)
