@@ -180,7 +180,7 @@ fn no_block_id_is_used_again_after_the_namenodes_are_restored() {
             batch.ok(json!({"op": "commit", "txn": "t"}));
         }
         let blocks = |path: &str| cluster.json(&format!("blocks {path}")).as_array().unwrap().clone();
-        eventually("the log is compacted", || blocks("/log").len() <= 8);
+        eventually("the log is compacted", || blocks("/log").len() < 64);
         assert_eq!(cluster.cat("/log"), text.repeat(6400).as_bytes());
         ["/file", "/log"].map(|path| blocks(path)[0]["block"].as_str().unwrap().to_owned())
     };

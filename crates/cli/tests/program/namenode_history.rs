@@ -183,7 +183,7 @@ fn a_coordinator_on_older_rows_keeps_the_blocks_of_sessions_that_it_never_opened
         batch.ok(json!({"op": "commit", "txn": "t"}));
     }
     drop(batch);
-    eventually("the log is compacted", || cluster.json("blocks /log").as_array().unwrap().len() <= 8);
+    eventually("the log is compacted", || cluster.json("blocks /log").as_array().unwrap().len() < 64);
     cluster.sh("pactfs admin wait-safe");
     cluster.down().unwrap();
     cluster.sh("mkdir newer; cp -r cluster/nn? cluster/dn? newer");

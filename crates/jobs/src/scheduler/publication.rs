@@ -2,7 +2,7 @@
 
 use pactfs_client::{Client, Files};
 use pactfs_types::op::{Answer, AttributeChange, Detail, Kind, Op, Removal, Stat};
-use pactfs_types::{Error, FsPath, Result};
+use pactfs_types::{Error, ErrorKind, FsPath, Result};
 
 use super::inputs::is_absence;
 use super::ledger::{Ledger, encode, folder, persist, stat};
@@ -101,8 +101,15 @@ async fn check_no_link_is_broken(submitter: &Client, job: &Job) -> Result<()> {
     }
     let (mut unlisted, mut rehearsal) = (vec![(job.id.out(), output.clone(), None)], None);
     while let Some((folder, published, after)) = unlisted.pop() {
-        // Tasks may leave folders that even their owner cannot list, and the job may have ended.
-        let Some(page) = unless_refused(now.list_page(&folder, after, Detail::Stats).await)? else { continue };
+        let page = now.list_page(&folder, after, Detail::Stats).await;
+        if page.as_ref().is_err_and(|error| error.kind == ErrorKind::Denied) {
+            return Err(Error::invalid(format!(
+                "{published:.200} would be closed to its owner, so it may hide links to what publication replaces; \
+                 let its owner list it"
+            )));
+        }
+        // The job may have ended.
+        let Some(page) = unless_refused(page)? else { continue };
         let last = page.entries.last().filter(|_| page.more);
         unlisted.extend(last.map(|last| (folder.clone(), published.clone(), Some(last.name.clone()))));
         let mut links = Vec::new();

@@ -94,3 +94,15 @@ fn nor_what_it_reaches_through_a_relative_link_of_its_own() {
     let sound = stages("mkdir d; echo new > d/a; ln -s d e; ln -s e/a b; ln -s e/never c; ln -s loop/x loop");
     rig.sh(&format!("pactfs job run {}", rig.spec("job", "/in", &sound)));
 }
+
+#[test]
+fn nor_what_it_links_to_from_a_folder_that_its_owner_cannot_list() {
+    let rig = Rig::new(1, 2);
+    rig.put("/in", "x\n");
+    rig.sh("pactfs user add bob --out bob.toml; pactfs mkdir /out; pactfs chmod 777 /out");
+    rig.sh("echo only copy | pactfs --cluster bob.toml put - /out/job/a");
+    let command = "D=$PACTFS_OUT/d; pactfs mkdir $D; pactfs ln -s /out/job/a $D/a; pactfs chmod 311 $D";
+    let spec = rig.spec("job", "/in", &format!("replace = true\nmap.command = '{command}'"));
+    check_says(&rig.refused(&format!("pactfs --cluster bob.toml job run {spec}")), &["/out/job/d would be closed"]);
+    assert_eq!(rig.cat("/out/job/a"), b"only copy\n");
+}
