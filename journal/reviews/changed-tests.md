@@ -93,3 +93,10 @@ Another independent reader, who wrote none of these but the one change that is m
 | `restart-lets-unread-copies-displace-good-ones` | Removed. | Its test demands that every copy be read. The script itself [passed only because `wait-safe` timed out](../bugs/restart-lets-unread-copies-displace-good-ones.md), so no run has shown the files to outlast the loss of the other disk. |
 
 The README's 32 known issues match the 27 scripts and the 6 Python cases that are expected to fail, of which `pyarrow-publishes-half-a-file` has two. A script need not show every route that its issue names.
+
+## Two waits for compaction
+
+`a_coordinator_on_older_rows_…` in `namenode_history.rs` and `no_block_id_is_used_again_…` in `datanode_disks.rs` waited for a log of 64 appends to have at most 8 blocks, and now wait for fewer than 64.
+A third reader, who did not write that change, finds both **as strict in what they are there to show**, by reading alone. The old wait was wrong: a file is queued at every 32nd fragment, so a pass that
+runs late among slow appends can leave up to 31 for good. Each append makes a block, so fewer than 64 means that compaction has swapped a run, and in so small a file every run begins at the first byte.
+So the first test still has a block of compaction's that the older rows never knew, and the second still compares the id of such a block. Their verdicts are unchanged. They no longer show in passing how far a log is compacted.
